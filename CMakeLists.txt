@@ -1,0 +1,20 @@
+cmake_minimum_required(VERSION 3.25)
+project(lemark VERSION 1.0.0 LANGUAGES C CXX)
+
+option(LEMARK_BUILD_TESTS "Build the tests, test programs and benchmarks" ON)
+set(LEMARK_SANITIZERS "" CACHE STRING "Value of -fsanitize, or empty for none")
+
+include(cmake/compiler_options.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+add_subdirectory(proto)
+lemark_add_subdirectories(src)
+lemark_add_subdirectories(apps)
+
+if(LEMARK_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  lemark_add_subdirectories(tests)
+  lemark_add_subdirectories(benchmarks)
+endif()

@@ -1,0 +1,1 @@
+lemark_add_library(common fmt::fmt Threads::Threads)

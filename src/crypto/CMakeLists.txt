@@ -1,0 +1,1 @@
+lemark_add_library(crypto lemark_common OpenSSL::Crypto PkgConfig::Sodium)

@@ -1,0 +1,55 @@
+#pragma once
+
+// The file interface of replicas. Methods throw Error(io_failure), or Error(not_found) for a missing
+// path. All are thread-safe. Nothing is durable until the file, or for a name its directory, is synced.
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+
+namespace lemark {
+
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns the number of bytes read, which is less than output.size() only at the end of the file.
+  virtual size_t read_at(uint64_t offset, std::span<uint8_t> output) const = 0;
+  virtual void write_at(uint64_t offset, ByteView data) = 0;
+  // Reserves disk space and extends the file with zeros to at least `size` bytes.
+  virtual void allocate_space(uint64_t size) = 0;
+  virtual void truncate_to(uint64_t size) = 0;
+  virtual void sync_data() = 0;
+  virtual uint64_t get_size() const = 0;
+  // A value that survives renames and restarts, and differs for any copy of the file.
+  virtual Bytes get_identity() const = 0;
+};
+
+enum class OpenMode { read_only, read_write, create_or_truncate };
+
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual std::shared_ptr<File> open_file(const std::filesystem::path& path, OpenMode mode) = 0;
+  virtual bool has_path(const std::filesystem::path& path) const = 0;
+  // Returns the sorted names of the entries.
+  virtual std::vector<std::string> list_directory(const std::filesystem::path& path) const = 0;
+  // Creates `path` and its parents, durably.
+  virtual void create_directories(const std::filesystem::path& path) = 0;
+  virtual void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) = 0;
+  virtual void remove_file(const std::filesystem::path& path) = 0;
+  virtual void sync_directory(const std::filesystem::path& path) = 0;
+  virtual uint64_t get_available_bytes(const std::filesystem::path& path) const = 0;
+};
+
+FileSystem& get_posix_file_system();
+
+Bytes read_file(FileSystem& file_system, const std::filesystem::path& path);
+// Replaces `path` atomically and durably.
+void replace_file(FileSystem& file_system, const std::filesystem::path& path, ByteView content);
+
+}  // namespace lemark

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "receipt/merkle.h"
+#include "wire/frame.h"
+
+namespace lemark {
+
+// How far created_at may exceed ledger time, and ledger time a follower's clock.
+constexpr Duration max_clock_skew = std::chrono::seconds(5);
+
+struct FrameInput {
+  Term term = 0;
+  Timestamp ledger_time = 0;  // At least Ledger::get_time().
+  std::span<const ControlEntry> control_entries;
+  std::span<const SharedBatch> batches;  // Signatures are already verified.
+  bool ends_with_checkpoint = false;
+};
+
+struct FrameOutput {
+  LogIndex first_index = 0;
+  LeafList leaves;                      // Empty if the frame creates no entry; then nothing changed.
+  std::vector<TransferResult> results;  // One per transfer of every batch.
+};
+
+struct AccountState {
+  int64_t balance_minor = 0;
+  uint64_t debit_cap_minor = 0;
+  uint64_t sequence = 0;
+};
+
+// The deterministic state machine: accounts, references, configuration and the Merkle tree.
+// It reads no clock and is not thread-safe. Frames above the commit index can be rolled back.
+class Ledger {
+ public:
+  // Starts with the genesis entry. `hash_seed` keys the hash tables and affects no result.
+  Ledger(const Configuration& genesis, uint64_t hash_seed);
+  ~Ledger();
+
+  // Throws Error(invalid_argument), and changes nothing, if a control entry is invalid.
+  FrameOutput execute_frame(const FrameInput& input);
+  // Both take the last index of a frame, at or above the commit index.
+  void roll_back_to(LogIndex last_index);
+  void commit_through(LogIndex commit_index);
+
+  // These include uncommitted entries.
+  const MerkleTree& get_tree() const;
+  Timestamp get_time() const;
+  std::shared_ptr<const Configuration> get_configuration() const;
+  // The index of the first entry with this identity, while the reference is retained.
+  std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference) const;
+
+  Timestamp get_committed_time() const;
+  std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,101 @@
+#pragma once
+
+// Member-signed batches of transfers.
+//
+// Encoding: u8 version, member, public key, signature, u32 count, then each Transfer.
+// Transfer digest: hash_leaf of the fields "lemark/transfer/v1" and TransferFields.
+// Signed message: the fields "lemark/batch/v1", origin, member, u32 count, Merkle root of the digests.
+// Signature commitment: SHA-256 of the fields "lemark/signature/v1", public key, u32 count, root, signature.
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "common/types.h"
+#include "crypto/hash.h"
+#include "crypto/signature.h"
+
+namespace lemark {
+
+constexpr size_t max_batch_transfer_count = 1024;
+constexpr size_t max_payload_bytes = size_t{60} * 1024;
+constexpr size_t max_batch_bytes = size_t{2} << 20;
+constexpr size_t max_reference_bytes = 64;
+constexpr size_t max_account_name_bytes = 64;
+constexpr uint64_t max_amount_minor = 999'999'999'999'999'999;
+
+enum class Operation : uint8_t {
+  transfer = 1,
+  open_account = 2,     // Opens debtor_account. creditor_account is empty and amount_minor is 0.
+  close_statement = 3,  // Records the balance of debtor_account. Same unused fields as open_account.
+};
+
+// An account is (name, currency). Its name is "<member>" (the settlement account) or "<member>/<label>".
+std::string_view get_account_owner(std::string_view account_name);
+
+// The strings and the payload are views into a buffer that the holder keeps alive.
+struct Transfer {
+  Operation operation = Operation::transfer;
+  std::string_view reference;
+  Timestamp created_at = 0;
+  std::string_view debtor_account;
+  std::string_view creditor_account;
+  uint64_t amount_minor = 0;
+  std::string_view currency;
+  ByteView payload;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.operation, self.reference, self.created_at, self.debtor_account,
+                    self.creditor_account, self.amount_minor, self.currency, self.payload);
+  }
+};
+
+// What a member authorises: a transfer with its payload replaced by the payload's SHA-256.
+struct TransferFields {
+  std::string_view member;
+  Operation operation = Operation::transfer;
+  std::string_view reference;
+  Timestamp created_at = 0;
+  std::string_view debtor_account;
+  std::string_view creditor_account;
+  uint64_t amount_minor = 0;
+  std::string_view currency;
+  Digest payload_digest{};
+
+  bool operator==(const TransferFields&) const = default;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.member, self.operation, self.reference, self.created_at, self.debtor_account,
+                    self.creditor_account, self.amount_minor, self.currency, self.payload_digest);
+  }
+};
+
+struct BatchItem {
+  TransferFields fields;
+  ByteView payload;
+  Digest transfer_digest{};
+};
+
+// A parsed batch. Every view points into `encoded`.
+struct SignedBatch {
+  SharedBytes encoded;
+  std::string_view member;
+  PublicKey public_key{};  // Execution checks that it is the member's current key.
+  Signature signature{};
+  std::vector<BatchItem> items;
+  Digest root{};
+  Digest signature_commitment{};
+};
+using SharedBatch = std::shared_ptr<const SignedBatch>;
+
+// Throws Error(invalid_argument) if a field breaks a syntax or size limit.
+void validate_transfer(const Transfer& transfer);
+Digest compute_transfer_digest(const TransferFields& fields);
+
+SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
+                       std::span<const Transfer> transfers);
+// Validates every transfer and computes the digests, without checking the signature.
+SharedBatch parse_batch(SharedBytes encoded);
+// Throws Error(bad_signature) unless batch.public_key signed the batch for `origin`.
+void verify_batch_signature(std::string_view origin, const SignedBatch& batch);
+
+}  // namespace lemark

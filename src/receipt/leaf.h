@@ -1,0 +1,107 @@
+#pragma once
+
+// Ledger leaves. Encoding: "lemark/leaf/v1", u8 kind, term, index, ledger time, then the body: the
+// fields of TransferBody for a transfer, and otherwise a length-prefixed byte string.
+
+#include <string>
+#include <variant>
+
+#include "receipt/batch.h"
+
+namespace lemark {
+
+enum class EntryKind : uint8_t {
+  genesis = 0,     // Body: the digest of configuration 0. Term, index and ledger time are 0.
+  transfer = 1,    // Any Operation.
+  checkpoint = 2,  // Empty body.
+  term_start = 3,  // Body: the leader's ElectionCertificate.
+  nonce = 4,       // Body: the ID and fresh nonce of a replica that lost its signer state.
+  snapshot = 5,
+  governance = 6,
+  configuration = 7,
+};
+
+// `settled`, or a rejection with its ISO 20022 reason code.
+enum class Outcome : uint8_t {
+  settled = 0,
+  zero_amount = 1,         // AM01
+  invalid_currency = 2,    // AM03
+  insufficient_funds = 3,  // AM04
+  duplicate = 4,           // AM05
+  invalid_amount = 5,      // AM12
+  unknown_account = 6,     // AC01
+  blocked_account = 7,     // AC06
+  forbidden = 8,           // AG01
+};
+
+// Returns "" for `settled`.
+std::string_view get_reason_code(Outcome outcome);
+std::string_view describe_outcome(Outcome outcome);
+
+struct ExecutionResult {
+  Outcome outcome = Outcome::settled;
+  // Each account numbers its settled transfers from 1, without gaps; 0 if no money moved.
+  // For close_statement, debtor_sequence is the account's latest number.
+  uint64_t debtor_sequence = 0;
+  uint64_t creditor_sequence = 0;
+  // The original's index for `duplicate`, the balance for close_statement, and otherwise 0.
+  int64_t detail = 0;
+
+  bool operator==(const ExecutionResult&) const = default;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.outcome, self.debtor_sequence, self.creditor_sequence, self.detail);
+  }
+};
+
+struct TransferBody {
+  TransferFields fields;
+  Digest signature_commitment{};
+  ExecutionResult result;
+
+  static auto tie_fields(auto& self) { return std::tie(self.fields, self.signature_commitment, self.result); }
+};
+
+struct Leaf {
+  EntryKind kind = EntryKind::genesis;
+  EntryId id;
+  Timestamp ledger_time = 0;
+  std::variant<ByteView, TransferBody> body;  // TransferBody exactly if kind is `transfer`.
+};
+
+// Appends the canonical encoding of `leaf` to `output`.
+void append_leaf(const Leaf& leaf, Bytes& output);
+// The result's views point into `encoded`. Throws Error(invalid_argument).
+Leaf parse_leaf(ByteView encoded);
+
+// Encoded leaves with consecutive indexes, in one buffer.
+class LeafList {
+ public:
+  // Returns the encoding of `leaf`, valid until the next append.
+  ByteView append(const Leaf& leaf) {
+    append_leaf(leaf, buffer_);
+    end_offsets_.push_back(buffer_.size());
+    return get_leaf(size() - 1);
+  }
+  void append_encoded(ByteView leaf) {
+    buffer_.insert(buffer_.end(), leaf.begin(), leaf.end());
+    end_offsets_.push_back(buffer_.size());
+  }
+  void reserve(size_t leaf_count, size_t byte_count) {
+    end_offsets_.reserve(leaf_count);
+    buffer_.reserve(byte_count);
+  }
+  ByteView get_leaf(size_t offset) const {
+    const size_t begin = offset == 0 ? 0 : end_offsets_[offset - 1];
+    return ByteView(buffer_).subspan(begin, end_offsets_[offset] - begin);
+  }
+  size_t size() const { return end_offsets_.size(); }
+
+ private:
+  Bytes buffer_;
+  std::vector<size_t> end_offsets_;
+};
+
+std::string format_transaction_id(EntryId id);
+EntryId parse_transaction_id(std::string_view text);
+
+}  // namespace lemark

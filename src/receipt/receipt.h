@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+
+#include "receipt/checkpoint.h"
+#include "receipt/leaf.h"
+#include "receipt/merkle.h"
+
+namespace lemark {
+
+// Receipts for consecutive entries, which share one range proof and one certificate.
+struct ReceiptRange {
+  LogIndex first_index = 0;
+  LeafList leaves;
+  MerkleProof range_proof;
+  std::shared_ptr<const CommitCertificate> certificate;
+};
+
+// Checks the leaves against the certificate's root, but not the certificate's signatures.
+// Returns the leaf hashes. Throws Error(bad_signature).
+std::vector<Digest> verify_receipt_range(const ReceiptRange& range);
+
+// The C2SP tlog-proof file of entry `index`. `configuration` is the one that the certificate names.
+std::string format_receipt(const Configuration& configuration, const ReceiptRange& range, LogIndex index);
+
+// Genesis and the later configurations that a chain of receipts proves.
+class ConfigurationHistory {
+ public:
+  explicit ConfigurationHistory(Configuration genesis);
+
+  // Returns nullptr if the history does not reach `number`.
+  const Configuration* find_configuration(uint64_t number) const;
+  const Configuration& get_latest() const;
+
+ private:
+  std::vector<std::shared_ptr<const Configuration>> configurations_;
+};
+
+struct VerifiedReceipt {
+  Bytes leaf;  // Decode with parse_leaf.
+  CommitCertificate certificate;
+};
+
+// Verifies a tlog-proof file offline. Throws an Error that says what is wrong.
+VerifiedReceipt verify_receipt(const ConfigurationHistory& history, std::string_view receipt_text);
+
+}  // namespace lemark

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+
+#include "receipt/configuration.h"
+#include "storage/log_store.h"
+
+namespace lemark {
+
+struct ReplicaOptions {
+  ReplicaId id = 0;
+  Configuration genesis;
+  std::filesystem::path data_directory;
+  std::filesystem::path signer_directory;
+  LogStoreOptions log;
+
+  Duration heartbeat_interval = std::chrono::milliseconds(40);
+  // A follower stands for election after 1 to 1.5 times this long without its leader.
+  Duration election_timeout = std::chrono::milliseconds(350);
+  // The least time between checkpoints, each of which costs every replica two syncs.
+  Duration checkpoint_interval = std::chrono::milliseconds(4);
+  // A read that no majority confirms within this time fails with `unavailable`.
+  Duration read_timeout = std::chrono::seconds(2);
+
+  // A frame is closed at this many uncompressed bytes, or earlier if the pipeline is free.
+  size_t frame_target_bytes = size_t{512} << 10;
+  // The leader stops appending at this many uncommitted entries.
+  uint64_t max_uncommitted_entry_count = 100'000;
+  // A member whose waiting batches exceed this size gets `overloaded`.
+  size_t max_member_queue_bytes = size_t{16} << 20;
+  // Writes are refused while the data directory's file system has less space than this.
+  uint64_t min_available_disk_bytes = uint64_t{512} << 20;
+  // Send one copy of each frame per site, and relay it inside the site.
+  bool relay_within_site = true;
+};
+
+}  // namespace lemark

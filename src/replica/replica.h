@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "replica/environment.h"
+#include "replica/options.h"
+#include "replica/requests.h"
+
+namespace lemark {
+
+struct ReplicaContext;
+
+// One replica, without sockets, threads or clocks. Every method runs on the replica thread.
+// The environment must finish or drop all jobs and callbacks before it destroys the replica.
+class Replica {
+ public:
+  // Loads the signer state and replays the log, synchronously.
+  Replica(ReplicaOptions options, Environment& environment);
+  ~Replica();
+
+  // `sender` is authenticated. `message` is untrusted.
+  void handle_message(ReplicaId sender, const SharedBytes& message);
+  // Reports that the control connection with `peer` closed. It is only a hint for faster failover.
+  void handle_disconnect(ReplicaId peer);
+
+  // The caller has run verify_batch_signature on `batch`.
+  void submit_batch(SharedBatch batch, SubmitCallback callback);
+  // Reads are linearizable. The caller checks who may read what.
+  void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
+  void read_status(StatusQuery query, Callback<StatusAnswer> callback);
+
+  // Hands leadership to `target`, or to the most advanced follower if it is no_replica. The callback
+  // gets the new leader, at once if this replica does not lead.
+  void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+  ReplicaStatus get_status() const;
+
+ private:
+  std::unique_ptr<ReplicaContext> context_;
+};
+
+}  // namespace lemark

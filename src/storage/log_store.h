@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "io/file_system.h"
+#include "wire/frame.h"
+
+namespace lemark {
+
+struct LogStoreOptions {
+  uint64_t segment_bytes = uint64_t{64} << 20;
+};
+
+// The log holds frames in index order. A certificate follows the frame of its checkpoint.
+using LogRecord = std::variant<SharedFrame, CommitCertificate>;
+
+// Append-only segment files. One thread at a time calls the mutating methods. Any thread may call
+// read_frames concurrently with them. After Error(io_failure) from a mutating method, every later
+// one fails too. Checksums detect damage only: callers verify content against signed roots.
+class LogStore {
+ public:
+  // Creates `directory` if it is missing.
+  LogStore(FileSystem& file_system, const std::filesystem::path& directory, LogStoreOptions options);
+  ~LogStore();
+
+  // Call once, before any other method. Passes the records from the frame at `first_index` on to
+  // `accept_record`, in order, and ends the log before the first record that is torn or damaged, or
+  // for which `accept_record` returns false. Everything accepted is durable on return.
+  void replay_records(LogIndex first_index, const std::function<bool(const LogRecord&)>& accept_record);
+
+  void append_record(const LogRecord& record);
+  // Durably removes the frames after `last_index`, which ends a frame. Keeps the highest certificate.
+  void truncate_after(LogIndex last_index);
+  void sync_records();
+
+  // Returns consecutive frames from the one that holds `index`: at least one, and more while their
+  // size is under `max_bytes`. Sees every frame through the last sync_records.
+  // Throws Error(not_found) or Error(corrupt_data).
+  std::vector<SharedFrame> read_frames(LogIndex index, size_t max_bytes) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,97 @@
+#pragma once
+
+// A frame is the unit of replication and storage. Its entries are, in order: the control entries,
+// the transfers that execution did not skip, and the checkpoint entry if it has a proposal.
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "receipt/checkpoint.h"
+#include "receipt/leaf.h"
+
+namespace lemark {
+
+// The limit on a frame's uncompressed batches, and on the encoded frame.
+constexpr size_t max_frame_batch_bytes = size_t{4} << 20;
+constexpr size_t max_frame_bytes = size_t{8} << 20;
+
+struct FrameHeader {
+  Term term = 0;
+  Term previous_term = 0;  // The term of entry first_index - 1.
+  LogIndex first_index = 0;
+  uint32_t entry_count = 0;  // At least 1.
+  Timestamp ledger_time = 0;
+
+  EntryId get_previous_id() const { return {previous_term, first_index - 1}; }
+  EntryId get_last_id() const { return {term, first_index + entry_count - 1}; }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.term, self.previous_term, self.first_index, self.entry_count, self.ledger_time);
+  }
+};
+
+// An entry other than a transfer or a checkpoint. `body` is the body of its leaf.
+struct ControlEntry {
+  EntryKind kind = EntryKind::term_start;
+  Bytes body;
+
+  static auto tie_fields(auto& self) { return std::tie(self.kind, self.body); }
+};
+
+// A checkpoint with its leader's signature, which never counts in a certificate.
+struct CheckpointProposal {
+  Checkpoint checkpoint;
+  Signature signature{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.checkpoint, self.signature); }
+};
+
+// What execution did with one transfer of a stored batch. Only `appended` creates an entry.
+enum class Disposition : uint8_t {
+  appended = 0,
+  retry = 1,         // The same transfer is at index result.detail.
+  too_old = 2,       // created_at precedes the duplicate window.
+  in_future = 3,     // created_at exceeds ledger time by more than the allowed clock skew.
+  unauthorized = 4,  // The batch's key is not the current key of an active member.
+};
+
+struct TransferResult {
+  Disposition disposition = Disposition::appended;
+  ExecutionResult result;
+
+  bool operator==(const TransferResult&) const = default;
+};
+
+struct FrameContent {
+  FrameHeader header;
+  std::vector<ControlEntry> control_entries;
+  std::optional<CheckpointProposal> proposal;
+  SharedBytes results;  // encode_results of every transfer of every batch.
+  SharedBytes batches;  // compress_batches.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.header, self.control_entries, self.proposal, self.results, self.batches);
+  }
+};
+
+// An immutable frame with the bytes that are stored and sent.
+struct Frame : FrameContent {
+  SharedBytes encoded;
+};
+using SharedFrame = std::shared_ptr<const Frame>;
+
+SharedFrame encode_frame(const FrameContent& content);
+// Checks the version, the limits and the consistency of the header. Does not decompress.
+SharedFrame parse_frame(SharedBytes encoded);
+
+// Both map an empty list to empty bytes. Neither checks a signature.
+SharedBytes compress_batches(std::span<const SharedBatch> batches);
+std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed);
+
+Bytes encode_results(std::span<const TransferResult> results);
+std::vector<TransferResult> decode_results(ByteView encoded);
+
+// Rebuilds the leaves of a stored frame, without execution.
+LeafList build_frame_leaves(const Frame& frame);
+
+}  // namespace lemark
