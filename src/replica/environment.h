@@ -17,7 +17,8 @@ enum class Lane : uint8_t {
   signer,       // Saves the signer state.
   pool,         // CPU work on the write path.
   history,      // Reads old data for clients and lagging peers.
-  maintenance,  // Snapshots, sealing, archiving and compaction.
+  snapshot,     // Writes, receives and deletes snapshots, and compacts reference runs.
+  maintenance,  // Sealing and archiving.
 };
 
 // Each channel is a separate connection, so that frames never delay votes and heartbeats.
