@@ -1,0 +1,31 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <exception>
+
+namespace {
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App app("Lemark: a replicated, tamper-evident settlement ledger", "lemark");
+  app.set_version_flag("--version", LEMARK_VERSION);
+  app.require_subcommand(1);
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    // A command that has printed its report throws CLI::RuntimeError to exit with a status alone.
+    return app.exit(error);
+  }
+  return 0;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  try {
+    return run_command(argument_count, arguments);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "lemark: error: {}\n", error.what());
+    return 1;
+  }
+}

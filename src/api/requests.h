@@ -1,0 +1,99 @@
+#pragma once
+
+// The requests and answers that clients and replicas exchange, independent of the transport.
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/error.h"
+#include "receipt/receipt.h"
+
+namespace lemark {
+
+template <typename Value>
+using Callback = std::function<void(Result<Value>)>;
+
+enum class TransferStatus : uint8_t {
+  unknown,
+  pending,
+  committed,
+  invalid,  // Only by transaction ID.
+  expired,  // Only by reference.
+};
+
+// Transfers [first_offset, first_offset + count) of a batch have the IDs from first_id on.
+struct PendingRun {
+  uint32_t first_offset = 0;
+  uint32_t count = 0;
+  EntryId first_id;
+};
+
+// The transfers from first_offset on have the receipts in `receipts`, in order.
+struct ReceiptRun {
+  uint32_t first_offset = 0;
+  ReceiptRange receipts;
+};
+
+// A batch gets at most one update with `pending`, and then one with is_final. After that, a transfer
+// with neither a receipt nor an `expired` answer is unresolved, and `error` says why.
+struct SubmitUpdate {
+  std::vector<PendingRun> pending;
+  std::vector<ReceiptRun> receipts;
+  std::vector<uint32_t> expired_offsets;
+  std::optional<Error> error;
+  ReplicaId leader_hint = no_replica;
+  bool is_final = false;
+};
+using SubmitCallback = std::function<void(SubmitUpdate)>;
+
+// In every query, the replica also waits until its commit index reaches min_commit_index.
+struct BalanceQuery {
+  std::string account;
+  std::string currency;
+  LogIndex min_commit_index = 0;
+};
+
+struct BalanceAnswer {
+  int64_t balance_minor = 0;
+  uint64_t debit_cap_minor = 0;
+  uint64_t sequence = 0;
+  LogIndex commit_index = 0;
+};
+
+struct ReferenceKey {
+  std::string member;
+  std::string reference;
+  std::optional<Timestamp> created_at;  // Narrows the search of history, and permits `expired`.
+};
+
+struct StatusQuery {
+  std::variant<EntryId, ReferenceKey> key;
+  bool include_receipt = false;
+  LogIndex min_commit_index = 0;
+};
+
+struct StatusAnswer {
+  TransferStatus status = TransferStatus::unknown;
+  std::optional<EntryId> id;
+  std::optional<ReceiptRange> receipt;  // One leaf. The server checks that the caller may read it.
+  LogIndex commit_index = 0;
+};
+
+struct ReplicaStatus {
+  ReplicaId id = 0;
+  std::string role;  // leader, follower, candidate, learner or recovering.
+  Term term = 0;
+  ReplicaId leader = no_replica;
+  LogIndex last_index = 0;
+  LogIndex last_checkpoint_index = 0;
+  LogIndex durable_index = 0;
+  LogIndex commit_index = 0;
+  uint64_t configuration_number = 0;
+  uint64_t trace_event_count = 0;  // Since the process started.
+  bool is_healthy = false;
+  std::string health_detail;  // Why the replica is not healthy.
+};
+
+}  // namespace lemark

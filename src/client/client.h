@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "client/context.h"
+#include "client/types.h"
+
+namespace grpc {
+class Channel;
+}
+
+namespace lemark {
+
+class Connections;
+class Reader;
+class Submitter;
+
+// A connection of one member or auditor to the ledger. Thread-safe.
+//
+// The client finds the leader, batches, retries and verifies every receipt. Each callback runs exactly
+// once, on a thread of the context or, for an immediate refusal, inside the call. A callback may call the
+// asynchronous methods, but must not block or destroy the client. Blocking methods throw Error.
+class Client {
+ public:
+  // `name` is the party that `key` belongs to. Connections open on first use.
+  Client(std::shared_ptr<ClientContext> context, std::string name, const SigningKey& key,
+         ClientOptions options = {});
+  // Fails the unanswered requests with `unavailable`, and returns after their callbacks.
+  ~Client();
+  Client(const Client&) = delete;
+  Client& operator=(const Client&) = delete;
+
+  // Transfers are sent in the order of the calls, but a retry can reorder them. Fails at once with
+  // `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
+  // the outcome is unknown: submit the same transfer again, or query its reference.
+  void submit_transfer_async(TransferRequest transfer, Callback<TransferAnswer> callback);
+  TransferAnswer submit_transfer(TransferRequest transfer);
+  // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
+  std::vector<Result<TransferAnswer>> submit_transfers(std::vector<TransferRequest> transfers);
+
+  // Reads are linearizable. They rotate over the replicas and fail over, unless `replica` selects one.
+  void get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback,
+                         ReplicaId replica = no_replica);
+  BalanceAnswer get_balance(BalanceQuery query, ReplicaId replica = no_replica);
+  // A second replica confirms `invalid` and `expired`.
+  void get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica = no_replica);
+  TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
+
+  // The created_at for a transfer whose caller has only a reference: that of this member's transfer
+  // with the same reference (waiting while it is pending), or the current time if there is none.
+  void resolve_created_at_async(std::string reference, Callback<Timestamp> callback);
+  Timestamp resolve_created_at(std::string reference);
+
+  // The local view of one replica, without retries.
+  ReplicaStatus get_replica_status(ReplicaId replica, Duration timeout = std::chrono::seconds(1));
+  // The authenticated channel to `replica`, for calls that this class does not wrap.
+  std::shared_ptr<grpc::Channel> get_channel(ReplicaId replica);
+
+  const std::string& get_name() const;
+  ClientContext& get_context() const { return *context_; }
+
+ private:
+  std::shared_ptr<ClientContext> context_;
+  std::shared_ptr<Connections> connections_;
+  std::shared_ptr<Reader> reader_;
+  std::shared_ptr<Submitter> submitter_;
+};
+
+// The system clock, for created_at.
+Timestamp get_current_timestamp();
+
+}  // namespace lemark

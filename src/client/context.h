@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "client/receipt.h"
+
+namespace lemark {
+
+class CertificateCache;
+class EventLoop;
+class ReplicaTracker;
+
+// What the clients of one ledger share within a process: threads, verified certificates, the newest
+// receipted index and the location of the leader. Thread-safe.
+class ClientContext {
+ public:
+  // Each client runs on one of `thread_count` threads, assigned in turn.
+  explicit ClientContext(ConfigurationHistory history, size_t thread_count = 1);
+  ~ClientContext();
+
+  // The latest known configuration.
+  std::shared_ptr<const Configuration> get_configuration() const;
+
+  // Verifies the certificate, unless it is cached, and the range proof. Throws an Error if either fails.
+  std::shared_ptr<const VerifiedRange> verify_receipts(ReceiptRange range);
+  // The highest index that a verified certificate covers. Every read is at least this fresh.
+  LogIndex get_commit_index() const { return commit_index_; }
+
+  // For the library's own use.
+  EventLoop& assign_event_loop();
+  ReplicaTracker& get_tracker() { return *tracker_; }
+
+ private:
+  std::shared_ptr<const Configuration> find_configuration(uint64_t number) const;
+
+  const std::shared_ptr<const ConfigurationHistory> history_;
+  std::atomic<LogIndex> commit_index_ = 0;
+  std::atomic<size_t> client_count_ = 0;
+  std::unique_ptr<CertificateCache> certificates_;
+  std::unique_ptr<ReplicaTracker> tracker_;
+  std::vector<std::unique_ptr<EventLoop>> event_loops_;  // Last, so that the threads stop first.
+};
+
+}  // namespace lemark

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "api/requests.h"
+#include "client/receipt.h"
+
+namespace lemark {
+
+// A transfer that owns its data. Every retry must repeat all fields, created_at included.
+struct TransferRequest {
+  Operation operation = Operation::transfer;
+  std::string reference;
+  Timestamp created_at = 0;
+  std::string debtor_account;
+  std::string creditor_account;
+  uint64_t amount_minor = 0;
+  std::string currency;
+  std::string payload;
+
+  Transfer get_view() const {
+    return {operation,        reference,    created_at, debtor_account,
+            creditor_account, amount_minor, currency,   to_byte_view(payload)};
+  }
+};
+
+// The answer to a submission (`committed` with a receipt, or `expired`) or to a status query.
+// A rejected transfer is `committed`: its receipt holds the reason.
+struct TransferAnswer {
+  TransferStatus status = TransferStatus::unknown;
+  std::optional<EntryId> id;
+  std::optional<Receipt> receipt;
+};
+
+struct ClientOptions {
+  // How long a submission or a read is retried. A submission that times out may still commit.
+  Duration timeout = std::chrono::seconds(30);
+  // The most transfers under one signature.
+  size_t max_batch_size = max_batch_transfer_count;
+  // How many batches below max_batch_size are sent per commit latency. A higher value lowers latency
+  // and costs every replica more signature checks.
+  size_t pipeline_depth = 4;
+  // The limit on the size of the batches that are sent and unanswered.
+  size_t max_in_flight_bytes = size_t{8} << 20;
+  // The limit on the size of all unanswered transfers, sent or not.
+  size_t max_queue_bytes = size_t{256} << 20;
+  // Reports the transaction ID under which a leader appended a transfer, which is not yet committed.
+  std::function<void(std::string_view reference, EntryId id)> on_pending;
+};
+
+}  // namespace lemark

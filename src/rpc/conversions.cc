@@ -1,0 +1,288 @@
+#include "rpc/conversions.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace lemark {
+namespace {
+
+struct CodeMapping {
+  ErrorCode code;
+  grpc::StatusCode grpc_code;
+  v1::SubmitError::Code submit_code;
+};
+
+// A lookup returns the first match, so the order matters where a column repeats a value.
+constexpr std::array<CodeMapping, 9> code_mappings = {{
+    {ErrorCode::unavailable, grpc::UNAVAILABLE, v1::SubmitError::UNAVAILABLE},
+    {ErrorCode::invalid_argument, grpc::INVALID_ARGUMENT, v1::SubmitError::INVALID_ARGUMENT},
+    {ErrorCode::bad_signature, grpc::UNAUTHENTICATED, v1::SubmitError::BAD_SIGNATURE},
+    {ErrorCode::permission_denied, grpc::PERMISSION_DENIED, v1::SubmitError::PERMISSION_DENIED},
+    {ErrorCode::not_found, grpc::NOT_FOUND, v1::SubmitError::INVALID_ARGUMENT},
+    {ErrorCode::not_leader, grpc::FAILED_PRECONDITION, v1::SubmitError::NOT_LEADER},
+    {ErrorCode::overloaded, grpc::RESOURCE_EXHAUSTED, v1::SubmitError::OVERLOADED},
+    {ErrorCode::corrupt_data, grpc::UNAVAILABLE, v1::SubmitError::UNAVAILABLE},
+    {ErrorCode::io_failure, grpc::UNAVAILABLE, v1::SubmitError::UNAVAILABLE},
+}};
+
+// Falls back to `unavailable`.
+template <typename Code>
+const CodeMapping& find_mapping(Code code, Code CodeMapping::*column) {
+  const auto* mapping = std::ranges::find(code_mappings, code, column);
+  return mapping == code_mappings.end() ? code_mappings.front() : *mapping;
+}
+
+template <typename Array>
+Array parse_fixed_bytes(std::string_view field_name, std::string_view bytes) {
+  Array result;
+  if (bytes.size() != result.size()) {
+    throw_error(ErrorCode::invalid_argument, "{} has {} bytes, expected {}", field_name, bytes.size(),
+                result.size());
+  }
+  std::memcpy(result.data(), bytes.data(), result.size());
+  return result;
+}
+
+ReplicaId parse_replica_id(uint32_t id) {
+  if (id >= max_replica_count) {
+    throw_error(ErrorCode::invalid_argument, "replica ID {} exceeds {}", id, max_replica_count - 1);
+  }
+  return static_cast<ReplicaId>(id);
+}
+
+MerkleProof parse_range_proof(std::string_view bytes) {
+  MerkleProof proof;
+  proof.reserve(bytes.size() / sizeof(Digest));
+  for (size_t offset = 0; offset < bytes.size(); offset += sizeof(Digest)) {
+    proof.push_back(parse_fixed_bytes<Digest>("a range_proof hash", bytes.substr(offset, sizeof(Digest))));
+  }
+  return proof;
+}
+
+}  // namespace
+
+grpc::Status to_grpc_status(const Error& error) {
+  return {find_mapping(error.get_code(), &CodeMapping::code).grpc_code, error.what()};
+}
+
+Error from_grpc_status(const grpc::Status& status) {
+  return {find_mapping(status.error_code(), &CodeMapping::grpc_code).code, status.error_message()};
+}
+
+v1::TransactionId to_proto(EntryId id) {
+  v1::TransactionId message;
+  message.set_term(id.term);
+  message.set_index(id.index);
+  return message;
+}
+
+EntryId from_proto(const v1::TransactionId& message) { return {message.term(), message.index()}; }
+
+v1::Certificate to_proto(const CommitCertificate& certificate) {
+  const Checkpoint& checkpoint = certificate.checkpoint;
+  v1::Certificate message;
+  message.set_term(checkpoint.id.term);
+  message.set_tree_size(checkpoint.get_tree_size());
+  message.set_root(checkpoint.root.data(), checkpoint.root.size());
+  message.set_configuration_number(checkpoint.configuration_number);
+  for (const auto& [replica, signature] : certificate.signatures) {
+    v1::CoSignature* co_signature = message.add_signatures();
+    co_signature->set_replica_id(replica);
+    co_signature->set_signature(signature.data(), signature.size());
+  }
+  return message;
+}
+
+CommitCertificate from_proto(const v1::Certificate& message) {
+  if (message.tree_size() == 0) throw_error(ErrorCode::invalid_argument, "certificate has tree_size 0");
+  CommitCertificate certificate;
+  certificate.checkpoint = {.id = {message.term(), message.tree_size() - 1},
+                            .root = parse_fixed_bytes<Digest>("root", message.root()),
+                            .configuration_number = message.configuration_number()};
+  for (const v1::CoSignature& co_signature : message.signatures()) {
+    certificate.signatures.push_back({parse_replica_id(co_signature.replica_id()),
+                                      parse_fixed_bytes<Signature>("signature", co_signature.signature())});
+  }
+  return certificate;
+}
+
+v1::ReceiptRange to_proto(const ReceiptRange& range) {
+  v1::ReceiptRange message;
+  message.set_first_index(range.first_index);
+  message.mutable_leaves()->Reserve(static_cast<int>(range.leaves.size()));
+  for (size_t offset = 0; offset < range.leaves.size(); ++offset) {
+    const ByteView leaf = range.leaves.get_leaf(offset);
+    message.add_leaves(leaf.data(), leaf.size());
+  }
+  message.set_range_proof(range.range_proof.data(), range.range_proof.size() * sizeof(Digest));
+  *message.mutable_certificate() = to_proto(*range.certificate);
+  return message;
+}
+
+ReceiptRange from_proto(const v1::ReceiptRange& message) {
+  if (message.leaves().empty()) throw_error(ErrorCode::invalid_argument, "receipt range has no leaves");
+  ReceiptRange range;
+  range.first_index = message.first_index();
+  size_t byte_count = 0;
+  for (const std::string& leaf : message.leaves()) byte_count += leaf.size();
+  range.leaves.reserve(message.leaves_size(), byte_count);
+  for (const std::string& leaf : message.leaves()) range.leaves.append_encoded(to_byte_view(leaf));
+  range.range_proof = parse_range_proof(message.range_proof());
+  range.certificate = std::make_shared<const CommitCertificate>(from_proto(message.certificate()));
+  return range;
+}
+
+v1::SubmitResponse to_proto(const SubmitUpdate& update) {
+  v1::SubmitResponse message;
+  for (const PendingRun& run : update.pending) {
+    auto* pending = message.add_pending();
+    pending->set_first_offset(run.first_offset);
+    pending->set_count(run.count);
+    *pending->mutable_first_id() = to_proto(run.first_id);
+  }
+  for (const ReceiptRun& run : update.receipts) {
+    auto* receipts = message.add_receipts();
+    receipts->set_first_offset(run.first_offset);
+    *receipts->mutable_receipts() = to_proto(run.receipts);
+  }
+  message.mutable_expired_offsets()->Add(update.expired_offsets.begin(), update.expired_offsets.end());
+  if (update.error) {
+    v1::SubmitError* error = message.mutable_error();
+    error->set_code(find_mapping(update.error->get_code(), &CodeMapping::code).submit_code);
+    error->set_message(update.error->what());
+    if (update.leader_hint != no_replica) error->set_leader_id(update.leader_hint);
+  }
+  message.set_is_final(update.is_final);
+  return message;
+}
+
+SubmitUpdate from_proto(const v1::SubmitResponse& message) {
+  SubmitUpdate update;
+  for (const auto& run : message.pending()) {
+    update.pending.push_back({run.first_offset(), run.count(), from_proto(run.first_id())});
+  }
+  for (const auto& run : message.receipts()) {
+    update.receipts.push_back({run.first_offset(), from_proto(run.receipts())});
+  }
+  update.expired_offsets.assign(message.expired_offsets().begin(), message.expired_offsets().end());
+  if (message.has_error()) {
+    const v1::SubmitError& error = message.error();
+    update.error.emplace(find_mapping(error.code(), &CodeMapping::submit_code).code, error.message());
+    if (error.has_leader_id()) update.leader_hint = parse_replica_id(error.leader_id());
+  }
+  update.is_final = message.is_final();
+  return update;
+}
+
+v1::GetBalanceRequest to_proto(const BalanceQuery& query) {
+  v1::GetBalanceRequest message;
+  message.set_account(query.account);
+  message.set_currency(query.currency);
+  message.set_min_commit_index(query.min_commit_index);
+  return message;
+}
+
+BalanceQuery from_proto(const v1::GetBalanceRequest& message) {
+  return {message.account(), message.currency(), message.min_commit_index()};
+}
+
+v1::GetBalanceResponse to_proto(const BalanceAnswer& answer) {
+  v1::GetBalanceResponse message;
+  message.set_balance_minor(answer.balance_minor);
+  message.set_debit_cap_minor(answer.debit_cap_minor);
+  message.set_sequence(answer.sequence);
+  message.set_commit_index(answer.commit_index);
+  return message;
+}
+
+BalanceAnswer from_proto(const v1::GetBalanceResponse& message) {
+  return {message.balance_minor(), message.debit_cap_minor(), message.sequence(), message.commit_index()};
+}
+
+v1::GetStatusRequest to_proto(const StatusQuery& query) {
+  v1::GetStatusRequest message;
+  if (const auto* key = std::get_if<ReferenceKey>(&query.key)) {
+    auto* reference = message.mutable_reference();
+    reference->set_member(key->member);
+    reference->set_reference(key->reference);
+    if (key->created_at) reference->set_created_at(*key->created_at);
+  } else {
+    *message.mutable_transaction_id() = to_proto(std::get<EntryId>(query.key));
+  }
+  message.set_include_receipt(query.include_receipt);
+  message.set_min_commit_index(query.min_commit_index);
+  return message;
+}
+
+StatusQuery from_proto(const v1::GetStatusRequest& message) {
+  StatusQuery query{.include_receipt = message.include_receipt(),
+                    .min_commit_index = message.min_commit_index()};
+  if (message.has_reference()) {
+    const auto& reference = message.reference();
+    ReferenceKey key{reference.member(), reference.reference()};
+    if (reference.has_created_at()) key.created_at = reference.created_at();
+    query.key = std::move(key);
+  } else if (message.has_transaction_id()) {
+    query.key = from_proto(message.transaction_id());
+  } else {
+    throw_error(ErrorCode::invalid_argument, "status request has neither transaction_id nor reference");
+  }
+  return query;
+}
+
+// TransferStatus and GetStatusResponse::Status number their values alike.
+static_assert(static_cast<int>(TransferStatus::expired) == v1::GetStatusResponse::Status_MAX);
+
+v1::GetStatusResponse to_proto(const StatusAnswer& answer) {
+  v1::GetStatusResponse message;
+  message.set_status(static_cast<v1::GetStatusResponse::Status>(answer.status));
+  if (answer.id) *message.mutable_transaction_id() = to_proto(*answer.id);
+  if (answer.receipt) *message.mutable_receipt() = to_proto(*answer.receipt);
+  message.set_commit_index(answer.commit_index);
+  return message;
+}
+
+StatusAnswer from_proto(const v1::GetStatusResponse& message) {
+  if (!v1::GetStatusResponse::Status_IsValid(message.status())) {
+    throw_error(ErrorCode::invalid_argument, "unknown status {}", static_cast<int>(message.status()));
+  }
+  StatusAnswer answer{.status = static_cast<TransferStatus>(message.status()),
+                      .commit_index = message.commit_index()};
+  if (message.has_transaction_id()) answer.id = from_proto(message.transaction_id());
+  if (message.has_receipt()) answer.receipt = from_proto(message.receipt());
+  return answer;
+}
+
+v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {
+  v1::GetReplicaStatusResponse message;
+  message.set_replica_id(status.id);
+  message.set_role(status.role);
+  message.set_term(status.term);
+  if (status.leader != no_replica) message.set_leader_id(status.leader);
+  message.set_last_index(status.last_index);
+  message.set_last_checkpoint_index(status.last_checkpoint_index);
+  message.set_durable_index(status.durable_index);
+  message.set_commit_index(status.commit_index);
+  message.set_configuration_number(status.configuration_number);
+  message.set_trace_event_count(status.trace_event_count);
+  message.set_is_healthy(status.is_healthy);
+  message.set_health_detail(status.health_detail);
+  return message;
+}
+
+ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message) {
+  return {.id = parse_replica_id(message.replica_id()),
+          .role = message.role(),
+          .term = message.term(),
+          .leader = message.has_leader_id() ? parse_replica_id(message.leader_id()) : no_replica,
+          .last_index = message.last_index(),
+          .last_checkpoint_index = message.last_checkpoint_index(),
+          .durable_index = message.durable_index(),
+          .commit_index = message.commit_index(),
+          .configuration_number = message.configuration_number(),
+          .trace_event_count = message.trace_event_count(),
+          .is_healthy = message.is_healthy(),
+          .health_detail = message.health_detail()};
+}
+
+}  // namespace lemark

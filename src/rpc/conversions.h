@@ -1,0 +1,44 @@
+#pragma once
+
+// Conversions between the protobuf messages of the API and the C++ types.
+// Each from_proto takes untrusted input and throws Error(invalid_argument) if it is malformed.
+
+#include <grpcpp/support/status.h>
+
+#include "api/requests.h"
+#include "lemark/v1/ledger.pb.h"
+
+namespace lemark {
+
+// The gRPC message limit of both sides. It holds the largest batch, and a separate receipt for each transfer.
+constexpr int max_rpc_message_bytes = 8 << 20;
+
+grpc::Status to_grpc_status(const Error& error);
+// Requires a status other than OK. Timeouts and transport failures become `unavailable`.
+Error from_grpc_status(const grpc::Status& status);
+
+v1::TransactionId to_proto(EntryId id);
+EntryId from_proto(const v1::TransactionId& message);
+v1::Certificate to_proto(const CommitCertificate& certificate);
+CommitCertificate from_proto(const v1::Certificate& message);
+v1::ReceiptRange to_proto(const ReceiptRange& range);
+ReceiptRange from_proto(const v1::ReceiptRange& message);
+
+// The caller sets and reads request_id.
+v1::SubmitResponse to_proto(const SubmitUpdate& update);
+SubmitUpdate from_proto(const v1::SubmitResponse& message);
+
+v1::GetBalanceRequest to_proto(const BalanceQuery& query);
+BalanceQuery from_proto(const v1::GetBalanceRequest& message);
+v1::GetBalanceResponse to_proto(const BalanceAnswer& answer);
+BalanceAnswer from_proto(const v1::GetBalanceResponse& message);
+
+v1::GetStatusRequest to_proto(const StatusQuery& query);
+StatusQuery from_proto(const v1::GetStatusRequest& message);
+v1::GetStatusResponse to_proto(const StatusAnswer& answer);
+StatusAnswer from_proto(const v1::GetStatusResponse& message);
+
+v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status);
+ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message);
+
+}  // namespace lemark

@@ -1,0 +1,39 @@
+#pragma once
+
+// Options that several commands share. A command keeps them in a shared_ptr that its callback captures.
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <filesystem>
+#include <string>
+
+#include "receipt/receipt.h"
+
+namespace lemark {
+
+// Where a command finds the ledger and its own key.
+struct ConnectionOptions {
+  std::filesystem::path directory;    // Holds genesis.toml and keys/<party>.pem.
+  std::filesystem::path config_path;  // TOML with `genesis`, `key` and `name`; paths are relative to it.
+  double timeout_seconds = 30;
+
+  Duration get_timeout() const;
+};
+
+struct Identity {
+  std::string name;
+  SigningKey key;
+};
+
+// Adds --directory and --config, of which exactly one is required, and --timeout.
+void add_connection_options(CLI::App& command, ConnectionOptions& options);
+void add_json_option(CLI::App& command, bool& use_json);
+// Returns the command `name` that groups subcommands, such as `receipt`, and adds it on first use.
+CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::string& description);
+
+ConfigurationHistory load_history(const ConnectionOptions& options);
+// With --directory, loads the key of `default_party`. With --config, loads the identity that it names.
+Identity load_identity(const ConnectionOptions& options, std::string_view default_party);
+
+}  // namespace lemark
