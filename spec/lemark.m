@@ -1,0 +1,1018 @@
+-- The Lemark consensus protocol.
+--
+-- Rumur model-checks this file, and the build generates the trace validator from it.
+--
+-- One rule is one trace event. A rule reads and writes only replicas[self], except that:
+--   was_*          functions read `history` and say that a consumed message was really sent;
+--   record_*       procedures write `history`, and assert the promises with constant work per event;
+--   is_explored_*  functions restrict the model checker's search and do not apply to traces.
+--
+-- An entry is identified by (term, index), and entries compare in that order. Entry (0, 0) is the
+-- genesis checkpoint. The data directory is untrusted, so a restart empties the log, and reading the
+-- log back takes the same steps as receiving it from a peer.
+
+const
+  REPLICA_COUNT: 3;
+  MAX_TERM: 2;
+  MAX_INDEX: 2;
+  MAX_ROOT: 0;
+  MAX_NONCE: 1;
+  MAX_RESTART_COUNT: 0;
+  ENABLE_UNSIGNED_TAILS: false;
+  ENABLE_SIGNER_LOSS: false;
+  ENABLE_SNAPSHOTS: false;
+  ENABLE_READS: false;
+
+  NO_REPLICA: REPLICA_COUNT;
+  ALL_REPLICAS: (1 << REPLICA_COUNT) - 1;
+
+type
+  Replica: 0 .. REPLICA_COUNT - 1;
+  OptionalReplica: 0 .. NO_REPLICA;
+  ReplicaSet: 0 .. ALL_REPLICAS;
+  Term: 0 .. MAX_TERM;
+  Index: 0 .. MAX_INDEX;
+  Root: 0 .. MAX_ROOT;
+  Nonce: 0 .. MAX_NONCE;
+  Role: enum { FOLLOWER, CANDIDATE, LEADER };
+  Status: enum { UNKNOWN, PENDING, COMMITTED, INVALID };
+  BarrierPhase: enum { IDLE, WAITING, FINISHED };
+
+  -- The promises in the signer directory.
+  SignerState: record
+    term: Term;
+    vote: OptionalReplica;
+    mark_term: Term;      -- The checkpoint that the replica must hold before it votes or answers.
+    mark_index: Index;
+    signed_term: Term;    -- The highest checkpoint that it may have co-signed. Never lowered.
+    signed_index: Index;
+  end;
+
+  -- The entries of one term in a log. last_index is 0 if the log has none.
+  TermRun: record
+    first_index: Index;
+    last_index: Index;
+    previous_term: Term;
+  end;
+
+  ReplicaState: record
+    role: Role;
+    voters: ReplicaSet;
+    signer: SignerState;        -- In memory.
+    saved_signer: SignerState;  -- On disk.
+    is_signer_lost: boolean;
+    nonce: Nonce;               -- While the signer state is lost: the nonce, and its entry once found.
+    nonce_term: Term;
+    nonce_index: Index;
+
+    base_index: Index;          -- The log starts at this snapshot.
+    runs: array [Term] of TermRun;
+    checkpoints: array [Index] of record term: Term; root: Root; end;
+    last_term: Term;
+    last_index: Index;
+    checkpoint_term: Term;      -- The last checkpoint entry.
+    checkpoint_index: Index;
+    durable_term: Term;
+    durable_index: Index;
+    commit_term: Term;
+    commit_index: Index;
+
+    barrier_phase: BarrierPhase;
+    barrier_nonce: Nonce;
+    barrier_responders: ReplicaSet;
+  end;
+
+  History: record
+    voters: ReplicaSet;
+    -- Signed votes by term, candidate and the index of the candidate's last checkpoint.
+    ballots: array [Term] of array [Replica] of array [Index] of record
+      checkpoint_term: Term;
+      voters: ReplicaSet;
+    end;
+    -- Each term's entries follow its base, so these records form the tree of all logs.
+    terms: array [Term] of record
+      has_leader: boolean;
+      base_term: Term;
+      base_index: Index;
+      last_index: Index;
+    end;
+    proposals: array [Term] of array [Index] of record
+      is_proposed: boolean;
+      root: Root;
+      signers: ReplicaSet;
+    end;
+    nonce_entries: array [Term] of array [Index] of record
+      requesters: ReplicaSet;
+      nonce: Nonce;
+    end;
+    -- The highest checkpoint that a majority has co-signed, whether or not any replica knows it.
+    certified_term: Term;
+    certified_index: Index;
+    -- Each replica's latest read barrier, and the first answer of each peer to it.
+    barriers: array [Replica] of record
+      nonce: Nonce;
+      certified_term: Term;
+      certified_index: Index;
+      responders: ReplicaSet;
+      answers: array [Replica] of record term: Term; index: Index; end;
+    end;
+    restart_count: 0 .. MAX_RESTART_COUNT;
+  end;
+
+var
+  replicas: array [Replica] of ReplicaState;
+  history: History;
+
+----------------------------------------------------------------------------------------------------
+-- Pure functions
+----------------------------------------------------------------------------------------------------
+
+function is_at_least(term: Term; index: Index; other_term: Term; other_index: Index): boolean;
+begin
+  return term > other_term | (term = other_term & index >= other_index);
+end;
+
+function contains_replica(members: ReplicaSet; replica: Replica): boolean;
+begin
+  return ((members >> replica) & 1) = 1;
+end;
+
+function count_replicas(members: ReplicaSet): OptionalReplica;
+var
+  count: OptionalReplica;
+  remaining: ReplicaSet;
+begin
+  count := 0;
+  remaining := members;
+  while remaining != 0 do
+    remaining := remaining & (remaining - 1);
+    count := count + 1;
+  end;
+  return count;
+end;
+
+function contains_majority(members: ReplicaSet; voters: ReplicaSet): boolean;
+begin
+  return 2 * count_replicas(members & voters) > count_replicas(voters);
+end;
+
+----------------------------------------------------------------------------------------------------
+-- The state of one replica
+----------------------------------------------------------------------------------------------------
+
+function holds_entry(self: Replica; term: Term; index: Index): boolean;
+begin
+  return (term = 0) = (index = 0)
+    & replicas[self].runs[term].first_index <= index
+    & index <= replicas[self].runs[term].last_index;
+end;
+
+function holds_checkpoint(self: Replica; term: Term; index: Index): boolean;
+begin
+  return holds_entry(self, term, index) & replicas[self].checkpoints[index].term = term;
+end;
+
+function reaches_mark(self: Replica; term: Term; index: Index): boolean;
+begin
+  return is_at_least(term, index, replicas[self].signer.mark_term, replicas[self].signer.mark_index);
+end;
+
+-- A recovering replica does not vote, stand, co-sign or answer.
+function is_recovering(self: Replica): boolean;
+begin
+  return replicas[self].is_signer_lost
+    | !reaches_mark(self, replicas[self].durable_term, replicas[self].durable_index);
+end;
+
+-- An entry is invalid once the committed log has another term at its index, or a later term before it.
+function get_entry_status(self: Replica; term: Term; index: Index): Status;
+begin
+  if index <= replicas[self].commit_index then
+    return holds_entry(self, term, index) ? COMMITTED : INVALID;
+  elsif replicas[self].commit_term > term then
+    return INVALID;
+  end;
+  return holds_entry(self, term, index) ? PENDING : UNKNOWN;
+end;
+
+procedure extend_log(self: Replica; term: Term; last_index: Index; is_checkpoint: boolean; root: Root);
+begin
+  if term != replicas[self].last_term then
+    replicas[self].runs[term].first_index := replicas[self].last_index + 1;
+    replicas[self].runs[term].previous_term := replicas[self].last_term;
+  end;
+  replicas[self].runs[term].last_index := last_index;
+  replicas[self].last_term := term;
+  replicas[self].last_index := last_index;
+  if is_checkpoint then
+    replicas[self].checkpoints[last_index].term := term;
+    replicas[self].checkpoints[last_index].root := root;
+    replicas[self].checkpoint_term := term;
+    replicas[self].checkpoint_index := last_index;
+  end;
+end;
+
+-- Drops the entries after the checkpoint (term, index).
+procedure cut_log(self: Replica; term: Term; index: Index);
+var
+  dropped_term: Term;
+begin
+  while replicas[self].last_term != term do
+    dropped_term := replicas[self].last_term;
+    replicas[self].last_term := replicas[self].runs[dropped_term].previous_term;
+    clear replicas[self].runs[dropped_term];
+  end;
+  replicas[self].runs[term].last_index := index;
+  replicas[self].last_index := index;
+  replicas[self].checkpoint_term := term;
+  replicas[self].checkpoint_index := index;
+  if replicas[self].durable_index > index then
+    replicas[self].durable_term := term;
+    replicas[self].durable_index := index;
+  end;
+end;
+
+-- Replaces the log by the committed, durable checkpoint (term, index).
+procedure reset_log(self: Replica; term: Term; index: Index; root: Root);
+begin
+  clear replicas[self].runs;
+  clear replicas[self].checkpoints;
+  replicas[self].base_index := index;
+  replicas[self].runs[term].first_index := index;
+  replicas[self].last_term := term;
+  extend_log(self, term, index, true, root);
+  replicas[self].durable_term := term;
+  replicas[self].durable_index := index;
+  replicas[self].commit_term := term;
+  replicas[self].commit_index := index;
+end;
+
+procedure reset_volatile_state(self: Replica);
+begin
+  replicas[self].role := FOLLOWER;
+  replicas[self].barrier_phase := IDLE;
+  replicas[self].barrier_responders := 0;
+end;
+
+procedure set_mark(self: Replica; term: Term; index: Index);
+begin
+  replicas[self].signer.mark_term := term;
+  replicas[self].signer.mark_index := index;
+  if is_at_least(term, index, replicas[self].signer.signed_term, replicas[self].signer.signed_index) then
+    replicas[self].signer.signed_term := term;
+    replicas[self].signer.signed_index := index;
+  end;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- History: what was sent
+----------------------------------------------------------------------------------------------------
+
+-- Whether the log that ends with (last_term, last_index) contains the entry (term, index).
+function was_entry_in_log(term: Term; index: Index; last_term: Term; last_index: Index): boolean;
+var
+  run_term: Term;
+  run_last_index: Index;
+begin
+  run_term := last_term;
+  run_last_index := last_index;
+  while run_term > term do
+    run_last_index := history.terms[run_term].base_index;
+    run_term := history.terms[run_term].base_term;
+  end;
+  return run_term = term & index <= run_last_index & (term = 0 | index > history.terms[term].base_index);
+end;
+
+function was_committed(term: Term; index: Index): boolean;
+begin
+  return was_entry_in_log(term, index, history.certified_term, history.certified_index);
+end;
+
+function was_voted(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
+                   voters: ReplicaSet): boolean;
+begin
+  return history.ballots[term][candidate][checkpoint_index].checkpoint_term = checkpoint_term
+    & (history.ballots[term][candidate][checkpoint_index].voters & voters) = voters;
+end;
+
+-- A candidate's own vote is its request.
+function was_vote_requested(term: Term; candidate: Replica; checkpoint_term: Term;
+                            checkpoint_index: Index): boolean;
+begin
+  return was_voted(term, candidate, checkpoint_term, checkpoint_index, 1 << candidate);
+end;
+
+function was_proposed(term: Term; index: Index; root: Root): boolean;
+begin
+  return history.proposals[term][index].is_proposed & history.proposals[term][index].root = root;
+end;
+
+function was_appended(term: Term; previous_term: Term; first_index: Index; last_index: Index;
+                      is_checkpoint: boolean; root: Root): boolean;
+begin
+  return history.terms[term].has_leader
+    & first_index > history.terms[term].base_index
+    & last_index <= history.terms[term].last_index
+    & previous_term = (first_index = history.terms[term].base_index + 1 ? history.terms[term].base_term : term)
+    & (is_checkpoint ? was_proposed(term, last_index, root) : !history.proposals[term][last_index].is_proposed);
+end;
+
+function was_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
+begin
+  return (history.proposals[term][index].signers & signers) = signers;
+end;
+
+function was_certified(term: Term; index: Index): boolean;
+begin
+  return (term = 0 & index = 0) | contains_majority(history.proposals[term][index].signers, history.voters);
+end;
+
+-- Whether the leader of leader_term was elected with a log that lacks the entry (term, index).
+function was_superseded(term: Term; index: Index; leader_term: Term): boolean;
+begin
+  return history.terms[leader_term].has_leader
+    & !was_entry_in_log(term, index, history.terms[leader_term].base_term, history.terms[leader_term].base_index);
+end;
+
+function was_nonce_appended(requester: Replica; nonce: Nonce; term: Term; index: Index): boolean;
+begin
+  return contains_replica(history.nonce_entries[term][index].requesters, requester)
+    & history.nonce_entries[term][index].nonce = nonce;
+end;
+
+function was_barrier_answered(requester: Replica; responder: Replica; nonce: Nonce; term: Term;
+                              index: Index): boolean;
+begin
+  return history.barriers[requester].nonce = nonce
+    & contains_replica(history.barriers[requester].responders, responder)
+    & is_at_least(term, index, history.barriers[requester].answers[responder].term,
+                  history.barriers[requester].answers[responder].index);
+end;
+
+----------------------------------------------------------------------------------------------------
+-- History: recording, with the promises in incremental form
+----------------------------------------------------------------------------------------------------
+
+procedure record_configuration(voters: ReplicaSet);
+begin
+  assert history.voters = 0 | history.voters = voters "all replicas start from one configuration";
+  history.voters := voters;
+end;
+
+procedure record_restart();
+begin
+  if history.restart_count < MAX_RESTART_COUNT then
+    history.restart_count := history.restart_count + 1;
+  end;
+end;
+
+procedure record_vote(voter: Replica; term: Term; candidate: Replica; checkpoint_term: Term;
+                      checkpoint_index: Index);
+begin
+  if history.ballots[term][candidate][checkpoint_index].checkpoint_term != checkpoint_term then
+    history.ballots[term][candidate][checkpoint_index].checkpoint_term := checkpoint_term;
+    history.ballots[term][candidate][checkpoint_index].voters := 0;
+  end;
+  history.ballots[term][candidate][checkpoint_index].voters :=
+    history.ballots[term][candidate][checkpoint_index].voters | (1 << voter);
+end;
+
+procedure record_leader(term: Term; base_term: Term; base_index: Index);
+begin
+  assert !history.terms[term].has_leader "P2: a term has one leader";
+  assert history.certified_term >= term
+    | was_entry_in_log(history.certified_term, history.certified_index, base_term, base_index)
+    "P1: a new leader holds every certified entry";
+  history.terms[term].has_leader := true;
+  history.terms[term].base_term := base_term;
+  history.terms[term].base_index := base_index;
+  history.terms[term].last_index := base_index;
+end;
+
+procedure record_frame(term: Term; last_index: Index; is_checkpoint: boolean; root: Root);
+begin
+  history.terms[term].last_index := last_index;
+  if is_checkpoint then
+    history.proposals[term][last_index].is_proposed := true;
+    history.proposals[term][last_index].root := root;
+  end;
+end;
+
+procedure record_nonce(requester: Replica; nonce: Nonce; term: Term; index: Index);
+begin
+  history.nonce_entries[term][index].requesters := 1 << requester;
+  history.nonce_entries[term][index].nonce := nonce;
+end;
+
+-- Commit is the existence of a certificate, so it is derived here from the emitted co-signatures.
+procedure record_cosignature(signer: Replica; term: Term; index: Index; root: Root);
+begin
+  assert was_proposed(term, index, root) "P5: a co-signed root is the one that the leader proposed";
+  history.proposals[term][index].signers := history.proposals[term][index].signers | (1 << signer);
+  if was_certified(term, index) then
+    if is_at_least(term, index, history.certified_term, history.certified_index) then
+      assert was_entry_in_log(history.certified_term, history.certified_index, term, index)
+        "P2: a certified checkpoint extends the previous one";
+      history.certified_term := term;
+      history.certified_index := index;
+    else
+      assert was_committed(term, index) "P2: a late certificate is a prefix of the latest one";
+    end;
+  end;
+end;
+
+procedure record_barrier(requester: Replica; nonce: Nonce);
+begin
+  clear history.barriers[requester];
+  history.barriers[requester].nonce := nonce;
+  history.barriers[requester].certified_term := history.certified_term;
+  history.barriers[requester].certified_index := history.certified_index;
+end;
+
+procedure record_barrier_answer(responder: Replica; requester: Replica; nonce: Nonce; term: Term; index: Index);
+begin
+  if history.barriers[requester].nonce = nonce
+    & !contains_replica(history.barriers[requester].responders, responder) then
+    history.barriers[requester].responders := history.barriers[requester].responders | (1 << responder);
+    history.barriers[requester].answers[responder].term := term;
+    history.barriers[requester].answers[responder].index := index;
+  end;
+end;
+
+procedure record_read(reader: Replica; commit_index: Index);
+begin
+  assert commit_index >= history.barriers[reader].certified_index
+    "P3: a read sees every entry that was certified before its barrier started";
+end;
+
+procedure record_status(term: Term; index: Index; status: Status);
+begin
+  assert status != COMMITTED | was_committed(term, index) "P4: an entry reported committed is committed";
+  assert status != INVALID
+    | (!was_committed(term, index) & (index <= history.certified_index | term < history.certified_term))
+    "P4: an entry reported invalid can never commit";
+end;
+
+procedure record_receipt(term: Term; index: Index; root: Root);
+begin
+  assert was_proposed(term, index, root) & was_certified(term, index) & was_committed(term, index)
+    "P1: a receipt rests on a certified checkpoint of the one history";
+end;
+
+----------------------------------------------------------------------------------------------------
+-- Bounds of the model checker's search
+----------------------------------------------------------------------------------------------------
+
+function is_explored_feature(is_enabled: boolean): boolean;
+begin
+  return is_enabled;
+end;
+
+function is_explored_restart(): boolean;
+begin
+  return history.restart_count < MAX_RESTART_COUNT;
+end;
+
+function is_explored_term(term: Term): boolean;
+begin
+  return exists replica: Replica do replicas[replica].signer.term = term end;
+end;
+
+-- A longer frame is a sequence of one-entry frames.
+function is_explored_frame(first_index: Index; last_index: Index; is_checkpoint: boolean): boolean;
+begin
+  return first_index = last_index & (is_checkpoint | ENABLE_UNSIGNED_TAILS);
+end;
+
+-- Nonces are random in the code. Here they count up, so that each is fresh.
+function is_explored_nonce(nonce: Nonce; previous_nonce: Nonce): boolean;
+begin
+  return nonce = previous_nonce + 1;
+end;
+
+function is_explored_nonce_request(requester: Replica; nonce: Nonce): boolean;
+begin
+  return nonce > 0 & nonce <= replicas[requester].nonce;
+end;
+
+function is_explored_barrier_request(requester: Replica; nonce: Nonce): boolean;
+begin
+  return replicas[requester].barrier_phase = WAITING & replicas[requester].barrier_nonce = nonce;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- Start, restart and signer state
+----------------------------------------------------------------------------------------------------
+
+startstate begin
+  clear replicas;
+  clear history;
+  history.voters := ALL_REPLICAS;
+  for replica: Replica do
+    replicas[replica].voters := ALL_REPLICAS;
+    replicas[replica].signer.vote := NO_REPLICA;
+    replicas[replica].saved_signer.vote := NO_REPLICA;
+  end;
+end;
+
+-- A process starts with intact signer state. That is the saved state, or a later one if a save was in
+-- progress. It never forgets a saved term, vote or co-signature, and has no mark that was never set.
+ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_index: Index;
+        signed_term: Term; signed_index: Index do
+  rule "restart"
+    is_explored_restart()
+    & is_explored_feature(term = replicas[self].saved_signer.term & vote = replicas[self].saved_signer.vote
+        & mark_term = replicas[self].saved_signer.mark_term & mark_index = replicas[self].saved_signer.mark_index
+        & signed_term = replicas[self].saved_signer.signed_term
+        & signed_index = replicas[self].saved_signer.signed_index & !replicas[self].is_signer_lost)
+    & term >= replicas[self].saved_signer.term
+    & (term > replicas[self].saved_signer.term | replicas[self].saved_signer.vote = NO_REPLICA
+       | vote = replicas[self].saved_signer.vote)
+    & (reaches_mark(self, mark_term, mark_index)
+       | is_at_least(mark_term, mark_index, replicas[self].saved_signer.mark_term,
+                     replicas[self].saved_signer.mark_index))
+    & is_at_least(signed_term, signed_index, replicas[self].saved_signer.signed_term,
+                  replicas[self].saved_signer.signed_index)
+    & is_at_least(signed_term, signed_index, mark_term, mark_index)
+  ==> begin
+    reset_volatile_state(self);
+    reset_log(self, 0, 0, 0);
+    replicas[self].is_signer_lost := false;
+    replicas[self].signer.term := term;
+    replicas[self].signer.vote := vote;
+    replicas[self].signer.mark_term := mark_term;
+    replicas[self].signer.mark_index := mark_index;
+    replicas[self].signer.signed_term := signed_term;
+    replicas[self].signer.signed_index := signed_index;
+    replicas[self].saved_signer := replicas[self].signer;
+    record_restart();
+  end;
+end;
+
+-- The signer state is missing or stale, found so at a process start or shown so by a peer. The replica
+-- forgets its promises and stays silent until restore_signer.
+ruleset self: Replica; nonce: Nonce; is_restart: boolean do
+  rule "lose_signer"
+    is_explored_feature(ENABLE_SIGNER_LOSS)
+    & is_explored_restart()
+    & is_explored_nonce(nonce, replicas[self].nonce)
+    & nonce != replicas[self].nonce
+  ==> begin
+    reset_volatile_state(self);
+    if is_restart then
+      reset_log(self, 0, 0, 0);
+    end;
+    clear replicas[self].signer;
+    replicas[self].signer.vote := NO_REPLICA;
+    replicas[self].saved_signer := replicas[self].signer;
+    replicas[self].signer.term := replicas[self].last_term;
+    replicas[self].is_signer_lost := true;
+    replicas[self].nonce := nonce;
+    replicas[self].nonce_term := 0;
+    replicas[self].nonce_index := 0;
+    record_restart();
+  end;
+end;
+
+-- The replica reads its voters from the genesis configuration.
+ruleset self: Replica; voters: ReplicaSet do
+  rule "load_configuration"
+    is_explored_feature(voters = ALL_REPLICAS)
+    & voters != 0
+    & replicas[self].last_index = 0
+  ==> begin
+    replicas[self].voters := voters;
+    record_configuration(voters);
+  end;
+end;
+
+-- The signer state in memory has become durable.
+ruleset self: Replica do
+  rule "save_signer"
+    !replicas[self].is_signer_lost
+  ==> begin
+    replicas[self].saved_signer := replicas[self].signer;
+  end;
+end;
+
+-- The leader's entry at `index` holds the nonce of a replica that lost its signer state.
+ruleset self: Replica; requester: Replica; nonce: Nonce; term: Term; index: Index do
+  rule "append_nonce"
+    is_explored_feature(ENABLE_SIGNER_LOSS)
+    & is_explored_nonce_request(requester, nonce)
+    & replicas[self].role = LEADER
+    & term = replicas[self].signer.term
+    & index > replicas[self].last_index
+  ==> begin
+    record_nonce(requester, nonce, term, index);
+  end;
+end;
+
+-- The replica finds its current nonce in its log.
+ruleset self: Replica; nonce: Nonce; term: Term; index: Index do
+  rule "find_nonce"
+    replicas[self].is_signer_lost
+    & nonce = replicas[self].nonce
+    & holds_entry(self, term, index)
+    & was_nonce_appended(self, nonce, term, index)
+  ==> begin
+    replicas[self].nonce_term := term;
+    replicas[self].nonce_index := index;
+  end;
+end;
+
+-- The others have certified the nonce, so no forgotten vote or co-signature can still complete a
+-- majority against this log. The replica resumes with its vote spent.
+ruleset self: Replica; term: Term; index: Index; signers: ReplicaSet do
+  rule "restore_signer"
+    replicas[self].is_signer_lost
+    & replicas[self].nonce_index > 0
+    & replicas[self].nonce_index <= index
+    & holds_entry(self, replicas[self].nonce_term, replicas[self].nonce_index)
+    & holds_checkpoint(self, term, index)
+    & index <= replicas[self].durable_index
+    & contains_majority(signers, replicas[self].voters)
+    & !contains_replica(signers, self)
+    & was_cosigned(term, index, signers)
+  ==> begin
+    replicas[self].is_signer_lost := false;
+    replicas[self].signer.vote := self;
+    set_mark(self, term, index);
+    replicas[self].saved_signer := replicas[self].signer;
+  end;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- Elections
+----------------------------------------------------------------------------------------------------
+
+-- The replica learns of a later term.
+ruleset self: Replica; term: Term do
+  rule "observe_term"
+    is_explored_term(term)
+    & term > replicas[self].signer.term
+  ==> begin
+    replicas[self].role := FOLLOWER;
+    replicas[self].signer.term := term;
+    replicas[self].signer.vote := NO_REPLICA;
+  end;
+end;
+
+-- A leader or candidate becomes a follower within its term, and keeps its vote.
+ruleset self: Replica do
+  rule "step_down"
+    replicas[self].role != FOLLOWER
+  ==> begin
+    replicas[self].role := FOLLOWER;
+  end;
+end;
+
+-- The replica stands in the next term.
+ruleset self: Replica; term: Term do
+  rule "start_election"
+    term = replicas[self].signer.term + 1
+    & replicas[self].role != LEADER
+    & !is_recovering(self)
+    & contains_replica(replicas[self].voters, self)
+  ==> begin
+    replicas[self].role := CANDIDATE;
+    replicas[self].signer.term := term;
+    replicas[self].signer.vote := self;
+  end;
+end;
+
+-- The replica gives its one vote of the term to a candidate whose last checkpoint is at least its own.
+ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index do
+  rule "grant_vote"
+    term = replicas[self].signer.term
+    & replicas[self].signer.vote = NO_REPLICA
+    & candidate != self
+    & !is_recovering(self)
+    & is_at_least(checkpoint_term, checkpoint_index, replicas[self].checkpoint_term,
+                  replicas[self].checkpoint_index)
+    & was_vote_requested(term, candidate, checkpoint_term, checkpoint_index)
+  ==> begin
+    replicas[self].signer.vote := candidate;
+  end;
+end;
+
+-- The signed vote leaves, once it is durable. A candidate's vote for itself is its request.
+ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index do
+  rule "send_vote"
+    term = replicas[self].signer.term
+    & term = replicas[self].saved_signer.term
+    & candidate = replicas[self].saved_signer.vote
+    & !is_recovering(self)
+    & is_at_least(checkpoint_term, checkpoint_index, replicas[self].checkpoint_term,
+                  replicas[self].checkpoint_index)
+    & (candidate != self
+       | (replicas[self].role = CANDIDATE & checkpoint_term = replicas[self].checkpoint_term
+          & checkpoint_index = replicas[self].checkpoint_index))
+    & is_explored_feature(candidate = self | was_vote_requested(term, candidate, checkpoint_term, checkpoint_index))
+  ==> begin
+    record_vote(self, term, candidate, checkpoint_term, checkpoint_index);
+  end;
+end;
+
+-- A majority voted for the candidate's last checkpoint. It drops its unsigned tail and leads.
+ruleset self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Index; voters: ReplicaSet do
+  rule "become_leader"
+    replicas[self].role = CANDIDATE
+    & term = replicas[self].signer.term
+    & checkpoint_term = replicas[self].checkpoint_term
+    & checkpoint_index = replicas[self].checkpoint_index
+    & contains_replica(voters, self)
+    & contains_majority(voters, replicas[self].voters)
+    & was_voted(term, self, checkpoint_term, checkpoint_index, voters)
+  ==> begin
+    replicas[self].role := LEADER;
+    cut_log(self, checkpoint_term, checkpoint_index);
+    record_leader(term, checkpoint_term, checkpoint_index);
+  end;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- The log
+----------------------------------------------------------------------------------------------------
+
+-- The leader appends a frame. A term's first frame ends with a checkpoint. `root` is 0 without one.
+ruleset self: Replica; term: Term; first_index: Index; last_index: Index; is_checkpoint: boolean;
+        root: Root do
+  rule "append_frame"
+    is_explored_frame(first_index, last_index, is_checkpoint)
+    & replicas[self].role = LEADER
+    & term = replicas[self].signer.term
+    & first_index = replicas[self].last_index + 1
+    & last_index >= first_index
+    & (is_checkpoint | (root = 0 & replicas[self].last_term = term))
+  ==> begin
+    extend_log(self, term, last_index, is_checkpoint, root);
+    record_frame(term, last_index, is_checkpoint, root);
+  end;
+end;
+
+-- A follower appends a frame that continues its log, from any peer or from its own disk. `root` is the
+-- root of its own tree.
+ruleset self: Replica; term: Term; previous_term: Term; first_index: Index; last_index: Index;
+        is_checkpoint: boolean; root: Root do
+  rule "accept_frame"
+    is_explored_frame(first_index, last_index, is_checkpoint)
+    & replicas[self].role = FOLLOWER
+    & term <= replicas[self].signer.term
+    & previous_term = replicas[self].last_term
+    & first_index = replicas[self].last_index + 1
+    & last_index >= first_index
+    & (is_checkpoint | root = 0)
+    & (term = previous_term
+       | (term > previous_term & is_checkpoint & replicas[self].last_index = replicas[self].checkpoint_index))
+    & was_appended(term, previous_term, first_index, last_index, is_checkpoint, root)
+  ==> begin
+    extend_log(self, term, last_index, is_checkpoint, root);
+  end;
+end;
+
+-- The log is on disk through (term, index).
+ruleset self: Replica; term: Term; index: Index do
+  rule "sync_log"
+    index > replicas[self].durable_index
+    & holds_entry(self, term, index)
+  ==> begin
+    replicas[self].durable_term := term;
+    replicas[self].durable_index := index;
+  end;
+end;
+
+-- The current leader's election proves that the entry after the checkpoint (term, index) never commits.
+-- That releases the replica from holding it.
+ruleset self: Replica; term: Term; index: Index; next_term: Term; next_index: Index; leader_term: Term do
+  rule "lower_mark"
+    next_index = index + 1
+    & leader_term = replicas[self].signer.term
+    & leader_term > replicas[self].signer.mark_term
+    & replicas[self].role = FOLLOWER
+    & !is_recovering(self)
+    & !reaches_mark(self, term, index)
+    & index >= replicas[self].commit_index
+    & holds_checkpoint(self, term, index)
+    & holds_entry(self, next_term, next_index)
+    & was_superseded(next_term, next_index, leader_term)
+  ==> begin
+    set_mark(self, term, index);
+  end;
+end;
+
+-- A follower drops the entries after the checkpoint (term, index), never a committed one. It goes below
+-- its mark only if it is recovering anyway, or has a certificate beyond the mark to recover to.
+ruleset self: Replica; term: Term; index: Index; certified_term: Term; certified_index: Index do
+  rule "truncate_log"
+    replicas[self].role = FOLLOWER
+    & index < replicas[self].last_index
+    & index >= replicas[self].commit_index
+    & holds_checkpoint(self, term, index)
+    & ((reaches_mark(self, term, index)
+        & is_at_least(term, index, replicas[self].saved_signer.mark_term, replicas[self].saved_signer.mark_index))
+       | is_recovering(self)
+       | (reaches_mark(self, certified_term, certified_index) & certified_index > replicas[self].commit_index
+          & !holds_entry(self, certified_term, certified_index)))
+    & was_certified(certified_term, certified_index)
+  ==> begin
+    cut_log(self, term, index);
+  end;
+end;
+
+-- A follower replaces its log by a snapshot of a committed checkpoint that it lacks, from a peer or
+-- from its own disk.
+ruleset self: Replica; term: Term; index: Index; root: Root do
+  rule "install_snapshot"
+    is_explored_feature(ENABLE_SNAPSHOTS)
+    & replicas[self].role = FOLLOWER
+    & term <= replicas[self].signer.term
+    & index > replicas[self].commit_index
+    & !holds_entry(self, term, index)
+    & was_proposed(term, index, root)
+    & was_committed(term, index)
+  ==> begin
+    reset_log(self, term, index, root);
+  end;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- Co-signatures and commit
+----------------------------------------------------------------------------------------------------
+
+-- The replica promises to hold a durable checkpoint of its current term.
+ruleset self: Replica; term: Term; index: Index do
+  rule "raise_mark"
+    term = replicas[self].signer.term
+    & !is_recovering(self)
+    & holds_checkpoint(self, term, index)
+    & index <= replicas[self].durable_index
+    & !is_at_least(replicas[self].signer.mark_term, replicas[self].signer.mark_index, term, index)
+  ==> begin
+    set_mark(self, term, index);
+  end;
+end;
+
+-- The co-signature leaves, after the log and then the mark are durable.
+ruleset self: Replica; term: Term; index: Index; root: Root do
+  rule "cosign_checkpoint"
+    term = replicas[self].signer.term
+    & term > 0
+    & !is_recovering(self)
+    & index > replicas[self].commit_index
+    & holds_checkpoint(self, term, index)
+    & root = replicas[self].checkpoints[index].root
+    & index <= replicas[self].durable_index
+    & is_at_least(replicas[self].saved_signer.mark_term, replicas[self].saved_signer.mark_index, term, index)
+  ==> begin
+    record_cosignature(self, term, index, root);
+  end;
+end;
+
+-- The replica has a certificate for a checkpoint of its own log.
+ruleset self: Replica; term: Term; index: Index; root: Root; signers: ReplicaSet do
+  rule "advance_commit"
+    index > replicas[self].commit_index
+    & holds_checkpoint(self, term, index)
+    & root = replicas[self].checkpoints[index].root
+    & contains_majority(signers, replicas[self].voters)
+    & was_proposed(term, index, root)
+    & was_cosigned(term, index, signers)
+  ==> begin
+    replicas[self].commit_term := term;
+    replicas[self].commit_index := index;
+    if replicas[self].barrier_phase = FINISHED then
+      replicas[self].barrier_phase := IDLE;
+    end;
+  end;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- Reads and answers to clients
+----------------------------------------------------------------------------------------------------
+
+-- The replica asks its peers, with a fresh nonce, for the highest checkpoint that each has co-signed.
+ruleset self: Replica; nonce: Nonce do
+  rule "start_barrier"
+    is_explored_feature(ENABLE_READS)
+    & is_explored_nonce(nonce, replicas[self].barrier_nonce)
+    & nonce != replicas[self].barrier_nonce
+    & !is_recovering(self)
+  ==> begin
+    replicas[self].barrier_phase := WAITING;
+    replicas[self].barrier_nonce := nonce;
+    replicas[self].barrier_responders := 0;
+    record_barrier(self, nonce);
+  end;
+end;
+
+-- A replica, the requester included, answers a barrier.
+ruleset self: Replica; requester: Replica; nonce: Nonce; term: Term; index: Index do
+  rule "answer_barrier"
+    is_explored_barrier_request(requester, nonce)
+    & !is_recovering(self)
+    & term = replicas[self].signer.signed_term
+    & index = replicas[self].signer.signed_index
+  ==> begin
+    record_barrier_answer(self, requester, nonce, term, index);
+  end;
+end;
+
+-- The requester's commit has reached a responder's answer.
+ruleset self: Replica; responder: Replica; nonce: Nonce; term: Term; index: Index do
+  rule "confirm_barrier"
+    replicas[self].barrier_phase = WAITING
+    & nonce = replicas[self].barrier_nonce
+    & !contains_replica(replicas[self].barrier_responders, responder)
+    & is_at_least(replicas[self].commit_term, replicas[self].commit_index, term, index)
+    & was_barrier_answered(self, responder, nonce, term, index)
+  ==> begin
+    replicas[self].barrier_responders := replicas[self].barrier_responders | (1 << responder);
+  end;
+end;
+
+-- A majority has confirmed the barrier, so the committed state is fresh enough for its reads.
+ruleset self: Replica; commit_index: Index do
+  rule "finish_barrier"
+    replicas[self].barrier_phase = WAITING
+    & commit_index = replicas[self].commit_index
+    & contains_majority(replicas[self].barrier_responders, replicas[self].voters)
+  ==> begin
+    replicas[self].barrier_phase := FINISHED;
+    replicas[self].barrier_responders := 0;
+    record_read(self, commit_index);
+  end;
+end;
+
+-- The replica answers a read from its committed state.
+ruleset self: Replica; commit_index: Index do
+  rule "answer_read"
+    replicas[self].barrier_phase = FINISHED
+    & commit_index = replicas[self].commit_index
+    & !is_recovering(self)
+  ==> begin
+    record_read(self, commit_index);
+  end;
+end;
+
+-- The replica reports the status of a transaction ID. Only a final status needs no barrier. Before its
+-- snapshot, the replica's term history is checked against the global history alone.
+ruleset self: Replica; term: Term; index: Index; status: Status do
+  rule "answer_status"
+    is_explored_feature(ENABLE_READS & index >= replicas[self].base_index)
+    & !is_recovering(self)
+    & (index < replicas[self].base_index
+       ? (status = COMMITTED | status = INVALID)
+       : status = get_entry_status(self, term, index))
+    & (status = COMMITTED | status = INVALID | replicas[self].barrier_phase = FINISHED)
+  ==> begin
+    record_status(term, index, status);
+  end;
+end;
+
+-- The replica issues receipts for entries through last_index, under its latest certificate.
+ruleset self: Replica; last_index: Index; term: Term; index: Index; root: Root do
+  rule "issue_receipts"
+    !is_recovering(self)
+    & index > 0
+    & last_index <= index
+    & term = replicas[self].commit_term
+    & index = replicas[self].commit_index
+    & root = replicas[self].checkpoints[index].root
+  ==> begin
+    record_receipt(term, index, root);
+  end;
+end;
+
+-- The replica refuses a peer's message. Nothing changes.
+ruleset self: Replica do
+  rule "reject_message"
+    true
+  ==> begin
+  end;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- Invariants
+----------------------------------------------------------------------------------------------------
+
+invariant "P1: every leader holds the certified entries of earlier terms"
+  forall term: Term do
+    history.terms[term].has_leader & term > history.certified_term ->
+      was_entry_in_log(history.certified_term, history.certified_index, history.terms[term].base_term,
+                       history.terms[term].base_index)
+  end;
+
+invariant "P1, P8: a signer of the latest certificate holds it on disk, or is recovering"
+  forall replica: Replica do
+    contains_replica(history.proposals[history.certified_term][history.certified_index].signers, replica) ->
+      is_recovering(replica)
+      | was_entry_in_log(history.certified_term, history.certified_index, replicas[replica].durable_term,
+                         replicas[replica].durable_index)
+  end;
+
+invariant "P2: every committed log is a prefix of the certified history"
+  forall replica: Replica do
+    was_committed(replicas[replica].commit_term, replicas[replica].commit_index)
+    & holds_entry(replica, replicas[replica].commit_term, replicas[replica].commit_index)
+  end;
