@@ -132,9 +132,20 @@ begin
   return term > other_term | (term = other_term & index >= other_index);
 end;
 
+-- Rumur reads & and | as bitwise only if the left operand's type is not a named range, hence "+ 0".
+function intersect_sets(left: ReplicaSet; right: ReplicaSet): ReplicaSet;
+begin
+  return (left + 0) & right;
+end;
+
+function add_replica(members: ReplicaSet; replica: Replica): ReplicaSet;
+begin
+  return (members + 0) | (1 << replica);
+end;
+
 function contains_replica(members: ReplicaSet; replica: Replica): boolean;
 begin
-  return ((members >> replica) & 1) = 1;
+  return intersect_sets(members, 1 << replica) != 0;
 end;
 
 function count_replicas(members: ReplicaSet): OptionalReplica;
@@ -145,7 +156,7 @@ begin
   count := 0;
   remaining := members;
   while remaining != 0 do
-    remaining := remaining & (remaining - 1);
+    remaining := intersect_sets(remaining, remaining - 1);
     count := count + 1;
   end;
   return count;
@@ -153,7 +164,7 @@ end;
 
 function contains_majority(members: ReplicaSet; voters: ReplicaSet): boolean;
 begin
-  return 2 * count_replicas(members & voters) > count_replicas(voters);
+  return 2 * count_replicas(intersect_sets(members, voters)) > count_replicas(voters);
 end;
 
 ----------------------------------------------------------------------------------------------------
@@ -292,7 +303,7 @@ function was_voted(term: Term; candidate: Replica; checkpoint_term: Term; checkp
                    voters: ReplicaSet): boolean;
 begin
   return history.ballots[term][candidate][checkpoint_index].checkpoint_term = checkpoint_term
-    & (history.ballots[term][candidate][checkpoint_index].voters & voters) = voters;
+    & intersect_sets(history.ballots[term][candidate][checkpoint_index].voters, voters) = voters;
 end;
 
 -- A candidate's own vote is its request.
@@ -319,7 +330,7 @@ end;
 
 function was_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
 begin
-  return (history.proposals[term][index].signers & signers) = signers;
+  return intersect_sets(history.proposals[term][index].signers, signers) = signers;
 end;
 
 function was_certified(term: Term; index: Index): boolean;
@@ -374,7 +385,7 @@ begin
     history.ballots[term][candidate][checkpoint_index].voters := 0;
   end;
   history.ballots[term][candidate][checkpoint_index].voters :=
-    history.ballots[term][candidate][checkpoint_index].voters | (1 << voter);
+    add_replica(history.ballots[term][candidate][checkpoint_index].voters, voter);
 end;
 
 procedure record_leader(term: Term; base_term: Term; base_index: Index);
@@ -408,7 +419,7 @@ end;
 procedure record_cosignature(signer: Replica; term: Term; index: Index; root: Root);
 begin
   assert was_proposed(term, index, root) "P5: a co-signed root is the one that the leader proposed";
-  history.proposals[term][index].signers := history.proposals[term][index].signers | (1 << signer);
+  history.proposals[term][index].signers := add_replica(history.proposals[term][index].signers, signer);
   if was_certified(term, index) then
     if is_at_least(term, index, history.certified_term, history.certified_index) then
       assert was_entry_in_log(history.certified_term, history.certified_index, term, index)
@@ -433,7 +444,7 @@ procedure record_barrier_answer(responder: Replica; requester: Replica; nonce: N
 begin
   if history.barriers[requester].nonce = nonce
     & !contains_replica(history.barriers[requester].responders, responder) then
-    history.barriers[requester].responders := history.barriers[requester].responders | (1 << responder);
+    history.barriers[requester].responders := add_replica(history.barriers[requester].responders, responder);
     history.barriers[requester].answers[responder].term := term;
     history.barriers[requester].answers[responder].index := index;
   end;
@@ -927,7 +938,7 @@ ruleset self: Replica; responder: Replica; nonce: Nonce; term: Term; index: Inde
     & is_at_least(replicas[self].commit_term, replicas[self].commit_index, term, index)
     & was_barrier_answered(self, responder, nonce, term, index)
   ==> begin
-    replicas[self].barrier_responders := replicas[self].barrier_responders | (1 << responder);
+    replicas[self].barrier_responders := add_replica(replicas[self].barrier_responders, responder);
   end;
 end;
 
