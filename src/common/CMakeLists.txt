@@ -1,1 +1,2 @@
-lemark_add_library(common fmt::fmt Threads::Threads)
+lemark_add_library(common fmt::fmt Threads::Threads PkgConfig::Sodium absl::strings absl::time
+                   tomlplusplus::tomlplusplus)

@@ -11,6 +11,7 @@
 //   std::variant         u8 alternative index, then the value
 //   struct               the members that its static tie_fields(self) lists, in that order
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 #include <optional>
@@ -32,12 +33,35 @@ concept RecordField = requires(Value& value) {
   Value::tie_fields(value);
 };
 
-// Appends encoded values to `output`, which must outlive the writer.
-class ByteWriter {
+// An output on the stack, for an encoding whose size has a known bound.
+template <size_t Capacity>
+class FixedBuffer {
  public:
-  explicit ByteWriter(Bytes& output) : output_(output) {}
+  void append_bytes(ByteView bytes) {
+    LEMARK_CHECK(bytes.size() <= Capacity - size_, "encoding exceeds capacity {}", Capacity);
+    std::copy_n(bytes.data(), bytes.size(), bytes_.data() + size_);
+    size_ += bytes.size();
+  }
+  ByteView get_view() const { return {bytes_.data(), size_}; }
 
-  void write_raw(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
+ private:
+  size_t size_ = 0;
+  std::array<uint8_t, Capacity> bytes_;
+};
+
+// Appends encoded values to `output`, a Bytes or FixedBuffer that must outlive the writer.
+template <typename Output>
+class BasicByteWriter {
+ public:
+  explicit BasicByteWriter(Output& output) : output_(output) {}
+
+  void write_raw(ByteView bytes) {
+    if constexpr (std::is_same_v<Output, Bytes>) {
+      output_.insert(output_.end(), bytes.begin(), bytes.end());
+    } else {
+      output_.append_bytes(bytes);
+    }
+  }
 
   template <typename... Values>
   void write_fields(const Values&... values) {
@@ -87,8 +111,9 @@ class ByteWriter {
     std::apply([this](const auto&... fields) { this->write_fields(fields...); }, Value::tie_fields(value));
   }
 
-  Bytes& output_;
+  Output& output_;
 };
+using ByteWriter = BasicByteWriter<Bytes>;
 
 // Decodes untrusted input. Every method throws Error(invalid_argument) on malformed data.
 // Decoded views point into the input. The caller checks the range of decoded enums.

@@ -29,6 +29,7 @@ constexpr bool contains_majority(ReplicaSet set, ReplicaSet voters) {
 
 // Microseconds since the Unix epoch.
 using Timestamp = uint64_t;
+constexpr Timestamp max_timestamp = 253'402'300'799'999'999;  // The end of the year 9999.
 using Duration = std::chrono::microseconds;
 
 // The position of an entry, ordered by (term, index). As text, "term.index" is a transaction ID.

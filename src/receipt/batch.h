@@ -90,6 +90,11 @@ using SharedBatch = std::shared_ptr<const SignedBatch>;
 // Throws Error(invalid_argument) if a field breaks a syntax or size limit.
 void validate_transfer(const Transfer& transfer);
 Digest compute_transfer_digest(const TransferFields& fields);
+// The message that a member signs.
+Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t transfer_count,
+                             const Digest& root);
+Digest compute_signature_commitment(const PublicKey& public_key, uint32_t transfer_count, const Digest& root,
+                                    const Signature& signature);
 
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
                        std::span<const Transfer> transfers);

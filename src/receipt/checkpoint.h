@@ -49,4 +49,11 @@ ReplicaSet verify_commit_certificate(const Configuration& configuration,
 // The C2SP signed note: the checkpoint text, an empty line, and one line per co-signer.
 std::string format_signed_note(const Configuration& configuration, const CommitCertificate& certificate);
 
+// Parses the checkpoint of a signed note for `origin`, without its signatures.
+Checkpoint parse_note_checkpoint(std::string_view origin, std::string_view note);
+// Returns the note's signatures by replicas of `configuration`, unverified and one per replica. Lines
+// of other keys, such as witnesses, are ignored.
+std::vector<ReplicaSignature> parse_note_signatures(const Configuration& configuration,
+                                                    std::string_view note);
+
 }  // namespace lemark

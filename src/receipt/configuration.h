@@ -20,6 +20,7 @@ struct ReplicaRecord {
   std::string client_address;  // host:port
   bool is_voter = true;        // False for a learner.
 
+  bool operator==(const ReplicaRecord&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.site, self.key_name, self.public_key, self.peer_address,
                     self.client_address, self.is_voter);
@@ -30,6 +31,7 @@ struct DebitCap {
   std::string currency;
   uint64_t amount_minor = 0;
 
+  bool operator==(const DebitCap&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.currency, self.amount_minor); }
 };
 
@@ -40,6 +42,7 @@ struct MemberRecord {
   bool is_suspended = false;
   std::vector<DebitCap> debit_caps;  // One per settlement account.
 
+  bool operator==(const MemberRecord&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.name, self.bic, self.public_key, self.is_suspended, self.debit_caps);
   }
@@ -50,6 +53,7 @@ struct PartyRecord {
   std::string name;
   PublicKey public_key{};
 
+  bool operator==(const PartyRecord&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.name, self.public_key); }
 };
 
@@ -57,6 +61,7 @@ struct CurrencyRecord {
   std::string code;
   uint8_t minor_digits = 2;
 
+  bool operator==(const CurrencyRecord&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.code, self.minor_digits); }
 };
 
@@ -81,6 +86,7 @@ struct Configuration {
   const CurrencyRecord* find_currency(std::string_view code) const;
   ReplicaSet get_voters() const;
 
+  bool operator==(const Configuration&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.origin, self.number, self.rules_version, self.duplicate_window_seconds,
                     self.currencies, self.replicas, self.members, self.governor_threshold, self.governors,
@@ -92,8 +98,25 @@ struct Configuration {
 void validate_configuration(const Configuration& configuration);
 Digest compute_configuration_digest(const Configuration& configuration);
 
+// The name of a member, governor, auditor, operator, validator or site: 1 to 32 letters, digits, '.',
+// '_' or '-', starting with a letter or digit. `field_name` is for the error message.
+void validate_party_name(std::string_view field_name, std::string_view name);
+// Three upper-case letters.
+void validate_currency_code(std::string_view code);
+
 Configuration load_genesis(const std::filesystem::path& path);
+// `source_name` is for error messages.
+Configuration parse_genesis(std::string_view text, std::string_view source_name = "genesis.toml");
 std::string format_genesis(const Configuration& genesis);
+
+// The signed-note key ID and verifier key, "name+<key ID in hex>+<base64 of 0x01 and the public key>".
+using KeyId = std::array<uint8_t, 4>;
+KeyId compute_key_id(const ReplicaRecord& replica);
+std::string format_verifier_key(const ReplicaRecord& replica);
+// Sets key_name and public_key of `replica`.
+void parse_verifier_key(std::string_view text, ReplicaRecord& replica);
+// The conventional key name, "<origin>/rN".
+std::string format_key_name(std::string_view origin, ReplicaId id);
 
 std::string format_replica_name(ReplicaId id);
 ReplicaId parse_replica_name(std::string_view name);

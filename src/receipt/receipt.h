@@ -41,6 +41,11 @@ struct VerifiedReceipt {
   CommitCertificate certificate;
 };
 
+constexpr size_t max_receipt_bytes = size_t{16} << 20;
+
+// Verifies a signed note offline, as verify_receipt does for the note inside a receipt.
+CommitCertificate verify_signed_note(const ConfigurationHistory& history, std::string_view note);
+
 // Verifies a tlog-proof file offline. Throws an Error that says what is wrong.
 VerifiedReceipt verify_receipt(const ConfigurationHistory& history, std::string_view receipt_text);
 

@@ -1,0 +1,88 @@
+#include "common/text.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/time/time.h>
+#include <sodium.h>
+
+#include <charconv>
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_quoted_bytes = 80;
+
+}  // namespace
+
+std::string to_hex(ByteView bytes) {
+  std::string text(bytes.size() * 2, '\0');
+  sodium_bin2hex(text.data(), text.size() + 1, bytes.data(), bytes.size());
+  return text;
+}
+
+Bytes parse_hex(std::string_view text) {
+  if (text.empty()) return {};
+  Bytes bytes(text.size() / 2 + 1);
+  size_t size = 0;
+  if (sodium_hex2bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, &size, nullptr) != 0) {
+    throw_error(ErrorCode::invalid_argument, "{} is not hexadecimal bytes", quote_text(text));
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+std::string to_base64(ByteView bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL) - 1, '\0');
+  sodium_bin2base64(text.data(), text.size() + 1, bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
+  return text;
+}
+
+Bytes parse_base64(std::string_view text) {
+  if (text.empty()) return {};
+  Bytes bytes(text.size());
+  size_t size = 0;
+  // libsodium 1.0.18 decodes bytes above 0x7f as '/', so they are excluded first.
+  if (!is_printable_ascii(text) ||
+      sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(), nullptr, &size, nullptr,
+                        sodium_base64_VARIANT_ORIGINAL) != 0) {
+    throw_error(ErrorCode::invalid_argument, "{} is not base64", quote_text(text));
+  }
+  bytes.resize(size);
+  return bytes;
+}
+
+uint64_t parse_decimal(std::string_view field_name, std::string_view text) {
+  uint64_t value = 0;
+  const char* text_end = text.data() + text.size();
+  const auto [parsed_end, status] = std::from_chars(text.data(), text_end, value);
+  if (status != std::errc() || parsed_end != text_end || (text.size() > 1 && text.front() == '0')) {
+    throw_error(ErrorCode::invalid_argument, "{} {} is not a 64-bit decimal number without leading zeros",
+                field_name, quote_text(text));
+  }
+  return value;
+}
+
+std::string format_timestamp(Timestamp timestamp) {
+  const absl::Time time =
+      absl::UnixEpoch() + absl::Seconds(timestamp / 1'000'000) + absl::Microseconds(timestamp % 1'000'000);
+  return absl::FormatTime("%Y-%m-%d%ET%H:%M:%E6SZ", time, absl::UTCTimeZone());
+}
+
+Timestamp parse_timestamp(std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
+    throw_error(ErrorCode::invalid_argument, "time {} is not RFC 3339, such as 2027-01-31T09:30:00Z",
+                quote_text(text));
+  }
+  const int64_t microseconds = absl::ToUnixMicros(time);
+  if (microseconds < 0 || static_cast<Timestamp>(microseconds) > max_timestamp) {
+    throw_error(ErrorCode::invalid_argument, "time {} is outside the years 1970 to 9999", quote_text(text));
+  }
+  return static_cast<Timestamp>(microseconds);
+}
+
+std::string quote_text(std::string_view text) {
+  return fmt::format("\"{}\"{}", absl::CHexEscape(std::string(text.substr(0, max_quoted_bytes))),
+                     text.size() > max_quoted_bytes ? "..." : "");
+}
+
+}  // namespace lemark

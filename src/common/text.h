@@ -1,0 +1,53 @@
+#pragma once
+
+// Text forms of bytes, integers and times. Parsers throw Error(invalid_argument).
+
+#include <algorithm>
+#include <string>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "common/error.h"
+#include "common/types.h"
+
+namespace lemark {
+
+std::string to_hex(ByteView bytes);
+Bytes parse_hex(std::string_view text);
+
+// RFC 4648 base64 with padding. Only the canonical encoding parses.
+std::string to_base64(ByteView bytes);
+Bytes parse_base64(std::string_view text);
+
+// Copies `bytes` into a fixed-size Array, such as a Digest. `field_name` is for the error message.
+template <typename Array>
+Array to_byte_array(std::string_view field_name, ByteView bytes) {
+  Array array;
+  if (bytes.size() != array.size()) {
+    throw_error(ErrorCode::invalid_argument, "{} has {} bytes, expected {}", field_name, bytes.size(),
+                array.size());
+  }
+  std::ranges::copy(bytes, array.begin());
+  return array;
+}
+
+// Digits only, without a sign or leading zeros. `field_name` is for the error message.
+uint64_t parse_decimal(std::string_view field_name, std::string_view text);
+
+// RFC 3339 in UTC, with six fractional digits.
+std::string format_timestamp(Timestamp timestamp);
+// RFC 3339 with any UTC offset, from 1970 to 9999. Digits beyond microseconds are dropped.
+Timestamp parse_timestamp(std::string_view text);
+
+inline bool is_printable_ascii(std::string_view text) {
+  // No early exit, so that the loop vectorizes.
+  unsigned invalid_count = 0;
+  for (const char character : text)
+    invalid_count += static_cast<uint8_t>(character - ' ') > '~' - ' ' ? 1 : 0;
+  return invalid_count == 0;
+}
+
+// Quotes untrusted text for a message: escapes control characters and truncates long text.
+std::string quote_text(std::string_view text);
+
+}  // namespace lemark

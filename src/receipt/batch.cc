@@ -1,0 +1,173 @@
+#include "receipt/batch.h"
+
+#include "common/codec.h"
+#include "common/text.h"
+#include "receipt/configuration.h"
+#include "receipt/merkle.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint8_t batch_version = 1;
+constexpr std::string_view transfer_tag = "lemark/transfer/v1";
+constexpr std::string_view batch_tag = "lemark/batch/v1";
+constexpr std::string_view signature_tag = "lemark/signature/v1";
+// Bounds the encoding of a transfer without its payload, since a string has at most 256 bytes.
+constexpr size_t max_encoded_fields_bytes = 1536;
+
+void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes) {
+  if (text.empty() || text.size() > max_bytes || !is_printable_ascii(text)) {
+    throw_error(ErrorCode::invalid_argument, "{} {} must have 1 to {} printable ASCII characters", field_name,
+                quote_text(text), max_bytes);
+  }
+}
+
+void validate_transfer_count(size_t transfer_count) {
+  if (transfer_count == 0 || transfer_count > max_batch_transfer_count) {
+    throw_error(ErrorCode::invalid_argument, "batch has {} transfers, expected 1 to {}", transfer_count,
+                max_batch_transfer_count);
+  }
+}
+
+uint32_t get_transfer_count(const SignedBatch& batch) { return static_cast<uint32_t>(batch.items.size()); }
+
+BatchItem make_batch_item(std::string_view member, const Transfer& transfer) {
+  const TransferFields fields{member,
+                              transfer.operation,
+                              transfer.reference,
+                              transfer.created_at,
+                              transfer.debtor_account,
+                              transfer.creditor_account,
+                              transfer.amount_minor,
+                              transfer.currency,
+                              compute_sha256({transfer.payload})};
+  return {fields, transfer.payload, compute_transfer_digest(fields)};
+}
+
+// Fills every member except signature_commitment.
+std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
+  if (encoded.size() > max_batch_bytes) {
+    throw_error(ErrorCode::invalid_argument, "batch has {} bytes, the limit is {}", encoded.size(),
+                max_batch_bytes);
+  }
+  auto batch = std::make_shared<SignedBatch>();
+  batch->encoded = std::move(encoded);
+  ByteReader reader(batch->encoded.get_view());
+  if (const auto version = reader.read_value<uint8_t>(); version != batch_version) {
+    throw_error(ErrorCode::invalid_argument, "batch version is {}, expected {}", version, batch_version);
+  }
+  uint32_t transfer_count = 0;
+  reader.read_fields(batch->member, batch->public_key, batch->signature, transfer_count);
+  validate_party_name("member", batch->member);
+  validate_transfer_count(transfer_count);
+
+  std::array<Digest, max_batch_transfer_count> digests;
+  batch->items.reserve(transfer_count);
+  for (uint32_t offset = 0; offset < transfer_count; ++offset) {
+    const auto transfer = reader.read_value<Transfer>();
+    validate_transfer(transfer);
+    digests[offset] = batch->items.emplace_back(make_batch_item(batch->member, transfer)).transfer_digest;
+  }
+  reader.expect_end();
+  batch->root = compute_merkle_root(std::span(digests).first(transfer_count));
+  return batch;
+}
+
+}  // namespace
+
+std::string_view get_account_owner(std::string_view account_name) {
+  return account_name.substr(0, account_name.find('/'));
+}
+
+void validate_transfer(const Transfer& transfer) {
+  validate_text_field("reference", transfer.reference, max_reference_bytes);
+  validate_text_field("debtor_account", transfer.debtor_account, max_account_name_bytes);
+  validate_currency_code(transfer.currency);
+  if (transfer.operation == Operation::transfer) {
+    validate_text_field("creditor_account", transfer.creditor_account, max_account_name_bytes);
+  } else if (transfer.operation != Operation::open_account &&
+             transfer.operation != Operation::close_statement) {
+    throw_error(ErrorCode::invalid_argument, "unknown operation {}",
+                static_cast<unsigned>(transfer.operation));
+  } else if (!transfer.creditor_account.empty() || transfer.amount_minor != 0) {
+    throw_error(ErrorCode::invalid_argument,
+                "operation {} requires an empty creditor_account and amount_minor 0",
+                static_cast<unsigned>(transfer.operation));
+  }
+  if (transfer.amount_minor > max_amount_minor) {
+    throw_error(ErrorCode::invalid_argument, "amount_minor {} exceeds {}", transfer.amount_minor,
+                max_amount_minor);
+  }
+  if (transfer.created_at > max_timestamp) {
+    throw_error(ErrorCode::invalid_argument, "created_at {} is after the year 9999", transfer.created_at);
+  }
+  if (transfer.payload.size() > max_payload_bytes) {
+    throw_error(ErrorCode::invalid_argument, "payload has {} bytes, the limit is {}", transfer.payload.size(),
+                max_payload_bytes);
+  }
+}
+
+Digest compute_transfer_digest(const TransferFields& fields) {
+  FixedBuffer<max_encoded_fields_bytes> buffer;
+  BasicByteWriter(buffer).write_fields(transfer_tag, fields);
+  return hash_leaf(buffer.get_view());
+}
+
+Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t transfer_count,
+                             const Digest& root) {
+  FixedBuffer<max_encoded_fields_bytes> buffer;
+  BasicByteWriter(buffer).write_fields(batch_tag, origin, member, transfer_count, root);
+  return to_bytes(buffer.get_view());
+}
+
+Digest compute_signature_commitment(const PublicKey& public_key, uint32_t transfer_count, const Digest& root,
+                                    const Signature& signature) {
+  FixedBuffer<max_encoded_fields_bytes> buffer;
+  BasicByteWriter(buffer).write_fields(signature_tag, public_key, transfer_count, root, signature);
+  return compute_sha256({buffer.get_view()});
+}
+
+SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
+                       std::span<const Transfer> transfers) {
+  validate_party_name("member", member);
+  validate_transfer_count(transfers.size());
+  size_t size_bound = max_encoded_fields_bytes;
+  for (const Transfer& transfer : transfers) {
+    validate_transfer(transfer);
+    size_bound += sizeof(Transfer) + transfer.reference.size() + transfer.debtor_account.size() +
+                  transfer.creditor_account.size() + transfer.payload.size();
+  }
+  const auto buffer = std::make_shared<Bytes>();
+  buffer->reserve(size_bound);
+  ByteWriter writer(*buffer);
+  writer.write_fields(batch_version, member, key.get_public_key());
+  const size_t signature_offset = buffer->size();
+  writer.write_fields(Signature{}, static_cast<uint32_t>(transfers.size()));
+  for (const Transfer& transfer : transfers) writer.write_fields(transfer);
+
+  // The signature covers the root, so it is filled in after decoding.
+  const auto batch = decode_batch(SharedBytes(buffer, *buffer));
+  const uint32_t transfer_count = get_transfer_count(*batch);
+  batch->signature = key.sign_message(encode_batch_statement(origin, member, transfer_count, batch->root));
+  std::ranges::copy(batch->signature, buffer->data() + signature_offset);
+  batch->signature_commitment =
+      compute_signature_commitment(batch->public_key, transfer_count, batch->root, batch->signature);
+  return batch;
+}
+
+SharedBatch parse_batch(SharedBytes encoded) {
+  const auto batch = decode_batch(std::move(encoded));
+  batch->signature_commitment = compute_signature_commitment(batch->public_key, get_transfer_count(*batch),
+                                                             batch->root, batch->signature);
+  return batch;
+}
+
+void verify_batch_signature(std::string_view origin, const SignedBatch& batch) {
+  const Bytes statement = encode_batch_statement(origin, batch.member, get_transfer_count(batch), batch.root);
+  if (!is_signature_valid(batch.public_key, statement, batch.signature)) {
+    throw_error(ErrorCode::bad_signature, "the batch signature of member {} does not verify for origin {}",
+                batch.member, origin);
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,98 @@
+#include "receipt/receipt.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "common/text.h"
+#include "receipt/line_reader.h"
+
+namespace lemark {
+namespace {
+
+constexpr std::string_view receipt_header = "c2sp.org/tlog-proof@v1";
+
+std::vector<Digest> hash_leaves(const LeafList& leaves) {
+  std::vector<Digest> leaf_hashes(leaves.size());
+  for (size_t offset = 0; offset < leaves.size(); ++offset)
+    leaf_hashes[offset] = hash_leaf(leaves.get_leaf(offset));
+  return leaf_hashes;
+}
+
+// Undoes what editors and mail programs do to a text file: a byte order mark, CRLF line ends, and
+// missing or extra newlines at the end.
+std::string normalize_text_file(std::string_view text) {
+  constexpr std::string_view byte_order_mark = "\ufeff";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  text = text.substr(0, text.find_last_not_of("\r\n") + 1);
+  return absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}}) + "\n";
+}
+
+}  // namespace
+
+std::vector<Digest> verify_receipt_range(const ReceiptRange& range) {
+  if (!range.certificate) throw_error(ErrorCode::bad_signature, "receipt range has no certificate");
+  std::vector<Digest> leaf_hashes = hash_leaves(range.leaves);
+  const Checkpoint& checkpoint = range.certificate->checkpoint;
+  verify_range(leaf_hashes, range.first_index, checkpoint.get_tree_size(), range.range_proof,
+               checkpoint.root);
+  return leaf_hashes;
+}
+
+std::string format_receipt(const Configuration& configuration, const ReceiptRange& range, LogIndex index) {
+  const MerkleProof proof =
+      expand_inclusion_proof(hash_leaves(range.leaves), range.first_index,
+                             range.certificate->checkpoint.get_tree_size(), range.range_proof, index);
+  std::string text = fmt::format("{}\nextra {}\nindex {}\n", receipt_header,
+                                 to_base64(range.leaves.get_leaf(index - range.first_index)), index);
+  for (const Digest& hash : proof) text += to_base64(hash) + "\n";
+  return text + "\n" + format_signed_note(configuration, *range.certificate);
+}
+
+ConfigurationHistory::ConfigurationHistory(Configuration genesis)
+    : configurations_{std::make_shared<const Configuration>(std::move(genesis))} {}
+
+const Configuration* ConfigurationHistory::find_configuration(uint64_t number) const {
+  return number < configurations_.size() ? configurations_[number].get() : nullptr;
+}
+
+const Configuration& ConfigurationHistory::get_latest() const { return *configurations_.back(); }
+
+CommitCertificate verify_signed_note(const ConfigurationHistory& history, std::string_view note) {
+  const Checkpoint checkpoint = parse_note_checkpoint(history.get_latest().origin, note);
+  const Configuration* configuration = history.find_configuration(checkpoint.configuration_number);
+  if (configuration == nullptr) {
+    throw_error(ErrorCode::not_found,
+                "checkpoint names configuration {}, but the history ends at {}; `lemark history export` "
+                "writes a newer one",
+                checkpoint.configuration_number, history.get_latest().number);
+  }
+  CommitCertificate certificate{checkpoint, parse_note_signatures(*configuration, note)};
+  verify_commit_certificate(*configuration, certificate);
+  return certificate;
+}
+
+VerifiedReceipt verify_receipt(const ConfigurationHistory& history, std::string_view receipt_text) {
+  if (receipt_text.size() > max_receipt_bytes) {
+    throw_error(ErrorCode::invalid_argument, "receipt has {} bytes, the limit is {}", receipt_text.size(),
+                max_receipt_bytes);
+  }
+  const std::string text = normalize_text_file(receipt_text);
+  LineReader reader(text);
+  reader.expect_line("receipt header", receipt_header);
+  VerifiedReceipt receipt;
+  receipt.leaf = parse_base64(reader.read_line("extra", "extra "));
+  const LogIndex index = parse_decimal("index", reader.read_line("index", "index "));
+  MerkleProof proof;
+  for (auto line = reader.read_line("proof"); !line.empty(); line = reader.read_line("proof")) {
+    proof.push_back(to_byte_array<Digest>("proof hash", parse_base64(line)));
+  }
+  receipt.certificate = verify_signed_note(history, reader.get_remaining());
+  const Checkpoint& checkpoint = receipt.certificate.checkpoint;
+  verify_inclusion(hash_leaf(receipt.leaf), index, checkpoint.get_tree_size(), proof, checkpoint.root);
+  if (const EntryId id = parse_leaf(receipt.leaf).id; id.index != index || id.term > checkpoint.id.term) {
+    throw_error(ErrorCode::bad_signature, "leaf has ID {}, but is at index {} under a checkpoint of term {}",
+                format_transaction_id(id), index, checkpoint.id.term);
+  }
+  return receipt;
+}
+
+}  // namespace lemark
