@@ -1,0 +1,120 @@
+#include "rpc/credentials.h"
+
+#include <absl/synchronization/mutex.h>
+#include <grpc/grpc_security.h>
+
+#include <map>
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+constexpr int initial_reconnect_backoff_ms = 100;
+constexpr int max_reconnect_backoff_ms = 200;
+// gRPC uses GRPC_ARG_MIN_RECONNECT_BACKOFF_MS as the timeout of one connection attempt.
+constexpr int connect_timeout_ms = 5000;
+constexpr int keepalive_interval_ms = 10'000;
+constexpr int keepalive_timeout_ms = 10'000;
+constexpr size_t max_cached_certificate_count = 4096;
+
+}  // namespace
+
+void configure_grpc_runtime() {
+  // Debian's Abseil enables a deadlock detector that serialises every mutex operation.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
+}
+
+std::shared_ptr<grpc::Channel> create_pinned_channel(const std::string& address, const PublicKey& server_key,
+                                                     const SigningKey& own_key) {
+  configure_grpc_runtime();
+  const TlsIdentity identity = create_party_identity(own_key);
+  const grpc::SslCredentialsOptions options{.pem_root_certs = create_trust_anchor(server_key),
+                                            .pem_private_key = identity.private_key_pem,
+                                            .pem_cert_chain = identity.certificate_pem};
+  grpc::ChannelArguments arguments;
+  arguments.SetSslTargetNameOverride(std::string(tls_server_name));
+  arguments.SetMaxReceiveMessageSize(max_response_bytes);
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, initial_reconnect_backoff_ms);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, max_reconnect_backoff_ms);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, connect_timeout_ms);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, keepalive_timeout_ms);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  return grpc::CreateCustomChannel(address, grpc::SslCredentials(options), arguments);
+}
+
+std::shared_ptr<grpc::Channel> create_replica_channel(const ReplicaRecord& replica,
+                                                      const SigningKey& own_key) {
+  return create_pinned_channel(replica.client_address, replica.public_key, own_key);
+}
+
+ReloadableServerCredentials::ReloadableServerCredentials(TlsIdentity identity)
+    : new_identity_(std::move(identity)) {}
+
+void ReloadableServerCredentials::replace_identity(TlsIdentity identity) {
+  const std::scoped_lock lock(mutex_);
+  new_identity_ = std::move(identity);
+}
+
+std::optional<TlsIdentity> ReloadableServerCredentials::take_new_identity() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(new_identity_, std::nullopt);
+}
+
+void ReloadableServerCredentials::SetAuthMetadataProcessor(
+    const std::shared_ptr<grpc::AuthMetadataProcessor>& processor) {
+  LEMARK_CHECK(processor == nullptr, "metadata processors are not supported");
+}
+
+int ReloadableServerCredentials::AddPortToServer(const std::string& address, grpc_server* server) {
+  // gRPC calls this before each handshake.
+  const auto fetch_identity = [](void* self, grpc_ssl_server_certificate_config** config) {
+    const auto identity = static_cast<ReloadableServerCredentials*>(self)->take_new_identity();
+    if (!identity) return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_UNCHANGED;
+    const grpc_ssl_pem_key_cert_pair pair{identity->private_key_pem.c_str(),
+                                          identity->certificate_pem.c_str()};
+    // gRPC requires a root here, but uses only its name, as the issuer to request from clients.
+    const TlsIdentity sample_party = create_party_identity(SigningKey::generate_key());
+    *config = grpc_ssl_server_certificate_config_create(sample_party.certificate_pem.c_str(), &pair, 1);
+    return GRPC_SSL_CERTIFICATE_CONFIG_RELOAD_NEW;
+  };
+  grpc_server_credentials* credentials = grpc_ssl_server_credentials_create_with_options(
+      grpc_ssl_server_credentials_create_options_using_config_fetcher(
+          GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_BUT_DONT_VERIFY, fetch_identity, this));
+  const int port = grpc_server_add_http2_port(server, address.c_str(), credentials);
+  grpc_server_credentials_release(credentials);
+  return port;
+}
+
+void add_tls_port(grpc::ServerBuilder& builder, const std::string& address,
+                  const std::shared_ptr<ReloadableServerCredentials>& credentials) {
+  configure_grpc_runtime();
+  builder.AddListeningPort(address, credentials);
+  builder.AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIME_MS, keepalive_interval_ms);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, keepalive_timeout_ms);
+  builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+}
+
+std::optional<PublicKey> get_caller_key(const grpc::ServerContextBase& context) {
+  // Parsing a certificate costs more than the rest of a unary call.
+  thread_local std::map<std::string, std::optional<PublicKey>, std::less<>> keys_by_certificate;
+
+  const auto auth_context = context.auth_context();
+  const auto values = auth_context->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  if (values.empty()) return std::nullopt;
+  const std::string_view certificate_pem(values.front().data(), values.front().size());
+  if (const auto found = keys_by_certificate.find(certificate_pem); found != keys_by_certificate.end()) {
+    return found->second;
+  }
+  if (keys_by_certificate.size() >= max_cached_certificate_count) keys_by_certificate.clear();
+  return keys_by_certificate.emplace(certificate_pem, parse_certificate_key(certificate_pem)).first->second;
+}
+
+}  // namespace lemark

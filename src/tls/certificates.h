@@ -1,0 +1,48 @@
+#pragma once
+
+// X.509 certificates derived from the Ed25519 keys of a configuration. There is no shared CA:
+//   - A client or a peer presents a self-signed certificate that holds its Ed25519 key. The handshake
+//     proves possession of the key, and the other side looks the key up in the configuration.
+//   - A gRPC server presents a P-256 certificate that its Ed25519 key issued. The client trusts one
+//     anchor, which it builds from that public key.
+// Functions throw Error(invalid_argument) on malformed PEM input.
+
+#include <openssl/types.h>
+
+#include <chrono>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "crypto/signature.h"
+
+namespace lemark {
+
+// The DNS name in every server certificate. The issuer's key, not this name, identifies the server.
+constexpr std::string_view tls_server_name = "server.lemark.invalid";
+constexpr std::chrono::days default_server_certificate_lifetime{90};
+
+struct TlsIdentity {
+  std::string certificate_pem;
+  std::string private_key_pem;
+
+  bool operator==(const TlsIdentity&) const = default;
+};
+
+// A self-signed certificate for `key` that never expires.
+TlsIdentity create_party_identity(const SigningKey& key);
+// A new P-256 key with a certificate from `issuer_key` that expires after `lifetime`.
+TlsIdentity issue_server_identity(const SigningKey& issuer_key,
+                                  std::chrono::seconds lifetime = default_server_certificate_lifetime);
+// A root certificate, in PEM, that accepts exactly the certificates that `issuer_key` issued.
+std::string create_trust_anchor(const PublicKey& issuer_key);
+
+// Returns the expiry time of the certificate. Throws Error(invalid_argument) unless `issuer_key`
+// issued it, it has not expired, and it matches the private key.
+std::chrono::sys_seconds verify_server_identity(const TlsIdentity& identity, const PublicKey& issuer_key);
+
+// Both are empty if the certificate's key is not an Ed25519 key.
+std::optional<PublicKey> get_certificate_key(const X509& certificate);
+std::optional<PublicKey> parse_certificate_key(std::string_view certificate_pem);
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_library(transport lemark_tls Boost::headers OpenSSL::SSL spdlog::spdlog)

@@ -1,0 +1,52 @@
+#include "transport/socket_address.h"
+
+#include <utility>
+// Boost 1.74's Asio needs <utility> first.
+#include <boost/asio/ip/tcp.hpp>
+#include <charconv>
+#include <random>
+
+#include "common/error.h"
+
+namespace lemark {
+
+SocketAddress parse_socket_address(std::string_view text) {
+  const size_t separator_index = text.rfind(':');
+  std::string_view host = text.substr(0, separator_index);
+  const std::string_view port_text = text.substr(separator_index + 1);
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(port_text.begin(), port_text.end(), port);
+  if (separator_index == std::string_view::npos || host.empty() || error != std::errc() ||
+      end != port_text.end() || port == 0) {
+    throw_error(ErrorCode::invalid_argument, "address '{}' is not host:port with a port from 1 to 65535",
+                text);
+  }
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return {std::string(host), port};
+}
+
+std::vector<uint16_t> find_free_ports(size_t port_count) {
+  using boost::asio::ip::tcp;
+  constexpr size_t max_attempt_count = 10'000;
+  std::random_device random_device;
+  std::uniform_int_distribution<uint16_t> draw_port(10'000, 32'767);
+  boost::asio::io_context context;
+  // The sockets stay bound until the end, so no port is returned twice.
+  std::vector<tcp::socket> sockets;
+  std::vector<uint16_t> ports;
+  for (size_t attempt = 0; attempt < max_attempt_count && ports.size() < port_count; ++attempt) {
+    tcp::socket socket(context, tcp::v4());
+    const uint16_t port = draw_port(random_device);
+    boost::system::error_code error;
+    socket.bind({boost::asio::ip::address_v4::loopback(), port}, error);
+    if (error) continue;
+    sockets.push_back(std::move(socket));
+    ports.push_back(port);
+  }
+  if (ports.size() < port_count) {
+    throw_error(ErrorCode::unavailable, "found {} free ports, expected {}", ports.size(), port_count);
+  }
+  return ports;
+}
+
+}  // namespace lemark
