@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/error.h"
+#include "rpc/conversions.h"
 
 namespace lemark {
 namespace {
@@ -34,7 +35,7 @@ std::shared_ptr<grpc::Channel> create_pinned_channel(const std::string& address,
                                             .pem_cert_chain = identity.certificate_pem};
   grpc::ChannelArguments arguments;
   arguments.SetSslTargetNameOverride(std::string(tls_server_name));
-  arguments.SetMaxReceiveMessageSize(max_response_bytes);
+  arguments.SetMaxReceiveMessageSize(max_rpc_message_bytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);

@@ -13,9 +13,6 @@
 
 namespace lemark {
 
-// The limit on a response. Servers set their own limit on requests.
-constexpr int max_response_bytes = 64 << 20;
-
 // Sets process-wide options of gRPC and Abseil. create_pinned_channel and add_tls_port call it.
 void configure_grpc_runtime();
 

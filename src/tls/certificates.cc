@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "common/error.h"
+#include "common/text.h"
 
 namespace lemark {
 namespace {
@@ -37,8 +38,6 @@ KeyPointer import_private_key(const SigningKey& key) {
 KeyPointer import_public_key(const PublicKey& key) {
   return KeyPointer(EVP_PKEY_new_raw_public_key(EVP_PKEY_ED25519, nullptr, key.data(), key.size()));
 }
-
-std::string format_key_name(const PublicKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
 
 void set_common_name(X509_NAME* name, const std::string& value) {
   const int status =
@@ -118,7 +117,7 @@ TlsIdentity issue_server_identity(const SigningKey& issuer_key, std::chrono::sec
   const KeyPointer server_key(EVP_EC_gen("P-256"));
   const CertificateFields fields{
       .subject = std::string(tls_server_name),
-      .issuer = format_key_name(issuer_key.get_public_key()),
+      .issuer = to_hex(issuer_key.get_public_key()),
       .expiry_time = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now() + lifetime),
       .extensions = {{NID_subject_alt_name, fmt::format("DNS:{}", tls_server_name)},
                      {NID_ext_key_usage, "serverAuth"}}};
@@ -127,7 +126,7 @@ TlsIdentity issue_server_identity(const SigningKey& issuer_key, std::chrono::sec
 }
 
 std::string create_trust_anchor(const PublicKey& issuer_key) {
-  const std::string name = format_key_name(issuer_key);
+  const std::string name = to_hex(issuer_key);
   const CertificateFields fields{
       .subject = name, .issuer = name, .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}}};
   // Path validation uses an anchor's name and key, never its signature (RFC 5280, section 6.1.1), so
@@ -145,7 +144,7 @@ std::chrono::sys_seconds verify_server_identity(const TlsIdentity& identity, con
   ERR_clear_error();
   if (!has_issuer) {
     throw_error(ErrorCode::invalid_argument, "the certificate was not issued by the key {}",
-                format_key_name(issuer_key));
+                to_hex(issuer_key));
   }
   if (!has_matching_key) {
     throw_error(ErrorCode::invalid_argument, "the private key does not match the certificate");

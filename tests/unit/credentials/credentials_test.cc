@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/error.h"
+#include "common/text.h"
 #include "lemark/v1/ledger.grpc.pb.h"
 #include "transport/socket_address.h"
 
@@ -16,7 +17,7 @@ class CallerRecorder : public v1::Ledger::Service {
  public:
   grpc::Status GetReplicaStatus(grpc::ServerContext* context, const v1::GetReplicaStatusRequest* /*request*/,
                                 v1::GetReplicaStatusResponse* response) override {
-    response->set_role(std::string(to_string_view(get_caller_key(*context).value())));
+    response->set_role(to_hex(get_caller_key(*context).value()));
     return grpc::Status::OK;
   }
 };
@@ -49,7 +50,7 @@ class CredentialsTest : public testing::Test {
 };
 
 TEST_F(CredentialsTest, ServerSeesCallerKey) {
-  EXPECT_EQ(call_server(server_key_.get_public_key()), to_string_view(client_key_.get_public_key()));
+  EXPECT_EQ(call_server(server_key_.get_public_key()), to_hex(client_key_.get_public_key()));
 }
 
 TEST_F(CredentialsTest, ClientRejectsOtherServerKey) {
