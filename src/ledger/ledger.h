@@ -31,19 +31,25 @@ struct AccountState {
   uint64_t sequence = 0;
 };
 
+struct LedgerState;
+
 // The deterministic state machine: accounts, references, configuration and the Merkle tree.
 // It reads no clock and is not thread-safe. Frames above the commit index can be rolled back.
 class Ledger {
  public:
   // Starts with the genesis entry. `hash_seed` keys the hash tables and affects no result.
   Ledger(const Configuration& genesis, uint64_t hash_seed);
+  Ledger(Ledger&&) noexcept;
+  Ledger& operator=(Ledger&&) noexcept;
   ~Ledger();
 
-  // Throws Error(invalid_argument), and changes nothing, if a control entry is invalid.
+  // Throws Error(invalid_argument), and changes nothing, if a control entry or the time is invalid.
   FrameOutput execute_frame(const FrameInput& input);
   // Both take the last index of a frame, at or above the commit index.
   void roll_back_to(LogIndex last_index);
   void commit_through(LogIndex commit_index);
+  // Frees the tree nodes below `tree_size`, which is at most the commit index + 1.
+  void prune_tree_below(uint64_t tree_size);
 
   // These include uncommitted entries.
   const MerkleTree& get_tree() const;
@@ -53,11 +59,12 @@ class Ledger {
   std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference) const;
 
   Timestamp get_committed_time() const;
+  // A transfer whose created_at precedes this can never execute.
+  Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  std::unique_ptr<LedgerState> state_;
 };
 
 }  // namespace lemark

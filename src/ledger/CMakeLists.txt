@@ -1,0 +1,1 @@
+lemark_add_library(ledger lemark_wire PkgConfig::Xxhash)

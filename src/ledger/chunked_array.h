@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace lemark {
+
+// An array that grows in chunks, so that no append copies more than one chunk. Only the first chunk
+// is ever reallocated.
+template <typename Element>
+class ChunkedArray {
+ public:
+  Element& operator[](size_t index) { return chunks_[index / chunk_size][index % chunk_size]; }
+  const Element& operator[](size_t index) const { return chunks_[index / chunk_size][index % chunk_size]; }
+  size_t size() const { return size_; }
+
+  void append_element(const Element& element) {
+    if (size_ == chunks_.size() * chunk_size) chunks_.emplace_back().reserve(size_ == 0 ? 0 : chunk_size);
+    chunks_[size_++ / chunk_size].push_back(element);
+  }
+  void remove_last_element() { chunks_[--size_ / chunk_size].pop_back(); }
+
+ private:
+  static constexpr size_t chunk_size = 4096;
+
+  std::vector<std::vector<Element>> chunks_;
+  size_t size_ = 0;
+};
+
+}  // namespace lemark

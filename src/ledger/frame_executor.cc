@@ -1,0 +1,171 @@
+#include "ledger/frame_executor.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+// How many transfers ahead each of the two dependent cache misses of a lookup is started.
+constexpr size_t account_prefetch_distance = 4;
+constexpr size_t slot_prefetch_distance = 8;
+constexpr size_t typical_leaf_bytes = 256;
+
+Timestamp compute_window_start(Timestamp ledger_time, uint64_t window_seconds) {
+  constexpr uint64_t microseconds_per_second = 1'000'000;
+  if (window_seconds > ledger_time / microseconds_per_second) return 0;
+  return ledger_time - window_seconds * microseconds_per_second;
+}
+
+TransferResult make_retry_result(LogIndex index) {
+  return {Disposition::retry, {.detail = static_cast<int64_t>(index)}};
+}
+
+}  // namespace
+
+FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
+    : state_(state), input_(input), changes_{state.get_latest()}, output_{state.tree.get_size()} {
+  FrameBoundary& end = changes_.end;
+  if (input.ledger_time < end.ledger_time) {
+    throw_error(ErrorCode::invalid_argument, "ledger_time {} precedes the previous frame's {}",
+                input.ledger_time, end.ledger_time);
+  }
+  apply_control_entries();
+  end.ledger_time = input.ledger_time;
+  end.retention_horizon =
+      std::max(end.retention_horizon,
+               compute_window_start(input.ledger_time, get_configuration().duplicate_window_seconds));
+
+  size_t transfer_count = 0;
+  for (const SharedBatch& batch : input.batches) transfer_count += batch->items.size();
+  transfers_.reserve(transfer_count);
+  for (const SharedBatch& batch : input.batches) prepare_batch(*batch);
+}
+
+void FrameExecutor::apply_control_entries() {
+  EntryId id{input_.term, output_.first_index};
+  for (const ControlEntry& entry : input_.control_entries) {
+    changes_.end.configuration_state = apply_control_entry(changes_.end.configuration_state, entry, id);
+    ++id.index;
+  }
+}
+
+void FrameExecutor::prepare_batch(const SignedBatch& batch) {
+  const bool is_authorized = is_batch_authorized(get_configuration(), batch);
+  for (const BatchItem& item : batch.items) {
+    const TransferFields& fields = item.fields;
+    const RecordKey key = compute_identity_key(fields.member, fields.reference);
+    transfers_.push_back({&batch,
+                          &item,
+                          is_authorized,
+                          key,
+                          state_.references.hash_key(key),
+                          {state_.accounts.hash_account(fields.debtor_account, fields.currency),
+                           state_.accounts.hash_account(fields.creditor_account, fields.currency)}});
+  }
+}
+
+FrameOutput FrameExecutor::execute_entries() {
+  const size_t max_entry_count = input_.control_entries.size() + transfers_.size() + 1;
+  output_.leaves.reserve(max_entry_count, max_entry_count * typical_leaf_bytes);
+  output_.results.reserve(transfers_.size());
+  changes_.movements.reserve(transfers_.size());
+
+  for (const ControlEntry& entry : input_.control_entries) append_entry(entry.kind, ByteView(entry.body));
+  if (changes_.end.configuration_state != state_.get_latest().configuration_state) {
+    apply_configuration_to_accounts(get_configuration(), state_.accounts);
+  }
+  execute_transfers();
+  if (input_.ends_with_checkpoint) append_entry(EntryKind::checkpoint, ByteView());
+
+  if (output_.leaves.size() > 0) {
+    changes_.end.last_index = get_next_index() - 1;
+    changes_.end.account_count = state_.accounts.get_account_count();
+    changes_.end.record_count = state_.references.get_records().size();
+    state_.uncommitted.push_back(std::move(changes_));
+  }
+  return std::move(output_);
+}
+
+void FrameExecutor::execute_transfers() {
+  const size_t count = transfers_.size();
+  for (size_t step = 0; step < count + slot_prefetch_distance; ++step) {
+    if (step < count) {
+      state_.references.prefetch_slot(transfers_[step].identity_hash);
+      state_.accounts.prefetch_slot(transfers_[step].account_hashes.debtor);
+      state_.accounts.prefetch_slot(transfers_[step].account_hashes.creditor);
+    }
+    // Both offsets wrap around to values above `count` during the first steps.
+    if (const size_t offset = step - (slot_prefetch_distance - account_prefetch_distance); offset < count) {
+      state_.accounts.prefetch_account(transfers_[offset].account_hashes.debtor);
+      state_.accounts.prefetch_account(transfers_[offset].account_hashes.creditor);
+    }
+    if (const size_t offset = step - slot_prefetch_distance; offset < count) {
+      output_.results.push_back(execute_transfer(transfers_[offset]));
+    }
+  }
+}
+
+TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer) {
+  const TransferFields& fields = transfer.item->fields;
+  if (!transfer.is_authorized) return {Disposition::unauthorized};
+  if (fields.created_at < changes_.end.retention_horizon) return {Disposition::too_old};
+  if (fields.created_at > input_.ledger_time &&
+      fields.created_at - input_.ledger_time > static_cast<Timestamp>(max_clock_skew.count())) {
+    return {Disposition::in_future};
+  }
+
+  const uint64_t content_tag = get_content_tag(transfer.item->transfer_digest);
+  if (const ReferenceRecord* original = find_retained_record(transfer.identity_hash, transfer.identity_key)) {
+    if (original->content_tag == content_tag) return make_retry_result(original->index);
+    return execute_duplicate(transfer, *original);
+  }
+  store_record(transfer.identity_hash,
+               {transfer.identity_key, content_tag, get_next_index(), fields.created_at});
+  return append_transfer(transfer, execute_operation(get_configuration(), fields, transfer.account_hashes,
+                                                     state_.accounts, changes_.movements));
+}
+
+TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original) {
+  const BatchItem& item = *transfer.item;
+  const RecordKey key = get_conflict_key(item.transfer_digest);
+  const uint64_t hash = state_.references.hash_key(key);
+  if (const ReferenceRecord* conflict = find_retained_record(hash, key)) {
+    return make_retry_result(conflict->index);
+  }
+  store_record(hash, {key, get_content_tag(item.transfer_digest), get_next_index(), item.fields.created_at});
+  // Without the extension, a retry of this transfer would execute once the original has expired.
+  if (item.fields.created_at > original.created_at) {
+    original.created_at = item.fields.created_at;
+    store_record(transfer.identity_hash, original);
+  }
+  return append_transfer(transfer,
+                         {.outcome = Outcome::duplicate, .detail = static_cast<int64_t>(original.index)});
+}
+
+TransferResult FrameExecutor::append_transfer(const PreparedTransfer& transfer,
+                                              const ExecutionResult& result) {
+  append_entry(EntryKind::transfer,
+               TransferBody{transfer.item->fields, transfer.batch->signature_commitment, result});
+  return {Disposition::appended, result};
+}
+
+const ReferenceRecord* FrameExecutor::find_retained_record(uint64_t hash, const RecordKey& key) const {
+  const ReferenceRecord* record = state_.references.find_record(hash, key);
+  return record != nullptr && record->created_at >= changes_.end.retention_horizon ? record : nullptr;
+}
+
+void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {
+  if (const auto replaced = state_.references.store_record(hash, record)) {
+    changes_.replaced_records.push_back(*replaced);
+  }
+}
+
+void FrameExecutor::append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body) {
+  const ByteView leaf =
+      output_.leaves.append({kind, {input_.term, get_next_index()}, input_.ledger_time, body});
+  state_.tree.append_leaf_hash(hash_leaf(leaf));
+}
+
+}  // namespace lemark

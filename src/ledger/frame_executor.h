@@ -1,0 +1,45 @@
+#pragma once
+
+#include "ledger/ledger_state.h"
+#include "ledger/operations.h"
+
+namespace lemark {
+
+// Executes one frame on `state`. The constructor does everything that can throw, and changes nothing.
+class FrameExecutor {
+ public:
+  FrameExecutor(LedgerState& state, const FrameInput& input);
+
+  // Call once.
+  FrameOutput execute_entries();
+
+ private:
+  struct PreparedTransfer {
+    const SignedBatch* batch = nullptr;
+    const BatchItem* item = nullptr;
+    bool is_authorized = false;
+    RecordKey identity_key;
+    uint64_t identity_hash = 0;
+    AccountHashes account_hashes;
+  };
+
+  const Configuration& get_configuration() const { return changes_.end.configuration_state->configuration; }
+  void apply_control_entries();
+  void prepare_batch(const SignedBatch& batch);
+  void execute_transfers();
+  TransferResult execute_transfer(const PreparedTransfer& transfer);
+  TransferResult execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original);
+  TransferResult append_transfer(const PreparedTransfer& transfer, const ExecutionResult& result);
+  const ReferenceRecord* find_retained_record(uint64_t hash, const RecordKey& key) const;
+  void store_record(uint64_t hash, const ReferenceRecord& record);
+  void append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body);
+  LogIndex get_next_index() const { return output_.first_index + output_.leaves.size(); }
+
+  LedgerState& state_;
+  const FrameInput& input_;
+  std::vector<PreparedTransfer> transfers_;
+  FrameChanges changes_;
+  FrameOutput output_;
+};
+
+}  // namespace lemark

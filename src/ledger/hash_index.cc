@@ -1,0 +1,50 @@
+#include "ledger/hash_index.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/error.h"
+
+namespace lemark {
+
+void HashIndex::store_slot(Shard& shard, Slot slot) {
+  uint32_t offset = slot.tag & shard.mask;
+  while (shard.slots[offset].position != no_position) offset = (offset + 1) & shard.mask;
+  shard.slots[offset] = slot;
+}
+
+void HashIndex::grow_shard(Shard& shard) {
+  constexpr size_t min_slot_count = 8;
+  const size_t slot_count = std::max(min_slot_count, 2 * shard.slots.size());
+  const std::vector<Slot> old_slots = std::exchange(shard.slots, std::vector<Slot>(slot_count));
+  shard.mask = static_cast<uint32_t>(slot_count - 1);
+  for (const Slot& slot : old_slots) {
+    if (slot.position != no_position) store_slot(shard, slot);
+  }
+}
+
+void HashIndex::insert_position(uint64_t hash, uint32_t position) {
+  Shard& shard = shards_[get_shard_index(hash)];
+  if (2 * size_t{++shard.entry_count} > shard.slots.size()) grow_shard(shard);
+  store_slot(shard, {static_cast<uint32_t>(hash), position});
+}
+
+void HashIndex::erase_position(uint64_t hash, uint32_t position) {
+  Shard& shard = shards_[get_shard_index(hash)];
+  uint32_t gap = hash & shard.mask;
+  for (; shard.slots[gap].position != position; gap = (gap + 1) & shard.mask) {
+    LEMARK_CHECK(shard.slots[gap].position != no_position, "position {} is not in the index", position);
+  }
+  // Backward-shift deletion: a later slot moves into the gap if its probe sequence crosses the gap.
+  for (uint32_t offset = (gap + 1) & shard.mask; shard.slots[offset].position != no_position;
+       offset = (offset + 1) & shard.mask) {
+    if (((offset - shard.slots[offset].tag) & shard.mask) >= ((offset - gap) & shard.mask)) {
+      shard.slots[gap] = shard.slots[offset];
+      gap = offset;
+    }
+  }
+  shard.slots[gap] = {};
+  --shard.entry_count;
+}
+
+}  // namespace lemark

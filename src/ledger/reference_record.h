@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "common/types.h"
+#include "crypto/hash.h"
+
+namespace lemark {
+
+// The first 128 bits of a SHA-256 digest, as two little-endian words. Keys sort by (high, low).
+struct RecordKey {
+  uint64_t high = 0;
+  uint64_t low = 0;
+
+  auto operator<=>(const RecordKey&) const = default;
+};
+
+// One retained fact of the duplicate window. There are two kinds:
+//   identity record  keyed by (member, reference): the first transfer with that identity
+//   conflict record  keyed by a transfer digest: a transfer that was rejected as a duplicate (AM05)
+// A newer record replaces an older one with the same key.
+struct ReferenceRecord {
+  RecordKey key;
+  uint64_t content_tag = 0;  // get_content_tag of the transfer at `index`.
+  LogIndex index = 0;
+  // The record is retained while this is at or after the ledger's retention horizon. For an
+  // identity record it is the latest created_at of the original and of its duplicates.
+  Timestamp created_at = 0;
+
+  bool operator==(const ReferenceRecord&) const = default;
+};
+static_assert(sizeof(ReferenceRecord) == 40);
+
+RecordKey compute_identity_key(std::string_view member, std::string_view reference);
+RecordKey get_conflict_key(const Digest& transfer_digest);
+// Distinguishes the transfers of one identity. A member that constructs a collision between two of
+// its own transfers only gets the second treated as a retry, which moves no money.
+uint64_t get_content_tag(const Digest& transfer_digest);
+
+}  // namespace lemark

@@ -1,0 +1,212 @@
+// Frame: u8 version, then FrameContent.
+// Batches: one zstd frame that states its content size. The content is each batch with a u32 length.
+// Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if the
+// detail is not 0), both sequence numbers as varints, and a nonzero detail as a zigzag varint.
+
+#include "wire/frame.h"
+
+#include <zstd.h>
+
+#include "common/varint.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint8_t frame_version = 1;
+constexpr int compression_level = 1;
+// A batch has more than 64 bytes, so the u32 lengths add less than 1/16.
+constexpr size_t max_decompressed_bytes = max_frame_batch_bytes + max_frame_batch_bytes / 16;
+// An encoded transfer has more than 16 bytes.
+constexpr size_t max_frame_transfer_count = max_frame_batch_bytes / 16;
+// Keeps the index arithmetic on a forged header from overflowing.
+constexpr LogIndex max_first_index = LogIndex{1} << 62;
+
+constexpr unsigned outcome_shift = 3;
+constexpr unsigned disposition_mask = 0x07;
+constexpr unsigned outcome_mask = 0x0f;
+constexpr unsigned detail_flag = 0x80;
+
+ZSTD_CCtx* get_compression_context() {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  return context.get();
+}
+
+ZSTD_DCtx* get_decompression_context() {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  return context.get();
+}
+
+SharedBytes decompress_bytes(const SharedBytes& compressed) {
+  // The values that report an error or an unknown size also exceed the limit.
+  const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  if (size > max_decompressed_bytes) {
+    throw_error(ErrorCode::invalid_argument, "batches are not a zstd frame of at most {} content bytes",
+                max_decompressed_bytes);
+  }
+  const auto buffer = std::make_shared_for_overwrite<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
+  const size_t status = ZSTD_decompressDCtx(get_decompression_context(), buffer.get(), size,
+                                            compressed.data(), compressed.size());
+  if (ZSTD_isError(status) != 0) {
+    throw_error(ErrorCode::invalid_argument, "cannot decompress batches: {}", ZSTD_getErrorName(status));
+  }
+  return {buffer, ByteView(buffer.get(), status)};
+}
+
+void validate_header(const FrameHeader& header) {
+  if (header.first_index == 0 || header.first_index > max_first_index || header.entry_count == 0) {
+    throw_error(ErrorCode::invalid_argument, "frame has first_index {} and entry_count {}",
+                header.first_index, header.entry_count);
+  }
+  if (header.previous_term > header.term) {
+    throw_error(ErrorCode::invalid_argument, "frame previous_term {} exceeds term {}", header.previous_term,
+                header.term);
+  }
+}
+
+void validate_entries(const FrameContent& content) {
+  const FrameHeader& header = content.header;
+  for (const ControlEntry& entry : content.control_entries) {
+    if (entry.kind < EntryKind::term_start || entry.kind > EntryKind::configuration) {
+      throw_error(ErrorCode::invalid_argument, "control entry has kind {}", static_cast<int>(entry.kind));
+    }
+  }
+  const size_t min_entry_count = content.control_entries.size() + (content.proposal ? 1 : 0);
+  if (header.entry_count < min_entry_count || header.entry_count > min_entry_count + content.results.size()) {
+    throw_error(ErrorCode::invalid_argument,
+                "frame entry_count {} disagrees with {} non-transfer entries and {} result bytes",
+                header.entry_count, min_entry_count, content.results.size());
+  }
+  if (content.proposal && content.proposal->checkpoint.id != header.get_last_id()) {
+    throw_error(ErrorCode::invalid_argument, "frame ends at {}, but its proposal names {}",
+                format_transaction_id(header.get_last_id()),
+                format_transaction_id(content.proposal->checkpoint.id));
+  }
+}
+
+SharedFrame decode_frame(SharedBytes encoded) {
+  auto frame = std::make_shared<Frame>();
+  frame->encoded = std::move(encoded);
+  ByteReader reader(frame->encoded);
+  if (const auto version = reader.read_value<uint8_t>(); version != frame_version) {
+    throw_error(ErrorCode::invalid_argument, "frame version is {}, expected {}", version, frame_version);
+  }
+  reader.read_fields(static_cast<FrameContent&>(*frame));
+  reader.expect_end();
+  return frame;
+}
+
+TransferResult read_result(ByteReader& reader) {
+  const auto tag = reader.read_value<uint8_t>();
+  TransferResult transfer{static_cast<Disposition>(tag & disposition_mask),
+                          {static_cast<Outcome>((tag >> outcome_shift) & outcome_mask)}};
+  if (transfer.disposition > Disposition::unauthorized || transfer.result.outcome > Outcome::forbidden) {
+    throw_error(ErrorCode::invalid_argument, "unknown result tag {:#04x}", tag);
+  }
+  transfer.result.debtor_sequence = read_varint(reader);
+  transfer.result.creditor_sequence = read_varint(reader);
+  if ((tag & detail_flag) != 0) transfer.result.detail = decode_zigzag(read_varint(reader));
+  return transfer;
+}
+
+}  // namespace
+
+SharedFrame encode_frame(const FrameContent& content) {
+  constexpr size_t header_allowance_bytes = 256;
+  Bytes encoded;
+  encoded.reserve(header_allowance_bytes + content.results.size() + content.batches.size());
+  ByteWriter(encoded).write_fields(frame_version, content);
+  // Decoding makes `results` and `batches` slices of the encoding, so the frame holds them once.
+  return decode_frame(SharedBytes(std::move(encoded)));
+}
+
+SharedFrame parse_frame(SharedBytes encoded) {
+  if (encoded.size() > max_frame_bytes) {
+    throw_error(ErrorCode::invalid_argument, "frame size {} exceeds {} bytes", encoded.size(),
+                max_frame_bytes);
+  }
+  SharedFrame frame = decode_frame(std::move(encoded));
+  validate_header(frame->header);
+  validate_entries(*frame);
+  return frame;
+}
+
+SharedBytes compress_batches(std::span<const SharedBatch> batches) {
+  if (batches.empty()) return {};
+  thread_local Bytes input;
+  thread_local Bytes output;
+  input.clear();
+  for (const SharedBatch& batch : batches) ByteWriter(input).write_fields(batch->encoded);
+  output.resize(std::max(output.size(), ZSTD_compressBound(input.size())));
+  const size_t size = ZSTD_compressCCtx(get_compression_context(), output.data(), output.size(), input.data(),
+                                        input.size(), compression_level);
+  LEMARK_CHECK(ZSTD_isError(size) == 0, "zstd: {}", ZSTD_getErrorName(size));
+  return SharedBytes(to_bytes(ByteView(output).first(size)));
+}
+
+std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
+  std::vector<SharedBatch> batches;
+  if (compressed.empty()) return batches;
+  const SharedBytes content = decompress_bytes(compressed);
+  ByteReader reader(content);
+  while (!reader.get_remaining().empty()) batches.push_back(parse_batch(reader.read_value<SharedBytes>()));
+  return batches;
+}
+
+Bytes encode_results(std::span<const TransferResult> results) {
+  constexpr size_t typical_result_bytes = 7;
+  Bytes encoded;
+  encoded.reserve(results.size() * typical_result_bytes);
+  for (const auto& [disposition, result] : results) {
+    encoded.push_back(static_cast<unsigned>(disposition) |
+                      static_cast<unsigned>(result.outcome) << outcome_shift |
+                      (result.detail != 0 ? detail_flag : 0));
+    append_varint(result.debtor_sequence, encoded);
+    append_varint(result.creditor_sequence, encoded);
+    if (result.detail != 0) append_varint(encode_zigzag(result.detail), encoded);
+  }
+  return encoded;
+}
+
+std::vector<TransferResult> decode_results(ByteView encoded) {
+  std::vector<TransferResult> results;
+  ByteReader reader(encoded);
+  while (!reader.get_remaining().empty()) {
+    if (results.size() == max_frame_transfer_count) {
+      throw_error(ErrorCode::invalid_argument, "frame has more than {} results", max_frame_transfer_count);
+    }
+    results.push_back(read_result(reader));
+  }
+  return results;
+}
+
+LeafList build_frame_leaves(const Frame& frame) {
+  const FrameHeader& header = frame.header;
+  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+  LeafList leaves;
+  const auto append_entry = [&](EntryKind kind, const auto& body) {
+    leaves.append({kind, {header.term, header.first_index + leaves.size()}, header.ledger_time, body});
+  };
+
+  for (const ControlEntry& entry : frame.control_entries) append_entry(entry.kind, ByteView(entry.body));
+  size_t transfer_count = 0;
+  for (const SharedBatch& batch : decompress_batches(frame.batches)) {
+    for (const BatchItem& item : batch->items) {
+      const size_t offset = transfer_count++;
+      if (offset >= results.size() || results[offset].disposition != Disposition::appended) continue;
+      append_entry(EntryKind::transfer,
+                   TransferBody{item.fields, batch->signature_commitment, results[offset].result});
+    }
+  }
+  if (frame.proposal) append_entry(EntryKind::checkpoint, ByteView());
+
+  if (transfer_count != results.size() || leaves.size() != header.entry_count) {
+    throw_error(ErrorCode::invalid_argument,
+                "frame at index {} has {} results for {} transfers, and entry_count {} for {} entries",
+                header.first_index, results.size(), transfer_count, header.entry_count, leaves.size());
+  }
+  return leaves;
+}
+
+}  // namespace lemark
