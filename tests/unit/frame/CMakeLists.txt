@@ -1,0 +1,1 @@
+lemark_add_test(frame lemark_wire lemark_testing)

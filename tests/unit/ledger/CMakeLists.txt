@@ -1,0 +1,1 @@
+lemark_add_test(ledger lemark_ledger lemark_testing)
