@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and runs the linters and every test, also under sanitizers.
+# Tests that read public data skip unless LEMARK_TEST_DATA names its directory.
+# Usage: scripts/test.sh [release|lint|asan|tsan]...
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+# Usage: test_preset PRESET [PYTEST_ARGUMENT...]
+test_preset() {
+  build_preset "$1"
+  ctest --preset "$1" -j "$(get_job_count)"
+  # A test runs up to eight server processes, so each worker gets four cores.
+  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -n "$((($(nproc) + 3) / 4))" "${@:2}"
+}
+
+stages=("$@")
+((${#stages[@]} > 0)) || stages=(release lint asan tsan)
+install_packages
+for stage in "${stages[@]}"; do
+  start_seconds=$SECONDS
+  case "$stage" in
+    release) test_preset release ;;
+    lint)
+      build_preset release
+      scripts/lint.sh
+      ;;
+    asan | tsan) test_preset "$stage" -m sanitizer ;;
+    *)
+      echo "unknown stage '$stage'; expected release, lint, asan or tsan" >&2
+      exit 2
+      ;;
+  esac
+  echo "Stage $stage passed in $((SECONDS - start_seconds)) s"
+done
