@@ -26,9 +26,14 @@ class File {
   virtual uint64_t get_size() const = 0;
   // A value that survives renames and restarts, and differs for any copy of the file.
   virtual Bytes get_identity() const = 0;
+  // Evicts the file's clean pages from the page cache.
+  virtual void evict_cached_pages() = 0;
+  // Holds an exclusive lock until the file is closed. Throws if another process holds it.
+  virtual void acquire_lock() = 0;
 };
 
-enum class OpenMode { read_only, read_write, create_or_truncate };
+// create_private is create_or_truncate, with a new file readable only by its owner.
+enum class OpenMode { read_only, read_write, create_or_truncate, create_private };
 
 class FileSystem {
  public:
@@ -49,7 +54,13 @@ class FileSystem {
 FileSystem& get_posix_file_system();
 
 Bytes read_file(FileSystem& file_system, const std::filesystem::path& path);
-// Replaces `path` atomically and durably.
-void replace_file(FileSystem& file_system, const std::filesystem::path& path, ByteView content);
+// Throws Error(corrupt_data) if `file` ends before offset + size.
+Bytes read_file_range(const File& file, uint64_t offset, size_t size);
+// Replaces `path` atomically and durably, through the temporary file "<path>.tmp".
+void replace_file(FileSystem& file_system, const std::filesystem::path& path, ByteView content,
+                  OpenMode mode = OpenMode::create_or_truncate);
+// Durably renames the synced file `source` to `target` in the same directory.
+void publish_file(FileSystem& file_system, const std::filesystem::path& source,
+                  const std::filesystem::path& target);
 
 }  // namespace lemark

@@ -18,7 +18,8 @@ enum class Lane : uint8_t {
   pool,         // CPU work on the write path.
   history,      // Reads old data for clients and lagging peers.
   snapshot,     // Writes, receives and deletes snapshots, and compacts reference runs.
-  maintenance,  // Sealing and archiving.
+  maintenance,  // Indexes and seals committed history.
+  archive,      // Uploads, verifies and scrubs sealed segments. Its jobs can block for seconds.
 };
 
 // Each channel is a separate connection, so that frames never delay votes and heartbeats.

@@ -25,15 +25,24 @@ class LogStore {
   LogStore(FileSystem& file_system, const std::filesystem::path& directory, LogStoreOptions options);
   ~LogStore();
 
-  // Call once, before any other method. Passes the records from the frame at `first_index` on to
-  // `accept_record`, in order, and ends the log before the first record that is torn or damaged, or
-  // for which `accept_record` returns false. Everything accepted is durable on return.
+  // Call once, before any other method except restart_at. Passes the records from the frame at `first_index`
+  // on to `accept_record`, in order, and ends the log before the first record that is torn or damaged, or for
+  // which `accept_record` returns false. Everything accepted is durable on return, and the rest is moved to
+  // the subdirectory "damaged". If the log ends before `first_index` or starts after it, the next appended
+  // frame starts at `first_index`. Certificates are passed in increasing order.
   void replay_records(LogIndex first_index, const std::function<bool(const LogRecord&)>& accept_record);
 
   void append_record(const LogRecord& record);
-  // Durably removes the frames after `last_index`, which ends a frame. Keeps the highest certificate.
+  // Durably removes the frames after `last_index`, which ends a frame. Keeps the highest certificate,
+  // unless the process crashes during the call.
   void truncate_after(LogIndex last_index);
   void sync_records();
+
+  // Durably continues the log at `next_index`, which follows an installed snapshot. Keeps the older
+  // frames that a stored certificate covers, and removes all others. Idempotent until the next append.
+  void restart_at(LogIndex next_index);
+  // Removes the closed segments whose entries all precede `index`. Any thread may call it.
+  void remove_segments_below(LogIndex index);
 
   // Returns consecutive frames from the one that holds `index`: at least one, and more while their
   // size is under `max_bytes`. Sees every frame through the last sync_records.
@@ -44,5 +53,10 @@ class LogStore {
   struct State;
   std::unique_ptr<State> state_;
 };
+
+// Passes every valid record in `directory` to `visit_record`, in order, and changes no file. Frames are
+// not consecutive across a restart_at. Returns a description of each torn or damaged range.
+std::vector<std::string> scan_log_directory(FileSystem& file_system, const std::filesystem::path& directory,
+                                            const std::function<void(const LogRecord&)>& visit_record);
 
 }  // namespace lemark

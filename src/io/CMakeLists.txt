@@ -1,0 +1,1 @@
+lemark_add_library(io lemark_common PkgConfig::Xxhash)

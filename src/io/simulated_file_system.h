@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "io/file_system.h"
+
+namespace lemark {
+
+// The probability that each call of a kind throws Error(io_failure).
+struct FailureRates {
+  double read = 0;
+  double write = 0;  // Every mutating call other than a sync. A failed write_at may be partly applied.
+  double sync = 0;   // A failed sync_data discards a random part of the file's unsynced writes.
+};
+
+// File contents by path relative to the copied directory.
+struct DirectoryImage {
+  struct FileImage {
+    Bytes prefix;       // The bytes after it are zero.
+    uint64_t size = 0;  // At least prefix.size().
+  };
+  std::map<std::filesystem::path, FileImage> files;
+};
+
+// One in-memory disk. Equal seeds and calls give equal results. Preallocated space uses no memory.
+class SimulatedFileSystem final : public FileSystem {
+ public:
+  explicit SimulatedFileSystem(uint64_t seed);
+  ~SimulatedFileSystem() override;
+
+  std::shared_ptr<File> open_file(const std::filesystem::path& path, OpenMode mode) override;
+  bool has_path(const std::filesystem::path& path) const override;
+  std::vector<std::string> list_directory(const std::filesystem::path& path) const override;
+  void create_directories(const std::filesystem::path& path) override;
+  void rename_file(const std::filesystem::path& source, const std::filesystem::path& target) override;
+  void remove_file(const std::filesystem::path& path) override;
+  void sync_directory(const std::filesystem::path& path) override;
+  uint64_t get_available_bytes(const std::filesystem::path& path) const override;
+
+  // Keeps a random subset of the unsynced 512-byte sector writes, size changes and directory changes.
+  // A rename is atomic. Files that were open fail from then on. Cancels any scheduled failure.
+  void lose_power();
+
+  void set_failure_rates(FailureRates rates);
+  // After `success_count` more mutating calls, the next `failure_count` ones throw Error(io_failure).
+  // The default models a crash at that call, and (0, 0) cancels the schedule.
+  void schedule_failures(uint64_t success_count, uint64_t failure_count = UINT64_MAX);
+  // Calls `hook` before each mutating call, which has no effect if `hook` throws. `operation` is one
+  // of "create", "write", "allocate", "truncate", "sync", "rename", "remove" and "create directory".
+  using MutationHook = std::function<void(std::string_view operation, const std::filesystem::path& path)>;
+  void set_mutation_hook(MutationHook hook);
+  uint64_t get_mutating_call_count() const;
+  uint64_t get_injected_failure_count() const;
+  // A call that would raise the total of all file sizes above `capacity_bytes` throws Error(io_failure).
+  void set_capacity(uint64_t capacity_bytes);
+  uint64_t get_used_bytes() const;
+
+  // These model an operator or a hostile host. They are recursive, durable at once, and never fail.
+  DirectoryImage copy_directory(const std::filesystem::path& path) const;
+  // Replaces everything under `path`. Every restored file has a new identity.
+  void restore_directory(const std::filesystem::path& path, const DirectoryImage& image);
+  void remove_directory(const std::filesystem::path& path);
+  // Inverts the byte at `offset`, which is below the size of the existing file `path`.
+  void corrupt_byte(const std::filesystem::path& path, uint64_t offset);
+
+ private:
+  struct State;
+  class OpenFile;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace lemark

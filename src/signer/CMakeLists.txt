@@ -1,0 +1,1 @@
+lemark_add_library(signer lemark_io lemark_crypto spdlog::spdlog)

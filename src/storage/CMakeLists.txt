@@ -1,0 +1,1 @@
+lemark_add_library(storage lemark_io lemark_wire spdlog::spdlog)

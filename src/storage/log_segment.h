@@ -1,0 +1,67 @@
+#pragma once
+
+// The format of one log segment file. docs/storage.md defines the bytes.
+
+#include <optional>
+
+#include "storage/log_store.h"
+
+namespace lemark {
+
+std::string format_log_segment_name(LogIndex first_index);
+// Returns the first index of each segment in `directory`, in increasing order.
+std::vector<LogIndex> list_log_segments(const FileSystem& file_system,
+                                        const std::filesystem::path& directory);
+
+// Both append one record to `output`, whose first byte belongs at `output_offset` in the segment.
+void encode_segment_header(LogIndex segment_index, Bytes& output);
+void encode_log_record(const LogRecord& record, LogIndex segment_index, uint64_t output_offset,
+                       Bytes& output);
+
+// The file offsets of some frames of a segment, so that a read skips only a few records.
+class FrameOffsetTable {
+ public:
+  // Frames are added in file order.
+  void add_frame(LogIndex first_index, uint64_t offset);
+  void truncate_at(uint64_t offset);
+  // Returns the offset of a record at or before the frame that holds `index`.
+  uint64_t find_offset(LogIndex index) const;
+
+ private:
+  struct Entry {
+    LogIndex first_index = 0;
+    uint64_t offset = 0;
+  };
+  std::vector<Entry> entries_;
+};
+
+// Reads the records of the segment that starts at `segment_index`, from `offset` to `end_offset`.
+class LogSegmentReader {
+ public:
+  // At offset 0 it passes a valid segment header, and throws Error(corrupt_data) on an unknown version.
+  LogSegmentReader(std::shared_ptr<const File> file, LogIndex segment_index, uint64_t offset = 0,
+                   uint64_t end_offset = UINT64_MAX);
+
+  // Returns nothing, and does not advance, unless a valid record is next.
+  std::optional<LogRecord> read_record();
+  // Advances to the frame that holds `index`, reading only record headers. Adds the frames that it
+  // passes to `table`, if it is not null.
+  void skip_to_frame(LogIndex index, FrameOffsetTable* table = nullptr);
+
+  uint64_t get_offset() const { return offset_; }
+  bool is_at_end() const { return offset_ >= end_offset_; }
+  // Returns the end of the last nonzero byte from get_offset() on, or get_offset() if there is none.
+  uint64_t find_data_end() const;
+
+ private:
+  struct RecordHeader;
+  std::optional<RecordHeader> read_header() const;
+  std::optional<Bytes> read_payload(const RecordHeader& header) const;
+
+  std::shared_ptr<const File> file_;
+  LogIndex segment_index_;
+  uint64_t offset_;
+  uint64_t end_offset_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_test(io lemark_io lemark_testing)

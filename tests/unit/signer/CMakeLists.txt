@@ -1,0 +1,1 @@
+lemark_add_test(signer lemark_signer lemark_testing)

@@ -1,0 +1,117 @@
+#include "signer/signer.h"
+
+#include "testing/error_matchers.h"
+#include "testing/fault_sweep.h"
+#include "testing/temporary_directory.h"
+#include "testing/test_genesis.h"
+
+namespace lemark {
+namespace {
+
+SignerState make_state(Term term) { return {term, 2, {term, 10 * term}, {term, 10 * term + 1}}; }
+
+std::optional<SignerState> load_state(FileSystem& file_system) {
+  return Signer(file_system, "/signer").get_initial_state();
+}
+
+class SignerTest : public testing::Test {
+ protected:
+  SignerTest() {
+    spdlog::set_level(spdlog::level::off);
+    Signer::initialize_directory(file_system_, "/signer", make_replica_key(0));
+  }
+
+  SimulatedFileSystem file_system_{1};
+};
+
+TEST_F(SignerTest, StartsWithTheInitialStateOnlyAfterExplicitInitialization) {
+  EXPECT_EQ(load_state(file_system_), SignerState{});
+  EXPECT_ERROR(Signer::initialize_directory(file_system_, "/signer", make_replica_key(1)), invalid_argument,
+               "already initialized");
+  EXPECT_ERROR(Signer(file_system_, "/other"), not_found, "key.pem");
+}
+
+TEST_F(SignerTest, MissingStateStaysLostUntilSaved) {
+  file_system_.remove_file("/signer/state");
+  EXPECT_EQ(load_state(file_system_), std::nullopt);
+  EXPECT_EQ(load_state(file_system_), std::nullopt);
+  Signer(file_system_, "/signer").save_state(make_state(3));
+  EXPECT_EQ(load_state(file_system_), make_state(3));
+  Signer(file_system_, "/signer").discard_state();
+  EXPECT_EQ(load_state(file_system_), std::nullopt);
+}
+
+TEST_F(SignerTest, RestoredCopyIsLost) {
+  file_system_.restore_directory("/signer", file_system_.copy_directory("/signer"));
+  EXPECT_EQ(load_state(file_system_), std::nullopt);
+}
+
+TEST_F(SignerTest, CopyFromAnEarlierStartWrittenInPlaceIsLost) {
+  const Bytes copy = read_file(file_system_, "/signer/state");
+  Signer(file_system_, "/signer").save_state(make_state(3));
+  file_system_.open_file("/signer/state", OpenMode::read_write)->write_at(0, copy);
+  EXPECT_EQ(load_state(file_system_), std::nullopt);
+}
+
+TEST_F(SignerTest, OneCorruptByteNeverRollsTheStateBack) {
+  for (uint64_t offset = 0; offset < 8192; offset += 61) {
+    {
+      Signer signer(file_system_, "/signer");
+      signer.save_state(make_state(offset));
+      signer.save_state(make_state(offset + 1));
+    }
+    file_system_.corrupt_byte("/signer/state", offset);
+    ASSERT_EQ(load_state(file_system_), make_state(offset + 1)) << offset;
+  }
+}
+
+TEST_F(SignerTest, RefusesToSaveAfterAFailedSave) {
+  Signer signer(file_system_, "/signer");
+  file_system_.schedule_failures(1, 1);
+  EXPECT_ERROR(signer.save_state(make_state(1)), io_failure, "sync");
+  EXPECT_ERROR(signer.save_state(make_state(2)), io_failure, "earlier write");
+}
+
+struct SaveScenario {
+  explicit SaveScenario(SimulatedFileSystem& disk) : file_system(disk) {
+    Signer::initialize_directory(file_system, "/signer", make_replica_key(0));
+    Signer(file_system, "/signer").save_state(make_state(saved_term));
+  }
+  void run() {
+    for (int start = 0; start < 2; ++start) {
+      Signer signer(file_system, "/signer");
+      for (int save = 0; save < 3; ++save, ++saved_term) signer.save_state(make_state(saved_term + 1));
+    }
+  }
+  void check() {
+    const auto state = load_state(file_system);
+    EXPECT_THAT(state, testing::AnyOf(make_state(saved_term), make_state(saved_term + 1)));
+    file_system.lose_power();
+    EXPECT_EQ(load_state(file_system), state);
+  }
+
+  SimulatedFileSystem& file_system;
+  Term saved_term = 1;
+};
+
+TEST(SignerFaultTest, KeepsEverySavedStateUnderEveryFault) { run_fault_sweep<SaveScenario>(4); }
+
+TEST(PosixSignerTest, LocksTheDirectoryAndDetectsACopy) {
+  const TemporaryDirectory directory;
+  FileSystem& file_system = get_posix_file_system();
+  const auto path = directory.get_path() / "signer";
+  Signer::initialize_directory(file_system, path, make_replica_key(0));
+  {
+    Signer signer(file_system, path);
+    signer.save_state(make_state(4));
+    EXPECT_ERROR(Signer(file_system, path), io_failure, "another process");
+  }
+  std::filesystem::copy(path, directory.get_path() / "copy");
+  EXPECT_EQ(Signer(file_system, path).get_initial_state(), make_state(4));
+  EXPECT_EQ(Signer(file_system, directory.get_path() / "copy").get_initial_state(), std::nullopt);
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(path / "key.pem").permissions(), perms::owner_read | perms::owner_write);
+}
+
+}  // namespace
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_test(storage lemark_storage lemark_testing)
