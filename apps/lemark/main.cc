@@ -3,12 +3,15 @@
 #include <CLI/CLI.hpp>
 #include <exception>
 
+#include "tools/transfer/commands.h"
+
 namespace {
 
 int run_command(int argument_count, char** arguments) {
   CLI::App app("Lemark: a replicated, tamper-evident settlement ledger", "lemark");
   app.set_version_flag("--version", LEMARK_VERSION);
   app.require_subcommand(1);
+  lemark::register_transfer_commands(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -21,7 +21,7 @@ class Submitter;
 //
 // The client finds the leader, batches, retries and verifies every receipt. Each callback runs exactly
 // once, on a thread of the context or, for an immediate refusal, inside the call. A callback may call the
-// asynchronous methods, but must not block or destroy the client. Blocking methods throw Error.
+// asynchronous methods, but must not block, throw or destroy the client. Blocking methods throw Error.
 class Client {
  public:
   // `name` is the party that `key` belongs to. Connections open on first use.
@@ -63,9 +63,9 @@ class Client {
 
  private:
   std::shared_ptr<ClientContext> context_;
-  std::shared_ptr<Connections> connections_;
-  std::shared_ptr<Reader> reader_;
-  std::shared_ptr<Submitter> submitter_;
+  std::unique_ptr<Connections> connections_;
+  std::unique_ptr<Reader> reader_;
+  std::unique_ptr<Submitter> submitter_;
 };
 
 // The system clock, for created_at.

@@ -1,7 +1,8 @@
 #include "rpc/conversions.h"
 
 #include <algorithm>
-#include <cstring>
+
+#include "common/text.h"
 
 namespace lemark {
 namespace {
@@ -34,13 +35,7 @@ const CodeMapping& find_mapping(Code code, Code CodeMapping::*column) {
 
 template <typename Array>
 Array parse_fixed_bytes(std::string_view field_name, std::string_view bytes) {
-  Array result;
-  if (bytes.size() != result.size()) {
-    throw_error(ErrorCode::invalid_argument, "{} has {} bytes, expected {}", field_name, bytes.size(),
-                result.size());
-  }
-  std::memcpy(result.data(), bytes.data(), result.size());
-  return result;
+  return to_byte_array<Array>(field_name, to_byte_view(bytes));
 }
 
 ReplicaId parse_replica_id(uint32_t id) {

@@ -1,25 +1,25 @@
 #include "tools/common/options.h"
 
-#include <toml++/toml.h>
+#include <boost/algorithm/string/case_conv.hpp>
 
-#include "common/error.h"
+#include "common/toml_reader.h"
 #include "crypto/key_file.h"
 
 namespace lemark {
 namespace {
 
-std::string read_config_field(const std::filesystem::path& path, std::string_view field_name) {
-  try {
-    if (auto value = toml::parse_file(path.string())[field_name].value<std::string>()) return *value;
-  } catch (const toml::parse_error& error) {
-    throw_error(ErrorCode::invalid_argument, "{}:{}: {}", path.string(), error.source().begin.line,
-                error.description());
-  }
-  throw_error(ErrorCode::invalid_argument, "{} has no string field '{}'", path.string(), field_name);
-}
+struct ClientConfig {
+  std::filesystem::path genesis_path;
+  std::filesystem::path key_path;
+  std::string name;
+};
 
-std::filesystem::path read_config_path(const std::filesystem::path& path, std::string_view field_name) {
-  return path.parent_path() / read_config_field(path, field_name);
+ClientConfig load_client_config(const std::filesystem::path& path) {
+  TomlReader table = TomlReader::load_file(path);
+  ClientConfig config{path.parent_path() / table.get_string("genesis"),
+                      path.parent_path() / table.get_string("key"), table.get_string("name")};
+  table.reject_unknown_keys();
+  return config;
 }
 
 }  // namespace
@@ -32,9 +32,12 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   CLI::App* group = command.add_option_group("Ledger", "Where the genesis file and the key are");
   group->add_option("--directory", options.directory, "Cluster directory with genesis.toml and keys/")
       ->check(CLI::ExistingDirectory);
-  group->add_option("--config", options.config_path, "TOML file with the fields genesis, key and name")
-      ->check(CLI::ExistingFile);
+  CLI::Option* config =
+      group->add_option("--config", options.config_path, "TOML file with the fields genesis, key and name")
+          ->check(CLI::ExistingFile);
   group->require_option(1);
+  command.add_option("--as", options.party, "With --directory, the party whose key is used")
+      ->excludes(config);
   command.add_option("--timeout", options.timeout_seconds, "Seconds for which a request is retried")
       ->check(CLI::Range(0.001, 86400.0).description(""))
       ->capture_default_str();
@@ -42,6 +45,12 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
 
 void add_json_option(CLI::App& command, bool& use_json) {
   command.add_flag("--json", use_json, "Print the result as JSON");
+}
+
+void add_currency_option(CLI::App& command, std::string& currency) {
+  command.add_option("--currency", currency, "ISO 4217 code, such as EUR")
+      ->required()
+      ->transform([](const std::string& code) { return boost::to_upper_copy(code, std::locale::classic()); });
 }
 
 CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::string& description) {
@@ -52,19 +61,21 @@ CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::s
 ConfigurationHistory load_history(const ConnectionOptions& options) {
   return ConfigurationHistory(load_genesis(options.config_path.empty()
                                                ? options.directory / "genesis.toml"
-                                               : read_config_path(options.config_path, "genesis")));
+                                               : load_client_config(options.config_path).genesis_path));
 }
 
 Identity load_identity(const ConnectionOptions& options, std::string_view default_party) {
   if (!options.config_path.empty()) {
-    return {read_config_field(options.config_path, "name"),
-            load_signing_key(read_config_path(options.config_path, "key"))};
+    const ClientConfig config = load_client_config(options.config_path);
+    return {config.name, load_signing_key(config.key_path)};
   }
-  const auto key_path = options.directory / "keys" / fmt::format("{}.pem", default_party);
+  const std::string party(options.party.empty() ? default_party : options.party);
+  validate_party_name("party", party);
+  const auto key_path = options.directory / "keys" / (party + ".pem");
   if (!std::filesystem::exists(key_path)) {
-    throw_error(ErrorCode::not_found, "no key for '{}': {} does not exist", default_party, key_path.string());
+    throw_error(ErrorCode::not_found, "no key for '{}': {} does not exist", party, key_path.string());
   }
-  return {std::string(default_party), load_signing_key(key_path)};
+  return {party, load_signing_key(key_path)};
 }
 
 }  // namespace lemark

@@ -16,6 +16,7 @@ namespace lemark {
 struct ConnectionOptions {
   std::filesystem::path directory;    // Holds genesis.toml and keys/<party>.pem.
   std::filesystem::path config_path;  // TOML with `genesis`, `key` and `name`; paths are relative to it.
+  std::string party;                  // Overrides the party that the command would act as.
   double timeout_seconds = 30;
 
   Duration get_timeout() const;
@@ -26,9 +27,11 @@ struct Identity {
   SigningKey key;
 };
 
-// Adds --directory and --config, of which exactly one is required, and --timeout.
+// Adds --directory and --config, of which exactly one is required, --as and --timeout.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
 void add_json_option(CLI::App& command, bool& use_json);
+// Adds the required --currency, which accepts any letter case.
+void add_currency_option(CLI::App& command, std::string& currency);
 // Returns the command `name` that groups subcommands, such as `receipt`, and adds it on first use.
 CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::string& description);
 

@@ -1,0 +1,4 @@
+add_executable(lemark main.cc)
+target_compile_definitions(lemark PRIVATE LEMARK_VERSION="${PROJECT_VERSION}")
+get_property(command_libraries GLOBAL PROPERTY LEMARK_COMMAND_LIBRARIES)
+target_link_libraries(lemark PRIVATE lemark_tools_common ${command_libraries})

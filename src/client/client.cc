@@ -1,0 +1,138 @@
+#include "client/client.h"
+
+#include <future>
+
+#include "client/submitter.h"
+
+namespace lemark {
+namespace {
+
+// Calls `start` with a callback, and returns the value that the callback gets or throws its error.
+template <typename Value, typename Start>
+Value wait_for_result(const Start& start) {
+  auto promise = std::make_shared<std::promise<Result<Value>>>();
+  auto future = promise->get_future();
+  start([promise](Result<Value> result) { promise->set_value(std::move(result)); });
+  Result<Value> result = future.get();
+  if (const auto* error = std::get_if<Error>(&result)) throw *error;
+  return std::get<Value>(std::move(result));
+}
+
+ClientOptions validate_options(ClientOptions options) {
+  if (options.max_batch_size == 0 || options.max_batch_size > max_batch_transfer_count) {
+    throw_error(ErrorCode::invalid_argument, "max_batch_size is {}, expected 1 to {}", options.max_batch_size,
+                max_batch_transfer_count);
+  }
+  if (options.pipeline_depth == 0 || options.max_in_flight_bytes == 0) {
+    throw_error(ErrorCode::invalid_argument, "pipeline_depth and max_in_flight_bytes must be positive");
+  }
+  return options;
+}
+
+}  // namespace
+
+Client::Client(std::shared_ptr<ClientContext> context, std::string name, const SigningKey& key,
+               ClientOptions options)
+    : context_(std::move(context)),
+      connections_(std::make_unique<Connections>(*context_, std::move(name), key,
+                                                 validate_options(std::move(options)))),
+      reader_(std::make_unique<Reader>(*connections_)),
+      submitter_(std::make_unique<Submitter>(*connections_, *reader_)) {}
+
+Client::~Client() {
+  connections_->get_executor().post_task([this] {
+    connections_->close_connections();
+    submitter_->close_stream();
+    submitter_->fail_transfers(Connections::create_closed_error());
+  });
+  connections_->get_executor().wait_until_idle();
+}
+
+void Client::submit_transfer_async(TransferRequest transfer, Callback<TransferAnswer> callback) {
+  submitter_->submit_transfer(std::move(transfer), std::move(callback));
+}
+
+TransferAnswer Client::submit_transfer(TransferRequest transfer) {
+  return wait_for_result<TransferAnswer>(
+      [&](auto callback) { submit_transfer_async(std::move(transfer), std::move(callback)); });
+}
+
+std::vector<Result<TransferAnswer>> Client::submit_transfers(std::vector<TransferRequest> transfers) {
+  // The window keeps the pipeline full, and keeps a transfer's timeout from elapsing in the queue.
+  const ClientOptions& options = connections_->get_options();
+  const size_t window_bytes = std::min(2 * options.max_in_flight_bytes, options.max_queue_bytes / 4);
+  std::vector<Result<TransferAnswer>> results(transfers.size());
+  std::mutex mutex;
+  std::condition_variable answer_condition;
+  size_t unanswered_bytes = 0;
+  for (size_t index = 0; index < transfers.size(); ++index) {
+    const size_t byte_count = estimate_transfer_bytes(transfers[index].get_view());
+    {
+      std::unique_lock lock(mutex);
+      answer_condition.wait(lock, [&] { return unanswered_bytes <= window_bytes; });
+      unanswered_bytes += byte_count;
+    }
+    submit_transfer_async(std::move(transfers[index]), [&, index, byte_count](Result<TransferAnswer> result) {
+      const std::lock_guard lock(mutex);
+      results[index] = std::move(result);
+      unanswered_bytes -= byte_count;
+      answer_condition.notify_one();
+    });
+  }
+  std::unique_lock lock(mutex);
+  answer_condition.wait(lock, [&] { return unanswered_bytes == 0; });
+  return results;
+}
+
+void Client::get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback, ReplicaId replica) {
+  reader_->read_balance(std::move(query), replica, std::move(callback));
+}
+
+BalanceAnswer Client::get_balance(BalanceQuery query, ReplicaId replica) {
+  return wait_for_result<BalanceAnswer>(
+      [&](auto callback) { get_balance_async(std::move(query), std::move(callback), replica); });
+}
+
+void Client::get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica) {
+  reader_->read_status(std::move(query), {.replica = replica}, std::move(callback));
+}
+
+TransferAnswer Client::get_status(StatusQuery query, ReplicaId replica) {
+  return wait_for_result<TransferAnswer>(
+      [&](auto callback) { get_status_async(std::move(query), std::move(callback), replica); });
+}
+
+void Client::resolve_created_at_async(std::string reference, Callback<Timestamp> callback) {
+  reader_->read_status(
+      {.key = ReferenceKey{get_name(), std::move(reference)}, .include_receipt = true},
+      {.wait_while_pending = true}, [callback = std::move(callback)](const Result<TransferAnswer>& result) {
+        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+        const auto& receipt = std::get<TransferAnswer>(result).receipt;
+        callback(receipt ? receipt->get_transfer().fields.created_at : get_current_timestamp());
+      });
+}
+
+Timestamp Client::resolve_created_at(std::string reference) {
+  return wait_for_result<Timestamp>(
+      [&](auto callback) { resolve_created_at_async(std::move(reference), std::move(callback)); });
+}
+
+ReplicaStatus Client::get_replica_status(ReplicaId replica, Duration timeout) {
+  return wait_for_result<ReplicaStatus>([&](Callback<ReplicaStatus> callback) {
+    connections_->get_executor().post_task([this, replica, timeout, callback = std::move(callback)] {
+      connections_->request_replica_status(replica, Clock::now() + timeout, callback);
+    });
+  });
+}
+
+std::shared_ptr<grpc::Channel> Client::get_channel(ReplicaId replica) {
+  return connections_->get_channel(replica);
+}
+
+const std::string& Client::get_name() const { return connections_->get_name(); }
+
+Timestamp get_current_timestamp() {
+  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+}  // namespace lemark

@@ -1,0 +1,89 @@
+#include "client/connections.h"
+
+#include "client/replica_tracker.h"
+#include "rpc/credentials.h"
+
+namespace lemark {
+namespace {
+
+constexpr Duration poll_timeout = std::chrono::seconds(1);
+
+}  // namespace
+
+Connections::Connections(ClientContext& context, std::string name, const SigningKey& key,
+                         ClientOptions options)
+    : context_(context),
+      name_(std::move(name)),
+      key_(key),
+      options_(std::move(options)),
+      executor_(context.assign_event_loop()) {
+  validate_party_name("name", name_);
+}
+
+std::shared_ptr<grpc::Channel> Connections::get_channel(ReplicaId replica) {
+  return get_endpoint(replica).channel;
+}
+
+std::shared_ptr<Connections::Stub> Connections::get_stub(ReplicaId replica) {
+  return get_endpoint(replica).stub;
+}
+
+void Connections::reset_channel(ReplicaId replica) {
+  const std::lock_guard lock(mutex_);
+  endpoints_.erase(replica);
+}
+
+Connections::Endpoint Connections::get_endpoint(ReplicaId replica) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = endpoints_.find(replica); found != endpoints_.end()) return found->second;
+  const auto configuration = context_.get_configuration();
+  const ReplicaRecord* record = configuration->find_replica(replica);
+  if (record == nullptr) {
+    throw_error(ErrorCode::invalid_argument, "configuration {} has no replica {}", configuration->number,
+                format_replica_name(replica));
+  }
+  const auto channel = create_replica_channel(*record, key_);
+  return endpoints_[replica] = {channel, v1::Ledger::NewStub(channel)};
+}
+
+void Connections::request_replica_status(ReplicaId replica, TimePoint deadline,
+                                         Callback<ReplicaStatus> callback) {
+  start_call<ReplicaStatus>(replica, &Stub::AsyncGetReplicaStatus, v1::GetReplicaStatusRequest(), deadline,
+                            std::move(callback));
+}
+
+void Connections::poll_replicas(TimePoint now) {
+  for (const ReplicaId replica : context_.get_tracker().start_polls(now)) {
+    request_replica_status(replica, now + poll_timeout, [this, replica](const Result<ReplicaStatus>& result) {
+      context_.get_tracker().finish_poll(replica, std::get_if<ReplicaStatus>(&result), Clock::now());
+    });
+  }
+}
+
+void Connections::close_connections() {
+  is_closed_ = true;
+  for (grpc::ClientContext* call : active_calls_) call->TryCancel();
+}
+
+Error Connections::create_closed_error() { return {ErrorCode::unavailable, "the client was closed"}; }
+
+bool is_retryable(const Error& error) {
+  const ErrorCode code = error.get_code();
+  return code == ErrorCode::not_leader || code == ErrorCode::unavailable || code == ErrorCode::overloaded;
+}
+
+Error create_timeout_error(Duration timeout, std::string_view last_failure) {
+  return {ErrorCode::unavailable, fmt::format("timed out after {:g} s; last failure: {}",
+                                              std::chrono::duration<double>(timeout).count(), last_failure)};
+}
+
+Error attribute_error(ReplicaId replica, const Error& error) {
+  return {error.get_code(), fmt::format("{}: {}", format_replica_name(replica), error.what())};
+}
+
+Error create_bad_answer_error(ReplicaId replica, const Error& cause) {
+  return {ErrorCode::unavailable,
+          fmt::format("{} sent an invalid answer: {}", format_replica_name(replica), cause.what())};
+}
+
+}  // namespace lemark

@@ -1,0 +1,47 @@
+#include "client/context.h"
+
+#include "client/certificate_cache.h"
+#include "client/event_loop.h"
+#include "client/replica_tracker.h"
+#include "rpc/credentials.h"
+
+namespace lemark {
+
+ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count)
+    : history_(std::make_shared<const ConfigurationHistory>(std::move(history))),
+      certificates_(std::make_unique<CertificateCache>()),
+      tracker_(std::make_unique<ReplicaTracker>(history_->get_latest().get_voters())) {
+  if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
+  configure_grpc_runtime();
+  while (event_loops_.size() < thread_count) event_loops_.push_back(std::make_unique<EventLoop>());
+}
+
+ClientContext::~ClientContext() = default;
+
+std::shared_ptr<const Configuration> ClientContext::get_configuration() const {
+  return {history_, &history_->get_latest()};
+}
+
+std::shared_ptr<const Configuration> ClientContext::find_configuration(uint64_t number) const {
+  const Configuration* configuration = history_->find_configuration(number);
+  if (configuration == nullptr) {
+    throw_error(ErrorCode::bad_signature, "certificate names configuration {}, but the latest known is {}",
+                number, history_->get_latest().number);
+  }
+  return {history_, configuration};
+}
+
+std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange range) {
+  auto configuration = find_configuration(range.certificate->checkpoint.configuration_number);
+  range.certificate = certificates_->verify_certificate(*configuration, range.certificate);
+  verify_receipt_range(range);
+  const LogIndex index = range.certificate->checkpoint.id.index;
+  LogIndex known_index = commit_index_;
+  while (known_index < index && !commit_index_.compare_exchange_weak(known_index, index)) {
+  }
+  return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});
+}
+
+EventLoop& ClientContext::assign_event_loop() { return *event_loops_[client_count_++ % event_loops_.size()]; }
+
+}  // namespace lemark

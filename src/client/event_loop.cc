@@ -1,0 +1,74 @@
+#include "client/event_loop.h"
+
+#include <pthread.h>
+
+#include <memory>
+
+namespace lemark {
+
+EventLoop::EventLoop() : thread_([this] { run_loop(); }) {}
+
+EventLoop::~EventLoop() {
+  post_task([this] { queue_.Shutdown(); });
+  thread_.join();
+}
+
+void EventLoop::post_task(Task task) {
+  const std::lock_guard lock(mutex_);
+  posted_tasks_.push_back(std::move(task));
+  if (posted_tasks_.size() == 1) alarm_.Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), &alarm_);
+}
+
+void EventLoop::schedule_task(TimePoint time, Task task) { timers_.emplace(time, std::move(task)); }
+
+void* EventLoop::create_tag(Completion completion) { return new Completion(std::move(completion)); }
+
+void EventLoop::run_loop() {
+  pthread_setname_np(pthread_self(), "lemark-client");
+  for (;;) {
+    void* tag = nullptr;
+    bool is_ok = false;
+    const auto status = queue_.AsyncNext(&tag, &is_ok, run_due_timers());
+    if (status == grpc::CompletionQueue::SHUTDOWN) return;
+    if (status == grpc::CompletionQueue::TIMEOUT) continue;
+    if (tag == &alarm_) {
+      run_posted_tasks();
+    } else {
+      const std::unique_ptr<Completion> completion(static_cast<Completion*>(tag));
+      (*completion)(is_ok);
+    }
+  }
+}
+
+void EventLoop::run_posted_tasks() {
+  std::vector<Task> tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    tasks.swap(posted_tasks_);
+  }
+  for (const Task& task : tasks) task();
+}
+
+gpr_timespec EventLoop::run_due_timers() {
+  const TimePoint now = Clock::now();
+  while (!timers_.empty() && timers_.begin()->first <= now) timers_.extract(timers_.begin()).mapped()();
+  return timers_.empty() ? gpr_inf_future(GPR_CLOCK_MONOTONIC) : to_grpc_deadline(timers_.begin()->first);
+}
+
+void Executor::wait_until_idle() {
+  std::unique_lock lock(mutex_);
+  idle_condition_.wait(lock, [this] { return work_count_ == 0; });
+}
+
+void Executor::add_work_count(int difference) {
+  const std::lock_guard lock(mutex_);
+  work_count_ += difference;
+  if (work_count_ == 0) idle_condition_.notify_all();
+}
+
+gpr_timespec to_grpc_deadline(TimePoint time) {
+  const auto remaining = std::chrono::ceil<Duration>(time - Clock::now());
+  return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC), gpr_time_from_micros(remaining.count(), GPR_TIMESPAN));
+}
+
+}  // namespace lemark

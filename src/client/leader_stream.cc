@@ -1,0 +1,121 @@
+#include "client/leader_stream.h"
+
+#include "client/replica_tracker.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t probe_request_id = 0;
+// After this long without a response, the client asks the other replicas who leads.
+constexpr Duration suspicion_timeout = 100ms;
+// After this long, it presumes that the connection is broken although the replica may still lead.
+constexpr Duration connection_timeout = 3s;
+
+}  // namespace
+
+LeaderStream::LeaderStream(Connections& connections, Handlers handlers)
+    : connections_(connections),
+      tracker_(connections.get_context().get_tracker()),
+      handlers_(std::move(handlers)),
+      reconnect_backoff_(4ms, 250ms) {}
+
+void LeaderStream::maintain_stream(TimePoint now) {
+  if (stream_ && unanswered_count_ > 0) check_silence(now);
+  if (is_searching_) connections_.poll_replicas(now);
+  if (stream_) return;
+  const ReplicaId leader = tracker_.get_leader();
+  const bool is_new_leader = leader != no_replica && !contains_replica(failed_replicas_, leader);
+  if (is_new_leader || now >= reconnect_time_) {
+    open_stream(leader != no_replica ? leader : tracker_.select_replica(no_replica, now));
+  }
+}
+
+void LeaderStream::check_silence(TimePoint now) {
+  const auto silence = now - silence_start_time_;
+  if (is_ready_ && silence < suspicion_timeout) return;
+  if (silence >= suspicion_timeout) connections_.poll_replicas(now);
+  const ReplicaId replica = stream_->get_replica();
+  const ReplicaId leader = tracker_.get_leader();
+  if (leader != no_replica && leader != replica) {
+    close_stream();
+  } else if (silence >= connection_timeout) {
+    connections_.reset_channel(replica);
+    handle_failure(attribute_error(replica, Error(ErrorCode::unavailable, "no response")));
+  }
+}
+
+void LeaderStream::send_batch(uint64_t request_id, SharedBatch batch) {
+  if (unanswered_count_++ == 0) silence_start_time_ = Clock::now();
+  stream_->send_request(request_id, std::move(batch));
+}
+
+std::string LeaderStream::describe_failure() const {
+  return failure_message_.empty() ? "no response from the leader" : failure_message_;
+}
+
+void LeaderStream::close_stream() {
+  if (stream_) std::exchange(stream_, nullptr)->cancel_stream();
+  is_ready_ = false;
+  unanswered_count_ = 0;
+}
+
+void LeaderStream::open_stream(ReplicaId replica) {
+  stream_ = std::make_shared<SubmitStream>(
+      connections_, replica,
+      SubmitStream::Handlers{[this](const v1::SubmitResponse& response) { handle_response(response); },
+                             [this](const Error& error) { handle_failure(error); }});
+  stream_->start_stream();
+  send_batch(probe_request_id, nullptr);
+}
+
+void LeaderStream::handle_response(const v1::SubmitResponse& response) {
+  const ReplicaId replica = stream_->get_replica();
+  silence_start_time_ = Clock::now();
+  if (response.is_final() && unanswered_count_ > 0) --unanswered_count_;
+  try {
+    SubmitUpdate update = from_proto(response);
+    if (update.error) update.error = attribute_error(replica, *update.error);
+    if (response.request_id() == probe_request_id) return handle_probe_update(update);
+    if (!is_ready_) throw_error(ErrorCode::invalid_argument, "response to a request that was not sent");
+    const std::optional<Error> error = update.error;
+    const ReplicaId leader_hint = update.leader_hint;
+    handlers_.on_update(response.request_id(), std::move(update));
+    if (!error) {
+      reconnect_backoff_.reset_delay();
+      failed_replicas_ = 0;
+      failure_message_.clear();
+    } else if (error->get_code() == ErrorCode::not_leader) {
+      tracker_.record_redirect(replica, leader_hint);
+      handle_failure(*error);
+    }
+  } catch (const Error& error) {
+    tracker_.record_redirect(replica, no_replica);
+    handle_failure(create_bad_answer_error(replica, error));
+  }
+}
+
+void LeaderStream::handle_probe_update(const SubmitUpdate& update) {
+  if (is_ready_) throw_error(ErrorCode::invalid_argument, "second response to a probe");
+  if (update.error) {
+    tracker_.record_redirect(stream_->get_replica(), update.leader_hint);
+    return handle_failure(*update.error);
+  }
+  tracker_.record_leader(stream_->get_replica());
+  is_ready_ = true;
+  is_searching_ = false;
+  handlers_.on_ready();
+}
+
+void LeaderStream::handle_failure(const Error& error) {
+  // The first redirect of a search usually names the leader, which saves connecting to every replica.
+  is_searching_ = failed_replicas_ != 0 || error.get_code() != ErrorCode::not_leader;
+  failed_replicas_ |= to_replica_set(stream_->get_replica());
+  failure_message_ = error.what();
+  close_stream();
+  reconnect_time_ = Clock::now() + reconnect_backoff_.take_delay();
+  handlers_.on_failure(error);
+}
+
+}  // namespace lemark

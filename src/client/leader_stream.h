@@ -1,0 +1,56 @@
+#pragma once
+
+#include "client/submit_stream.h"
+
+namespace lemark {
+
+// Keeps a Submit stream open to the leader. Every method runs on the executor's thread.
+//
+// A new stream carries only a probe until its replica confirms that it leads, so that a search does not
+// resend batches. A silent leader is left only for another one, so that overload causes no retry storm.
+class LeaderStream {
+ public:
+  struct Handlers {
+    // A stream to the leader is ready. Requests sent on earlier streams will get no answer.
+    std::function<void()> on_ready;
+    // Throws an Error if the update is wrong, which closes the stream.
+    std::function<void(uint64_t request_id, SubmitUpdate)> on_update;
+    // The stream has closed.
+    std::function<void(const Error&)> on_failure;
+  };
+
+  LeaderStream(Connections& connections, Handlers handlers);
+
+  // Opens, checks or replaces the stream. Call it every few milliseconds while requests wait.
+  void maintain_stream(TimePoint now);
+  bool is_ready() const { return is_ready_; }
+  // These two require is_ready(). `request_id` is not 0.
+  void send_batch(uint64_t request_id, SharedBatch batch);
+  ReplicaId get_replica() const { return stream_->get_replica(); }
+  // What most recently kept requests from being answered.
+  std::string describe_failure() const;
+  void close_stream();
+
+ private:
+  void open_stream(ReplicaId replica);
+  void handle_response(const v1::SubmitResponse& response);
+  void handle_probe_update(const SubmitUpdate& update);
+  void handle_failure(const Error& error);
+  void check_silence(TimePoint now);
+
+  Connections& connections_;
+  ReplicaTracker& tracker_;
+  const Handlers handlers_;
+  std::shared_ptr<SubmitStream> stream_;
+  bool is_ready_ = false;
+  size_t unanswered_count_ = 0;
+  TimePoint silence_start_time_;
+  bool is_searching_ = false;
+  // Since the last successful update. A stream to one of these waits for reconnect_time_.
+  ReplicaSet failed_replicas_ = 0;
+  TimePoint reconnect_time_;
+  Backoff reconnect_backoff_;
+  std::string failure_message_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,158 @@
+#include "client/reader.h"
+
+#include "client/replica_tracker.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t max_read_count = 100'000;
+// An attempt that reaches its timeout doubles it, since the read itself may be slow.
+constexpr Duration initial_attempt_timeout = 300ms;
+constexpr Duration max_attempt_timeout = 10s;
+
+// Maps a read's query type to its call and to the answer that the call returns.
+template <typename Query>
+struct ReadCall;
+template <>
+struct ReadCall<BalanceQuery> {
+  using Answer = BalanceAnswer;
+  static constexpr auto method = &Connections::Stub::AsyncGetBalance;
+};
+template <>
+struct ReadCall<StatusQuery> {
+  using Answer = StatusAnswer;
+  static constexpr auto method = &Connections::Stub::AsyncGetStatus;
+};
+
+void check_leaf_matches_key(const Leaf& leaf, const StatusQuery& query) {
+  bool is_match = false;
+  if (const auto* key = std::get_if<ReferenceKey>(&query.key)) {
+    const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+    is_match = transfer != nullptr && transfer->fields.member == key->member &&
+               transfer->fields.reference == key->reference;
+  } else {
+    is_match = leaf.id == std::get<EntryId>(query.key);
+  }
+  if (!is_match) {
+    throw_error(ErrorCode::bad_signature, "the receipt is for another transaction, {}",
+                format_transaction_id(leaf.id));
+  }
+}
+
+TransferAnswer verify_status_answer(ClientContext& context, const StatusQuery& query, StatusAnswer answer) {
+  const bool is_by_reference = std::holds_alternative<ReferenceKey>(query.key);
+  if (answer.status == (is_by_reference ? TransferStatus::invalid : TransferStatus::expired)) {
+    throw_error(ErrorCode::invalid_argument, "the status does not apply to the key of the query");
+  }
+  if (answer.status != TransferStatus::committed || !query.include_receipt) return {answer.status, answer.id};
+  if (!answer.receipt) throw_error(ErrorCode::invalid_argument, "status is committed, without a receipt");
+  const Receipt receipt(context.verify_receipts(std::move(*answer.receipt)), 0);
+  const Leaf leaf = receipt.get_leaf();
+  check_leaf_matches_key(leaf, query);
+  return {answer.status, leaf.id, receipt};
+}
+
+}  // namespace
+
+template <typename Query, typename Answer>
+struct Reader::Read {
+  Query query;
+  StatusOptions options;
+  Callback<Answer> callback;
+  TimePoint deadline;
+  Duration attempt_timeout = initial_attempt_timeout;
+  Backoff backoff{2ms, 100ms};
+};
+
+void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback) {
+  admit_read(std::make_shared<BalanceRead>(std::move(query), StatusOptions{replica}, std::move(callback)));
+}
+
+void Reader::read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback) {
+  admit_read(std::make_shared<StatusRead>(std::move(query), options, std::move(callback)));
+}
+
+template <typename ReadType>
+void Reader::admit_read(std::shared_ptr<ReadType> read) {
+  if (++read_count_ > max_read_count) {
+    return finish_read(*read, Error(ErrorCode::overloaded,
+                                    fmt::format("the client has {} unanswered reads", max_read_count)));
+  }
+  read->deadline = Clock::now() + connections_.get_options().timeout;
+  read->query.min_commit_index =
+      std::max(read->query.min_commit_index, connections_.get_context().get_commit_index());
+  connections_.get_executor().post_task([this, read] { start_attempt(read); });
+}
+
+template <typename ReadType>
+void Reader::start_attempt(std::shared_ptr<ReadType> read) {
+  using Call = ReadCall<decltype(read->query)>;
+  ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  const TimePoint now = Clock::now();
+  const ReplicaId replica = read->options.replica != no_replica
+                                ? read->options.replica
+                                : tracker.select_replica(read->options.unconfirmed_replica, now);
+  const TimePoint deadline = std::min(read->deadline, now + read->attempt_timeout);
+  auto handle_result = [this, read, replica, deadline, &tracker](Result<typename Call::Answer> result) {
+    if (auto* answer = std::get_if<0>(&result)) {
+      try {
+        if (answer->commit_index < read->query.min_commit_index) {
+          throw_error(ErrorCode::unavailable, "commit_index {} is below min_commit_index {}",
+                      answer->commit_index, read->query.min_commit_index);
+        }
+        accept_answer(read, replica, std::move(*answer));
+        return tracker.record_success(replica);
+      } catch (const Error& error) {
+        result = create_bad_answer_error(replica, error);
+      }
+    }
+    const auto& error = std::get<Error>(result);
+    if (!is_retryable(error)) return finish_read(*read, error);
+    if (error.get_code() == ErrorCode::unavailable) tracker.record_failure(replica, Clock::now());
+    if (Clock::now() >= deadline)
+      read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
+    retry_read(read, error);
+  };
+  connections_.start_call<typename Call::Answer>(replica, Call::method, to_proto(read->query), deadline,
+                                                 std::move(handle_result));
+}
+
+template <typename ReadType>
+void Reader::retry_read(std::shared_ptr<ReadType> read, const Error& error) {
+  if (connections_.is_closed()) return finish_read(*read, Connections::create_closed_error());
+  const TimePoint retry_time = Clock::now() + read->backoff.take_delay();
+  if (retry_time >= read->deadline) {
+    return finish_read(*read, create_timeout_error(connections_.get_options().timeout, error.what()));
+  }
+  connections_.get_executor().schedule_task(retry_time, [this, read] { start_attempt(read); });
+}
+
+template <typename ReadType, typename Value>
+void Reader::finish_read(ReadType& read, Value result) {
+  --read_count_;
+  [&]() noexcept { read.callback(std::move(result)); }();  // Its exception is not the replica's error.
+}
+
+void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId /*replica*/,
+                           const BalanceAnswer& answer) {
+  finish_read(*read, answer);
+}
+
+void Reader::accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer) {
+  TransferAnswer verified = verify_status_answer(connections_.get_context(), read->query, std::move(answer));
+  const bool needs_confirmation =
+      verified.status == TransferStatus::invalid || verified.status == TransferStatus::expired;
+  if (needs_confirmation && read->options.unconfirmed_replica == no_replica) {
+    read->options.unconfirmed_replica = replica;
+    read->options.replica = no_replica;
+    start_attempt(read);
+  } else if (verified.status == TransferStatus::pending && read->options.wait_while_pending) {
+    retry_read(read, attribute_error(replica, Error(ErrorCode::unavailable, "the transfer is pending")));
+  } else {
+    finish_read(*read, std::move(verified));
+  }
+}
+
+}  // namespace lemark

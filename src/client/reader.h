@@ -1,0 +1,46 @@
+#pragma once
+
+#include "client/connections.h"
+
+namespace lemark {
+
+// Runs one client's reads, with retries on other replicas. Public methods are thread-safe.
+class Reader {
+ public:
+  struct StatusOptions {
+    ReplicaId replica = no_replica;  // If set, the only replica to ask, except for a confirmation.
+    // A replica that has already answered `invalid` or `expired`, and that is not asked again.
+    ReplicaId unconfirmed_replica = no_replica;
+    bool wait_while_pending = false;
+  };
+
+  explicit Reader(Connections& connections) : connections_(connections) {}
+
+  void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback);
+  void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
+
+ private:
+  template <typename Query, typename Answer>
+  struct Read;
+  using BalanceRead = Read<BalanceQuery, BalanceAnswer>;
+  using StatusRead = Read<StatusQuery, TransferAnswer>;
+
+  template <typename ReadType>
+  void admit_read(std::shared_ptr<ReadType> read);
+  template <typename ReadType>
+  void start_attempt(std::shared_ptr<ReadType> read);
+  template <typename ReadType>
+  void retry_read(std::shared_ptr<ReadType> read, const Error& error);
+  template <typename ReadType, typename Value>
+  void finish_read(ReadType& read, Value result);
+
+  // Both throw an Error if `answer` is wrong.
+  void accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
+                     const BalanceAnswer& answer);
+  void accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer);
+
+  Connections& connections_;
+  std::atomic<size_t> read_count_ = 0;
+};
+
+}  // namespace lemark

@@ -1,0 +1,275 @@
+#include "client/submitter.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t max_in_flight_batch_count = 4096;
+// How often deadlines, retries and the leader's silence are checked while transfers wait.
+constexpr Duration check_interval = 5ms;
+constexpr Duration max_pacing_interval = 10ms;
+// Keeps one failover from slowing the batches that follow it.
+constexpr Duration max_latency_sample = 100ms;
+
+Transfer to_transfer(const BatchItem& item) {
+  const TransferFields& fields = item.fields;
+  return {fields.operation,        fields.reference,    fields.created_at, fields.debtor_account,
+          fields.creditor_account, fields.amount_minor, fields.currency,   item.payload};
+}
+
+void check_offsets(uint64_t first_offset, uint64_t count, size_t batch_size) {
+  if (first_offset + count > batch_size) {
+    throw_error(ErrorCode::invalid_argument, "offsets [{}, {}) exceed the batch size {}", first_offset,
+                first_offset + count, batch_size);
+  }
+}
+
+// Returns the transaction ID in `receipt`. Throws unless its leaf is the transfer with `fields`.
+EntryId check_receipt_fields(const Receipt& receipt, const TransferFields& fields) {
+  const Leaf leaf = receipt.get_leaf();
+  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+  if (transfer == nullptr || transfer->fields != fields) {
+    throw_error(ErrorCode::bad_signature, "transaction {} is not the submitted transfer '{}'",
+                format_transaction_id(leaf.id), fields.reference);
+  }
+  return leaf.id;
+}
+
+// Interprets a second replica's answer about a transfer that the leader called expired.
+TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const TransferFields& fields) {
+  if (const auto* error = std::get_if<Error>(&result)) throw *error;
+  auto& answer = std::get<TransferAnswer>(result);
+  if (answer.receipt && answer.receipt->get_transfer().fields != fields) {
+    throw_error(ErrorCode::invalid_argument, "reference '{}' belongs to transaction {}, with other content",
+                fields.reference, format_transaction_id(answer.receipt->get_leaf().id));
+  }
+  if (!answer.receipt && answer.status != TransferStatus::expired) {
+    throw_error(ErrorCode::unavailable, "a second replica did not confirm that transfer '{}' expired",
+                fields.reference);
+  }
+  return std::move(answer);
+}
+
+// An exception of the callback must not pass for an error in the replica's response.
+void run_callback(Callback<TransferAnswer>& callback, Result<TransferAnswer> result) noexcept {
+  if (callback) std::exchange(callback, nullptr)(std::move(result));
+}
+
+}  // namespace
+
+Submitter::Submitter(Connections& connections, Reader& reader)
+    : connections_(connections),
+      options_(connections.get_options()),
+      reader_(reader),
+      queue_(options_),
+      stream_(connections,
+              {.on_ready = [this] { resend_batches(); },
+               .on_update = [this](uint64_t request_id,
+                                   SubmitUpdate update) { handle_update(request_id, std::move(update)); },
+               .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
+
+void Submitter::submit_transfer(TransferRequest request, Callback<TransferAnswer> callback) {
+  QueuedTransfer transfer{std::move(request), std::move(callback), Clock::now() + options_.timeout};
+  try {
+    validate_transfer(transfer.request.get_view());
+    if (queue_.push_transfer(transfer)) connections_.get_executor().post_task([this] { advance_state(); });
+  } catch (const Error& error) {
+    transfer.callback(error);
+  }
+}
+
+void Submitter::fail_transfers(const Error& error) {
+  while (!batches_.empty()) fail_batch(batches_.begin(), error);
+  fail_queued_transfers(TimePoint::max(), error);
+}
+
+void Submitter::advance_state() {
+  if (connections_.is_closed()) return fail_transfers(Connections::create_closed_error());
+  if (batches_.empty() && queue_.is_empty()) return;
+  const TimePoint now = Clock::now();
+  stream_.maintain_stream(now);
+  if (now >= next_check_time_) {
+    check_deadlines(now);
+    next_check_time_ = now + check_interval;
+  }
+  if (stream_.is_ready() && now >= resume_time_) send_waiting_transfers(now);
+  const TimePoint partial_time = get_next_partial_time();
+  schedule_wakeup(partial_time > now && !queue_.is_empty() ? std::min(partial_time, next_check_time_)
+                                                           : next_check_time_);
+}
+
+void Submitter::schedule_wakeup(TimePoint time) {
+  if (time >= wakeup_time_) return;
+  wakeup_time_ = time;
+  connections_.get_executor().schedule_task(time, [this, time] {
+    if (time != wakeup_time_) return;
+    wakeup_time_ = TimePoint::max();
+    advance_state();
+  });
+}
+
+void Submitter::check_deadlines(TimePoint now) {
+  for (auto next = batches_.begin(); next != batches_.end();) {
+    const auto position = next++;
+    const Batch& batch = position->second;
+    if (now >= batch.deadline) {
+      fail_batch(position, create_timeout_error(options_.timeout, batch.failure_message.empty()
+                                                                      ? stream_.describe_failure()
+                                                                      : batch.failure_message));
+    } else if (batch.retry_time && now >= *batch.retry_time && stream_.is_ready()) {
+      send_batch(position);
+    }
+  }
+  if (queue_.has_overdue_transfer(now)) {
+    fail_queued_transfers(now, create_timeout_error(options_.timeout, stream_.describe_failure()));
+  }
+}
+
+TimePoint Submitter::get_next_partial_time() const {
+  if (batches_.empty()) return {};
+  const auto depth = static_cast<Duration::rep>(options_.pipeline_depth);
+  return last_batch_time_ + std::min(smoothed_latency_ / depth, max_pacing_interval);
+}
+
+void Submitter::send_waiting_transfers(TimePoint now) {
+  while (in_flight_bytes_ < options_.max_in_flight_bytes && batches_.size() < max_in_flight_batch_count) {
+    std::vector<QueuedTransfer> queued = queue_.take_batch(now >= get_next_partial_time());
+    if (queued.empty()) return;
+    const auto position = batches_.try_emplace(batches_.end(), ++last_request_id_);
+    Batch& batch = position->second;
+    batch.deadline = queued.back().deadline;
+    batch.callbacks.reserve(queued.size());
+    std::vector<Transfer> transfers;
+    transfers.reserve(queued.size());
+    for (QueuedTransfer& transfer : queued) {
+      transfers.push_back(transfer.request.get_view());
+      batch.callbacks.push_back(std::move(transfer.callback));
+    }
+    sign_transfers(batch, transfers);
+    last_batch_time_ = now;
+    send_batch(position);
+  }
+}
+
+void Submitter::sign_transfers(Batch& batch, std::span<const Transfer> transfers) {
+  batch.byte_count = 0;
+  for (const Transfer& transfer : transfers) batch.byte_count += estimate_transfer_bytes(transfer);
+  in_flight_bytes_ += batch.byte_count;
+  batch.signed_batch = sign_batch(connections_.get_context().get_configuration()->origin,
+                                  connections_.get_name(), connections_.get_key(), transfers);
+}
+
+void Submitter::send_batch(BatchMap::iterator position) {
+  Batch& batch = position->second;
+  batch.retry_time.reset();
+  batch.send_time = Clock::now();
+  stream_.send_batch(position->first, batch.signed_batch);
+}
+
+void Submitter::resend_batches() {
+  for (auto position = batches_.begin(); position != batches_.end(); ++position) send_batch(position);
+  advance_state();
+}
+
+void Submitter::handle_stream_failure(const Error& error) {
+  if (!is_retryable(error)) fail_transfers(error);
+  advance_state();
+}
+
+void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
+  const auto position = batches_.find(request_id);
+  if (position == batches_.end()) return;  // It has timed out.
+  Batch& batch = position->second;
+  if (options_.on_pending) report_pending_runs(batch, update.pending);
+  for (ReceiptRun& run : update.receipts) deliver_receipts(batch, std::move(run));
+  for (const uint32_t offset : update.expired_offsets) confirm_expiry(batch, offset);
+  if (!update.is_final) return;
+
+  if (std::ranges::none_of(batch.callbacks, [](const auto& callback) { return callback != nullptr; })) {
+    const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
+    smoothed_latency_ += (std::min(latency, max_latency_sample) - smoothed_latency_) / 8;
+    erase_batch(position);
+  } else if (!update.error) {
+    throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
+  } else if (is_retryable(*update.error)) {
+    prepare_retry(batch, *update.error);
+  } else {
+    fail_batch(position, *update.error);
+  }
+  if (!queue_.is_empty()) schedule_wakeup({});
+}
+
+void Submitter::report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const {
+  for (const PendingRun& run : runs) {
+    check_offsets(run.first_offset, run.count, batch.callbacks.size());
+    for (uint32_t offset = 0; offset < run.count; ++offset) {
+      options_.on_pending(batch.signed_batch->items[run.first_offset + offset].fields.reference,
+                          {run.first_id.term, run.first_id.index + offset});
+    }
+  }
+}
+
+void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
+  const size_t count = run.receipts.leaves.size();
+  check_offsets(run.first_offset, count, batch.callbacks.size());
+  const auto range = connections_.get_context().verify_receipts(std::move(run.receipts));
+  for (size_t offset = 0; offset < count; ++offset) {
+    Receipt receipt(range, offset);
+    const size_t batch_offset = run.first_offset + offset;
+    const EntryId id = check_receipt_fields(receipt, batch.signed_batch->items[batch_offset].fields);
+    run_callback(batch.callbacks[batch_offset],
+                 TransferAnswer{TransferStatus::committed, id, std::move(receipt)});
+  }
+}
+
+void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
+  check_offsets(offset, 1, batch.callbacks.size());
+  if (!batch.callbacks[offset]) return;
+  const TransferFields& fields = batch.signed_batch->items[offset].fields;
+  const ReferenceKey key{std::string(fields.member), std::string(fields.reference), fields.created_at};
+  reader_.read_status(
+      {.key = key, .include_receipt = true}, {.unconfirmed_replica = stream_.get_replica()},
+      [signed_batch = batch.signed_batch, offset,
+       callback = std::exchange(batch.callbacks[offset], nullptr)](Result<TransferAnswer> result) {
+        callback(capture_error(
+            [&] { return check_expiry_answer(std::move(result), signed_batch->items[offset].fields); }));
+      });
+}
+
+void Submitter::prepare_retry(Batch& batch, const Error& error) {
+  std::vector<Transfer> transfers;
+  for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
+    if (batch.callbacks[offset]) transfers.push_back(to_transfer(batch.signed_batch->items[offset]));
+  }
+  if (std::erase(batch.callbacks, nullptr) > 0) {
+    const size_t old_byte_count = batch.byte_count;
+    sign_transfers(batch, transfers);
+    in_flight_bytes_ -= old_byte_count;
+    queue_.release_bytes(old_byte_count - batch.byte_count);
+  }
+  batch.retry_time = Clock::now() + batch.backoff.take_delay();
+  if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
+  if (error.get_code() == ErrorCode::overloaded) resume_time_ = std::max(resume_time_, *batch.retry_time);
+}
+
+void Submitter::fail_batch(BatchMap::iterator position, const Error& error) {
+  auto callbacks = std::move(position->second.callbacks);
+  erase_batch(position);
+  for (auto& callback : callbacks) run_callback(callback, error);
+}
+
+void Submitter::erase_batch(BatchMap::iterator position) {
+  in_flight_bytes_ -= position->second.byte_count;
+  queue_.release_bytes(position->second.byte_count);
+  batches_.erase(position);
+}
+
+void Submitter::fail_queued_transfers(TimePoint deadline, const Error& error) {
+  for (QueuedTransfer& transfer : queue_.take_overdue_transfers(deadline)) {
+    queue_.release_bytes(estimate_transfer_bytes(transfer.request.get_view()));
+    run_callback(transfer.callback, error);
+  }
+}
+
+}  // namespace lemark

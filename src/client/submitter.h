@@ -1,0 +1,74 @@
+#pragma once
+
+#include <map>
+
+#include "client/leader_stream.h"
+#include "client/reader.h"
+#include "client/transfer_queue.h"
+
+namespace lemark {
+
+// Batches, signs, sends and retries one client's transfers, and verifies their receipts.
+// Methods run on the executor's thread, unless they are marked as thread-safe.
+//
+// A transfer leaves at once if no batch is in flight or its batch is full. Otherwise batches are paced,
+// pipeline_depth per commit latency, and each takes whatever is waiting: batches grow with the load.
+class Submitter {
+ public:
+  Submitter(Connections& connections, Reader& reader);
+
+  // Thread-safe.
+  void submit_transfer(TransferRequest request, Callback<TransferAnswer> callback);
+  // Fails every unanswered transfer.
+  void fail_transfers(const Error& error);
+  void close_stream() { stream_.close_stream(); }
+
+ private:
+  struct Batch {
+    SharedBatch signed_batch;
+    std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer; null once it is answered.
+    size_t byte_count = 0;
+    TimePoint deadline;
+    TimePoint send_time;
+    std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
+    Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
+    std::string failure_message;
+  };
+  using BatchMap = std::map<uint64_t, Batch>;
+
+  void advance_state();
+  void schedule_wakeup(TimePoint time);
+  void check_deadlines(TimePoint now);
+  void send_waiting_transfers(TimePoint now);
+  TimePoint get_next_partial_time() const;
+  void sign_transfers(Batch& batch, std::span<const Transfer> transfers);
+  void send_batch(BatchMap::iterator position);
+
+  void resend_batches();
+  void handle_stream_failure(const Error& error);
+  void handle_update(uint64_t request_id, SubmitUpdate update);
+  void report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const;
+  void deliver_receipts(Batch& batch, ReceiptRun run);
+  void confirm_expiry(Batch& batch, uint32_t offset);
+  // Drops the answered transfers of `batch`, and sets the time to send the others again.
+  void prepare_retry(Batch& batch, const Error& error);
+  void fail_batch(BatchMap::iterator position, const Error& error);
+  void fail_queued_transfers(TimePoint deadline, const Error& error);
+  void erase_batch(BatchMap::iterator position);
+
+  Connections& connections_;
+  const ClientOptions& options_;
+  Reader& reader_;
+  TransferQueue queue_;
+  LeaderStream stream_;
+  BatchMap batches_;  // By request ID.
+  uint64_t last_request_id_ = 0;
+  size_t in_flight_bytes_ = 0;
+  Duration smoothed_latency_{};
+  TimePoint last_batch_time_;
+  TimePoint resume_time_;  // No new batch is sent before it, after the leader reported overload.
+  TimePoint next_check_time_;
+  TimePoint wakeup_time_ = TimePoint::max();
+};
+
+}  // namespace lemark

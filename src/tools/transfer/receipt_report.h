@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/receipt.h"
+#include "tools/common/formats.h"
+
+namespace lemark {
+
+// The fields of describe_leaf, and the checkpoint and co-signers of `certificate`.
+Json describe_receipt(const Configuration& configuration, const Leaf& leaf,
+                      const CommitCertificate& certificate);
+// Also saves the receipt to `output_path`, unless that is empty.
+Json save_and_describe_receipt(const Receipt& receipt, const std::filesystem::path& output_path);
+// Prints the result of either function. The text form starts with SETTLED or REJECTED.
+void print_receipt_report(const Json& report, bool use_json);
+
+}  // namespace lemark

@@ -1,0 +1,131 @@
+#include "tools/transfer/write_commands.h"
+
+#include <unistd.h>
+
+#include "common/file.h"
+#include "tools/common/connect.h"
+#include "tools/transfer/receipt_report.h"
+
+namespace lemark {
+namespace {
+
+// The ledger answered, and the operation had no effect.
+constexpr int rejected_exit_status = 3;
+
+struct WriteOptions {
+  ConnectionOptions connection;
+  TransferRequest request;
+  std::string amount;
+  std::string created_at;
+  std::filesystem::path payload_path;
+  std::filesystem::path receipt_path;
+  bool use_json = false;
+};
+
+std::string generate_reference() {
+  std::array<uint8_t, 16> bytes{};
+  fill_random_bytes(bytes);
+  return to_hex(bytes);
+}
+
+// Runs before the submission, so that money does not move with nowhere to save the receipt.
+void check_receipt_path(const std::filesystem::path& path) {
+  if (path.empty()) return;
+  const auto directory = std::filesystem::absolute(path).parent_path();
+  if (std::filesystem::is_directory(path) || !std::filesystem::is_directory(directory) ||
+      access(directory.c_str(), W_OK) != 0) {
+    throw_error(ErrorCode::invalid_argument, "--receipt {} is not a file in a writable directory",
+                path.string());
+  }
+}
+
+TransferRequest build_request(const WriteOptions& options, Client& client) {
+  TransferRequest request = options.request;
+  const uint8_t minor_digits = get_minor_digits(*client.get_context().get_configuration(), request.currency);
+  if (request.operation == Operation::transfer)
+    request.amount_minor = parse_amount(options.amount, minor_digits);
+  if (!options.payload_path.empty())
+    request.payload = read_text_file(options.payload_path, max_payload_bytes);
+  const bool is_new_reference = request.reference.empty();
+  if (is_new_reference) request.reference = generate_reference();
+  validate_transfer(request.get_view());
+  if (!options.created_at.empty()) {
+    request.created_at = parse_timestamp(options.created_at);
+  } else {
+    request.created_at =
+        is_new_reference ? get_current_timestamp() : client.resolve_created_at(request.reference);
+  }
+  return request;
+}
+
+TransferAnswer submit_request(Client& client, const TransferRequest& request) {
+  try {
+    return client.submit_transfer(request);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::unavailable) throw;
+    throw_error(error.get_code(),
+                "{}\nThe outcome is unknown. To retry safely, run the command with --reference '{}' "
+                "--created-at {}",
+                error.what(), request.reference, format_timestamp(request.created_at));
+  }
+}
+
+void run_write_command(const WriteOptions& options) {
+  check_receipt_path(options.receipt_path);
+  const auto client = connect_client(options.connection, get_account_owner(options.request.debtor_account));
+  const TransferRequest request = build_request(options, *client);
+  const TransferAnswer answer = submit_request(*client, request);
+  if (!answer.receipt) {
+    const std::string created_at = format_timestamp(request.created_at);
+    if (options.use_json) {
+      print_json({{"status", "expired"}, {"reference", request.reference}, {"created_at", created_at}});
+    } else {
+      fmt::print("EXPIRED: transfer '{}' did not execute, and created_at {} precedes the duplicate window\n",
+                 request.reference, created_at);
+    }
+    throw CLI::RuntimeError(rejected_exit_status);
+  }
+  print_receipt_report(save_and_describe_receipt(*answer.receipt, options.receipt_path), options.use_json);
+  if (answer.receipt->get_transfer().result.outcome != Outcome::settled) {
+    throw CLI::RuntimeError(rejected_exit_status);
+  }
+}
+
+void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& options) {
+  add_currency_option(command, options->request.currency);
+  command
+      .add_option("--reference", options->request.reference,
+                  "The member's identifier of the operation, which executes at most once (default: random)")
+      ->check([](const std::string& reference) { return reference.empty() ? "the value is empty" : ""; });
+  command.add_option("--created-at", options->created_at,
+                     "RFC 3339 time (default: that of the reference's first use, or now)");
+  command.add_option("--receipt", options->receipt_path, "File to save the receipt to");
+  add_connection_options(command, options->connection);
+  add_json_option(command, options->use_json);
+  command.footer("Exit status: 0 if settled, 3 if rejected or expired, and another value after an error.");
+  command.callback([options] { run_write_command(*options); });
+}
+
+}  // namespace
+
+void add_transfer_command(CLI::App& parent) {
+  auto options = std::make_shared<WriteOptions>();
+  CLI::App& command =
+      *parent.add_subcommand("transfer", "Submit a transfer, and verify and save its receipt");
+  command.add_option("--from", options->request.debtor_account, "Debtor account")->required();
+  command.add_option("--to", options->request.creditor_account, "Creditor account")->required();
+  command.add_option("--amount", options->amount, "Decimal amount, such as 12.50")->required();
+  command.add_option("--payload-file", options->payload_path, "Message to store with the transfer");
+  add_write_options(command, options);
+}
+
+void add_account_open_command(CLI::App& parent) {
+  auto options = std::make_shared<WriteOptions>();
+  options->request.operation = Operation::open_account;
+  CLI::App& command = *parent.add_subcommand("open", "Open an account, with a debit cap of zero");
+  command.add_option("--account", options->request.debtor_account, "MEMBER/LABEL, such as bank01/payroll")
+      ->required();
+  add_write_options(command, options);
+}
+
+}  // namespace lemark
