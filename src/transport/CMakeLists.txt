@@ -1,1 +1,1 @@
-lemark_add_library(transport lemark_tls Boost::headers OpenSSL::SSL spdlog::spdlog)
+lemark_add_library(transport lemark_tls lemark_receipt Boost::headers OpenSSL::SSL spdlog::spdlog)

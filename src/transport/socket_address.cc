@@ -1,12 +1,10 @@
 #include "transport/socket_address.h"
 
-#include <utility>
-// Boost 1.74's Asio needs <utility> first.
-#include <boost/asio/ip/tcp.hpp>
 #include <charconv>
 #include <random>
 
 #include "common/error.h"
+#include "transport/asio.h"
 
 namespace lemark {
 
@@ -26,19 +24,18 @@ SocketAddress parse_socket_address(std::string_view text) {
 }
 
 std::vector<uint16_t> find_free_ports(size_t port_count) {
-  using boost::asio::ip::tcp;
   constexpr size_t max_attempt_count = 10'000;
   std::random_device random_device;
   std::uniform_int_distribution<uint16_t> draw_port(10'000, 32'767);
-  boost::asio::io_context context;
+  asio::io_context context;
   // The sockets stay bound until the end, so no port is returned twice.
-  std::vector<tcp::socket> sockets;
+  std::vector<Tcp::socket> sockets;
   std::vector<uint16_t> ports;
   for (size_t attempt = 0; attempt < max_attempt_count && ports.size() < port_count; ++attempt) {
-    tcp::socket socket(context, tcp::v4());
+    Tcp::socket socket(context, Tcp::v4());
     const uint16_t port = draw_port(random_device);
-    boost::system::error_code error;
-    socket.bind({boost::asio::ip::address_v4::loopback(), port}, error);
+    SocketError error;
+    socket.bind({asio::ip::address_v4::loopback(), port}, error);
     if (error) continue;
     sockets.push_back(std::move(socket));
     ports.push_back(port);

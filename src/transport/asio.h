@@ -1,0 +1,20 @@
+#pragma once
+
+// Boost 1.74's Asio uses std::exchange without including <utility>, so the order matters.
+// clang-format off
+#include <utility>
+#include <boost/asio.hpp>
+// clang-format on
+
+#include <string>
+
+namespace lemark {
+
+namespace asio = boost::asio;
+using Tcp = asio::ip::tcp;
+using SocketError = boost::system::error_code;
+
+// Listens on `address` (host:port). Throws Error(io_failure) that names the address and the cause.
+Tcp::acceptor create_acceptor(asio::io_context& context, const std::string& address);
+
+}  // namespace lemark

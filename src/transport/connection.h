@@ -1,0 +1,93 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "common/bytes.h"
+#include "common/types.h"
+#include "tls/certificates.h"
+#include "transport/asio.h"
+#include "transport/socket_address.h"
+
+// This header needs the one above.
+#include <boost/asio/ssl.hpp>
+
+namespace lemark {
+
+// A TLS 1.3 context that presents `key` and requires a certificate, whose key the caller must check.
+asio::ssl::context create_tls_context(const SigningKey& key);
+
+// One TLS connection that carries messages, each a little-endian u32 length and that many bytes. An
+// empty message is a keepalive. Each side's first message is its hello. Every method except
+// post_close runs on the thread of the connection's io_context.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  struct Options {
+    Bytes hello;
+    // The connection closes after this long without input. Keepalives are 8 times as frequent.
+    Duration timeout{};
+    size_t max_queue_bytes = 0;
+  };
+  struct Handlers {
+    // Returns the size limit of later messages. Throws an Error to refuse the peer.
+    std::function<size_t(Connection& connection, const PublicKey& peer_key, ByteView hello)> accept_hello;
+    // Reading pauses while the messages whose `credit` is still alive exceed max_queue_bytes.
+    std::function<void(SharedBytes message, std::shared_ptr<void> credit)> handle_message;
+    // Called once.
+    std::function<void(Connection& connection, const std::string& reason)> handle_close;
+  };
+
+  Connection(Tcp::socket socket, asio::ssl::context& tls_context, Options options, Handlers handlers);
+
+  void start_client(const SocketAddress& address);
+  void start_server();
+  // Queues `head` and `tail` as one message, also before the start. Returns false if the queue is full.
+  bool send_message(ByteView head, SharedBytes tail);
+  void close_connection(const std::string& reason);
+  void post_close(std::string reason);
+
+  bool is_established() const { return phase_ == Phase::established; }
+  bool has_started_handshake() const { return phase_ != Phase::connecting; }
+
+ private:
+  enum class Phase : uint8_t { connecting, handshaking, established };
+  // Small messages are copied together into `prefix`, so that they share TLS records.
+  struct Segment {
+    Bytes prefix;
+    SharedBytes tail;
+  };
+
+  // Wraps the continuation of an operation: a failure closes the connection instead.
+  template <typename Continuation>
+  auto continue_with(Continuation continuation);
+  void start_handshake(asio::ssl::stream_base::handshake_type type);
+  void schedule_tick();
+  void read_length();
+  void read_message();
+  void deliver_message(SharedBytes message);
+  void flush_queue();
+  void write_segments();
+
+  asio::ssl::stream<Tcp::socket> stream_;
+  Tcp::resolver resolver_;
+  asio::steady_timer tick_timer_;
+  asio::steady_timer resume_timer_;
+  const Options options_;
+  const Handlers handlers_;
+  Phase phase_ = Phase::connecting;
+  bool is_closed_ = false;
+  // Counted in ticks, not clock time, so that a pause of this process does not count as silence.
+  unsigned silent_tick_count_ = 0;
+
+  uint32_t message_size_ = 0;
+  size_t max_message_bytes_;
+  const std::shared_ptr<std::atomic<size_t>> unhandled_bytes_ = std::make_shared<std::atomic<size_t>>(0);
+
+  std::vector<Segment> queued_segments_;
+  std::vector<Segment> writing_segments_;
+  size_t queued_bytes_ = 0;
+  bool has_written_since_tick_ = false;
+};
+
+}  // namespace lemark

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <string>
+
+#include "common/codec.h"
+#include "replica/environment.h"
+
+namespace lemark {
+
+// The peer protocol versions that this build speaks. Two builds connect if their ranges overlap, so a
+// release that changes the protocol keeps the previous version for the duration of a rolling upgrade.
+constexpr uint16_t min_peer_protocol_version = 1;
+constexpr uint16_t max_peer_protocol_version = 1;
+
+constexpr size_t channel_count = 3;
+
+// The first message of each side of a peer connection. Later versions may append fields.
+struct Hello {
+  uint16_t min_version = min_peer_protocol_version;
+  uint16_t max_version = max_peer_protocol_version;
+  std::string origin;
+  ReplicaId sender = no_replica;
+  Channel channel = Channel::control;  // Only the connecting side's value matters.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.min_version, self.max_version, self.origin, self.sender, self.channel);
+  }
+};
+
+// Decodes the hello of a peer that proved possession of `peer_key`. Throws an Error unless the peer
+// speaks a common version and is the replica of `configuration` that it claims to be.
+Hello verify_hello(const Configuration& configuration, const PublicKey& peer_key, ByteView encoded);
+
+size_t get_max_message_bytes(Channel channel);
+std::string_view get_channel_name(Channel channel);
+
+}  // namespace lemark

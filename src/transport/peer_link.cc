@@ -1,0 +1,84 @@
+#include "transport/peer_link.h"
+
+#include <spdlog/spdlog.h>
+
+namespace lemark {
+namespace {
+
+constexpr auto connect_retry_delay = std::chrono::milliseconds(50);
+// A refused handshake costs both sides signatures, and lasts until a configuration changes.
+constexpr auto handshake_retry_delay = std::chrono::milliseconds(200);
+
+}  // namespace
+
+PeerLink::PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
+                   std::shared_ptr<const Configuration> configuration, Target target,
+                   TransportCounters& counters)
+    : context_(context),
+      tls_context_(tls_context),
+      options_(std::move(options)),
+      configuration_(std::move(configuration)),
+      target_(std::move(target)),
+      address_(parse_socket_address(target_.address)),
+      counters_(counters),
+      retry_timer_(context) {}
+
+void PeerLink::start_link() {
+  asio::post(context_, [self = shared_from_this()] { self->schedule_connection({}); });
+}
+
+void PeerLink::stop_link() {
+  asio::post(context_, [self = shared_from_this()] {
+    self->retry_timer_.cancel();
+    std::exchange(self->connection_, nullptr)->close_connection("the peer left the configuration");
+  });
+}
+
+void PeerLink::send_message(Bytes head, SharedBytes tail) {
+  asio::post(context_, [self = shared_from_this(), head = std::move(head), tail = std::move(tail)]() mutable {
+    const size_t size = head.size() + tail.size();
+    if (self->connection_ && self->connection_->send_message(head, std::move(tail))) {
+      self->counters_.sent_bytes += size;
+    } else {
+      ++self->counters_.dropped_message_count;
+    }
+  });
+}
+
+void PeerLink::schedule_connection(Duration delay) {
+  // The handlers run only while connection_ holds their connection, so `this` is alive.
+  Connection::Handlers handlers{
+      .accept_hello = [this](Connection& /*connection*/, const PublicKey& peer_key,
+                             ByteView hello) { return accept_hello(peer_key, hello); },
+      .handle_close = [this](Connection& connection,
+                             const std::string& reason) { handle_close(connection, reason); }};
+  connection_ =
+      std::make_shared<Connection>(Tcp::socket(context_), tls_context_, options_, std::move(handlers));
+  retry_timer_.expires_after(delay);
+  retry_timer_.async_wait([self = shared_from_this()](const SocketError& /*error*/) {
+    if (self->connection_) self->connection_->start_client(self->address_);
+  });
+}
+
+size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
+  const Hello hello = verify_hello(*configuration_, peer_key, encoded);
+  if (hello.sender != target_.peer) {
+    throw_error(ErrorCode::permission_denied, "the address belongs to r{}", hello.sender);
+  }
+  is_connected_ = true;
+  // The accepting side sends only keepalives.
+  return 0;
+}
+
+void PeerLink::handle_close(const Connection& connection, const std::string& reason) {
+  is_connected_ = false;
+  if (!connection_) return;
+  if (std::exchange(last_close_reason_, reason) != reason && target_.channel == Channel::control) {
+    spdlog::info("no connection to r{} at {}: {}", target_.peer, target_.address, reason);
+  }
+  if (connection.is_established()) ++counters_.lost_connection_count;
+  const bool was_refused = connection.has_started_handshake() && !connection.is_established();
+  schedule_connection(was_refused && reason != "timeout" ? handshake_retry_delay : connect_retry_delay);
+}
+
+}  // namespace lemark

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "transport/connection.h"
+#include "transport/hello.h"
+#include "transport/peer_transport.h"
+
+namespace lemark {
+
+// The outgoing connection to one peer on one channel, which it reopens until stop_link. A message waits
+// for at most one connection attempt. Thread-safe.
+class PeerLink : public std::enable_shared_from_this<PeerLink> {
+ public:
+  struct Target {
+    ReplicaId peer = 0;
+    Channel channel = Channel::control;
+    std::string address;
+    PublicKey public_key{};
+
+    bool operator==(const Target&) const = default;
+  };
+
+  // `configuration` holds the peer. `tls_context` and `counters` must outlive the io_context's handlers.
+  PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
+           std::shared_ptr<const Configuration> configuration, Target target, TransportCounters& counters);
+
+  void start_link();
+  void stop_link();
+  void send_message(Bytes head, SharedBytes tail);
+  const Target& get_target() const { return target_; }
+  bool is_connected() const { return is_connected_; }
+
+ private:
+  void schedule_connection(Duration delay);
+  size_t accept_hello(const PublicKey& peer_key, ByteView encoded);
+  void handle_close(const Connection& connection, const std::string& reason);
+
+  asio::io_context& context_;
+  asio::ssl::context& tls_context_;
+  const Connection::Options options_;
+  const std::shared_ptr<const Configuration> configuration_;
+  const Target target_;
+  const SocketAddress address_;
+  TransportCounters& counters_;
+  std::atomic<bool> is_connected_ = false;
+
+  // Only the io_context's thread uses these.
+  asio::steady_timer retry_timer_;
+  std::shared_ptr<Connection> connection_;
+  std::string last_close_reason_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,112 @@
+#include "transport/peer_listener.h"
+
+#include <spdlog/spdlog.h>
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_handshake_count = 512;
+constexpr auto accept_retry_delay = std::chrono::milliseconds(50);
+constexpr auto refusal_log_interval = std::chrono::seconds(5);
+
+}  // namespace
+
+PeerListener::PeerListener(IoThreads& threads, asio::ssl::context& tls_context, const std::string& address,
+                           TransportHandlers handlers, TransportCounters& counters)
+    : threads_(threads),
+      tls_context_(tls_context),
+      acceptor_(create_acceptor(threads.get_context(0), address)),
+      retry_timer_(acceptor_.get_executor()),
+      handlers_(std::move(handlers)),
+      counters_(counters) {}
+
+void PeerListener::apply_configuration(std::shared_ptr<const Configuration> configuration,
+                                       Connection::Options options) {
+  const std::scoped_lock lock(mutex_);
+  if (!configuration_) asio::post(acceptor_.get_executor(), [this] { accept_next(); });
+  configuration_ = std::move(configuration);
+  options_ = std::move(options);
+  for (const auto& [key, session] : sessions_) {
+    const ReplicaRecord* record = configuration_->find_replica(key.first);
+    if (record == nullptr || record->public_key != session.public_key) {
+      session.connection->post_close("the peer's key left the configuration");
+    }
+  }
+}
+
+void PeerListener::accept_next() {
+  acceptor_.async_accept(threads_.get_next_context(), [this](const SocketError& error, Tcp::socket socket) {
+    if (error) {
+      // A lack of file descriptors would otherwise make this a busy loop.
+      report_refusal(error.message());
+      retry_timer_.expires_after(accept_retry_delay);
+      retry_timer_.async_wait([this](const SocketError& /*error*/) { accept_next(); });
+      return;
+    }
+    if (handshake_count_ < max_handshake_count) {
+      start_connection(std::move(socket));
+    } else {
+      report_refusal(fmt::format("{} handshakes are in progress", max_handshake_count));
+    }
+    accept_next();
+  });
+}
+
+void PeerListener::start_connection(Tcp::socket socket) {
+  const auto key = std::make_shared<ChannelKey>();
+  Connection::Handlers handlers;
+  handlers.accept_hello = [this, key](Connection& connection, const PublicKey& peer_key, ByteView hello) {
+    *key = register_session(connection, peer_key, hello);
+    --handshake_count_;
+    return get_max_message_bytes(key->second);
+  };
+  handlers.handle_message = [this, key](SharedBytes message, std::shared_ptr<void> credit) {
+    counters_.received_bytes += message.size();
+    handlers_.handle_message(key->first, key->second, std::move(message), std::move(credit));
+  };
+  handlers.handle_close = [this, key](Connection& connection, const std::string& reason) {
+    if (connection.is_established()) return remove_session(*key, connection);
+    --handshake_count_;
+    report_refusal(reason);
+  };
+
+  ++handshake_count_;
+  const auto executor = socket.get_executor();
+  const std::scoped_lock lock(mutex_);
+  asio::post(executor, [connection = std::make_shared<Connection>(std::move(socket), tls_context_, options_,
+                                                                  std::move(handlers))] {
+    connection->start_server();
+  });
+}
+
+PeerListener::ChannelKey PeerListener::register_session(Connection& connection, const PublicKey& peer_key,
+                                                        ByteView encoded_hello) {
+  const std::scoped_lock lock(mutex_);
+  const Hello hello = verify_hello(*configuration_, peer_key, encoded_hello);
+  const ChannelKey key{hello.sender, hello.channel};
+  Session& session = sessions_[key];
+  if (session.connection) session.connection->post_close("the peer opened a newer connection");
+  session = {peer_key, connection.shared_from_this()};
+  return key;
+}
+
+void PeerListener::remove_session(const ChannelKey& key, const Connection& connection) {
+  {
+    const std::scoped_lock lock(mutex_);
+    const auto found = sessions_.find(key);
+    if (found == sessions_.end() || found->second.connection.get() != &connection) return;
+    sessions_.erase(found);
+  }
+  if (key.second == Channel::control) handlers_.handle_disconnect(key.first);
+}
+
+void PeerListener::report_refusal(const std::string& reason) {
+  ++counters_.refused_connection_count;
+  const auto now = std::chrono::steady_clock::now();
+  const std::scoped_lock lock(mutex_);
+  if (now < next_refusal_log_time_) return;
+  next_refusal_log_time_ = now + refusal_log_interval;
+  spdlog::warn("refused a peer connection: {}", reason);
+}
+
+}  // namespace lemark

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <mutex>
+
+#include "transport/connection.h"
+#include "transport/hello.h"
+#include "transport/io_threads.h"
+#include "transport/peer_transport.h"
+
+namespace lemark {
+
+// Accepts the connections of peers, and keeps the newest one per peer and channel. Thread-safe.
+// The arguments must outlive it, and `threads` must stop before it is destroyed.
+class PeerListener {
+ public:
+  PeerListener(IoThreads& threads, asio::ssl::context& tls_context, const std::string& address,
+               TransportHandlers handlers, TransportCounters& counters);
+
+  // The first call starts accepting.
+  void apply_configuration(std::shared_ptr<const Configuration> configuration, Connection::Options options);
+
+ private:
+  using ChannelKey = std::pair<ReplicaId, Channel>;
+  struct Session {
+    PublicKey public_key{};
+    std::shared_ptr<Connection> connection;
+  };
+
+  void accept_next();
+  void start_connection(Tcp::socket socket);
+  ChannelKey register_session(Connection& connection, const PublicKey& peer_key, ByteView encoded_hello);
+  void remove_session(const ChannelKey& key, const Connection& connection);
+  void report_refusal(const std::string& reason);
+
+  IoThreads& threads_;
+  asio::ssl::context& tls_context_;
+  Tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_;
+  const TransportHandlers handlers_;
+  TransportCounters& counters_;
+  std::atomic<size_t> handshake_count_ = 0;
+
+  std::mutex mutex_;
+  std::shared_ptr<const Configuration> configuration_;
+  Connection::Options options_;
+  std::map<ChannelKey, Session> sessions_;
+  std::chrono::steady_clock::time_point next_refusal_log_time_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,123 @@
+#include "transport/peer_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include "transport/peer_link.h"
+#include "transport/peer_listener.h"
+
+namespace lemark {
+namespace {
+
+// The limit on a connection's unsent messages, and on its received but unhandled ones.
+constexpr size_t max_queue_bytes = size_t{32} << 20;
+
+}  // namespace
+
+class PeerTransport::State {
+ public:
+  State(TransportOptions options, ReplicaId id, const SigningKey& key, TransportHandlers handlers)
+      : options_(std::move(options)),
+        id_(id),
+        tls_context_(create_tls_context(key)),
+        threads_("transport", options_.thread_count),
+        listener_(threads_, tls_context_, options_.listen_address, std::move(handlers), counters_) {}
+  ~State() { threads_.stop_threads(); }
+
+  void apply_configuration(const std::shared_ptr<const Configuration>& configuration) {
+    listener_.apply_configuration(configuration, get_connection_options(*configuration, Channel::control));
+    const std::scoped_lock lock(mutex_);
+    for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+      for (const Channel channel : {Channel::control, Channel::frames, Channel::bulk}) {
+        update_link(configuration, peer, channel);
+      }
+    }
+  }
+
+  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+    const size_t size = head.size() + tail.size();
+    if (size > get_max_message_bytes(channel)) {
+      ++counters_.dropped_message_count;
+      return spdlog::error("dropped a message of {} bytes to r{}: the {} channel's limit is {} bytes", size,
+                           peer, get_channel_name(channel), get_max_message_bytes(channel));
+    }
+    const std::scoped_lock lock(mutex_);
+    if (peer >= max_replica_count || !get_link(peer, channel)) return;
+    get_link(peer, channel)->send_message(std::move(head), std::move(tail));
+  }
+
+  ReplicaSet get_connected_peers() {
+    const std::scoped_lock lock(mutex_);
+    ReplicaSet peers = 0;
+    for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+      if (std::ranges::all_of(links_[peer], [](const auto& link) { return link && link->is_connected(); })) {
+        peers |= to_replica_set(peer);
+      }
+    }
+    return peers;
+  }
+
+  const TransportCounters& get_counters() const { return counters_; }
+
+ private:
+  std::shared_ptr<PeerLink>& get_link(ReplicaId peer, Channel channel) {
+    return links_[peer][static_cast<size_t>(channel)];
+  }
+
+  Connection::Options get_connection_options(const Configuration& configuration, Channel channel) const {
+    return {.hello = encode_fields(Hello{.origin = configuration.origin, .sender = id_, .channel = channel}),
+            .timeout = options_.peer_timeout,
+            .max_queue_bytes = max_queue_bytes};
+  }
+
+  std::optional<PeerLink::Target> find_target(const Configuration& configuration, ReplicaId peer,
+                                              Channel channel) const {
+    const ReplicaRecord* record = configuration.find_replica(peer);
+    if (record == nullptr || peer == id_) return std::nullopt;
+    const auto found = options_.peer_addresses.find(peer);
+    return PeerLink::Target{peer, channel,
+                            found == options_.peer_addresses.end() ? record->peer_address : found->second,
+                            record->public_key};
+  }
+
+  void update_link(const std::shared_ptr<const Configuration>& configuration, ReplicaId peer,
+                   Channel channel) {
+    const auto target = find_target(*configuration, peer, channel);
+    std::shared_ptr<PeerLink>& link = get_link(peer, channel);
+    if (link && link->get_target() != target) std::exchange(link, nullptr)->stop_link();
+    if (link || !target) return;
+    // Consecutive indexes spread the busy `frames` links over the threads.
+    link = std::make_shared<PeerLink>(threads_.get_context(peer + static_cast<size_t>(channel)), tls_context_,
+                                      get_connection_options(*configuration, channel), configuration, *target,
+                                      counters_);
+    link->start_link();
+  }
+
+  const TransportOptions options_;
+  const ReplicaId id_;
+  TransportCounters counters_;
+  asio::ssl::context tls_context_;
+  IoThreads threads_;
+  PeerListener listener_;
+  std::mutex mutex_;
+  std::array<std::array<std::shared_ptr<PeerLink>, channel_count>, max_replica_count> links_;
+};
+
+PeerTransport::PeerTransport(TransportOptions options, ReplicaId id, const SigningKey& key,
+                             TransportHandlers handlers)
+    : state_(std::make_unique<State>(std::move(options), id, key, std::move(handlers))) {}
+
+PeerTransport::~PeerTransport() = default;
+
+void PeerTransport::apply_configuration(const std::shared_ptr<const Configuration>& configuration) {
+  state_->apply_configuration(configuration);
+}
+
+void PeerTransport::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+  state_->send_message(peer, channel, std::move(head), std::move(tail));
+}
+
+ReplicaSet PeerTransport::get_connected_peers() const { return state_->get_connected_peers(); }
+
+const TransportCounters& PeerTransport::get_counters() const { return state_->get_counters(); }
+
+}  // namespace lemark

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+
+#include "replica/environment.h"
+
+namespace lemark {
+
+struct TransportOptions {
+  std::string listen_address;
+  // Addresses that replace the configuration's, for peers behind a proxy or address translation.
+  std::map<ReplicaId, std::string> peer_addresses;
+  // A connection without input for this long is closed and reopened.
+  Duration peer_timeout = std::chrono::milliseconds(800);
+  size_t thread_count = 3;
+};
+
+// Both run on transport threads.
+struct TransportHandlers {
+  // Keep `credit` until the message is handled: a connection stops reading while too much is unhandled.
+  std::function<void(ReplicaId sender, Channel channel, SharedBytes message, std::shared_ptr<void> credit)>
+      handle_message;
+  // The peer's control connection to this replica closed.
+  std::function<void(ReplicaId peer)> handle_disconnect;
+};
+
+struct TransportCounters {
+  std::atomic<uint64_t> sent_bytes = 0;
+  std::atomic<uint64_t> received_bytes = 0;
+  std::atomic<uint64_t> dropped_message_count = 0;
+  std::atomic<uint64_t> lost_connection_count = 0;
+  std::atomic<uint64_t> refused_connection_count = 0;
+};
+
+// Authenticated messages between replicas. Each replica opens one TLS connection per peer and channel,
+// and sends only on those. Messages are lost when a connection closes or its queue is full. Thread-safe.
+class PeerTransport {
+ public:
+  // Listens at once, and accepts peers from the first apply_configuration on.
+  PeerTransport(TransportOptions options, ReplicaId id, const SigningKey& key, TransportHandlers handlers);
+  ~PeerTransport();
+
+  // Connects to the replicas of `configuration`, and disconnects every other.
+  void apply_configuration(const std::shared_ptr<const Configuration>& configuration);
+  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail);
+
+  // The peers to which every channel is open.
+  ReplicaSet get_connected_peers() const;
+  const TransportCounters& get_counters() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,175 @@
+#include "transport/peer_transport.h"
+
+#include <gtest/gtest.h>
+
+#include <mutex>
+#include <thread>
+
+#include "testing/error_matchers.h"
+#include "testing/test_genesis.h"
+#include "transport/connection.h"
+#include "transport/hello.h"
+
+namespace lemark {
+namespace {
+
+bool wait_until(const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return true;
+}
+
+class TestPeer {
+ public:
+  TestPeer(const Configuration& configuration, ReplicaId id, const SigningKey& key,
+           Duration timeout = std::chrono::seconds(30))
+      : transport({.listen_address = configuration.find_replica(id)->peer_address, .peer_timeout = timeout},
+                  id, key,
+                  {[this](ReplicaId sender, Channel /*channel*/, SharedBytes message,
+                          std::shared_ptr<void> credit) {
+                     const std::scoped_lock lock(mutex_);
+                     messages_.emplace_back(sender, std::move(message));
+                     credits_.push_back(std::move(credit));
+                   },
+                   [this](ReplicaId peer) { disconnected_peer = peer; }}) {
+    transport.apply_configuration(std::make_shared<Configuration>(configuration));
+  }
+
+  std::vector<std::pair<ReplicaId, SharedBytes>> get_messages() {
+    const std::scoped_lock lock(mutex_);
+    return messages_;
+  }
+  void release_credits() {
+    const std::scoped_lock lock(mutex_);
+    credits_.clear();
+  }
+  bool is_connected_to(ReplicaId peer) const {
+    return contains_replica(transport.get_connected_peers(), peer);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::pair<ReplicaId, SharedBytes>> messages_;
+  std::vector<std::shared_ptr<void>> credits_;
+
+ public:
+  std::atomic<ReplicaId> disconnected_peer = no_replica;
+  PeerTransport transport;
+};
+
+class PeerTransportTest : public testing::Test {
+ protected:
+  PeerTransportTest() {
+    const auto ports = find_free_ports(configuration_.replicas.size());
+    for (ReplicaRecord& replica : configuration_.replicas) {
+      replica.peer_address = fmt::format("127.0.0.1:{}", ports[replica.id]);
+    }
+  }
+
+  std::unique_ptr<TestPeer> start_peer(ReplicaId id) {
+    return std::make_unique<TestPeer>(configuration_, id, make_replica_key(id));
+  }
+
+  Configuration configuration_ = make_test_genesis(3, 2);
+};
+
+TEST_F(PeerTransportTest, DeliversMessagesOfEverySizeInOrder) {
+  const auto sender = start_peer(0);
+  const auto receiver = start_peer(1);
+  ASSERT_TRUE(wait_until([&] { return sender->is_connected_to(1); }));
+  std::vector<Bytes> expected;
+  for (const size_t tail_size : {0, 1, 8192, 8193, 3, 16'384, 8 << 20, 5}) {
+    Bytes message(1 + tail_size);
+    fill_random_bytes(message);
+    sender->transport.send_message(1, Channel::frames, {message[0]},
+                                   SharedBytes(Bytes(message.begin() + 1, message.end())));
+    expected.push_back(std::move(message));
+  }
+  ASSERT_TRUE(wait_until([&] { return receiver->get_messages().size() == expected.size(); }));
+  for (size_t index = 0; const auto& [sender_id, message] : receiver->get_messages()) {
+    EXPECT_EQ(sender_id, 0);
+    EXPECT_TRUE(to_bytes(message.get_view()) == expected[index++]);
+  }
+}
+
+TEST_F(PeerTransportTest, ReportsDisconnectAndReconnects) {
+  const auto survivor = start_peer(0);
+  auto restarted = start_peer(1);
+  restarted->transport.send_message(0, Channel::control, {1}, {});
+  ASSERT_TRUE(wait_until([&] { return survivor->get_messages().size() == 1; }));
+  restarted.reset();
+  ASSERT_TRUE(wait_until([&] { return survivor->disconnected_peer == 1 && !survivor->is_connected_to(1); }));
+  restarted = start_peer(1);
+  EXPECT_TRUE(wait_until([&] { return survivor->is_connected_to(1); }));
+}
+
+TEST_F(PeerTransportTest, RefusesPeerWithOtherKey) {
+  const auto honest = start_peer(0);
+  TestPeer impostor(configuration_, 1, make_replica_key(2));
+  impostor.transport.send_message(0, Channel::control, {1}, {});
+  honest->transport.send_message(1, Channel::control, {1}, {});
+  ASSERT_TRUE(wait_until([&] { return honest->transport.get_counters().refused_connection_count > 6; }));
+  EXPECT_TRUE(honest->get_messages().empty());
+  EXPECT_TRUE(impostor.get_messages().empty());
+}
+
+TEST_F(PeerTransportTest, DisconnectsRemovedPeer) {
+  const auto remaining = start_peer(0);
+  const auto removed = start_peer(2);
+  removed->transport.send_message(0, Channel::control, {1}, {});
+  ASSERT_TRUE(wait_until([&] { return remaining->get_messages().size() == 1; }));
+  configuration_.replicas.pop_back();
+  remaining->transport.apply_configuration(std::make_shared<Configuration>(configuration_));
+  EXPECT_TRUE(wait_until([&] { return remaining->disconnected_peer == 2; }));
+  EXPECT_TRUE(wait_until([&] { return remaining->transport.get_counters().refused_connection_count > 0; }));
+  EXPECT_FALSE(remaining->is_connected_to(2));
+}
+
+TEST_F(PeerTransportTest, ClosesSilentConnection) {
+  const TestPeer detector(configuration_, 0, make_replica_key(0), std::chrono::milliseconds(400));
+  // This peer sends a keepalive only every 75 seconds.
+  const TestPeer silent(configuration_, 1, make_replica_key(1), std::chrono::minutes(10));
+  EXPECT_TRUE(wait_until([&] { return detector.disconnected_peer == 1; }));
+  EXPECT_TRUE(wait_until([&] { return detector.transport.get_counters().lost_connection_count > 3; }));
+}
+
+TEST_F(PeerTransportTest, SlowReceiverBoundsQueuesAndKeepsControlChannelOpen) {
+  const auto sender = start_peer(0);
+  const auto receiver = start_peer(1);
+  ASSERT_TRUE(wait_until([&] { return sender->is_connected_to(1); }));
+  const SharedBytes frame(Bytes(size_t{4} << 20));
+  ASSERT_TRUE(wait_until([&] {
+    sender->transport.send_message(1, Channel::frames, {}, frame);
+    return sender->transport.get_counters().dropped_message_count > 0 && receiver->get_messages().size() >= 8;
+  }));
+  sender->transport.send_message(1, Channel::control, {1}, {});
+  ASSERT_TRUE(wait_until([&] { return receiver->get_messages().back().second.size() == 1; }));
+  EXPECT_EQ(receiver->get_messages().size(), 9);
+  receiver->release_credits();
+  EXPECT_TRUE(wait_until([&] { return receiver->get_messages().size() > 9; }));
+}
+
+TEST_F(PeerTransportTest, HelloNeedsCommonVersionAndOrigin) {
+  const auto verify = [&](const Hello& hello) {
+    verify_hello(configuration_, make_replica_key(1).get_public_key(), encode_fields(hello));
+  };
+  const std::string origin = configuration_.origin;
+  verify({.max_version = 9, .origin = origin, .sender = 1});
+  EXPECT_ERROR(verify({8, 9, origin, 1}), invalid_argument, "protocol versions 8 to 9");
+  EXPECT_ERROR(verify({.origin = "other", .sender = 1}), permission_denied, "origin");
+  EXPECT_ERROR(verify({.origin = origin, .sender = 1, .channel = Channel{3}}), invalid_argument, "channel 3");
+}
+
+TEST(SocketAddressTest, ParsesHostAndPort) {
+  EXPECT_EQ(parse_socket_address("[::1]:80").host, "::1");
+  EXPECT_EQ(parse_socket_address("localhost:65535").port, 65535);
+  for (const char* text : {"", "80", "host", ":80", "host:", "host:0", "host:65536", "host:80x"}) {
+    EXPECT_ERROR(parse_socket_address(text), invalid_argument, "host:port");
+  }
+}
+
+}  // namespace
+}  // namespace lemark
