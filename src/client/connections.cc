@@ -6,6 +6,7 @@
 namespace lemark {
 namespace {
 
+constexpr Duration history_refresh_interval = std::chrono::milliseconds(100);
 constexpr Duration poll_timeout = std::chrono::seconds(1);
 
 }  // namespace
@@ -55,9 +56,34 @@ void Connections::request_replica_status(ReplicaId replica, TimePoint deadline,
 void Connections::poll_replicas(TimePoint now) {
   for (const ReplicaId replica : context_.get_tracker().start_polls(now)) {
     request_replica_status(replica, now + poll_timeout, [this, replica](const Result<ReplicaStatus>& result) {
-      context_.get_tracker().finish_poll(replica, std::get_if<ReplicaStatus>(&result), Clock::now());
+      const auto* status = std::get_if<ReplicaStatus>(&result);
+      context_.get_tracker().finish_poll(replica, status, Clock::now());
+      if (status != nullptr && status->configuration_number > context_.get_configuration()->number)
+        refresh_history(replica);
     });
   }
+}
+
+void Connections::refresh_history(ReplicaId replica) {
+  const TimePoint now = Clock::now();
+  if (replica >= max_replica_count || now < next_refresh_times_[replica]) return;
+  next_refresh_times_[replica] = TimePoint::max();
+  v1::GetHistoryRequest request;
+  request.set_first_number(context_.get_configuration()->number + 1);
+  auto adopt_page = [this, replica,
+                     first_number = request.first_number()](const Result<HistoryPage>& result) {
+    next_refresh_times_[replica] = Clock::now() + history_refresh_interval;
+    const auto* page = std::get_if<HistoryPage>(&result);
+    if (page == nullptr || page->links.empty()) return;
+    try {
+      context_.extend_history(first_number, *page);
+      next_refresh_times_[replica] = {};
+    } catch (const Error&) {
+      context_.get_tracker().record_failure(replica, Clock::now());
+    }
+  };
+  start_call<HistoryPage>(replica, &Stub::AsyncGetHistory, request, now + poll_timeout,
+                          std::move(adopt_page));
 }
 
 void Connections::close_connections() {

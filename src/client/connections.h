@@ -43,6 +43,9 @@ class Connections {
   void request_replica_status(ReplicaId replica, TimePoint deadline, Callback<ReplicaStatus> callback);
   // Asks the replicas for their leader, as often as the tracker permits.
   void poll_replicas(TimePoint now);
+  // Asks `replica` for configurations that the context lacks, unless a request to it is in progress or
+  // recent.
+  void refresh_history(ReplicaId replica);
 
   // Cancels every call, and fails later ones.
   void close_connections();
@@ -65,6 +68,7 @@ class Connections {
   std::mutex mutex_;
   std::map<ReplicaId, Endpoint> endpoints_;
   std::list<grpc::ClientContext*> active_calls_;
+  std::array<TimePoint, max_replica_count> next_refresh_times_;
   bool is_closed_ = false;
 };
 

@@ -18,21 +18,29 @@ ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count)
 
 ClientContext::~ClientContext() = default;
 
-std::shared_ptr<const Configuration> ClientContext::get_configuration() const {
-  return {history_, &history_->get_latest()};
+std::shared_ptr<const ConfigurationHistory> ClientContext::get_history() const {
+  const std::lock_guard lock(history_mutex_);
+  return history_;
 }
 
-std::shared_ptr<const Configuration> ClientContext::find_configuration(uint64_t number) const {
-  const Configuration* configuration = history_->find_configuration(number);
-  if (configuration == nullptr) {
-    throw_error(ErrorCode::bad_signature, "certificate names configuration {}, but the latest known is {}",
-                number, history_->get_latest().number);
-  }
-  return {history_, configuration};
+std::shared_ptr<const Configuration> ClientContext::get_configuration() const {
+  const auto history = get_history();
+  return {history, &history->get_latest()};
+}
+
+void ClientContext::extend_history(uint64_t first_number, const HistoryPage& page) {
+  const std::lock_guard lock(history_mutex_);
+  if (first_number + page.links.size() <= history_->get_latest().number + 1) return;
+  auto history = std::make_shared<ConfigurationHistory>(*history_);
+  history->append_page(first_number, page);
+  tracker_->set_voters(history->get_latest().get_voters());
+  history_ = std::move(history);
 }
 
 std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange range) {
-  auto configuration = find_configuration(range.certificate->checkpoint.configuration_number);
+  const auto history = get_history();
+  std::shared_ptr<const Configuration> configuration(
+      history, &history->get_certifying_configuration(range.certificate->checkpoint));
   range.certificate = certificates_->verify_certificate(*configuration, range.certificate);
   verify_receipt_range(range);
   const LogIndex index = range.certificate->checkpoint.id.index;

@@ -23,6 +23,10 @@ class ClientContext {
 
   // The latest known configuration.
   std::shared_ptr<const Configuration> get_configuration() const;
+  // Genesis and the later configurations that the clients have verified.
+  std::shared_ptr<const ConfigurationHistory> get_history() const;
+  // Verifies and adopts the new links of `page`. Throws an Error if one does not verify.
+  void extend_history(uint64_t first_number, const HistoryPage& page);
 
   // Verifies the certificate, unless it is cached, and the range proof. Throws an Error if either fails.
   std::shared_ptr<const VerifiedRange> verify_receipts(ReceiptRange range);
@@ -34,9 +38,8 @@ class ClientContext {
   ReplicaTracker& get_tracker() { return *tracker_; }
 
  private:
-  std::shared_ptr<const Configuration> find_configuration(uint64_t number) const;
-
-  const std::shared_ptr<const ConfigurationHistory> history_;
+  mutable std::mutex history_mutex_;
+  std::shared_ptr<const ConfigurationHistory> history_;
   std::atomic<LogIndex> commit_index_ = 0;
   std::atomic<size_t> client_count_ = 0;
   std::unique_ptr<CertificateCache> certificates_;

@@ -91,6 +91,7 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
       handle_failure(*error);
     }
   } catch (const Error& error) {
+    connections_.refresh_history(replica);  // The certificate may name a new configuration.
     tracker_.record_redirect(replica, no_replica);
     handle_failure(create_bad_answer_error(replica, error));
   }

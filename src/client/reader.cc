@@ -110,7 +110,12 @@ void Reader::start_attempt(std::shared_ptr<ReadType> read) {
     }
     const auto& error = std::get<Error>(result);
     if (!is_retryable(error)) return finish_read(*read, error);
-    if (error.get_code() == ErrorCode::unavailable) tracker.record_failure(replica, Clock::now());
+    if (error.get_code() == ErrorCode::unavailable) {
+      tracker.record_failure(replica, Clock::now());
+      // The answer may name a new configuration, or a new configuration may have removed the replica.
+      connections_.refresh_history(replica);
+      connections_.refresh_history(tracker.select_replica(replica, Clock::now()));
+    }
     if (Clock::now() >= deadline)
       read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
     retry_read(read, error);

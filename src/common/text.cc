@@ -1,6 +1,7 @@
 #include "common/text.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 #include <sodium.h>
 
@@ -78,6 +79,13 @@ Timestamp parse_timestamp(std::string_view text) {
     throw_error(ErrorCode::invalid_argument, "time {} is outside the years 1970 to 9999", quote_text(text));
   }
   return static_cast<Timestamp>(microseconds);
+}
+
+std::string normalize_text_file(std::string_view text) {
+  constexpr std::string_view byte_order_mark = "\ufeff";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
+  text = text.substr(0, text.find_last_not_of("\r\n") + 1);
+  return absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}}) + "\n";
 }
 
 std::string quote_text(std::string_view text) {

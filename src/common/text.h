@@ -47,6 +47,10 @@ inline bool is_printable_ascii(std::string_view text) {
   return invalid_count == 0;
 }
 
+// Undoes what editors and mail programs do to a text file: drops a byte order mark, converts CRLF to LF,
+// and ends the text with exactly one newline.
+std::string normalize_text_file(std::string_view text);
+
 // Quotes untrusted text for a message: escapes control characters and truncates long text.
 std::string quote_text(std::string_view text);
 

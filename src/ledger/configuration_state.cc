@@ -2,20 +2,138 @@
 
 #include <set>
 
-#include "common/error.h"
+#include "common/codec.h"
+#include "ledger/ledger.h"
 
 namespace lemark {
+namespace {
 
-SharedConfigurationState apply_control_entry(const SharedConfigurationState& state, const ControlEntry& entry,
-                                             EntryId id) {
-  switch (entry.kind) {
+SharedConfigurationState append_link(const ConfigurationState& state, std::string_view link) {
+  ConfigurationHistory history = state.history;
+  history.append_link(link);
+  return make_configuration_state(std::move(history));
+}
+
+void check_rules_version(const Configuration& configuration) {
+  if (configuration.rules_version > max_rules_version) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "configuration {} needs rules_version {}, but this program implements up to {}; upgrade it first",
+        configuration.number, configuration.rules_version, max_rules_version);
+  }
+}
+
+SharedConfigurationState apply_recovery(const ConfigurationState& state, const SignedProposal& recovery,
+                                        EntryId id, const MerkleTree& tree) {
+  const Checkpoint& resume = *recovery.proposal.resume_checkpoint;
+  if (resume.get_tree_size() != id.index || id.index != tree.get_size() || resume.id.term >= id.term ||
+      resume.root != compute_root(tree.get_node_reader(), tree.get_size())) {
+    throw_error(ErrorCode::invalid_argument, "the recovery does not directly follow its resume_checkpoint {}",
+                format_transaction_id(resume.id));
+  }
+  check_rules_version(recovery.proposal.configuration);
+  return append_link(state, format_recovery_link(recovery));
+}
+
+SharedConfigurationState apply_governance_entry(const ConfigurationState& state, const Leaf& leaf,
+                                                const MerkleTree& tree) {
+  auto signed_proposal = decode_value<SignedProposal>(std::get<ByteView>(leaf.body));
+  if (signed_proposal.proposal.resume_checkpoint)
+    return apply_recovery(state, signed_proposal, leaf.id, tree);
+  validate_governance(state, signed_proposal);
+  auto next_state = std::make_shared<ConfigurationState>(state);
+  next_state->pending = PendingChange{std::move(signed_proposal.proposal.configuration), leaf.id.index, {}};
+  append_leaf(leaf, next_state->pending->leaf);
+  return next_state;
+}
+
+// The entry's body is the receipt of the pending governance entry, under a joint certificate.
+SharedConfigurationState apply_configuration_entry(const ConfigurationState& state, std::string_view link) {
+  if (!state.pending) throw_error(ErrorCode::invalid_argument, "no configuration change is pending");
+  const VerifiedReceipt receipt = verify_receipt(state.history, link);
+  if (receipt.leaf != state.pending->leaf) {
+    throw_error(ErrorCode::invalid_argument, "the receipt is not for the governance entry at index {}",
+                state.pending->index);
+  }
+  ReplicaSet signers = 0;
+  for (const ReplicaSignature& signature : receipt.certificate.signatures)
+    signers |= to_replica_set(signature.replica);
+  if (!contains_majority(signers, state.pending->next_configuration.get_voters())) {
+    throw_error(ErrorCode::invalid_argument,
+                "the certificate lacks a majority of the voters of configuration {}",
+                state.pending->next_configuration.number);
+  }
+  return append_link(state, link);
+}
+
+SharedConfigurationState apply_control_entry(const SharedConfigurationState& state, const Leaf& leaf,
+                                             const MerkleTree& tree) {
+  switch (leaf.kind) {
     case EntryKind::term_start:
     case EntryKind::nonce:
       return state;
+    case EntryKind::snapshot:
+      // The configuration entry needs the tree nodes of its governance entry, which a snapshot lacks.
+      if (state->pending) throw_error(ErrorCode::invalid_argument, "a configuration change is pending");
+      return state;
+    case EntryKind::governance:
+      return apply_governance_entry(*state, leaf, tree);
+    case EntryKind::configuration:
+      return apply_configuration_entry(*state, to_string_view(std::get<ByteView>(leaf.body)));
     default:
-      throw_error(ErrorCode::invalid_argument, "control entry {} has the unsupported kind {}",
-                  format_transaction_id(id), static_cast<int>(entry.kind));
+      throw_error(ErrorCode::invalid_argument, "unsupported kind {}", static_cast<int>(leaf.kind));
   }
+}
+
+}  // namespace
+
+SharedConfigurationState make_configuration_state(ConfigurationHistory history) {
+  check_rules_version(history.get_latest());
+  Configuration configuration = history.get_latest();
+  return std::make_shared<const ConfigurationState>(
+      ConfigurationState{std::move(configuration), std::move(history), std::nullopt});
+}
+
+void validate_governance(const ConfigurationState& state, const SignedProposal& signed_proposal) {
+  if (state.pending) {
+    throw_error(ErrorCode::unavailable, "the change to configuration {} is still pending",
+                state.pending->next_configuration.number);
+  }
+  if (signed_proposal.proposal.resume_checkpoint) {
+    throw_error(ErrorCode::invalid_argument, "a recovery proposal cannot be submitted to a running ledger");
+  }
+  state.history.validate_proposal(signed_proposal.proposal);
+  verify_proposal_signatures(state.configuration, signed_proposal);
+  check_rules_version(signed_proposal.proposal.configuration);
+}
+
+SharedConfigurationState apply_control_entries(const SharedConfigurationState& state, const FrameInput& input,
+                                               const MerkleTree& tree) {
+  SharedConfigurationState next_state = state;
+  EntryId id{input.term, tree.get_size()};
+  for (const ControlEntry& entry : input.control_entries) {
+    try {
+      auto entry_state =
+          apply_control_entry(next_state, {entry.kind, id, input.ledger_time, ByteView(entry.body)}, tree);
+      // Elections compare checkpoints, so the quorum may change only at one, and by one step.
+      if (entry_state != next_state && (next_state != state || !input.ends_with_checkpoint)) {
+        throw_error(ErrorCode::invalid_argument,
+                    "a frame may change the configuration once, and only with a checkpoint");
+      }
+      next_state = std::move(entry_state);
+    } catch (const Error& error) {
+      throw_error(ErrorCode::invalid_argument, "control entry {}: {}", format_transaction_id(id),
+                  error.what());
+    }
+    ++id.index;
+  }
+  // A receipt verifier counts only the old voters, who cannot commit a transfer alone during a change.
+  if (next_state->pending && !input.batches.empty()) {
+    throw_error(ErrorCode::invalid_argument,
+                "the frame has transfers while the change to configuration {} is pending",
+                next_state->pending->next_configuration.number);
+  }
+  return next_state;
 }
 
 void apply_configuration_to_accounts(const Configuration& configuration, AccountTable& accounts) {

@@ -5,22 +5,45 @@
 #include <memory>
 
 #include "ledger/account_table.h"
+#include "receipt/receipt.h"
 #include "wire/frame.h"
 
 namespace lemark {
 
+struct FrameInput;
+
+// The latest execution rules that this program implements.
+constexpr uint32_t max_rules_version = 1;
+
+// A change between its governance entry and its configuration entry. Meanwhile, checkpoints need
+// majorities of both configurations' voters, and no transfer executes.
+struct PendingChange {
+  Configuration next_configuration;
+  LogIndex index = 0;  // Of the governance entry.
+  Bytes leaf;
+
+  static auto tie_fields(auto& self) { return std::tie(self.next_configuration, self.index, self.leaf); }
+};
+
 // Immutable once shared. Rollback restores an earlier value, and a snapshot stores its encoding.
 struct ConfigurationState {
-  Configuration configuration;
+  Configuration configuration;  // The latest of `history`.
+  ConfigurationHistory history;
+  std::optional<PendingChange> pending;
 
-  static auto tie_fields(auto& self) { return std::tie(self.configuration); }
+  static auto tie_fields(auto& self) { return std::tie(self.configuration, self.history, self.pending); }
 };
 using SharedConfigurationState = std::shared_ptr<const ConfigurationState>;
 
-// Returns the state after `entry`, which is `state` itself if the entry does not change it.
-// Throws Error(invalid_argument) if the entry is invalid.
-SharedConfigurationState apply_control_entry(const SharedConfigurationState& state, const ControlEntry& entry,
-                                             EntryId id);
+SharedConfigurationState make_configuration_state(ConfigurationHistory history);
+
+// Throws an Error unless a governance entry with `signed_proposal` can follow `state`.
+void validate_governance(const ConfigurationState& state, const SignedProposal& signed_proposal);
+
+// Returns the state after the control entries of `input`, which is `state` itself if they do not change it.
+// `tree` holds the entries before the frame. Throws Error(invalid_argument) if the frame is invalid.
+SharedConfigurationState apply_control_entries(const SharedConfigurationState& state, const FrameInput& input,
+                                               const MerkleTree& tree);
 
 // Creates missing settlement accounts, and derives every account's debit cap and blocked flag from
 // `configuration`. It visits all accounts, so call it only when the configuration changes.

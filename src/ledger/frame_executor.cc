@@ -31,7 +31,7 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
     throw_error(ErrorCode::invalid_argument, "ledger_time {} precedes the previous frame's {}",
                 input.ledger_time, end.ledger_time);
   }
-  apply_control_entries();
+  end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
   end.ledger_time = input.ledger_time;
   end.retention_horizon =
       std::max(end.retention_horizon,
@@ -41,14 +41,6 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
   for (const SharedBatch& batch : input.batches) transfer_count += batch->items.size();
   transfers_.reserve(transfer_count);
   for (const SharedBatch& batch : input.batches) prepare_batch(*batch);
-}
-
-void FrameExecutor::apply_control_entries() {
-  EntryId id{input_.term, output_.first_index};
-  for (const ControlEntry& entry : input_.control_entries) {
-    changes_.end.configuration_state = apply_control_entry(changes_.end.configuration_state, entry, id);
-    ++id.index;
-  }
 }
 
 void FrameExecutor::prepare_batch(const SignedBatch& batch) {

@@ -24,7 +24,6 @@ class FrameExecutor {
   };
 
   const Configuration& get_configuration() const { return changes_.end.configuration_state->configuration; }
-  void apply_control_entries();
   void prepare_batch(const SignedBatch& batch);
   void execute_transfers();
   TransferResult execute_transfer(const PreparedTransfer& transfer);

@@ -44,8 +44,7 @@ Ledger::Ledger(const Configuration& genesis, uint64_t hash_seed)
   append_leaf({.kind = EntryKind::genesis, .body = ByteView(digest)}, leaf);
   state_->tree.append_leaf_hash(hash_leaf(leaf));
   apply_configuration_to_accounts(genesis, state_->accounts);
-  state_->committed.configuration_state =
-      std::make_shared<const ConfigurationState>(ConfigurationState{genesis});
+  state_->committed.configuration_state = make_configuration_state(ConfigurationHistory(genesis));
   state_->committed.account_count = state_->accounts.get_account_count();
 }
 
@@ -79,6 +78,9 @@ void Ledger::commit_through(LogIndex commit_index) {
 void Ledger::prune_tree_below(uint64_t tree_size) {
   LEMARK_CHECK(tree_size <= state_->committed.last_index + 1, "tree_size {} exceeds commit_index {} + 1",
                tree_size, state_->committed.last_index);
+  // The configuration entry will embed the inclusion proof of the pending governance entry.
+  if (const auto& pending = state_->committed.configuration_state->pending)
+    tree_size = std::min(tree_size, pending->index);
   if (tree_size > state_->tree.get_base_size()) state_->tree.prune_below(tree_size);
 }
 
@@ -89,6 +91,14 @@ Timestamp Ledger::get_time() const { return state_->get_latest().ledger_time; }
 std::shared_ptr<const Configuration> Ledger::get_configuration() const {
   const SharedConfigurationState& state = state_->get_latest().configuration_state;
   return {state, &state->configuration};
+}
+
+const SharedConfigurationState& Ledger::get_configuration_state() const {
+  return state_->get_latest().configuration_state;
+}
+
+const SharedConfigurationState& Ledger::get_committed_configuration_state() const {
+  return state_->committed.configuration_state;
 }
 
 std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference) const {

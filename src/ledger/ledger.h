@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "ledger/configuration_state.h"
 #include "receipt/merkle.h"
 #include "wire/frame.h"
 
@@ -55,9 +56,11 @@ class Ledger {
   const MerkleTree& get_tree() const;
   Timestamp get_time() const;
   std::shared_ptr<const Configuration> get_configuration() const;
+  const SharedConfigurationState& get_configuration_state() const;
   // The index of the first entry with this identity, while the reference is retained.
   std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference) const;
 
+  const SharedConfigurationState& get_committed_configuration_state() const;
   Timestamp get_committed_time() const;
   // A transfer whose created_at precedes this can never execute.
   Timestamp get_committed_retention_horizon() const;

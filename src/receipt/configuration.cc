@@ -118,6 +118,12 @@ ReplicaSet Configuration::get_voters() const {
   return voters;
 }
 
+ReplicaSet Configuration::get_replica_set() const {
+  ReplicaSet replica_set = 0;
+  for (const ReplicaRecord& replica : replicas) replica_set |= to_replica_set(replica.id);
+  return replica_set;
+}
+
 void validate_party_name(std::string_view field_name, std::string_view name) {
   const auto is_name_character = [](char character) {
     return absl::ascii_isalnum(character) || character == '.' || character == '_' || character == '-';

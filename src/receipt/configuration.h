@@ -85,6 +85,7 @@ struct Configuration {
   const MemberRecord* find_member(std::string_view name) const;
   const CurrencyRecord* find_currency(std::string_view code) const;
   ReplicaSet get_voters() const;
+  ReplicaSet get_replica_set() const;  // Voters and learners.
 
   bool operator==(const Configuration&) const = default;
   static auto tie_fields(auto& self) {

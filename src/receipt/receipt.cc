@@ -1,29 +1,16 @@
 #include "receipt/receipt.h"
 
-#include <absl/strings/str_replace.h>
-
 #include "common/text.h"
 #include "receipt/line_reader.h"
 
 namespace lemark {
 namespace {
 
-constexpr std::string_view receipt_header = "c2sp.org/tlog-proof@v1";
-
 std::vector<Digest> hash_leaves(const LeafList& leaves) {
   std::vector<Digest> leaf_hashes(leaves.size());
   for (size_t offset = 0; offset < leaves.size(); ++offset)
     leaf_hashes[offset] = hash_leaf(leaves.get_leaf(offset));
   return leaf_hashes;
-}
-
-// Undoes what editors and mail programs do to a text file: a byte order mark, CRLF line ends, and
-// missing or extra newlines at the end.
-std::string normalize_text_file(std::string_view text) {
-  constexpr std::string_view byte_order_mark = "\ufeff";
-  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
-  text = text.substr(0, text.find_last_not_of("\r\n") + 1);
-  return absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}}) + "\n";
 }
 
 }  // namespace
@@ -47,26 +34,11 @@ std::string format_receipt(const Configuration& configuration, const ReceiptRang
   return text + "\n" + format_signed_note(configuration, *range.certificate);
 }
 
-ConfigurationHistory::ConfigurationHistory(Configuration genesis)
-    : configurations_{std::make_shared<const Configuration>(std::move(genesis))} {}
-
-const Configuration* ConfigurationHistory::find_configuration(uint64_t number) const {
-  return number < configurations_.size() ? configurations_[number].get() : nullptr;
-}
-
-const Configuration& ConfigurationHistory::get_latest() const { return *configurations_.back(); }
-
 CommitCertificate verify_signed_note(const ConfigurationHistory& history, std::string_view note) {
   const Checkpoint checkpoint = parse_note_checkpoint(history.get_latest().origin, note);
-  const Configuration* configuration = history.find_configuration(checkpoint.configuration_number);
-  if (configuration == nullptr) {
-    throw_error(ErrorCode::not_found,
-                "checkpoint names configuration {}, but the history ends at {}; `lemark history export` "
-                "writes a newer one",
-                checkpoint.configuration_number, history.get_latest().number);
-  }
-  CommitCertificate certificate{checkpoint, parse_note_signatures(*configuration, note)};
-  verify_commit_certificate(*configuration, certificate);
+  const Configuration& configuration = history.get_certifying_configuration(checkpoint);
+  CommitCertificate certificate{checkpoint, parse_note_signatures(configuration, note)};
+  verify_commit_certificate(configuration, certificate);
   return certificate;
 }
 

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "receipt/checkpoint.h"
+#include "receipt/history.h"
 #include "receipt/leaf.h"
 #include "receipt/merkle.h"
 
@@ -23,24 +24,12 @@ std::vector<Digest> verify_receipt_range(const ReceiptRange& range);
 // The C2SP tlog-proof file of entry `index`. `configuration` is the one that the certificate names.
 std::string format_receipt(const Configuration& configuration, const ReceiptRange& range, LogIndex index);
 
-// Genesis and the later configurations that a chain of receipts proves.
-class ConfigurationHistory {
- public:
-  explicit ConfigurationHistory(Configuration genesis);
-
-  // Returns nullptr if the history does not reach `number`.
-  const Configuration* find_configuration(uint64_t number) const;
-  const Configuration& get_latest() const;
-
- private:
-  std::vector<std::shared_ptr<const Configuration>> configurations_;
-};
-
 struct VerifiedReceipt {
   Bytes leaf;  // Decode with parse_leaf.
   CommitCertificate certificate;
 };
 
+constexpr std::string_view receipt_header = "c2sp.org/tlog-proof@v1";
 constexpr size_t max_receipt_bytes = size_t{16} << 20;
 
 // Verifies a signed note offline, as verify_receipt does for the note inside a receipt.

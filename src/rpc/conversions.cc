@@ -280,4 +280,17 @@ ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message) {
           .health_detail = message.health_detail()};
 }
 
+v1::GetHistoryResponse to_proto(const HistoryPage& page) {
+  v1::GetHistoryResponse message;
+  for (const Bytes& link : page.links) message.add_links(std::string(to_string_view(link)));
+  message.set_latest_number(page.latest_number);
+  return message;
+}
+
+HistoryPage from_proto(const v1::GetHistoryResponse& message) {
+  HistoryPage page{{}, message.latest_number()};
+  for (const std::string& link : message.links()) page.links.push_back(to_bytes(to_byte_view(link)));
+  return page;
+}
+
 }  // namespace lemark

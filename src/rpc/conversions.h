@@ -41,4 +41,7 @@ StatusAnswer from_proto(const v1::GetStatusResponse& message);
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status);
 ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message);
 
+v1::GetHistoryResponse to_proto(const HistoryPage& page);
+HistoryPage from_proto(const v1::GetHistoryResponse& message);
+
 }  // namespace lemark

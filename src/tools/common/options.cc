@@ -12,12 +12,17 @@ struct ClientConfig {
   std::filesystem::path genesis_path;
   std::filesystem::path key_path;
   std::string name;
+  std::filesystem::path history_path;
 };
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
   TomlReader table = TomlReader::load_file(path);
   ClientConfig config{path.parent_path() / table.get_string("genesis"),
-                      path.parent_path() / table.get_string("key"), table.get_string("name")};
+                      path.parent_path() / table.get_string("key"),
+                      table.get_string("name"),
+                      {}};
+  config.history_path = table.has_key("history") ? path.parent_path() / table.get_string("history")
+                                                 : get_default_history_path(config.genesis_path);
   table.reject_unknown_keys();
   return config;
 }
@@ -58,10 +63,16 @@ CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::s
   return matches.empty() ? *app.add_subcommand(name, description)->require_subcommand(1) : *matches.front();
 }
 
+std::filesystem::path get_history_path(const ConnectionOptions& options) {
+  return options.config_path.empty() ? get_default_history_path(options.directory / "genesis.toml")
+                                     : load_client_config(options.config_path).history_path;
+}
+
 ConfigurationHistory load_history(const ConnectionOptions& options) {
-  return ConfigurationHistory(load_genesis(options.config_path.empty()
-                                               ? options.directory / "genesis.toml"
-                                               : load_client_config(options.config_path).genesis_path));
+  return load_optional_history(
+      load_genesis(options.config_path.empty() ? options.directory / "genesis.toml"
+                                               : load_client_config(options.config_path).genesis_path),
+      get_history_path(options));
 }
 
 Identity load_identity(const ConnectionOptions& options, std::string_view default_party) {

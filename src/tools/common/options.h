@@ -35,6 +35,8 @@ void add_currency_option(CLI::App& command, std::string& currency);
 // Returns the command `name` that groups subcommands, such as `receipt`, and adds it on first use.
 CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::string& description);
 
+// The config file's `history`, or else history.txt beside the genesis file. The file need not exist.
+std::filesystem::path get_history_path(const ConnectionOptions& options);
 ConfigurationHistory load_history(const ConnectionOptions& options);
 // With --directory, loads the key of `default_party`. With --config, loads the identity that it names.
 Identity load_identity(const ConnectionOptions& options, std::string_view default_party);

@@ -9,6 +9,7 @@ namespace {
 struct VerifyOptions {
   std::filesystem::path receipt_path;
   std::filesystem::path genesis_path;
+  std::filesystem::path history_path;
   std::filesystem::path payload_path;
   bool use_json = false;
 };
@@ -23,7 +24,10 @@ void check_payload(const Leaf& leaf, const std::filesystem::path& payload_path) 
 }
 
 Json verify_receipt_file(const VerifyOptions& options) {
-  const ConfigurationHistory history(load_genesis(options.genesis_path));
+  const Configuration genesis = load_genesis(options.genesis_path);
+  const ConfigurationHistory history = options.history_path.empty()
+                                           ? ConfigurationHistory(genesis)
+                                           : load_history_file(genesis, options.history_path);
   const VerifiedReceipt receipt =
       verify_receipt(history, read_text_file(options.receipt_path, max_receipt_bytes));
   const Leaf leaf = parse_leaf(receipt.leaf);
@@ -51,6 +55,8 @@ void add_receipt_verify_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("verify", "Verify a receipt offline");
   command.add_option("file", options->receipt_path, "The receipt")->required();
   command.add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
+  command.add_option("--history", options->history_path,
+                     "The output of `lemark history export`, for receipts after a configuration change");
   command.add_option("--payload-file", options->payload_path,
                      "Also check that this is the transfer's payload");
   add_json_option(command, options->use_json);

@@ -1,0 +1,153 @@
+#include "receipt/proposal.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/codec.h"
+#include "common/text.h"
+
+namespace lemark {
+namespace {
+
+Bytes encode_proposal_message(const Proposal& proposal) {
+  return encode_fields(std::string_view("lemark/governance/v1"), proposal);
+}
+
+void validate_replica_changes(const Configuration& base, const Configuration& next) {
+  for (const ReplicaRecord& replica : next.replicas) {
+    const ReplicaRecord* previous = base.find_replica(replica.id);
+    if (previous == nullptr && replica.is_voter) {
+      throw_error(ErrorCode::invalid_argument, "r{} must join as a learner before it votes", replica.id);
+    }
+    if (previous != nullptr &&
+        (previous->public_key != replica.public_key || previous->key_name != replica.key_name)) {
+      throw_error(ErrorCode::invalid_argument,
+                  "the key of r{} cannot change; replace it by a replica with a new ID", replica.id);
+    }
+  }
+  for (const ReplicaRecord& replica : base.replicas) {
+    if (replica.is_voter && next.find_replica(replica.id) == nullptr) {
+      throw_error(ErrorCode::invalid_argument, "r{} must become a learner before it is removed", replica.id);
+    }
+  }
+}
+
+void validate_recovery(const Configuration& base, const Proposal& proposal) {
+  for (const ReplicaRecord& replica : proposal.configuration.replicas) {
+    if (base.find_replica(replica.id) != nullptr) {
+      throw_error(ErrorCode::invalid_argument, "a recovery must replace every replica, but keeps r{}",
+                  replica.id);
+    }
+  }
+  if (proposal.resume_checkpoint->configuration_number != base.number) {
+    throw_error(ErrorCode::invalid_argument, "resume_checkpoint names configuration {}, expected {}",
+                proposal.resume_checkpoint->configuration_number, base.number);
+  }
+}
+
+// Balances and old receipts depend on these records, so they are never removed.
+void validate_retained_records(const Configuration& base, const Configuration& next) {
+  for (const CurrencyRecord& currency : base.currencies) {
+    if (std::ranges::find(next.currencies, currency) == next.currencies.end()) {
+      throw_error(ErrorCode::invalid_argument, "currency {} cannot be changed or removed", currency.code);
+    }
+  }
+  for (const MemberRecord& member : base.members) {
+    if (next.find_member(member.name) == nullptr) {
+      throw_error(ErrorCode::invalid_argument, "member {} cannot be removed; suspend it instead",
+                  member.name);
+    }
+  }
+}
+
+// Returns the member whose only signature makes `signed_proposal` a freeze, or nullptr.
+const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal) {
+  if (signed_proposal.signatures.size() != 1) return nullptr;
+  const MemberRecord* member = base.find_member(signed_proposal.signatures.front().name);
+  if (member == nullptr || member->is_suspended) return nullptr;
+  const bool is_freeze =
+      encode_fields(signed_proposal.proposal) == encode_fields(make_freeze_proposal(base, member->name));
+  return is_freeze ? member : nullptr;
+}
+
+void verify_party_signature(const PublicKey& public_key, ByteView message, const PartySignature& signature) {
+  if (!is_signature_valid(public_key, message, signature.signature)) {
+    throw_error(ErrorCode::bad_signature, "the signature of {} over the proposal does not verify",
+                signature.name);
+  }
+}
+
+}  // namespace
+
+Proposal start_proposal(const Configuration& base) {
+  Proposal proposal{compute_configuration_digest(base), base, std::nullopt};
+  ++proposal.configuration.number;
+  return proposal;
+}
+
+Proposal make_freeze_proposal(const Configuration& base, std::string_view member_name) {
+  Proposal proposal = start_proposal(base);
+  const auto member = std::ranges::find(proposal.configuration.members, member_name, &MemberRecord::name);
+  if (member == proposal.configuration.members.end()) {
+    throw_error(ErrorCode::not_found, "{} is not a member", quote_text(member_name));
+  }
+  member->is_suspended = true;
+  return proposal;
+}
+
+void add_signature(SignedProposal& signed_proposal, std::string_view name, const SigningKey& key) {
+  std::erase_if(signed_proposal.signatures,
+                [name](const PartySignature& signature) { return signature.name == name; });
+  signed_proposal.signatures.push_back(
+      {std::string(name), key.sign_message(encode_proposal_message(signed_proposal.proposal))});
+}
+
+void validate_transition(const Configuration& base, const Proposal& proposal) {
+  const Configuration& next = proposal.configuration;
+  if (next.number != base.number + 1) {
+    throw_error(ErrorCode::invalid_argument,
+                "the proposal creates configuration {}, but the current configuration is {}", next.number,
+                base.number);
+  }
+  if (next.origin != base.origin || proposal.base_digest != compute_configuration_digest(base)) {
+    throw_error(ErrorCode::invalid_argument, "the proposal is not based on configuration {} of {}",
+                base.number, base.origin);
+  }
+  validate_configuration(next);
+  if (next.rules_version < base.rules_version) {
+    throw_error(ErrorCode::invalid_argument, "rules_version cannot fall from {} to {}", base.rules_version,
+                next.rules_version);
+  }
+  validate_retained_records(base, next);
+  if (proposal.resume_checkpoint) {
+    validate_recovery(base, proposal);
+  } else {
+    validate_replica_changes(base, next);
+  }
+}
+
+void verify_proposal_signatures(const Configuration& base, const SignedProposal& signed_proposal) {
+  const Bytes message = encode_proposal_message(signed_proposal.proposal);
+  if (const MemberRecord* member = find_freezing_member(base, signed_proposal)) {
+    verify_party_signature(member->public_key, message, signed_proposal.signatures.front());
+    return;
+  }
+  std::set<std::string_view> signers;
+  for (const PartySignature& signature : signed_proposal.signatures) {
+    const auto governor = std::ranges::find(base.governors, signature.name, &PartyRecord::name);
+    if (governor == base.governors.end()) {
+      throw_error(ErrorCode::permission_denied, "signer {} is not a governor of configuration {}",
+                  quote_text(signature.name), base.number);
+    }
+    if (!signers.insert(signature.name).second) {
+      throw_error(ErrorCode::bad_signature, "signer {} is repeated", signature.name);
+    }
+    verify_party_signature(governor->public_key, message, signature);
+  }
+  if (signers.size() < base.governor_threshold) {
+    throw_error(ErrorCode::permission_denied, "the proposal has {} of the {} required governor signatures",
+                signers.size(), base.governor_threshold);
+  }
+}
+
+}  // namespace lemark

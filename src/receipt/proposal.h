@@ -1,0 +1,55 @@
+#pragma once
+
+// Governance proposals. Each replaces configuration n by a complete configuration n + 1.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "receipt/checkpoint.h"
+
+namespace lemark {
+
+struct Proposal {
+  Digest base_digest{};  // The digest of configuration n, so that a proposal cannot be replayed.
+  Configuration configuration;
+  // Only in a disaster recovery: the last checkpoint that the ledger keeps.
+  std::optional<Checkpoint> resume_checkpoint;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.base_digest, self.configuration, self.resume_checkpoint);
+  }
+};
+
+struct PartySignature {
+  std::string name;
+  Signature signature{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.name, self.signature); }
+};
+
+// Its encoding is the body of a governance entry.
+struct SignedProposal {
+  Proposal proposal;
+  std::vector<PartySignature> signatures;
+
+  static auto tie_fields(auto& self) { return std::tie(self.proposal, self.signatures); }
+};
+
+// A proposal that changes only the number of `base`, for the caller to edit.
+Proposal start_proposal(const Configuration& base);
+// The one proposal that a member can authorise alone: it suspends that member.
+Proposal make_freeze_proposal(const Configuration& base, std::string_view member_name);
+
+// Adds the signature of the party `name`, or replaces its earlier one.
+void add_signature(SignedProposal& signed_proposal, std::string_view name, const SigningKey& key);
+
+// Throws Error(invalid_argument) unless `proposal` is a permitted successor of `base`. A replica joins
+// and leaves as a learner, so every voter of either configuration has its key in both.
+void validate_transition(const Configuration& base, const Proposal& proposal);
+
+// Throws Error(bad_signature) or Error(permission_denied) unless enough governors of `base` have signed,
+// or the proposal is a member's freeze of its own key.
+void verify_proposal_signatures(const Configuration& base, const SignedProposal& signed_proposal);
+
+}  // namespace lemark

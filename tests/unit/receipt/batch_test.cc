@@ -1,0 +1,118 @@
+#include "receipt/batch.h"
+
+#include "common/codec.h"
+#include "receipt/amount.h"
+#include "receipt/leaf.h"
+#include "testing/error_matchers.h"
+#include "testing/test_batch.h"
+#include "testing/test_genesis.h"
+
+namespace lemark {
+namespace {
+
+SharedBatch make_two_transfer_batch() {
+  return make_test_batch("bank01",
+                         {{.reference = "a", .payload = "<xml/>"}, {.reference = "b", .amount_minor = 7}});
+}
+
+void verify_encoded_batch(ByteView encoded) {
+  verify_batch_signature(test_origin, *parse_batch(SharedBytes(to_bytes(encoded))));
+}
+
+TEST(BatchTest, ParsesWhatWasSigned) {
+  const SharedBatch batch = make_two_transfer_batch();
+  const SharedBatch parsed = parse_batch(batch->encoded);
+  verify_batch_signature(test_origin, *parsed);
+  ASSERT_EQ(parsed->items.size(), 2);
+  EXPECT_EQ(to_string_view(parsed->items[0].payload), "<xml/>");
+  EXPECT_EQ(parsed->items[1].fields.amount_minor, 7);
+  EXPECT_EQ(parsed->signature_commitment, batch->signature_commitment);
+  EXPECT_ERROR(verify_batch_signature("another/ledger", *parsed), bad_signature, "another/ledger");
+}
+
+TEST(BatchTest, RejectsEveryFlippedBitAndTruncation) {
+  const Bytes encoded = to_bytes(make_two_transfer_batch()->encoded.get_view());
+  for (size_t bit = 0; bit < encoded.size() * 8; ++bit) {
+    Bytes corrupt = encoded;
+    corrupt[bit / 8] ^= 1 << (bit % 8);
+    EXPECT_THROW(verify_encoded_batch(corrupt), Error) << "bit " << bit;
+  }
+  for (size_t size = 0; size < encoded.size(); ++size) {
+    EXPECT_ERROR(verify_encoded_batch(ByteView(encoded).first(size)), invalid_argument, "truncated");
+  }
+}
+
+TEST(BatchTest, EnforcesLimits) {
+  const std::vector<std::pair<TestTransfer, std::string>> cases = {
+      {{.reference = ""}, "reference"},
+      {{.reference = std::string(65, 'r')}, "reference"},
+      {{.reference = "a\nb"}, "reference"},
+      {{.debtor_account = "b\xc3\xa4nk"}, "debtor_account"},
+      {{.creditor_account = ""}, "creditor_account"},
+      {{.created_at = max_timestamp + 1}, "created_at"},
+      {{.amount_minor = max_amount_minor + 1}, "amount_minor"},
+      {{.currency = "eur"}, "currency"},
+      {{.payload = std::string(max_payload_bytes + 1, 'p')}, "payload"},
+      {{.operation = Operation::open_account}, "empty creditor_account"},
+      {{.operation = Operation{4}}, "unknown operation"},
+  };
+  for (const auto& test_case : cases) {
+    EXPECT_ERROR(make_test_batch("bank01", {test_case.first}), invalid_argument, test_case.second);
+  }
+  EXPECT_ERROR(make_test_batch("bank01", {}), invalid_argument, "0 transfers");
+  EXPECT_ERROR(make_test_batch("bank01", std::vector<TestTransfer>(1025)), invalid_argument,
+               "1025 transfers");
+  EXPECT_EQ(make_test_batch("bank01", std::vector<TestTransfer>(1024))->items.size(), 1024);
+  const std::vector<TestTransfer> large_transfers(35, {.payload = std::string(max_payload_bytes, 'p')});
+  EXPECT_ERROR(make_test_batch("bank01", large_transfers), invalid_argument, "the limit is 2097152");
+}
+
+TEST(LeafTest, ParsesWhatWasAppended) {
+  const SharedBatch batch = make_two_transfer_batch();
+  const TransferBody body{
+      batch->items[0].fields, batch->signature_commitment, {Outcome::duplicate, 1, 2, -3}};
+  Bytes encoded;
+  append_leaf({EntryKind::transfer, {3, 9}, test_time, body}, encoded);
+  const Leaf leaf = parse_leaf(encoded);
+  EXPECT_EQ(leaf.id, (EntryId{3, 9}));
+  EXPECT_EQ(leaf.ledger_time, test_time);
+  EXPECT_EQ(encode_fields(std::get<TransferBody>(leaf.body)), encode_fields(body));
+  EXPECT_EQ(get_reason_code(body.result.outcome), "AM05");
+
+  encoded[encoded.size() - 25] = 9;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 9");
+  encoded[15] = 8;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 8");
+  encoded[14] = '2';
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "lemark/leaf/v2");
+}
+
+TEST(LeafTest, ConvertsTransactionIds) {
+  EXPECT_EQ(format_transaction_id(parse_transaction_id("2.1045")), "2.1045");
+  for (const char* text : {"", "2", "2.", ".5", "2.3.4", "-1.2"}) {
+    EXPECT_ERROR(parse_transaction_id(text), invalid_argument, "transaction ID") << text;
+  }
+}
+
+TEST(AmountTest, ConvertsExactly) {
+  EXPECT_EQ(parse_amount("12.50", 2), 1250);
+  EXPECT_EQ(parse_amount("12.5", 2), 1250);
+  EXPECT_EQ(parse_amount("012", 2), 1200);
+  EXPECT_EQ(parse_amount("12.00", 0), 12);
+  EXPECT_EQ(parse_amount("9999999999999999.99", 2), max_amount_minor);
+  EXPECT_EQ(format_amount(-5, 2), "-0.05");
+  EXPECT_EQ(format_amount(1250, 0), "1250");
+  EXPECT_EQ(format_amount(INT64_MIN, 2), "-92233720368547758.08");
+}
+
+TEST(AmountTest, RejectsWhatWouldNeedAGuess) {
+  for (const char* text : {"", ".", "-1", "+1", "1,000", "12,50", "1e3", "1.2.3", " 1"}) {
+    EXPECT_ERROR(parse_amount(text, 2), invalid_argument, "unsigned decimal") << text;
+  }
+  EXPECT_ERROR(parse_amount("1.005", 2), invalid_argument, "2 decimal places");
+  EXPECT_ERROR(parse_amount("10000000000000000", 2), invalid_argument, "exceeds");
+  EXPECT_ERROR(parse_amount("18446744073709551617", 0), invalid_argument, "exceeds");
+}
+
+}  // namespace
+}  // namespace lemark

@@ -1,0 +1,134 @@
+#include "receipt/history.h"
+
+#include "common/codec.h"
+#include "testing/error_matchers.h"
+#include "testing/test_genesis.h"
+#include "testing/test_history.h"
+
+namespace lemark {
+namespace {
+
+class HistoryTest : public testing::Test {
+ protected:
+  Proposal start_next_proposal() const { return start_proposal(history_.get_latest()); }
+  void append_signed(const SignedProposal& signed_proposal) {
+    history_.append_link(make_test_link(history_.get_latest(), signed_proposal));
+  }
+  void change_configuration(const std::function<void(Configuration&)>& edit) {
+    Proposal proposal = start_next_proposal();
+    edit(proposal.configuration);
+    append_signed(sign_test_proposal(proposal));
+  }
+  static ReplicaRecord make_learner(ReplicaId id) {
+    ReplicaRecord learner = make_test_replica(id);
+    learner.is_voter = false;
+    return learner;
+  }
+  void replace_first_replica(ReplicaId new_id) {
+    change_configuration([&](Configuration& next) { next.replicas.push_back(make_learner(new_id)); });
+    change_configuration([](Configuration& next) {
+      std::swap(next.replicas.front().is_voter, next.replicas.back().is_voter);
+    });
+    change_configuration([](Configuration& next) { next.replicas.erase(next.replicas.begin()); });
+  }
+  static std::string make_receipt(const Configuration& configuration, ReplicaSet signers,
+                                  uint64_t tree_size = 11) {
+    return make_test_receipt(configuration, signers, EntryKind::nonce, ByteView(), 5, tree_size);
+  }
+
+  const Configuration genesis_ = make_test_genesis(3, 2);
+  ConfigurationHistory history_{genesis_};
+};
+
+TEST_F(HistoryTest, ReceiptsVerifyFromGenesisAfterEveryReplicaIsReplaced) {
+  for (ReplicaId id = 3; id < 6; ++id) replace_first_replica(id);
+  const ConfigurationHistory parsed = parse_history(genesis_, format_history(history_));
+  EXPECT_EQ(parsed.get_latest().number, 9);
+  EXPECT_EQ(parsed.get_latest().get_voters(), 0b111000);
+  verify_receipt(parsed, make_receipt(genesis_, 0b011));
+  verify_receipt(parsed, make_receipt(parsed.get_latest(), 0b110000));
+
+  Configuration old_keys = genesis_;
+  old_keys.number = 9;
+  EXPECT_ERROR(verify_receipt(parsed, make_receipt(old_keys, 0b111)), bad_signature, "0 of 3 voters");
+}
+
+TEST_F(HistoryTest, RejectsAMissingLinkAndAReplay) {
+  replace_first_replica(3);
+  ConfigurationHistory other(genesis_);
+  EXPECT_ERROR(other.append_link(history_.get_link(2)), not_found, "history ends at 0");
+  other.append_page(1, history_.get_page(1));
+  EXPECT_EQ(other.get_latest(), history_.get_latest());
+  EXPECT_ERROR(other.append_link(history_.get_link(3)), invalid_argument, "under configuration 3");
+  EXPECT_ERROR(append_signed(sign_test_proposal(start_proposal(genesis_))), invalid_argument,
+               "current configuration is 3");
+  Proposal other_branch = start_next_proposal();
+  other_branch.base_digest[0] ^= 1;
+  EXPECT_ERROR(append_signed(sign_test_proposal(other_branch)), invalid_argument, "not based on");
+}
+
+TEST_F(HistoryTest, NeedsEnoughDistinctGovernors) {
+  const Proposal proposal = start_next_proposal();
+  EXPECT_ERROR(append_signed(sign_test_proposal(proposal, {"governor1"})), permission_denied, "1 of the 2");
+  EXPECT_ERROR(append_signed(sign_test_proposal(proposal, {"governor1", "auditor"})), permission_denied,
+               "not a governor");
+  SignedProposal repeated = sign_test_proposal(proposal, {"governor1"});
+  repeated.signatures.push_back(repeated.signatures.front());
+  EXPECT_ERROR(append_signed(repeated), bad_signature, "repeated");
+  SignedProposal edited = sign_test_proposal(proposal);
+  edited.proposal.configuration.governor_threshold = 1;
+  EXPECT_ERROR(append_signed(edited), bad_signature, "does not verify");
+  EXPECT_EQ(history_.get_latest().number, 0);
+}
+
+TEST_F(HistoryTest, AMemberCanOnlyFreezeItself) {
+  EXPECT_ERROR(append_signed(sign_test_proposal(make_freeze_proposal(genesis_, "bank02"), {"bank01"})),
+               permission_denied, "not a governor");
+  Proposal freeze = make_freeze_proposal(genesis_, "bank01");
+  Proposal extended = freeze;
+  ++extended.configuration.members[0].debit_caps[0].amount_minor;
+  EXPECT_ERROR(append_signed(sign_test_proposal(extended, {"bank01"})), permission_denied, "not a governor");
+  append_signed(sign_test_proposal(freeze, {"bank01"}));
+  EXPECT_TRUE(history_.get_latest().members[0].is_suspended);
+  EXPECT_ERROR(append_signed(sign_test_proposal(start_next_proposal(), {"bank01"})), permission_denied,
+               "not a governor");
+}
+
+TEST_F(HistoryTest, RejectsForbiddenTransitions) {
+  replace_first_replica(3);
+  ReplicaRecord reused_key = make_learner(4);
+  reused_key.public_key = genesis_.replicas[0].public_key;
+  const std::vector<std::pair<std::function<void(Configuration&)>, std::string>> cases = {
+      {[](Configuration& next) { next.replicas.push_back(make_test_replica(4)); }, "join as a learner"},
+      {[](Configuration& next) { next.replicas.pop_back(); }, "become a learner"},
+      {[](Configuration& next) { next.replicas.push_back(make_learner(0)); }, "reuses the ID or key of r0"},
+      {[&](Configuration& next) { next.replicas.push_back(reused_key); }, "reuses the ID or key of r0"},
+      {[](Configuration& next) { next.replicas[0].public_key[0] ^= 1; }, "cannot change"},
+      {[](Configuration& next) { next.members.pop_back(); }, "suspend it instead"},
+      {[](Configuration& next) { next.currencies[0].minor_digits = 3; }, "currency EUR"},
+      {[](Configuration& next) { next.origin = "another/ledger"; }, "not based on"},
+      {[](Configuration& next) { next.governors.resize(1); }, "governor_threshold"},
+  };
+  for (const auto& test_case : cases)
+    EXPECT_ERROR(change_configuration(test_case.first), invalid_argument, test_case.second);
+}
+
+TEST_F(HistoryTest, RecoveryDiscardsLaterCertificatesOfOldReplicas) {
+  Proposal recovery = start_next_proposal();
+  recovery.resume_checkpoint = verify_receipt(history_, make_receipt(genesis_, 0b011)).certificate.checkpoint;
+  EXPECT_ERROR(history_.append_link(format_recovery_link(sign_test_proposal(recovery))), invalid_argument,
+               "keeps r0");
+  recovery.configuration.replicas = {make_test_replica(3)};
+  EXPECT_ERROR(history_.append_link(format_recovery_link(sign_test_proposal(recovery, {"governor1"}))),
+               permission_denied, "1 of the 2");
+  history_.append_link(format_recovery_link(sign_test_proposal(recovery)));
+
+  const ConfigurationHistory parsed = parse_history(genesis_, format_history(history_));
+  verify_receipt(parsed, make_receipt(genesis_, 0b011, 10));
+  verify_receipt(parsed, make_receipt(genesis_, 0b011, 11));
+  verify_receipt(parsed, make_receipt(parsed.get_latest(), 0b1000, 12));
+  EXPECT_ERROR(verify_receipt(parsed, make_receipt(genesis_, 0b011, 12)), bad_signature, "discarded");
+}
+
+}  // namespace
+}  // namespace lemark
