@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <exception>
 
+#include "tools/gateway/commands.h"
+#include "tools/submit/commands.h"
 #include "tools/transfer/commands.h"
 
 namespace {
@@ -12,6 +14,8 @@ int run_command(int argument_count, char** arguments) {
   app.set_version_flag("--version", LEMARK_VERSION);
   app.require_subcommand(1);
   lemark::register_transfer_commands(app);
+  lemark::register_submit_commands(app);
+  lemark::register_gateway_commands(app);
 
   try {
     app.parse(argument_count, arguments);

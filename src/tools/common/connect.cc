@@ -9,4 +9,19 @@ std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::st
                                   ClientOptions{.timeout = options.get_timeout()});
 }
 
+std::unique_ptr<Client> connect_member(const ConnectionOptions& options, const std::string& member) {
+  if (member.empty() && options.party.empty() && options.config_path.empty()) {
+    throw_error(ErrorCode::invalid_argument, "--directory requires --member");
+  }
+  auto client = connect_client(options, member);
+  const std::string& name = client->get_name();
+  if (!member.empty() && name != member) {
+    throw_error(ErrorCode::invalid_argument, "--member is {}, but the key is that of {}", member, name);
+  }
+  if (client->get_context().get_configuration()->find_member(name) == nullptr) {
+    throw_error(ErrorCode::invalid_argument, "{} is not a member of the ledger", name);
+  }
+  return client;
+}
+
 }  // namespace lemark

@@ -7,5 +7,8 @@ namespace lemark {
 
 // Creates a client with its own context, as the identity that load_identity returns.
 std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::string_view default_party);
+// Connects as `member`, the value of --member, which may be empty if another option names the party.
+// Throws unless that party is `member` and is a member of the ledger.
+std::unique_ptr<Client> connect_member(const ConnectionOptions& options, const std::string& member);
 
 }  // namespace lemark

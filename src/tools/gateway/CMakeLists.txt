@@ -1,0 +1,1 @@
+lemark_add_commands(gateway lemark_payments Boost::headers OpenSSL::SSL)

@@ -1,0 +1,84 @@
+#include "tools/gateway/commands.h"
+
+#include <absl/strings/ascii.h>
+
+#include <CLI/CLI.hpp>
+
+#include "common/file.h"
+#include "common/text.h"
+#include "tools/common/connect.h"
+#include "tools/gateway/gateway_api.h"
+#include "tools/gateway/http_server.h"
+#include "tools/payments/file_options.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t min_token_bytes = 16;
+constexpr size_t max_token_bytes = 1024;
+
+struct GatewayOptions {
+  ConnectionOptions connection;
+  PaymentFileOptions file;
+  HttpServerOptions server;
+  std::filesystem::path token_path;
+};
+
+std::string load_or_create_token(const std::filesystem::path& path) {
+  if (!std::filesystem::exists(path)) {
+    std::array<uint8_t, 32> secret{};
+    fill_random_bytes(secret);
+    create_new_file(path, to_hex(secret) + "\n", 0600);
+  }
+  std::string token = read_text_file(path, max_token_bytes);
+  absl::StripAsciiWhitespace(&token);
+  if (token.size() < min_token_bytes || !is_printable_ascii(token)) {
+    throw_error(ErrorCode::invalid_argument,
+                "the token in {} must be one line of at least {} ASCII characters", path.string(),
+                min_token_bytes);
+  }
+  return token;
+}
+
+void run_gateway(GatewayOptions& options) {
+  options.server.bearer_token = load_or_create_token(options.token_path);
+  // The server outlives the client, whose destructor answers the requests in progress.
+  HttpServer server(options.server);
+  const auto client = connect_member(options.connection, options.file.member);
+  const GatewayApi api(*client, options.file);
+  fmt::print("Gateway of {} listens on {}, with the token in {}\n", client->get_name(), server.get_url(),
+             options.token_path.string());
+  std::fflush(stdout);
+  server.serve_until_signal([&api](HttpRequest request, const HttpResponder& respond) {
+    api.handle_request(std::move(request), respond);
+  });
+}
+
+}  // namespace
+
+void register_gateway_commands(CLI::App& app) {
+  const auto options = std::make_shared<GatewayOptions>();
+  HttpServerOptions& server = options->server;
+  CLI::App& command = *app.add_subcommand("gateway", "Serve one member's transfers and reads over HTTP");
+  add_connection_options(command, options->connection);
+  command.add_option("--member", options->file.member, "Member whose key signs; required with --directory");
+  command
+      .add_option("--token-file", options->token_path, "Bearer token of every request; created if missing")
+      ->required();
+  command.add_option("--address", server.address, "IP address to listen on")->capture_default_str();
+  command.add_option("--port", server.port, "TCP port, or 0 for a free one")->capture_default_str();
+  CLI::Option* certificate =
+      command.add_option("--tls-certificate", server.certificate_path,
+                         "PEM certificate chain; required unless the address is loopback");
+  CLI::Option* private_key =
+      command.add_option("--tls-key", server.private_key_path, "PEM key of the certificate");
+  certificate->needs(private_key);
+  private_key->needs(certificate);
+  command.add_option("--threads", server.thread_count, "HTTP threads")
+      ->check(CLI::Range(1, 256))
+      ->capture_default_str();
+  add_payment_file_options(command, options->file);
+  command.callback([options] { run_gateway(*options); });
+}
+
+}  // namespace lemark

@@ -1,0 +1,291 @@
+#include "tools/gateway/gateway_api.h"
+
+#include <atomic>
+#include <sstream>
+
+#include "common/text.h"
+#include "receipt/amount.h"
+#include "tools/common/formats.h"
+#include "tools/gateway/transfer_json.h"
+#include "tools/payments/file_options.h"
+#include "tools/payments/payment_reader.h"
+#include "tools/payments/status_report.h"
+
+namespace lemark {
+
+struct GatewayApi::Call {
+  HttpRequest request;
+  RequestTarget target;
+  const HttpResponder& respond;
+
+  // The variable segment of a route such as /v1/transfers/{reference}.
+  const std::string& get_identifier() const { return target.segments[2]; }
+  std::optional<std::string> find_parameter(const std::string& name) const {
+    const auto parameter = target.parameters.find(name);
+    return parameter == target.parameters.end() ? std::nullopt : std::optional(parameter->second);
+  }
+  bool get_flag(const std::string& name) const {
+    const std::string value = find_parameter(name).value_or("false");
+    if (value != "true" && value != "false") {
+      throw_error(ErrorCode::invalid_argument, "{} is {}, expected true or false", name, quote_text(value));
+    }
+    return value == "true";
+  }
+};
+
+namespace {
+
+using Answers = std::vector<TransferAnswer>;
+
+HttpResponse make_json_response(const Json& body) {
+  return {HttpStatus::ok, "application/json", body.dump() + "\n"};
+}
+
+Json describe_answer(const TransferAnswer& answer, bool include_receipt) {
+  Json output = Json::object();
+  if (answer.receipt) {
+    output = describe_leaf(*answer.receipt->get_range().configuration, answer.receipt->get_leaf());
+    if (include_receipt) output["receipt"] = answer.receipt->format_text();
+  } else if (answer.id) {
+    output["transaction_id"] = format_transaction_id(*answer.id);
+  }
+  output["status"] = format_status(answer.status);
+  return output;
+}
+
+// Returns a client callback that responds with the error, or with format_response(value) on an HTTP thread.
+template <typename Value, typename Formatter>
+Callback<Value> make_response_callback(const HttpResponder& respond, Formatter format_response) {
+  return [respond, format_response = std::move(format_response)](Result<Value> result) {
+    respond([result = std::move(result), format_response] {
+      const auto* error = std::get_if<Error>(&result);
+      return error != nullptr ? make_error_response(*error) : format_response(std::get<Value>(result));
+    });
+  };
+}
+
+// A transfer without created_at reuses the time of an earlier transfer with its reference.
+void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback) {
+  if (input.has_created_at)
+    return client.submit_transfer_async(std::move(input.transfer), std::move(callback));
+  std::string reference = input.transfer.reference;
+  client.resolve_created_at_async(std::move(reference),
+                                  [&client, transfer = std::move(input.transfer),
+                                   callback = std::move(callback)](Result<Timestamp> result) mutable {
+                                    if (const auto* error = std::get_if<Error>(&result))
+                                      return callback(*error);
+                                    transfer.created_at = std::get<Timestamp>(result);
+                                    client.submit_transfer_async(std::move(transfer), std::move(callback));
+                                  });
+}
+
+Result<Answers> collect_answers(std::vector<Result<TransferAnswer>>& results) {
+  Answers answers;
+  answers.reserve(results.size());
+  for (Result<TransferAnswer>& result : results) {
+    if (const auto* error = std::get_if<Error>(&result)) {
+      return Error(
+          error->get_code(),
+          fmt::format("{}; transfers of this request may have settled, and repeating it pays none twice",
+                      error->what()));
+    }
+    answers.push_back(std::get<TransferAnswer>(std::move(result)));
+  }
+  return answers;
+}
+
+// Calls `callback` with every answer, or with the first error. Requires at least one transfer.
+void submit_transfers(Client& client, std::vector<GatewayTransfer> transfers, Callback<Answers> callback) {
+  struct Progress {
+    std::vector<Result<TransferAnswer>> results;
+    std::atomic<size_t> answered_count = 0;
+    Callback<Answers> callback;
+  };
+  const auto progress = std::make_shared<Progress>();
+  progress->results.resize(transfers.size());
+  progress->callback = std::move(callback);
+  for (size_t index = 0; index < transfers.size(); ++index) {
+    submit_transfer(client, std::move(transfers[index]), [progress, index](Result<TransferAnswer> result) {
+      progress->results[index] = std::move(result);
+      if (++progress->answered_count == progress->results.size()) {
+        progress->callback(collect_answers(progress->results));
+      }
+    });
+  }
+}
+
+HttpResponse format_status_report(const Configuration& configuration, PaymentFormat format,
+                                  const std::vector<PaymentInstruction>& instructions,
+                                  const Answers& answers) {
+  const StatusReportWriter writer(format, configuration);
+  HttpResponse response{HttpStatus::ok, format == PaymentFormat::csv ? "text/csv" : "application/xml", ""};
+  writer.append_header(response.body, get_current_timestamp());
+  for (size_t index = 0; index < answers.size(); ++index) {
+    const auto& receipt = answers[index].receipt;
+    writer.append_status(response.body, instructions[index],
+                         receipt ? std::optional(receipt->get_leaf()) : std::nullopt);
+  }
+  writer.append_footer(response.body);
+  return response;
+}
+
+void respond_with_error(const HttpResponder& respond, HttpStatus status, const std::string& message) {
+  respond([status, message] { return make_error_response(status, message); });
+}
+
+}  // namespace
+
+GatewayApi::GatewayApi(Client& client, PaymentFileOptions file_options)
+    : client_(client), file_options_(std::move(file_options)) {
+  file_options_.member = client.get_name();
+}
+
+void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respond) const {
+  struct Route {
+    std::string_view method;
+    std::vector<std::string_view> segments;  // "*" matches any segment.
+    std::vector<std::string_view> parameter_names;
+    void (GatewayApi::*handle_call)(const Call&) const;
+  };
+  static const std::vector<Route> routes = {
+      {"POST", {"v1", "transfers"}, {"receipt"}, &GatewayApi::post_transfers},
+      {"GET", {"v1", "transfers", "*"}, {"created_at", "receipt"}, &GatewayApi::get_transfer},
+      {"GET", {"v1", "transactions", "*"}, {"receipt"}, &GatewayApi::get_transaction},
+      {"GET", {"v1", "receipts", "*"}, {"created_at"}, &GatewayApi::get_receipt},
+      {"GET", {"v1", "balances", "*"}, {"account"}, &GatewayApi::get_balance},
+  };
+  RequestTarget target = parse_request_target(request.target);
+  const auto route = std::ranges::find_if(routes, [&target](const Route& candidate) {
+    return std::ranges::equal(candidate.segments, target.segments,
+                              [](std::string_view pattern, std::string_view segment) {
+                                return pattern == "*" || pattern == segment;
+                              });
+  });
+  if (route == routes.end())
+    throw_error(ErrorCode::not_found, "no route matches {}", quote_text(request.target));
+  if (route->method != request.method) {
+    return respond_with_error(respond, HttpStatus::method_not_allowed,
+                              fmt::format("this route requires {}", route->method));
+  }
+  for (const auto& [name, value] : target.parameters) {
+    if (std::ranges::count(route->parameter_names, name) == 0) {
+      throw_error(ErrorCode::invalid_argument, "query parameter {} is not one of {}", quote_text(name),
+                  fmt::join(route->parameter_names, ", "));
+    }
+  }
+  (this->*route->handle_call)({std::move(request), std::move(target), respond});
+}
+
+void GatewayApi::post_transfers(const Call& call) const {
+  const std::string& media_type = call.request.media_type;
+  if (media_type == "application/json") return post_json_transfers(call);
+  if (media_type == "application/xml" || media_type == "text/xml" || media_type == "text/csv") {
+    return post_payment_file(call);
+  }
+  respond_with_error(call.respond, HttpStatus::unsupported_media_type,
+                     fmt::format("Content-Type is {}, expected application/json, application/xml or text/csv",
+                                 quote_text(media_type)));
+}
+
+void GatewayApi::post_json_transfers(const Call& call) const {
+  JsonTransfers input =
+      parse_json_transfers(call.request.body, *client_.get_context().get_configuration(), client_.get_name());
+  std::vector<std::string> references;
+  references.reserve(input.transfers.size());
+  for (const GatewayTransfer& item : input.transfers) references.push_back(item.transfer.reference);
+  auto format_response = [references = std::move(references), is_array = input.is_array,
+                          include_receipt = call.get_flag("receipt")](const Answers& answers) {
+    Json output = Json::array();
+    for (size_t index = 0; index < answers.size(); ++index) {
+      output.emplace_back(describe_answer(answers[index], include_receipt))["reference"] = references[index];
+    }
+    return make_json_response(is_array ? output : output.front());
+  };
+  submit_transfers(client_, std::move(input.transfers),
+                   make_response_callback<Answers>(call.respond, std::move(format_response)));
+}
+
+void GatewayApi::post_payment_file(const Call& call) const {
+  const auto configuration = client_.get_context().get_configuration();
+  PaymentFileOptions options = file_options_;
+  options.max_created_at = get_max_created_at();
+  std::istringstream input(call.request.body);
+  const auto instructions = std::make_shared<std::vector<PaymentInstruction>>();
+  std::vector<GatewayTransfer> transfers;
+  const auto summary =
+      read_payment_file(input, *configuration, options, [&](const PaymentInstruction& instruction) {
+        if (transfers.size() == max_request_transfer_count) {
+          throw_error(ErrorCode::invalid_argument, "a request holds at most {} transfers",
+                      max_request_transfer_count);
+        }
+        transfers.push_back({instruction.transfer});
+        instructions->emplace_back(instruction).transfer.payload = std::string();
+      });
+  for (const std::string& warning : summary.warnings) fmt::print(stderr, "warning: {}\n", warning);
+  const auto format_response = [configuration, format = summary.format,
+                                instructions](const Answers& answers) {
+    return format_status_report(*configuration, format, *instructions, answers);
+  };
+  submit_transfers(client_, std::move(transfers),
+                   make_response_callback<Answers>(call.respond, format_response));
+}
+
+ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
+  const auto created_at = call.find_parameter("created_at");
+  if (!is_printable_ascii(call.get_identifier())) {
+    throw_error(ErrorCode::invalid_argument, "reference {} is not printable ASCII",
+                quote_text(call.get_identifier()));
+  }
+  return {client_.get_name(), call.get_identifier(),
+          created_at ? std::optional(parse_timestamp(*created_at)) : std::nullopt};
+}
+
+void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const {
+  query.include_receipt = true;
+  const auto format_response = [include_receipt = call.get_flag("receipt")](const TransferAnswer& answer) {
+    return make_json_response(describe_answer(answer, include_receipt));
+  };
+  client_.get_status_async(std::move(query),
+                           make_response_callback<TransferAnswer>(call.respond, format_response));
+}
+
+void GatewayApi::get_transfer(const Call& call) const {
+  answer_status_query(call, {parse_reference_key(call)});
+}
+
+void GatewayApi::get_transaction(const Call& call) const {
+  answer_status_query(call, {parse_transaction_id(call.get_identifier())});
+}
+
+void GatewayApi::get_receipt(const Call& call) const {
+  const auto format_response = [](const TransferAnswer& answer) {
+    if (answer.receipt)
+      return HttpResponse{HttpStatus::ok, "text/plain; charset=utf-8", answer.receipt->format_text()};
+    return make_error_response(
+        HttpStatus::not_found,
+        fmt::format("the transfer has no receipt: its status is {}", format_status(answer.status)));
+  };
+  client_.get_status_async({parse_reference_key(call), true},
+                           make_response_callback<TransferAnswer>(call.respond, format_response));
+}
+
+void GatewayApi::get_balance(const Call& call) const {
+  const BalanceQuery query{call.find_parameter("account").value_or(client_.get_name()),
+                           call.get_identifier()};
+  if (!is_printable_ascii(query.account)) {
+    throw_error(ErrorCode::invalid_argument, "account {} is not printable ASCII", quote_text(query.account));
+  }
+  const uint8_t minor_digits = get_minor_digits(*client_.get_context().get_configuration(), query.currency);
+  const auto format_response = [query, minor_digits](const BalanceAnswer& answer) {
+    return make_json_response({{"account", query.account},
+                               {"currency", query.currency},
+                               {"balance", format_amount(answer.balance_minor, minor_digits)},
+                               {"balance_minor", answer.balance_minor},
+                               {"debit_cap_minor", answer.debit_cap_minor},
+                               {"sequence", answer.sequence},
+                               {"commit_index", answer.commit_index}});
+  };
+  client_.get_balance_async(query, make_response_callback<BalanceAnswer>(call.respond, format_response));
+}
+
+}  // namespace lemark

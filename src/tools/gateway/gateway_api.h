@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/client.h"
+#include "tools/gateway/http_message.h"
+#include "tools/payments/instruction.h"
+
+namespace lemark {
+
+// The routes of docs/openapi.yaml, for the member of `client`. Thread-safe.
+class GatewayApi {
+ public:
+  // `client` must outlive the API.
+  GatewayApi(Client& client, PaymentFileOptions file_options);
+
+  void handle_request(HttpRequest request, const HttpResponder& respond) const;
+
+ private:
+  struct Call;
+
+  void post_transfers(const Call& call) const;
+  void post_json_transfers(const Call& call) const;
+  void post_payment_file(const Call& call) const;
+  void get_transfer(const Call& call) const;
+  void get_transaction(const Call& call) const;
+  void get_receipt(const Call& call) const;
+  void get_balance(const Call& call) const;
+
+  ReferenceKey parse_reference_key(const Call& call) const;
+  void answer_status_query(const Call& call, StatusQuery query) const;
+
+  Client& client_;
+  PaymentFileOptions file_options_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace lemark {
+
+enum class HttpStatus : uint16_t {
+  ok = 200,
+  bad_request = 400,
+  unauthorized = 401,
+  forbidden = 403,
+  not_found = 404,
+  method_not_allowed = 405,
+  content_too_large = 413,
+  unsupported_media_type = 415,
+  too_many_requests = 429,
+  internal_error = 500,
+  bad_gateway = 502,
+  unavailable = 503,
+};
+
+struct HttpRequest {
+  std::string method;
+  std::string target;
+  std::string media_type;  // In lower case, without parameters.
+  std::string body;
+};
+
+struct HttpResponse {
+  HttpStatus status = HttpStatus::ok;
+  std::string content_type;
+  std::string body;
+};
+
+// Answers one request, once, from any thread. The server calls its argument on an HTTP thread, and turns
+// an exception into an error response.
+using HttpResponder = std::function<void(std::function<HttpResponse()>)>;
+// May throw instead of calling the responder.
+using HttpHandler = std::function<void(HttpRequest, const HttpResponder&)>;
+
+// A request target after percent-decoding.
+struct RequestTarget {
+  std::vector<std::string> segments;
+  std::map<std::string, std::string> parameters;
+};
+
+// Throws Error(invalid_argument) for a malformed escape or a repeated parameter.
+RequestTarget parse_request_target(std::string_view target);
+
+// Has the body {"error": {"code": ..., "message": ...}}.
+HttpResponse make_error_response(HttpStatus status, std::string_view message);
+HttpResponse make_error_response(const std::exception& exception);
+
+}  // namespace lemark

@@ -1,0 +1,20 @@
+#pragma once
+
+// Amounts and times as spreadsheets and people write them. Each function throws
+// Error(invalid_argument) for a value that is malformed or has two readings.
+
+#include "receipt/configuration.h"
+#include "tools/payments/instruction.h"
+
+namespace lemark {
+
+// Accepts a decimal point or comma, digit grouping, and the code or symbol of `currency`.
+// Without `decimal_mark`, "1,234" and "1.234" are ambiguous.
+uint64_t parse_localized_amount(std::string_view text, const CurrencyRecord& currency,
+                                std::optional<char> decimal_mark);
+
+// Accepts ISO 8601, numeric dates and English month names, with an optional time and UTC offset.
+// Without `date_order`, "01/02/2027" is ambiguous.
+Timestamp parse_localized_time(std::string_view text, DateOrder date_order, absl::TimeZone time_zone);
+
+}  // namespace lemark

@@ -1,0 +1,47 @@
+#include "tools/payments/file_options.h"
+
+#include <absl/time/clock.h>
+
+#include <CLI/CLI.hpp>
+
+namespace lemark {
+
+void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
+  CLI::App& group = *command.add_option_group("File", "How to read CSV and ISO 20022 input");
+  const auto add_text_option = [&group](const char* name, const char* description,
+                                        const std::function<void(const std::string&)>& set_value) {
+    return group.add_option_function<std::string>(name, set_value, description);
+  };
+  add_text_option("--decimal-mark", "Decimal mark of CSV amounts; required only for values such as 1,234",
+                  [&options](const std::string& name) { options.decimal_mark = name == "comma" ? ',' : '.'; })
+      ->check(CLI::IsMember({"point", "comma"}));
+  add_text_option("--date-order", "Order of CSV dates; required only for values such as 01/02/2027",
+                  [&options](const std::string& name) {
+                    options.date_order = name == "dmy" ? DateOrder::day_first : DateOrder::month_first;
+                  })
+      ->check(CLI::IsMember({"dmy", "mdy"}));
+  add_text_option("--time-zone", "Zone of times without a UTC offset, such as Europe/Paris (default: UTC)",
+                  [&options](const std::string& name) {
+                    if (!absl::LoadTimeZone(name, &options.time_zone)) {
+                      throw CLI::ValidationError("--time-zone", "unknown time zone " + name);
+                    }
+                  });
+  const auto set_bic_aliases = [&options](const std::vector<std::string>& mappings) {
+    for (const std::string& mapping : mappings) {
+      const size_t offset = mapping.find('=');
+      if (offset == std::string::npos) throw CLI::ValidationError("--bic", mapping + " is not BIC=MEMBER");
+      options.bic_aliases[mapping.substr(0, offset)] = mapping.substr(offset + 1);
+    }
+  };
+  group
+      .add_option_function<std::vector<std::string>>("--bic", set_bic_aliases,
+                                                     "Maps a further BIC to a member")
+      ->type_name("BIC=MEMBER")
+      ->allow_extra_args(false);
+  group.add_flag("--require-control-sums", options.require_control_sums,
+                 "Refuse a message whose CtrlSum or total differs from its amounts, instead of warning");
+}
+
+Timestamp get_max_created_at() { return absl::ToUnixMicros(absl::Now() + absl::Minutes(1)); }
+
+}  // namespace lemark

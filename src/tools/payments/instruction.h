@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "client/types.h"
+
+namespace lemark {
+
+enum class PaymentFormat : uint8_t { csv, iso20022 };
+
+// The identifiers that a pacs.002 answer repeats. All are empty for a CSV row.
+struct MessageIdentifiers {
+  std::string message_id;
+  std::string message_name;  // For example "pacs.008.001.08".
+  std::string instruction_id;
+  std::string end_to_end_id;
+  std::string transaction_id;
+  std::string uetr;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.message_id, self.message_name, self.instruction_id, self.end_to_end_id,
+                    self.transaction_id, self.uetr);
+  }
+};
+
+// One transfer of a payment file.
+struct PaymentInstruction {
+  TransferRequest transfer;
+  MessageIdentifiers identifiers;
+};
+
+// The instruction is valid only during the call.
+using InstructionHandler = std::function<void(const PaymentInstruction&)>;
+
+enum class DateOrder : uint8_t { unspecified, day_first, month_first };
+
+struct PaymentFileOptions {
+  std::string member;  // The submitter, which must own every debtor account.
+  std::optional<char> decimal_mark;
+  DateOrder date_order = DateOrder::unspecified;
+  absl::TimeZone time_zone = absl::UTCTimeZone();  // Of times that state no UTC offset.
+  std::map<std::string, std::string> bic_aliases;  // From a BIC to a member name.
+  bool require_control_sums = false;               // Otherwise a mismatch is a warning.
+  Timestamp max_created_at = UINT64_MAX;
+};
+
+}  // namespace lemark

@@ -1,0 +1,154 @@
+#include "tools/payments/instruction_checker.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "common/text.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_reported_error_count = 20;
+constexpr size_t institution_bic_size = 8;
+constexpr size_t branch_bic_size = 11;
+
+std::string to_uppercase(std::string_view text) { return absl::AsciiStrToUpper({text.data(), text.size()}); }
+
+// "AAAABBCC" and "AAAABBCCXXX" both name the primary office.
+std::string normalize_bic(std::string_view bic) {
+  std::string key = to_uppercase(bic);
+  if (key.size() == branch_bic_size && key.ends_with("XXX")) key.resize(institution_bic_size);
+  return key;
+}
+
+}  // namespace
+
+InstructionChecker::InstructionChecker(const Configuration& configuration, const PaymentFileOptions& options,
+                                       InstructionHandler handler)
+    : configuration_(configuration), options_(options), handler_(std::move(handler)) {
+  // A key that two members share identifies neither.
+  const auto add_member = [](MemberMap& members, const std::string& key, const MemberRecord& member) {
+    if (!members.emplace(key, &member).second) members[key] = nullptr;
+  };
+  for (const MemberRecord& member : configuration.members) {
+    members_by_name_[member.name] = &member;
+    add_member(members_by_uppercase_name_, to_uppercase(member.name), member);
+    if (!member.bic.empty()) add_member(members_by_bic_, normalize_bic(member.bic), member);
+  }
+  for (const auto& [bic, name] : options.bic_aliases) {
+    const MemberRecord* member = configuration.find_member(name);
+    if (member == nullptr) {
+      throw_error(ErrorCode::invalid_argument, "BIC {} is mapped to {}, which is not a member", bic, name);
+    }
+    members_by_bic_[normalize_bic(bic)] = member;
+  }
+}
+
+const MemberRecord* InstructionChecker::find_member(std::string_view name_or_bic) const {
+  if (const auto match = members_by_name_.find(std::string(name_or_bic)); match != members_by_name_.end()) {
+    return match->second;
+  }
+  const std::string bic = normalize_bic(name_or_bic);
+  auto match = members_by_bic_.find(bic);
+  // An unlisted branch belongs to the member that has the BIC of its primary office.
+  if (match == members_by_bic_.end() && bic.size() == branch_bic_size) {
+    match = members_by_bic_.find(bic.substr(0, institution_bic_size));
+  }
+  if (match != members_by_bic_.end()) return match->second;
+  match = members_by_uppercase_name_.find(to_uppercase(name_or_bic));
+  return match == members_by_uppercase_name_.end() ? nullptr : match->second;
+}
+
+std::string InstructionChecker::resolve_account(std::string_view column_name, std::string_view text) const {
+  const std::string_view owner = get_account_owner(text);
+  const MemberRecord* member = find_member(owner);
+  if (member == nullptr) {
+    throw_error(ErrorCode::invalid_argument, "{} {} does not start with the name or BIC of a member",
+                column_name, quote_text(text));
+  }
+  return member->name + std::string(text.substr(owner.size()));
+}
+
+const CurrencyRecord& InstructionChecker::resolve_currency(std::string_view text) const {
+  const CurrencyRecord* currency = configuration_.find_currency(to_uppercase(text));
+  if (currency == nullptr) {
+    throw_error(ErrorCode::invalid_argument, "currency {} is not a currency of this ledger",
+                quote_text(text));
+  }
+  return *currency;
+}
+
+void InstructionChecker::check_instruction(const PaymentInstruction& instruction) const {
+  validate_transfer(instruction.transfer.get_view());
+  if (get_account_owner(instruction.transfer.debtor_account) != options_.member) {
+    throw_error(ErrorCode::invalid_argument, "debtor account {} does not belong to the submitting member {}",
+                instruction.transfer.debtor_account, options_.member);
+  }
+  if (instruction.transfer.created_at > options_.max_created_at) {
+    throw_error(ErrorCode::invalid_argument,
+                "created_at {} is in the future; if the file has local times, set --time-zone",
+                format_timestamp(instruction.transfer.created_at));
+  }
+}
+
+void InstructionChecker::add_instruction(uint64_t line_number,
+                                         const std::function<PaymentInstruction&()>& build_instruction) {
+  if (references_.size() == max_file_transfer_count) {
+    throw_fatal_error(line_number,
+                      fmt::format("the file has more than {} transfers", max_file_transfer_count));
+  }
+  PaymentInstruction* instruction = nullptr;
+  try {
+    instruction = &build_instruction();
+    check_instruction(*instruction);
+  } catch (const Error& error) {
+    record_error(line_number, error.what());
+    return;
+  }
+  const XXH128_hash_t hash =
+      XXH3_128bits(instruction->transfer.reference.data(), instruction->transfer.reference.size());
+  references_.push_back({std::bit_cast<std::array<uint32_t, 4>>(hash), static_cast<uint32_t>(line_number)});
+  if (errors_.empty()) handler_(*instruction);
+}
+
+void InstructionChecker::record_error(uint64_t line_number, std::string_view message) {
+  errors_.push_back(fmt::format("line {}: {}", line_number, message));
+  if (errors_.size() == max_reported_error_count) {
+    errors_.push_back(fmt::format("stopped after {} errors", max_reported_error_count));
+    throw_recorded_errors();
+  }
+}
+
+void InstructionChecker::throw_fatal_error(uint64_t line_number, std::string_view message) {
+  record_error(line_number, message);
+  throw_recorded_errors();
+}
+
+void InstructionChecker::record_warning(uint64_t line_number, std::string_view message) {
+  if (warnings_.size() < max_reported_error_count) {
+    warnings_.push_back(fmt::format("line {}: {}", line_number, message));
+  }
+}
+
+std::vector<std::string> InstructionChecker::finish_file() {
+  std::ranges::sort(references_);
+  for (size_t index = 1; index < references_.size(); ++index) {
+    if (references_[index].hash == references_[index - 1].hash) {
+      record_error(references_[index].line_number, fmt::format("the reference is already used on line {}",
+                                                               references_[index - 1].line_number));
+    }
+  }
+  if (!errors_.empty()) throw_recorded_errors();
+  if (references_.empty()) throw_error(ErrorCode::invalid_argument, "the file has no transfers");
+  return warnings_;
+}
+
+void InstructionChecker::throw_recorded_errors() const {
+  throw Error(ErrorCode::invalid_argument, absl::StrJoin(errors_, "\n"));
+}
+
+}  // namespace lemark

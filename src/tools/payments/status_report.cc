@@ -1,0 +1,93 @@
+#include "tools/payments/status_report.h"
+
+#include "common/text.h"
+#include "receipt/amount.h"
+#include "tools/payments/text_output.h"
+
+namespace lemark {
+namespace {
+
+struct StatusFields {
+  std::string_view status = "expired";
+  std::string_view reason_code = "DT01";
+  std::string reason = "created_at is older than the duplicate window; nothing was paid";
+  std::string transaction_id;
+  std::string ledger_time;
+};
+
+StatusFields describe_status(const Leaf& leaf) {
+  const ExecutionResult& result = std::get<TransferBody>(leaf.body).result;
+  const bool is_settled = result.outcome == Outcome::settled;
+  StatusFields fields{is_settled ? "settled" : "rejected", get_reason_code(result.outcome),
+                      std::string(is_settled ? "" : describe_outcome(result.outcome)),
+                      format_transaction_id(leaf.id), format_timestamp(leaf.ledger_time)};
+  if (result.outcome == Outcome::duplicate) {
+    fields.reason += fmt::format(": the original, with other content, is at index {}", result.detail);
+  }
+  return fields;
+}
+
+// The elements are in the order of the schema's PaymentTransaction110.
+void append_transaction_status(std::string& output, const PaymentInstruction& instruction,
+                               const StatusFields& fields, std::string_view amount) {
+  const MessageIdentifiers& identifiers = instruction.identifiers;
+  output += "<TxInfAndSts><OrgnlGrpInf>";
+  append_xml_element(output, "OrgnlMsgId",
+                     identifiers.message_id.empty() ? "NOTPROVIDED" : identifiers.message_id);
+  append_xml_element(output, "OrgnlMsgNmId", identifiers.message_name);
+  output += "</OrgnlGrpInf>";
+  append_xml_element(output, "OrgnlInstrId", identifiers.instruction_id);
+  append_xml_element(output, "OrgnlEndToEndId", identifiers.end_to_end_id);
+  append_xml_element(output, "OrgnlTxId", identifiers.transaction_id);
+  append_xml_element(output, "OrgnlUETR", identifiers.uetr);
+  if (fields.reason_code.empty()) {
+    output += fmt::format("<TxSts>ACSC</TxSts><FctvIntrBkSttlmDt><DtTm>{}</DtTm></FctvIntrBkSttlmDt>",
+                          fields.ledger_time);
+  } else {
+    output +=
+        fmt::format("<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>{}</Cd></Rsn><AddtlInf>{}</AddtlInf></StsRsnInf>",
+                    fields.reason_code, fields.reason);
+  }
+  append_xml_element(output, "ClrSysRef", fields.transaction_id);
+  output +=
+      fmt::format("<OrgnlTxRef><IntrBkSttlmAmt Ccy=\"{}\">{}</IntrBkSttlmAmt></OrgnlTxRef></TxInfAndSts>\n",
+                  instruction.transfer.currency, amount);
+}
+
+}  // namespace
+
+void StatusReportWriter::append_header(std::string& output, Timestamp report_time) const {
+  if (format_ == PaymentFormat::csv) {
+    append_csv_row(output, {"reference", "status", "reason_code", "reason", "transaction_id", "ledger_time",
+                            "debtor_account", "creditor_account", "amount", "currency"});
+    return;
+  }
+  std::array<uint8_t, 16> message_id{};
+  fill_random_bytes(message_id);
+  output += fmt::format(
+      "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"
+      "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10\"><FIToFIPmtStsRpt>\n"
+      "<GrpHdr><MsgId>{}</MsgId><CreDtTm>{}</CreDtTm></GrpHdr>\n",
+      to_hex(message_id), format_timestamp(report_time));
+}
+
+void StatusReportWriter::append_status(std::string& output, const PaymentInstruction& instruction,
+                                       const std::optional<Leaf>& leaf) const {
+  const TransferRequest& transfer = instruction.transfer;
+  const StatusFields fields = leaf ? describe_status(*leaf) : StatusFields{};
+  const std::string amount = format_amount(static_cast<int64_t>(transfer.amount_minor),
+                                           configuration_.find_currency(transfer.currency)->minor_digits);
+  if (format_ == PaymentFormat::iso20022) {
+    append_transaction_status(output, instruction, fields, amount);
+    return;
+  }
+  append_csv_row(output, {transfer.reference, fields.status, fields.reason_code, fields.reason,
+                          fields.transaction_id, fields.ledger_time, transfer.debtor_account,
+                          transfer.creditor_account, amount, transfer.currency});
+}
+
+void StatusReportWriter::append_footer(std::string& output) const {
+  if (format_ == PaymentFormat::iso20022) output += "</FIToFIPmtStsRpt></Document>\n";
+}
+
+}  // namespace lemark

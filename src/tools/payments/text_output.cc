@@ -1,0 +1,83 @@
+#include "tools/payments/text_output.h"
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+bool is_formula(std::string_view field) {
+  const size_t offset = field.find_first_not_of(' ');
+  if (offset == std::string_view::npos) return false;
+  if (field[offset] == '-')
+    return field.find_first_not_of("0123456789.", offset + 1) != std::string_view::npos;
+  return std::string_view("=+@\t\r\n").find(field[offset]) != std::string_view::npos;
+}
+
+// A semicolon or tab is a delimiter in the spreadsheets of some locales.
+bool requires_csv_quotes(char character) {
+  return character == ',' || character == '"' || character == ';' || (character >= 0 && character < ' ');
+}
+
+void append_csv_field(std::string& output, std::string_view field) {
+  const bool is_quoted = std::ranges::any_of(field, requires_csv_quotes);
+  if (is_quoted) output += '"';
+  if (is_formula(field)) output += '\'';
+  if (!is_quoted) {
+    output += field;
+    return;
+  }
+  for (const char character : field) output.append(character == '"' ? 2 : 1, character);
+  output += '"';
+}
+
+// Returns "" for a byte that needs no escape.
+std::string_view get_xml_escape(char character) {
+  switch (character) {
+    case '&':
+      return "&amp;";
+    case '<':
+      return "&lt;";
+    case '>':
+      return "&gt;";
+    case '"':
+      return "&quot;";
+    case '\t':
+      return "&#9;";
+    case '\n':
+      return "&#10;";
+    case '\r':
+      return "&#13;";
+    default:
+      return static_cast<unsigned char>(character) < ' ' ? "\ufffd" : "";
+  }
+}
+
+}  // namespace
+
+void append_xml_text(std::string& output, std::string_view text) {
+  size_t copied_size = 0;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    const std::string_view escape = get_xml_escape(text[offset]);
+    if (escape.empty()) continue;
+    output.append(text.substr(copied_size, offset - copied_size)).append(escape);
+    copied_size = offset + 1;
+  }
+  output += text.substr(copied_size);
+}
+
+void append_xml_element(std::string& output, std::string_view name, std::string_view text) {
+  if (text.empty()) return;
+  output.append("<").append(name).append(">");
+  append_xml_text(output, text);
+  output.append("</").append(name).append(">");
+}
+
+void append_csv_row(std::string& output, std::initializer_list<std::string_view> fields) {
+  for (const std::string_view& field : fields) {
+    if (&field != fields.begin()) output += ',';
+    append_csv_field(output, field);
+  }
+  output += "\r\n";
+}
+
+}  // namespace lemark

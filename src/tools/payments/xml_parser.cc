@@ -1,0 +1,183 @@
+#include "tools/payments/xml_parser.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <libxml/parser.h>
+
+#include <algorithm>
+#include <exception>
+#include <memory>
+#include <mutex>
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_element_depth = 64;
+constexpr size_t max_bytes_between_tags = size_t{128} * 1024;
+// libxml2 passes each attribute as its name, prefix, namespace, value and end of value.
+constexpr size_t pointers_per_attribute = 5;
+
+std::string_view to_text(const xmlChar* text) {
+  return text == nullptr ? "" : reinterpret_cast<const char*>(text);
+}
+
+// Parses one root element.
+class DocumentParser {
+ public:
+  DocumentParser(std::istream& input, XmlHandler& handler, InstructionChecker& checker,
+                 uint64_t first_line_number)
+      : input_(input), handler_(handler), checker_(checker), first_line_number_(first_line_number) {
+    xmlSAXHandler callbacks{};
+    callbacks.initialized = XML_SAX2_MAGIC;
+    callbacks.startElementNs = handle_start_tag;
+    callbacks.endElementNs = handle_end_tag;
+    callbacks.characters = callbacks.ignorableWhitespace = callbacks.cdataBlock = handle_text;
+    callbacks.internalSubset = handle_document_type;
+    callbacks.serror = handle_error;
+    context_.reset(
+        xmlCreateIOParserCtxt(&callbacks, this, read_input, nullptr, this, XML_CHAR_ENCODING_NONE));
+    LEMARK_CHECK(context_ != nullptr, "xmlCreateIOParserCtxt failed");
+    xmlCtxtUseOptions(context_.get(), XML_PARSE_NONET);
+  }
+
+  // Returns the number of bytes before the next root element, if there is one.
+  std::optional<std::streamoff> parse_document() {
+    xmlParseDocument(context_.get());
+    if (exception_) std::rethrow_exception(exception_);
+    if (!next_document_offset_ && !is_root_closed_) {
+      checker_.throw_fatal_error(get_line_number(), "malformed XML: the root element is incomplete");
+    }
+    return next_document_offset_;
+  }
+  uint64_t get_next_line_number() const { return next_line_number_; }
+
+ private:
+  uint64_t get_line_number() const { return first_line_number_ + context_->input->line - 1; }
+
+  // An exception must not unwind through libxml2, so it is stored, and read_input ends the parse.
+  template <typename Function>
+  static void run_callback(void* context, const Function& function) {
+    auto& self = *static_cast<DocumentParser*>(context);
+    if (self.exception_ || self.next_document_offset_) return;
+    try {
+      function(self);
+    } catch (...) {
+      self.exception_ = std::current_exception();
+    }
+  }
+
+  static int read_input(void* context, char* buffer, int capacity) {
+    int size = 0;
+    run_callback(context, [&](DocumentParser& self) {
+      if (self.bytes_since_tag_ > max_bytes_between_tags) {
+        self.checker_.throw_fatal_error(
+            self.last_tag_line_number_,
+            fmt::format("a tag or text exceeds {} bytes", max_bytes_between_tags));
+      }
+      size = static_cast<int>(self.input_.read(buffer, capacity).gcount());
+      self.bytes_since_tag_ += size;
+    });
+    return size;
+  }
+
+  static void handle_start_tag(void* context, const xmlChar* name, const xmlChar* /*prefix*/,
+                               const xmlChar* uri, int /*namespace_count*/, const xmlChar** /*namespaces*/,
+                               int attribute_count, int /*defaulted_count*/, const xmlChar** attributes) {
+    run_callback(context, [&](DocumentParser& self) {
+      self.last_tag_line_number_ = self.get_line_number();
+      if (++self.depth_ > max_element_depth) {
+        self.checker_.throw_fatal_error(
+            self.last_tag_line_number_,
+            fmt::format("elements are nested more than {} deep", max_element_depth));
+      }
+      self.attributes_.clear();
+      for (int index = 0; index < attribute_count; ++index) {
+        const xmlChar** attribute = attributes + pointers_per_attribute * index;
+        if (attribute[2] != nullptr) continue;
+        // Without entity substitution, libxml2 delivers an ampersand in a value as "&#38;".
+        self.attributes_.push_back(
+            {to_text(attribute[0]),
+             absl::StrReplaceAll(std::string(attribute[3], attribute[4]), {{"&#38;", "&"}})});
+      }
+      self.handler_.start_element(
+          {to_text(name), to_text(uri), self.attributes_, self.last_tag_line_number_});
+      self.text_.clear();
+      self.bytes_since_tag_ = 0;
+    });
+  }
+
+  static void handle_end_tag(void* context, const xmlChar* name, const xmlChar* /*prefix*/,
+                             const xmlChar* /*uri*/) {
+    run_callback(context, [&](DocumentParser& self) {
+      const absl::string_view text = absl::StripAsciiWhitespace(self.text_);
+      self.handler_.end_element(to_text(name), {text.data(), text.size()});
+      self.text_.clear();
+      self.bytes_since_tag_ = 0;
+      self.is_root_closed_ = --self.depth_ == 0;
+    });
+  }
+
+  static void handle_text(void* context, const xmlChar* text, int size) {
+    run_callback(context,
+                 [&](DocumentParser& self) { self.text_.append(reinterpret_cast<const char*>(text), size); });
+  }
+
+  static void handle_document_type(void* context, const xmlChar* /*name*/, const xmlChar* /*public_id*/,
+                                   const xmlChar* /*system_id*/) {
+    run_callback(context, [](DocumentParser& self) {
+      self.checker_.throw_fatal_error(
+          self.get_line_number(), "a DOCTYPE declaration is not allowed, and entities are never expanded");
+    });
+    xmlStopParser(static_cast<DocumentParser*>(context)->context_.get());
+  }
+
+  static void handle_error(void* context, xmlErrorPtr error) {
+    if (error->level == XML_ERR_WARNING) return;
+    run_callback(context, [&](DocumentParser& self) {
+      // A next root element would not inherit a declared encoding, so only UTF-8 may have one.
+      if (error->code == XML_ERR_DOCUMENT_END && self.is_root_closed_ &&
+          self.context_->input->buf->encoder == nullptr) {
+        self.next_document_offset_ = xmlByteConsumed(self.context_.get());
+        self.next_line_number_ = self.get_line_number();
+        return;
+      }
+      const std::string_view message = error->message;
+      self.checker_.throw_fatal_error(
+          self.get_line_number(), fmt::format("malformed XML: {}", message.substr(0, message.find('\n'))));
+    });
+  }
+
+  std::istream& input_;
+  XmlHandler& handler_;
+  InstructionChecker& checker_;
+  uint64_t first_line_number_;
+  uint64_t last_tag_line_number_ = 1;
+  uint64_t next_line_number_ = 0;
+  std::unique_ptr<xmlParserCtxt, decltype(&xmlFreeParserCtxt)> context_{nullptr, xmlFreeParserCtxt};
+  std::vector<XmlAttribute> attributes_;
+  std::string text_;
+  size_t depth_ = 0;
+  size_t bytes_since_tag_ = 0;
+  bool is_root_closed_ = false;
+  std::optional<std::streamoff> next_document_offset_;
+  std::exception_ptr exception_;
+};
+
+}  // namespace
+
+void parse_xml(std::istream& input, XmlHandler& handler, InstructionChecker& checker) {
+  static std::once_flag initialization;
+  std::call_once(initialization, xmlInitParser);
+  std::streamoff offset = 0;
+  for (uint64_t line_number = 1;;) {
+    DocumentParser parser(input, handler, checker, line_number);
+    const auto document_bytes = parser.parse_document();
+    if (!document_bytes) return;
+    line_number = parser.get_next_line_number();
+    offset += *document_bytes;
+    input.clear();
+    input.seekg(offset);
+  }
+}
+
+}  // namespace lemark

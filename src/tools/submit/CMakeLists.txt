@@ -1,0 +1,1 @@
+lemark_add_commands(submit lemark_payments)

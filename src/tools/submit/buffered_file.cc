@@ -1,0 +1,70 @@
+#include "tools/submit/buffered_file.h"
+
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <bit>
+#include <cerrno>
+#include <system_error>
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint32_t max_record_bytes = 16 << 20;
+
+}  // namespace
+
+BufferedFile::BufferedFile(std::filesystem::path path, const char* mode)
+    : path_(std::move(path)), file_(fopen(path_.c_str(), mode), fclose) {
+  check_result(file_ != nullptr, "open");
+}
+
+void BufferedFile::write_bytes(ByteView bytes) {
+  check_result(bytes.empty() || fwrite(bytes.data(), bytes.size(), 1, file_.get()) == 1, "write");
+}
+
+void BufferedFile::write_record(ByteView record) {
+  write_bytes(std::bit_cast<std::array<uint8_t, sizeof(uint32_t)>>(static_cast<uint32_t>(record.size())));
+  write_bytes(record);
+}
+
+std::optional<Bytes> BufferedFile::read_record() {
+  uint32_t size = 0;
+  if (fread(&size, sizeof size, 1, file_.get()) == 1 && size > 0 && size <= max_record_bytes) {
+    Bytes record(size);
+    if (fread(record.data(), size, 1, file_.get()) == 1) return record;
+  }
+  check_result(ferror(file_.get()) == 0, "read");
+  return std::nullopt;
+}
+
+uint64_t BufferedFile::get_offset() const { return ftello(file_.get()); }
+
+void BufferedFile::seek_to(uint64_t offset) {
+  check_result(fseeko(file_.get(), static_cast<off_t>(offset), SEEK_SET) == 0, "seek in");
+}
+
+void BufferedFile::truncate_at(uint64_t offset) {
+  seek_to(offset);
+  check_result(ftruncate(fileno(file_.get()), static_cast<off_t>(offset)) == 0, "truncate");
+}
+
+void BufferedFile::flush_buffer() { check_result(fflush(file_.get()) == 0, "write"); }
+
+void BufferedFile::sync_data() {
+  flush_buffer();
+  check_result(fdatasync(fileno(file_.get())) == 0, "sync");
+}
+
+bool BufferedFile::try_lock() { return flock(fileno(file_.get()), LOCK_EX | LOCK_NB) == 0; }
+
+void BufferedFile::check_result(bool is_successful, std::string_view operation) const {
+  if (!is_successful) {
+    throw_error(ErrorCode::io_failure, "cannot {} {}: {}", operation, path_.string(),
+                std::generic_category().message(errno));
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "common/bytes.h"
+
+namespace lemark {
+
+// A buffered file that is written at its end. Every method throws Error(io_failure) with the path.
+class BufferedFile {
+ public:
+  // `mode` is that of fopen.
+  BufferedFile(std::filesystem::path path, const char* mode);
+
+  void write_bytes(ByteView bytes);
+  // A record is a u32 length and that many bytes.
+  void write_record(ByteView record);
+  // Returns nothing at the end of the file, or at an incomplete or oversized record.
+  std::optional<Bytes> read_record();
+
+  uint64_t get_offset() const;
+  void seek_to(uint64_t offset);
+  // Discards everything from `offset` on, and continues there.
+  void truncate_at(uint64_t offset);
+  void flush_buffer();
+  void sync_data();
+  // Takes an exclusive lock for the lifetime of this object. Returns false if another process has it.
+  bool try_lock();
+
+ private:
+  void check_result(bool is_successful, std::string_view operation) const;
+
+  std::filesystem::path path_;
+  std::unique_ptr<FILE, decltype(&fclose)> file_;
+};
+
+}  // namespace lemark

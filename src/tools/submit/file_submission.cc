@@ -1,0 +1,193 @@
+#include "tools/submit/file_submission.h"
+
+#include <absl/strings/ascii.h>
+#include <xxhash.h>
+
+#include <fstream>
+
+#include "common/codec.h"
+#include "tools/common/progress_line.h"
+#include "tools/payments/status_report.h"
+#include "tools/submit/instruction_spool.h"
+#include "tools/submit/ordered_submitter.h"
+#include "tools/submit/receipt_journal.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t transfers_per_progress_update = 1024;
+constexpr size_t max_listed_failure_count = 10;
+
+// Percent-encodes the characters of a reference that are unsafe in a file name.
+std::string format_receipt_file_name(const TransferBody& transfer) {
+  std::string name;
+  for (const char character : transfer.fields.reference) {
+    const bool is_safe = absl::ascii_isalnum(character) || character == '-' || character == '_';
+    name += is_safe ? std::string(1, character) : fmt::format("%{:02X}", character);
+  }
+  // The receipt of a duplicate must not replace that of the original.
+  return name + (transfer.result.outcome == Outcome::duplicate ? ".duplicate.tlog-proof" : ".tlog-proof");
+}
+
+// Writes the status report and the receipt files, and counts the outcomes.
+class ResultWriter {
+ public:
+  ResultWriter(PaymentFormat format, const Configuration& configuration, SubmissionSummary& summary)
+      : report_writer_(format, configuration),
+        summary_(summary),
+        partial_report_path_(summary.report_path.string() + ".partial"),
+        report_file_(partial_report_path_, "we") {
+    report_writer_.append_header(text_, get_current_timestamp());
+  }
+
+  // `receipt` is nullptr for an expired transfer.
+  void write_result(const PaymentInstruction& instruction, const Receipt* receipt) {
+    const auto leaf = receipt != nullptr ? std::optional(receipt->get_leaf()) : std::nullopt;
+    report_writer_.append_status(text_, instruction, leaf);
+    report_file_.write_bytes(to_byte_view(text_));
+    text_.clear();
+    count_outcome(instruction.transfer.reference, leaf);
+    if (receipt != nullptr && !summary_.receipt_directory.empty()) {
+      BufferedFile file(summary_.receipt_directory / format_receipt_file_name(receipt->get_transfer()), "we");
+      file.write_bytes(to_byte_view(receipt->format_text()));
+      file.flush_buffer();
+    }
+    if (++result_count_ % transfers_per_progress_update == 0) {
+      progress_.update_text(
+          fmt::format("{} of {} transfers answered", result_count_, summary_.transfer_count));
+    }
+  }
+
+  void finish_report() {
+    report_writer_.append_footer(text_);
+    report_file_.write_bytes(to_byte_view(text_));
+    report_file_.sync_data();
+    std::filesystem::rename(partial_report_path_, summary_.report_path);
+  }
+
+ private:
+  void count_outcome(const std::string& reference, const std::optional<Leaf>& leaf) {
+    if (!leaf) {
+      ++summary_.expired_count;
+      list_failure(reference, "expired", "created_at is older than the duplicate window");
+    } else if (const Outcome outcome = std::get<TransferBody>(leaf->body).result.outcome;
+               outcome != Outcome::settled) {
+      ++summary_.rejected_count;
+      list_failure(reference, get_reason_code(outcome), describe_outcome(outcome));
+    } else {
+      ++summary_.settled_count;
+    }
+  }
+
+  void list_failure(std::string_view reference, std::string_view code, std::string_view description) {
+    if (summary_.first_failures.size() < max_listed_failure_count) {
+      summary_.first_failures.push_back(fmt::format("{}: {} ({})", reference, code, description));
+    }
+  }
+
+  StatusReportWriter report_writer_;
+  SubmissionSummary& summary_;
+  std::filesystem::path partial_report_path_;
+  BufferedFile report_file_;
+  ProgressLine progress_;
+  std::string text_;
+  size_t result_count_ = 0;
+};
+
+// Identifies the ledger and the member, so that a journal is never resumed for another one.
+uint64_t compute_submitter_digest(const Configuration& configuration, const std::string& member) {
+  const Bytes identity =
+      encode_fields(configuration.origin, member, configuration.find_member(member)->public_key);
+  return XXH3_64bits(identity.data(), identity.size());
+}
+
+// Returns the number of transfers that the journal answered.
+size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Client& client,
+                         ResultWriter& results) {
+  OrderedSubmitter submitter(client,
+                             [&](const PaymentInstruction& instruction, const TransferAnswer& answer) {
+                               if (answer.receipt && journal.peek_receipt() == nullptr)
+                                 journal.append_receipt(*answer.receipt);
+                               results.write_result(instruction, answer.receipt ? &*answer.receipt : nullptr);
+                             });
+  size_t resumed_count = 0;
+  spool.rewind_spool();
+  for (size_t index = 0; index < spool.get_instruction_count(); ++index) {
+    PaymentInstruction instruction = spool.read_instruction();
+    // The journal omits expired transfers, so those are submitted again.
+    const Receipt* receipt = journal.peek_receipt();
+    if (receipt == nullptr || receipt->get_transfer().fields.reference != instruction.transfer.reference) {
+      submitter.submit_instruction(std::move(instruction));
+      continue;
+    }
+    submitter.wait_for_answers();
+    results.write_result(instruction, receipt);
+    journal.pop_receipt();
+    ++resumed_count;
+  }
+  submitter.wait_for_answers();
+  return resumed_count;
+}
+
+}  // namespace
+
+PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
+                                 const InstructionHandler& handler) {
+  const std::string path = options.input_path.string();
+  std::ifstream input(path, std::ios::binary);
+  if (!input) throw_error(ErrorCode::io_failure, "cannot open {}", path);
+  PaymentFileSummary summary;
+  try {
+    ProgressLine progress;
+    size_t checked_count = 0;
+    summary =
+        read_payment_file(input, configuration, options.file, [&](const PaymentInstruction& instruction) {
+          handler(instruction);
+          if (++checked_count % transfers_per_progress_update == 0) {
+            progress.update_text(fmt::format("{} transfers checked", checked_count));
+          }
+        });
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "{} is refused, and nothing was sent:\n{}", path, error.what());
+  }
+  for (const std::string& warning : summary.warnings) fmt::print(stderr, "warning: {}: {}\n", path, warning);
+  return summary.format;
+}
+
+SubmissionSummary submit_payment_file(const SubmissionOptions& options, Client& client) {
+  const auto configuration = client.get_context().get_configuration();
+  const std::filesystem::path& directory = options.output_directory;
+  if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
+    throw_error(ErrorCode::io_failure, "cannot create {}: {}; set --output-directory", directory.string(),
+                error.message());
+  }
+  InstructionSpool spool(directory);
+  const PaymentFormat format = check_payment_file(
+      options, *configuration,
+      [&spool](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
+
+  SubmissionSummary summary{.transfer_count = spool.get_instruction_count()};
+  summary.report_path = directory / (format == PaymentFormat::csv ? "status.csv" : "pacs.002.xml");
+  summary.journal_path =
+      directory /
+      fmt::format("receipts-{:016x}.journal",
+                  spool.get_digest() ^ compute_submitter_digest(*configuration, options.file.member));
+  if (summary.transfer_count <= options.max_receipt_file_count) {
+    summary.receipt_directory = directory / "receipts";
+    std::filesystem::create_directories(summary.receipt_directory);
+  }
+  ReceiptJournal journal(summary.journal_path, ReceiptJournal::Access::read_write, client.get_context());
+  ResultWriter results(format, *configuration, summary);
+  try {
+    summary.resumed_count = send_instructions(spool, journal, client, results);
+  } catch (const Error& error) {
+    journal.sync_journal();
+    throw_error(error.get_code(), "{}\nRun the same command again to resume; no transfer is paid twice.",
+                error.what());
+  }
+  journal.sync_journal();
+  results.finish_report();
+  return summary;
+}
+
+}  // namespace lemark

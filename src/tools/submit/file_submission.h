@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+
+#include "client/client.h"
+#include "tools/payments/payment_reader.h"
+
+namespace lemark {
+
+struct SubmissionOptions {
+  std::filesystem::path input_path;
+  std::filesystem::path output_directory;
+  PaymentFileOptions file;
+  size_t max_receipt_file_count = 1000;  // A file with more transfers gets only the receipt journal.
+};
+
+struct SubmissionSummary {
+  size_t transfer_count = 0;
+  size_t settled_count = 0;
+  size_t rejected_count = 0;
+  size_t expired_count = 0;
+  size_t resumed_count = 0;  // Answered from the journal of an earlier run.
+  std::vector<std::string> first_failures;
+  std::filesystem::path report_path;
+  std::filesystem::path journal_path;
+  std::filesystem::path receipt_directory;  // Empty if no receipt files were written.
+};
+
+// Reads options.input_path with read_payment_file, and prints progress and warnings.
+PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
+                                 const InstructionHandler& handler);
+
+// Checks the whole file, submits the transfers that have no saved receipt, and writes the results.
+SubmissionSummary submit_payment_file(const SubmissionOptions& options, Client& client);
+
+}  // namespace lemark

@@ -1,0 +1,43 @@
+#include "tools/submit/instruction_spool.h"
+
+#include <unistd.h>
+#include <xxhash.h>
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+BufferedFile open_unlinked_file(const std::filesystem::path& directory) {
+  const auto path = directory / fmt::format("spool-{}", getpid());
+  BufferedFile file(path, "w+e");
+  std::filesystem::remove(path);
+  return file;
+}
+
+}  // namespace
+
+InstructionSpool::InstructionSpool(const std::filesystem::path& directory)
+    : file_(open_unlinked_file(directory)) {}
+
+void InstructionSpool::append_instruction(const PaymentInstruction& instruction) {
+  record_.clear();
+  ByteWriter(record_).write_fields(instruction.transfer.get_view(), instruction.identifiers);
+  file_.write_record(record_);
+  digest_ = XXH3_64bits_withSeed(record_.data(), record_.size(), digest_);
+  ++instruction_count_;
+}
+
+PaymentInstruction InstructionSpool::read_instruction() {
+  const auto record = file_.read_record();
+  if (!record) throw_error(ErrorCode::io_failure, "the spool file is truncated");
+  ByteReader reader(*record);
+  const auto transfer = reader.read_value<Transfer>();
+  return {
+      {transfer.operation, std::string(transfer.reference), transfer.created_at,
+       std::string(transfer.debtor_account), std::string(transfer.creditor_account), transfer.amount_minor,
+       std::string(transfer.currency), std::string(to_string_view(transfer.payload))},
+      reader.read_value<MessageIdentifiers>()};
+}
+
+}  // namespace lemark

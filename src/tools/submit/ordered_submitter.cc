@@ -1,0 +1,52 @@
+#include "tools/submit/ordered_submitter.h"
+
+namespace lemark {
+namespace {
+
+// Twice the client's limit on unanswered batches, so that it always has full batches to send.
+constexpr size_t max_in_flight_bytes = size_t{16} << 20;
+// An estimate of the memory of one submission without its payload.
+constexpr size_t submission_overhead_bytes = 512;
+
+}  // namespace
+
+void OrderedSubmitter::submit_instruction(PaymentInstruction instruction) {
+  while (!state_->submissions.empty() && deliver_oldest_answer(in_flight_bytes_ >= max_in_flight_bytes)) {
+  }
+  std::string payload = std::exchange(instruction.transfer.payload, {});
+  TransferRequest transfer = instruction.transfer;
+  transfer.payload = std::move(payload);
+  // Only this thread changes the deque, which never moves its elements.
+  Submission& submission = state_->submissions.emplace_back(
+      Submission{std::move(instruction), transfer.payload.size() + submission_overhead_bytes, std::nullopt});
+  in_flight_bytes_ += submission.byte_count;
+  client_.submit_transfer_async(std::move(transfer),
+                                [state = state_, &submission](Result<TransferAnswer> result) {
+                                  const std::lock_guard lock(state->mutex);
+                                  submission.result = std::move(result);
+                                  state->answer_arrived.notify_one();
+                                });
+}
+
+void OrderedSubmitter::wait_for_answers() {
+  while (!state_->submissions.empty()) deliver_oldest_answer(true);
+}
+
+bool OrderedSubmitter::deliver_oldest_answer(bool should_wait) {
+  const Submission& submission = state_->submissions.front();
+  {
+    std::unique_lock lock(state_->mutex);
+    if (!submission.result && !should_wait) return false;
+    state_->answer_arrived.wait(lock, [&submission] { return submission.result.has_value(); });
+  }
+  if (const auto* error = std::get_if<Error>(&*submission.result)) {
+    throw_error(error->get_code(), "transfer {}: {}", submission.instruction.transfer.reference,
+                error->what());
+  }
+  handler_(submission.instruction, std::get<TransferAnswer>(*submission.result));
+  in_flight_bytes_ -= submission.byte_count;
+  state_->submissions.pop_front();
+  return true;
+}
+
+}  // namespace lemark

@@ -1,0 +1,91 @@
+#include "tools/submit/receipt_journal.h"
+
+#include "common/codec.h"
+#include "rpc/conversions.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint8_t journal_version = 1;
+
+std::vector<Receipt> decode_run_in_reverse(ByteView record, ClientContext& context) {
+  ByteReader reader(record);
+  uint8_t version = 0;
+  uint32_t first_offset = 0;
+  uint32_t count = 0;
+  reader.read_fields(version, first_offset, count);
+  const ByteView encoded_range = reader.get_remaining();
+  v1::ReceiptRange message;
+  if (version != journal_version ||
+      !message.ParseFromArray(encoded_range.data(), static_cast<int>(encoded_range.size())) || count == 0 ||
+      int64_t{first_offset} + count > message.leaves_size()) {
+    throw_error(ErrorCode::corrupt_data, "a record is not a receipt journal record of version {}",
+                journal_version);
+  }
+  const auto range = context.verify_receipts(from_proto(message));
+  std::vector<Receipt> receipts;
+  receipts.reserve(count);
+  while (count > 0) receipts.emplace_back(range, first_offset + --count);
+  return receipts;
+}
+
+}  // namespace
+
+ReceiptJournal::ReceiptJournal(const std::filesystem::path& path, Access access, ClientContext& context)
+    : file_(path, access == Access::read_write ? "a+e" : "re"), access_(access), context_(context) {
+  if (access == Access::read_write && !file_.try_lock()) {
+    throw_error(ErrorCode::unavailable, "another process is submitting this file: {} is locked",
+                path.string());
+  }
+  file_.seek_to(0);
+}
+
+const Receipt* ReceiptJournal::peek_receipt() {
+  if (unread_receipts_.empty() && !is_exhausted_) read_run();
+  return unread_receipts_.empty() ? nullptr : &unread_receipts_.back();
+}
+
+void ReceiptJournal::pop_receipt() { unread_receipts_.pop_back(); }
+
+void ReceiptJournal::read_run() {
+  const uint64_t offset = file_.get_offset();
+  if (const auto record = file_.read_record()) {
+    try {
+      unread_receipts_ = decode_run_in_reverse(*record, context_);
+      return;
+    } catch (const Error&) {
+      if (access_ == Access::read_only) throw;
+    }
+  }
+  is_exhausted_ = true;
+  if (access_ == Access::read_write) file_.truncate_at(offset);
+}
+
+void ReceiptJournal::append_receipt(const Receipt& receipt) {
+  const bool extends_run = run_start_ && &run_start_->get_range() == &receipt.get_range() &&
+                           run_start_->get_index() + run_size_ == receipt.get_index();
+  if (!extends_run) {
+    write_run();
+    run_start_ = receipt;
+  }
+  ++run_size_;
+}
+
+void ReceiptJournal::write_run() {
+  if (!run_start_) return;
+  const ReceiptRange& range = run_start_->get_range().receipts;
+  Bytes record = encode_fields(journal_version,
+                               static_cast<uint32_t>(run_start_->get_index() - range.first_index), run_size_);
+  ByteWriter(record).write_raw(to_byte_view(to_proto(range).SerializeAsString()));
+  file_.write_record(record);
+  file_.flush_buffer();
+  run_start_.reset();
+  run_size_ = 0;
+}
+
+void ReceiptJournal::sync_journal() {
+  write_run();
+  file_.sync_data();
+}
+
+}  // namespace lemark

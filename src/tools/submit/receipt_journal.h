@@ -1,0 +1,42 @@
+#pragma once
+
+#include "client/context.h"
+#include "tools/submit/buffered_file.h"
+
+namespace lemark {
+
+// The receipts of one payment file, in file order, at about 200 bytes each.
+//
+// Each record is: u8 version, u32 first offset, u32 count, and a serialized lemark.v1.ReceiptRange, whose
+// leaves from the first offset on are the next receipts. A record is verified again when it is read.
+class ReceiptJournal {
+ public:
+  enum class Access : uint8_t { read_only, read_write };
+
+  // With read_write, creates the file if needed, and throws if another process is writing it.
+  // `context` must outlive the journal.
+  ReceiptJournal(const std::filesystem::path& path, Access access, ClientContext& context);
+
+  // Returns the next saved receipt, or nullptr after the last one. With read_write, a damaged record
+  // and all later ones are discarded, since a resubmission returns the same receipts.
+  const Receipt* peek_receipt();
+  void pop_receipt();
+
+  // Requires that peek_receipt has returned nullptr.
+  void append_receipt(const Receipt& receipt);
+  void sync_journal();
+
+ private:
+  void read_run();
+  void write_run();
+
+  BufferedFile file_;
+  Access access_;
+  ClientContext& context_;
+  bool is_exhausted_ = false;
+  std::vector<Receipt> unread_receipts_;  // The next one is last.
+  std::optional<Receipt> run_start_;      // The first of `run_size_` receipts that are not yet written.
+  uint32_t run_size_ = 0;
+};
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_test(payments lemark_payments lemark_testing)

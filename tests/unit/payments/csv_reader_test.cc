@@ -1,0 +1,111 @@
+#include <absl/strings/str_replace.h>
+
+#include "unit/payments/payment_file_test.h"
+
+namespace lemark {
+namespace {
+
+using CsvReader = PaymentFileTest;
+
+const std::string header = "reference,created_at,debtor_account,creditor_account,amount,currency\n";
+const std::string first_row = "a1,2027-01-05T09:30:00Z,bank01,bank02,1234.50,EUR\n";
+const std::string second_row = "a2,2027-01-05T09:31:00Z,bank01/Ops,bank03,7,JPY\n";
+const std::string clean_file = header + first_row + second_row;
+const std::string expected_transfers =
+    "a1 2027-01-05T09:30:00.000000Z bank01 bank02 123450 EUR\n"
+    "a2 2027-01-05T09:31:00.000000Z bank01/Ops bank03 7 JPY\n";
+
+std::string edit_file(std::initializer_list<std::pair<absl::string_view, absl::string_view>> replacements) {
+  return absl::StrReplaceAll(clean_file, replacements);
+}
+
+TEST_F(CsvReader, ReadsSpreadsheetVariantsAsTheCleanFile) {
+  const std::vector<std::string> variants = {
+      clean_file,
+      "\ufeff" + clean_file,
+      encode_utf16(edit_file({{",", "\t"}, {"\n", "\r\n"}})),
+      edit_file({{",", ";"}, {"1234.50", "1.234,50"}}),
+      edit_file({{",", "|"}}),
+      edit_file({{"1234.50", "\"1234,50\""}}),
+      edit_file({{"\n", "\r\n"}}),
+      edit_file({{"\n", "\r"}}),
+      edit_file({{",", " , "}}),
+      edit_file({{"\n", ",,\n"}}),
+      edit_file({{"\n", "\n\n,,,,,\n"}}),
+      edit_file(
+          {{"debtor_account", "Debtor Account"}, {"amount", "AMOUNT"}, {"bank0", "BANK0"}, {"EUR", "eur"}}),
+      edit_file({{"bank02", "BBBBFRPPXXX"}}),
+      "Payments of 5\" January, final\n\nsep=,\n" + clean_file,
+      header + first_row + header + second_row.substr(0, second_row.size() - 1),
+      "note,currency,amount,creditor_account,debtor_account,created_at,reference\n"
+      "\"two\nlines\",EUR,1234.5,bank02,bank01,2027-01-05 09:30,a1\n,JPY,7,bank03,bank01/Ops,05.01.2027 "
+      "09:31,a2\n",
+  };
+  for (const std::string& text : variants) EXPECT_EQ(describe_transfers(text), expected_transfers) << text;
+}
+
+TEST_F(CsvReader, NamesTheLineAndTheCause) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {edit_file({{"1234.50", "1234,50"}}), "line 2: the row's 7 fields"},
+      {edit_file({{"1234.50", "1.234"}}), "line 2: amount \"1.234\" is ambiguous"},
+      {edit_file({{",7,", ",,"}, {"\n", "\r\n\r\n"}}), "line 5: amount is empty"},
+      {edit_file({{"a2", "a1"}}), "line 3: the reference is already used on line 2"},
+      {edit_file({{"a2", "1.23457E+11"}}), "line 3: reference \"1.23457E+11\" is a number"},
+      {edit_file({{"bank03", "bank99"}}), "line 3: creditor_account \"bank99\""},
+      {edit_file({{"bank01/Ops", "bank02"}}), "line 3: debtor account bank02 does not belong"},
+      {edit_file({{"JPY", "CHF"}}), "line 3: currency \"CHF\""},
+      {edit_file({{"a2", "\"a2"}}), "line 3: the row has a misplaced or unclosed quote"},
+      {edit_file({{"amount", "sum"}}), "line 1: the header row has no column amount"},
+      {edit_file({{"currency", "currency,Amount"}}), "line 1: the header row repeats the column amount"},
+      {first_row + header + second_row, "line 1: a transfer precedes the header row on line 2"},
+      {clean_file + "Total,,,,1241.50,\n", "line 4: created_at is empty"},
+      {first_row, "line 1: expected XML, or a CSV header row"},
+      {header, "no transfers"},
+      {"PK\x03\x04", "save it as CSV"},
+      {header + "\"" + std::string(1 << 20, 'x'), "line 2: the row has an unclosed quote or exceeds"},
+  };
+  for (const auto& [text, message] : cases) EXPECT_ERROR(read_instructions(text), invalid_argument, message);
+}
+
+TEST_F(CsvReader, RefusesAnUnquotedDecimalCommaThatSpillsIntoAnOptionalColumn) {
+  const std::string names = "reference,created_at,debtor_account,creditor_account,currency,amount";
+  const std::string row = "\na,2027-01-05,bank01,bank02,EUR,12,50";
+  EXPECT_ERROR(read_instructions(names + row), invalid_argument, "line 2");
+  EXPECT_ERROR(read_instructions(names + "," + row), invalid_argument, "line 2");
+  EXPECT_ERROR(read_instructions(names + ",note" + row + ","), invalid_argument, "line 2");
+}
+
+TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
+  std::string text = header;
+  for (int index = 0; index < 100; ++index) text += "a,never,bank01,bank02,1,EUR\n";
+  EXPECT_ERROR(read_instructions(text), invalid_argument, "line 21: created_at");
+  EXPECT_ERROR(read_instructions(text), invalid_argument, "stopped after 20 errors");
+}
+
+TEST_F(CsvReader, RefusesFutureTimes) {
+  options.max_created_at = parse_timestamp("2027-01-05T09:30:30Z");
+  EXPECT_ERROR(read_instructions(clean_file), invalid_argument,
+               "line 3: created_at 2027-01-05T09:31:00.000000Z is in the future");
+}
+
+TEST_F(CsvReader, ReadsPayloadsAndCountsLinesAcrossChunks) {
+  constexpr int row_count = 5000;
+  std::string text = absl::StrReplaceAll(header, {{"\n", ",payload\r\n"}});
+  for (int index = 0; index < row_count; ++index) {
+    text += fmt::format("r{},2027-01-05,bank01,bank02,1,EUR,\"x,\"\"\ny\"\r\n", index);
+  }
+  const auto instructions = read_instructions(encode_utf16(text));
+  ASSERT_EQ(instructions.size(), row_count);
+  EXPECT_EQ(instructions.back().transfer.payload, "x,\"\ny");
+  EXPECT_ERROR(read_instructions(text + "x"), invalid_argument, "line 10002:");
+}
+
+TEST_F(CsvReader, DoesNotChooseBetweenMembersThatDifferOnlyInLetterCase) {
+  configuration.members[2].name = "Bank02";
+  EXPECT_EQ(read_instructions(header + first_row)[0].transfer.creditor_account, "bank02");
+  EXPECT_ERROR(read_instructions(edit_file({{"bank02", "BANK02"}})), invalid_argument,
+               "line 2: creditor_account");
+}
+
+}  // namespace
+}  // namespace lemark

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+#include "common/text.h"
+#include "testing/error_matchers.h"
+#include "testing/test_genesis.h"
+#include "tools/payments/payment_reader.h"
+
+namespace lemark {
+
+class PaymentFileTest : public testing::Test {
+ protected:
+  PaymentFileTest() {
+    configuration.members[0].bic = "AAAADEFFXXX";
+    configuration.members[1].bic = "BBBBFRPP";
+    configuration.members[2].bic = "CCCCGB2L123";
+  }
+
+  std::vector<PaymentInstruction> read_instructions(const std::string& text) {
+    std::istringstream input(text);
+    std::vector<PaymentInstruction> instructions;
+    warnings = read_payment_file(input, configuration, options, [&](const PaymentInstruction& instruction) {
+                 instructions.push_back(instruction);
+               }).warnings;
+    return instructions;
+  }
+
+  // Returns one line per transfer, with every field except the payload.
+  std::string describe_transfers(const std::string& text) {
+    std::string description;
+    for (const auto& [transfer, identifiers] : read_instructions(text)) {
+      description += fmt::format("{} {} {} {} {} {}\n", transfer.reference,
+                                 format_timestamp(transfer.created_at), transfer.debtor_account,
+                                 transfer.creditor_account, transfer.amount_minor, transfer.currency);
+    }
+    return description;
+  }
+
+  // Requires ASCII text.
+  static std::string encode_utf16(std::string_view text) {
+    std::string encoded = "\xff\xfe";
+    for (const char character : text) encoded += {character, '\0'};
+    return encoded;
+  }
+
+  Configuration configuration = make_test_genesis(3, 3);
+  PaymentFileOptions options{.member = "bank01"};
+  std::vector<std::string> warnings;
+};
+
+}  // namespace lemark
