@@ -649,7 +649,6 @@ ruleset self: Replica; term: Term; index: Index; signers: ReplicaSet do
     replicas[self].is_signer_lost := false;
     replicas[self].signer.vote := self;
     set_mark(self, term, index);
-    replicas[self].saved_signer := replicas[self].signer;
   end;
 end;
 

@@ -24,6 +24,8 @@ struct ReplicaOptions {
 
   // A frame is closed at this many uncompressed bytes, or earlier if the pipeline is free.
   size_t frame_target_bytes = size_t{512} << 10;
+  // Committed frames stay in memory up to this size, for lagging peers and recent receipts.
+  size_t frame_cache_bytes = size_t{96} << 20;
   // The leader stops appending at this many uncommitted entries.
   uint64_t max_uncommitted_entry_count = 100'000;
   // A member whose waiting batches exceed this size gets `overloaded`.

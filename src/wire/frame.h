@@ -68,9 +68,12 @@ struct FrameContent {
   std::optional<CheckpointProposal> proposal;
   SharedBytes results;  // encode_results of every transfer of every batch.
   SharedBytes batches;  // compress_batches.
+  // The leader's latest, for an earlier checkpoint. It lets a reader of the log commit as it goes.
+  std::optional<CommitCertificate> certificate;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.header, self.control_entries, self.proposal, self.results, self.batches);
+    return std::tie(self.header, self.control_entries, self.proposal, self.certificate, self.results,
+                    self.batches);
   }
 };
 

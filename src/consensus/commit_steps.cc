@@ -1,0 +1,41 @@
+#include "consensus/consensus.h"
+
+namespace lemark {
+
+bool Consensus::is_durable_checkpoint_of_term(EntryId checkpoint) const {
+  return !is_recovering() && checkpoint.term == signer_.term && checkpoint.index <= durable_id_.index &&
+         checkpoint.index > get_commit_id().index;
+}
+
+bool Consensus::can_raise_mark(EntryId checkpoint) const {
+  return is_durable_checkpoint_of_term(checkpoint) && checkpoint > signer_.mark;
+}
+
+void Consensus::raise_mark(EntryId checkpoint) {
+  set_mark(checkpoint);
+  record_step(Step::raise_mark, {checkpoint.term, checkpoint.index});
+}
+
+bool Consensus::can_cosign_checkpoint(EntryId checkpoint) const {
+  return is_durable_checkpoint_of_term(checkpoint) && checkpoint <= saved_signer_.mark;
+}
+
+void Consensus::cosign_checkpoint(const Checkpoint& checkpoint) {
+  record_step(Step::cosign_checkpoint,
+              {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root)});
+}
+
+bool Consensus::can_advance_commit(const Checkpoint& checkpoint, ReplicaSet signers) const {
+  const Checkpoint* own_checkpoint = find_checkpoint(checkpoint.id);
+  return checkpoint.id.index > get_commit_id().index && own_checkpoint != nullptr &&
+         *own_checkpoint == checkpoint && has_quorum(signers);
+}
+
+void Consensus::advance_commit(const Checkpoint& checkpoint, ReplicaSet signers, const Cause& cause) {
+  while (checkpoints_.size() > 1 && checkpoints_.front().id.index < checkpoint.id.index)
+    checkpoints_.pop_front();
+  record_step(Step::advance_commit,
+              {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root), signers}, cause);
+}
+
+}  // namespace lemark

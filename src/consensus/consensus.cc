@@ -1,0 +1,99 @@
+// Construction, tracing, and the steps that concern the signer state.
+
+#include "consensus/consensus.h"
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+// A peer's Lamport time above this is forged, and adopting it would let the clock wrap.
+constexpr uint64_t max_lamport_time = uint64_t{1} << 62;
+
+}  // namespace
+
+Consensus::Consensus(ReplicaId self, const Checkpoint& genesis, uint64_t incarnation, TraceSink& trace_sink)
+    : self_(self), trace_sink_(trace_sink), stamp_{.incarnation = incarnation}, checkpoints_{genesis} {}
+
+void Consensus::observe_stamp(const Stamp& stamp) {
+  if (stamp.lamport_time > max_lamport_time) return;
+  stamp_.lamport_time = std::max(stamp_.lamport_time, stamp.lamport_time);
+}
+
+void Consensus::record_step(Step step, std::initializer_list<uint64_t> arguments, const Cause& cause) {
+  ++stamp_.sequence;
+  ++stamp_.lamport_time;
+  TraceEvent event{.step = step,
+                   .argument_count = static_cast<uint8_t>(arguments.size()),
+                   .state = {signer_.term, role_, signer_.vote, get_last_id().index, durable_id_.index,
+                             get_commit_id().index},
+                   .stamp = stamp_,
+                   .cause = cause};
+  std::copy(arguments.begin(), arguments.end(), event.arguments.begin());
+  trace_sink_.record_event(event);
+}
+
+bool Consensus::is_signer_unused() const {
+  return !is_signer_lost_ && saved_signer_.term == 0 && signer_.vote == no_replica &&
+         signer_.highest_signed == EntryId{};
+}
+
+void Consensus::set_mark(EntryId checkpoint) {
+  signer_.mark = checkpoint;
+  signer_.highest_signed = std::max(signer_.highest_signed, checkpoint);
+}
+
+void Consensus::restart(const SignerState& state) {
+  signer_ = state;
+  saved_signer_ = state;
+  record_step(Step::restart, {state.term, state.vote, state.mark.term, state.mark.index,
+                              state.highest_signed.term, state.highest_signed.index});
+}
+
+void Consensus::lose_signer(uint64_t nonce, bool is_restart, const Cause& cause) {
+  role_ = Role::follower;
+  barrier_responders_ = 0;
+  saved_signer_ = {};
+  signer_ = {.term = get_last_id().term};
+  is_signer_lost_ = true;
+  nonce_ = nonce;
+  nonce_id_ = {};
+  record_step(Step::lose_signer, {nonce, is_restart}, cause);
+}
+
+void Consensus::load_configuration(ReplicaSet voters) {
+  voters_ = voters;
+  record_step(Step::load_configuration, {voters});
+}
+
+void Consensus::save_signer() {
+  saved_signer_ = signer_;
+  record_step(Step::save_signer, {});
+}
+
+void Consensus::append_nonce(ReplicaId requester, uint64_t nonce, LogIndex index, const Cause& cause) {
+  record_step(Step::append_nonce, {requester, nonce, signer_.term, index}, cause);
+}
+
+void Consensus::find_nonce(EntryId id, const Cause& cause) {
+  nonce_id_ = id;
+  record_step(Step::find_nonce, {nonce_, id.term, id.index}, cause);
+}
+
+bool Consensus::can_restore_signer(ReplicaSet commit_signers) const {
+  const LogIndex commit_index = get_commit_id().index;
+  return is_signer_lost_ && get_nonce_index() > 0 && get_nonce_index() <= commit_index &&
+         commit_index <= durable_id_.index && !contains_replica(commit_signers, self_);
+}
+
+void Consensus::restore_signer(ReplicaSet commit_signers) {
+  const EntryId checkpoint = get_commit_id();
+  is_signer_lost_ = false;
+  signer_.vote = self_;
+  set_mark(checkpoint);
+  record_step(Step::restore_signer, {checkpoint.term, checkpoint.index, commit_signers});
+}
+
+void Consensus::reject_message(const Cause& cause) { record_step(Step::reject_message, {}, cause); }
+
+}  // namespace lemark

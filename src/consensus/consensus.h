@@ -1,0 +1,142 @@
+#pragma once
+
+#include <deque>
+#include <initializer_list>
+
+#include "consensus/term_history.h"
+#include "receipt/checkpoint.h"
+#include "signer/signer.h"
+#include "trace/event.h"
+
+namespace lemark {
+
+// The status of a transaction ID, in the order of the spec's Status type.
+enum class EntryStatus : uint8_t { unknown, pending, committed, invalid };
+
+// The protocol state of one replica. It does no I/O and verifies no signature.
+//
+// The can_ methods are the protocol's decisions. Each step method is the rule of spec/lemark.m with
+// the same name: it changes the state and records one trace event. A step does not repeat its rule's
+// guard, because the code generated from the spec checks every event independently.
+class Consensus {
+ public:
+  Consensus(ReplicaId self, const Checkpoint& genesis, uint64_t incarnation, TraceSink& trace_sink);
+
+  ReplicaId get_self() const { return self_; }
+  Role get_role() const { return role_; }
+  bool is_leader() const { return role_ == Role::leader; }
+  Term get_term() const { return signer_.term; }
+  const SignerState& get_signer_state() const { return signer_; }
+  const SignerState& get_saved_signer_state() const { return saved_signer_; }
+  bool is_signer_lost() const { return is_signer_lost_; }
+  // True until the first vote or mark after the signer directory was initialised.
+  bool is_signer_unused() const;
+  uint64_t get_nonce() const { return nonce_; }
+  // Returns 0 unless the log holds the current nonce.
+  LogIndex get_nonce_index() const { return terms_.holds_entry(nonce_id_) ? nonce_id_.index : 0; }
+  // A recovering replica does not vote, stand, co-sign or answer.
+  bool is_recovering() const { return is_signer_lost_ || durable_id_ < signer_.mark; }
+
+  const TermHistory& get_terms() const { return terms_; }
+  EntryId get_last_id() const { return terms_.get_last_id(); }
+  EntryId get_durable_id() const { return durable_id_; }
+  EntryId get_commit_id() const { return checkpoints_.front().id; }
+  // The committed checkpoint, then the uncommitted ones in order.
+  const std::deque<Checkpoint>& get_checkpoints() const { return checkpoints_; }
+  const Checkpoint& get_last_checkpoint() const { return checkpoints_.back(); }
+  // Returns nullptr unless `id` is in get_checkpoints().
+  const Checkpoint* find_checkpoint(EntryId id) const;
+  EntryStatus get_entry_status(EntryId id) const;
+
+  bool is_voter(ReplicaId replica) const { return contains_replica(voters_, replica); }
+  bool has_quorum(ReplicaSet replicas) const { return contains_majority(replicas, voters_); }
+
+  // The stamp for outgoing messages, and the Lamport clock update for incoming ones.
+  const Stamp& get_stamp() const { return stamp_; }
+  void observe_stamp(const Stamp& stamp);
+
+  // Start and signer state.
+  void restart(const SignerState& state);
+  void lose_signer(uint64_t nonce, bool is_restart, const Cause& cause);
+  void load_configuration(ReplicaSet voters);
+  void save_signer();
+  void append_nonce(ReplicaId requester, uint64_t nonce, LogIndex index, const Cause& cause);
+  void find_nonce(EntryId id, const Cause& cause);
+  bool can_restore_signer(ReplicaSet commit_signers) const;
+  void restore_signer(ReplicaSet commit_signers);
+
+  // Elections.
+  void observe_term(Term term, const Cause& cause);
+  void step_down();
+  bool can_start_election() const { return !is_leader() && !is_recovering() && is_voter(self_); }
+  void start_election();
+  // Whether a candidate with this last checkpoint may have this replica's vote, if it is unspent.
+  bool can_support_candidate(EntryId checkpoint) const;
+  bool can_grant_vote(ReplicaId candidate, EntryId checkpoint) const;
+  void grant_vote(ReplicaId candidate, EntryId checkpoint, const Cause& cause);
+  bool can_send_vote(ReplicaId candidate, EntryId checkpoint) const;
+  void send_vote(ReplicaId candidate, EntryId checkpoint);
+  void become_leader(ReplicaSet voters, const Cause& cause);
+
+  // The log. `checkpoint` is nullptr unless the frame ends with one.
+  void append_frame(LogIndex last_index, const Checkpoint* checkpoint);
+  void accept_frame(EntryId previous_id, EntryId last_id, const Checkpoint* checkpoint, const Cause& cause);
+  void sync_log(EntryId id);
+  bool can_lower_mark(EntryId checkpoint) const;
+  void lower_mark(EntryId checkpoint, const Cause& cause);
+  // `certified` is the highest checkpoint for which the replica has verified a certificate.
+  bool can_truncate_log(EntryId checkpoint, EntryId certified) const;
+  void truncate_log(EntryId checkpoint, EntryId certified, const Cause& cause);
+  // `terms` ends at `checkpoint`, which is committed and durable.
+  void install_snapshot(const Checkpoint& checkpoint, TermHistory terms, const Cause& cause);
+
+  // Co-signatures and commit.
+  bool can_raise_mark(EntryId checkpoint) const;
+  void raise_mark(EntryId checkpoint);
+  bool can_cosign_checkpoint(EntryId checkpoint) const;
+  void cosign_checkpoint(const Checkpoint& checkpoint);
+  bool can_advance_commit(const Checkpoint& checkpoint, ReplicaSet signers) const;
+  void advance_commit(const Checkpoint& checkpoint, ReplicaSet signers, const Cause& cause);
+
+  // Reads and answers.
+  bool can_answer() const { return !is_recovering() && !is_signer_unused(); }
+  void start_barrier(uint64_t nonce);
+  // Returns the highest checkpoint that this replica may have co-signed.
+  EntryId answer_barrier(ReplicaId requester, uint64_t nonce, const Cause& cause);
+  bool can_confirm_barrier(ReplicaId responder, EntryId highest_signed) const;
+  void confirm_barrier(ReplicaId responder, EntryId highest_signed, const Cause& cause);
+  bool can_finish_barrier() const { return has_quorum(barrier_responders_); }
+  void finish_barrier();
+  void answer_read();
+  EntryStatus answer_status(EntryId id);
+  void issue_receipts(LogIndex last_index);
+  void reject_message(const Cause& cause);
+
+ private:
+  bool is_durable_checkpoint_of_term(EntryId checkpoint) const;
+  void set_mark(EntryId checkpoint);
+  void extend_log(EntryId last_id, const Checkpoint* checkpoint);
+  void cut_log(EntryId checkpoint);
+  void record_step(Step step, std::initializer_list<uint64_t> arguments, const Cause& cause = {});
+
+  ReplicaId self_;
+  TraceSink& trace_sink_;
+  Stamp stamp_;
+
+  Role role_ = Role::follower;
+  ReplicaSet voters_ = 0;
+  SignerState signer_;
+  SignerState saved_signer_;
+  bool is_signer_lost_ = false;
+  uint64_t nonce_ = 0;
+  EntryId nonce_id_;
+
+  TermHistory terms_;
+  std::deque<Checkpoint> checkpoints_;
+  EntryId durable_id_;
+
+  uint64_t barrier_nonce_ = 0;
+  ReplicaSet barrier_responders_ = 0;
+};
+
+}  // namespace lemark

@@ -1,0 +1,88 @@
+#include <algorithm>
+
+#include "consensus/consensus.h"
+
+namespace lemark {
+namespace {
+
+uint64_t get_trace_root(const Checkpoint* checkpoint) {
+  return checkpoint == nullptr ? 0 : to_trace_root(checkpoint->root);
+}
+
+}  // namespace
+
+const Checkpoint* Consensus::find_checkpoint(EntryId id) const {
+  const auto checkpoint = std::ranges::lower_bound(checkpoints_, id, {}, &Checkpoint::id);
+  return checkpoint != checkpoints_.end() && checkpoint->id == id ? &*checkpoint : nullptr;
+}
+
+void Consensus::extend_log(EntryId last_id, const Checkpoint* checkpoint) {
+  terms_.extend_to(last_id);
+  if (checkpoint != nullptr) checkpoints_.push_back(*checkpoint);
+}
+
+void Consensus::cut_log(EntryId checkpoint) {
+  terms_.truncate_after(checkpoint.index);
+  while (checkpoints_.size() > 1 && checkpoints_.back().id.index > checkpoint.index) checkpoints_.pop_back();
+  if (durable_id_.index > checkpoint.index) durable_id_ = checkpoint;
+}
+
+void Consensus::append_frame(LogIndex last_index, const Checkpoint* checkpoint) {
+  const LogIndex first_index = get_last_id().index + 1;
+  extend_log({signer_.term, last_index}, checkpoint);
+  record_step(Step::append_frame,
+              {signer_.term, first_index, last_index, checkpoint != nullptr, get_trace_root(checkpoint)});
+}
+
+void Consensus::accept_frame(EntryId previous_id, EntryId last_id, const Checkpoint* checkpoint,
+                             const Cause& cause) {
+  extend_log(last_id, checkpoint);
+  record_step(Step::accept_frame,
+              {last_id.term, previous_id.term, previous_id.index + 1, last_id.index, checkpoint != nullptr,
+               get_trace_root(checkpoint)},
+              cause);
+}
+
+void Consensus::sync_log(EntryId id) {
+  durable_id_ = id;
+  record_step(Step::sync_log, {id.term, id.index});
+}
+
+bool Consensus::can_lower_mark(EntryId checkpoint) const {
+  return role_ == Role::follower && !is_recovering() && signer_.term > signer_.mark.term &&
+         checkpoint < signer_.mark && find_checkpoint(checkpoint) != nullptr &&
+         checkpoint.index < get_last_id().index;
+}
+
+void Consensus::lower_mark(EntryId checkpoint, const Cause& cause) {
+  const EntryId next_id = terms_.get_entry_id(checkpoint.index + 1);
+  set_mark(checkpoint);
+  record_step(Step::lower_mark,
+              {checkpoint.term, checkpoint.index, next_id.term, next_id.index, signer_.term}, cause);
+}
+
+bool Consensus::can_truncate_log(EntryId checkpoint, EntryId certified) const {
+  if (role_ != Role::follower || checkpoint.index >= get_last_id().index) return false;
+  if (find_checkpoint(checkpoint) == nullptr) return false;
+  const bool keeps_mark = checkpoint >= signer_.mark && checkpoint >= saved_signer_.mark;
+  // A majority holds `certified`, so a replica that falls below its mark can always recover to it.
+  const bool can_recover =
+      certified >= signer_.mark && certified.index > get_commit_id().index && !terms_.holds_entry(certified);
+  return keeps_mark || is_recovering() || can_recover;
+}
+
+void Consensus::truncate_log(EntryId checkpoint, EntryId certified, const Cause& cause) {
+  cut_log(checkpoint);
+  record_step(Step::truncate_log, {checkpoint.term, checkpoint.index, certified.term, certified.index},
+              cause);
+}
+
+void Consensus::install_snapshot(const Checkpoint& checkpoint, TermHistory terms, const Cause& cause) {
+  terms_ = std::move(terms);
+  checkpoints_ = {checkpoint};
+  durable_id_ = checkpoint.id;
+  record_step(Step::install_snapshot, {checkpoint.id.term, checkpoint.id.index, get_trace_root(&checkpoint)},
+              cause);
+}
+
+}  // namespace lemark

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "replica/requests.h"
+
+namespace lemark {
+
+struct Submission {
+  SharedBatch batch;
+  SubmitCallback callback;
+};
+
+// The batches that wait for a frame. Members get equal shares of bytes, so a bulk file from one member
+// does not delay the others. One member's batches stay in order.
+class BatchQueue {
+ public:
+  bool empty() const { return turns_.empty(); }
+  size_t get_byte_count() const { return byte_count_; }
+  size_t get_batch_count() const { return batch_count_; }
+  size_t get_member_byte_count(std::string_view member) const;
+
+  void push_submission(Submission submission);
+  // Both require !empty().
+  const Submission& get_next() const { return turns_.begin()->second->submissions.front(); }
+  Submission pop_submission();
+
+ private:
+  struct MemberQueue {
+    std::deque<Submission> submissions;
+    size_t byte_count = 0;
+    uint64_t next_turn = 0;
+  };
+
+  // Start-time fair queueing: a turn is a position in a virtual byte stream.
+  std::map<std::string, MemberQueue, std::less<>> members_;
+  std::multimap<uint64_t, MemberQueue*> turns_;
+  uint64_t current_turn_ = 0;
+  size_t batch_count_ = 0;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace lemark

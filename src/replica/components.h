@@ -1,0 +1,20 @@
+#pragma once
+
+// The definitions of every component of ReplicaContext.
+
+// IWYU pragma: begin_exports
+#include "replica/certifier.h"
+#include "replica/election.h"
+#include "replica/frame_receiver.h"
+#include "replica/frame_sender.h"
+#include "replica/leader_monitor.h"
+#include "replica/leadership.h"
+#include "replica/log_writer.h"
+#include "replica/proposer.h"
+#include "replica/queries.h"
+#include "replica/read_barrier.h"
+#include "replica/receipt_lookup.h"
+#include "replica/replicated_log.h"
+#include "replica/signer_keeper.h"
+#include "replica/submissions.h"
+// IWYU pragma: end_exports

@@ -1,0 +1,107 @@
+#include "replica/context.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/components.h"
+
+namespace lemark {
+namespace {
+
+Checkpoint get_genesis_checkpoint(const Ledger& ledger) {
+  return {.root = compute_root(ledger.get_tree().get_node_reader(), 1)};
+}
+
+// Messages that concern the position in a frame stream travel in order with its frames.
+Channel select_channel(const PeerMessage& message) {
+  const bool is_stream_message = std::holds_alternative<FrameDelivery>(message) ||
+                                 std::holds_alternative<Divergence>(message) ||
+                                 std::holds_alternative<SubscriptionEnd>(message);
+  return is_stream_message ? Channel::frames : Channel::control;
+}
+
+}  // namespace
+
+ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& replica_environment)
+    : options(std::move(replica_options)),
+      environment(replica_environment),
+      ledger(options.genesis, environment.draw_random_number()),
+      consensus(options.id, get_genesis_checkpoint(ledger), environment.draw_random_number(),
+                environment.get_trace_sink()),
+      signer(std::make_unique<SignerKeeper>(*this)),
+      log_writer(std::make_unique<LogWriter>(*this)),
+      log(std::make_unique<ReplicatedLog>(*this)),
+      certifier(std::make_unique<Certifier>(*this)),
+      leader_monitor(std::make_unique<LeaderMonitor>(*this)),
+      election(std::make_unique<Election>(*this)),
+      leadership(std::make_unique<Leadership>(*this)),
+      proposer(std::make_unique<Proposer>(*this)),
+      frame_sender(std::make_unique<FrameSender>(*this)),
+      frame_receiver(std::make_unique<FrameReceiver>(*this)),
+      read_barrier(std::make_unique<ReadBarrier>(*this)),
+      receipt_lookup(std::make_unique<ReceiptLookup>(*this)),
+      queries(std::make_unique<Queries>(*this)),
+      submissions(std::make_unique<Submissions>(*this)) {}
+
+ReplicaContext::~ReplicaContext() = default;
+
+// Each component comes after those whose changes it reacts to.
+void ReplicaContext::make_progress() const {
+  election->make_progress();
+  frame_receiver->make_progress();
+  proposer->make_progress();
+  frame_sender->make_progress();
+  log_writer->make_progress();
+  certifier->make_progress();
+  signer->make_progress();
+  submissions->make_progress();
+  read_barrier->make_progress();
+  leadership->make_progress();
+}
+
+Completion ReplicaContext::append_progress(Completion completion) const {
+  return [this, completion = std::move(completion)] {
+    if (completion) completion();
+    make_progress();
+  };
+}
+
+void ReplicaContext::submit_job(Lane lane, Job job) {
+  environment.submit_job(lane, [this, job = std::move(job)] { return append_progress(job()); });
+}
+
+void ReplicaContext::schedule_callback(Duration delay, Completion callback) {
+  environment.schedule_callback(delay, append_progress(std::move(callback)));
+}
+
+void ReplicaContext::send_message(ReplicaId peer, PeerMessage message) {
+  const Channel channel = select_channel(message);
+  EncodedEnvelope encoded = encode_envelope({consensus.get_stamp(), std::move(message)});
+  environment.send_message(peer, channel, std::move(encoded.head), std::move(encoded.tail));
+}
+
+void ReplicaContext::broadcast_message(const PeerMessage& message) {
+  for (const ReplicaRecord& replica : get_configuration()->replicas) {
+    if (replica.id != get_self()) send_message(replica.id, message);
+  }
+}
+
+void ReplicaContext::reject_message(const Cause& cause, std::string_view message_name, const Error& error) {
+  consensus.reject_message(cause);
+  const std::string_view reason = error.get_code() == ErrorCode::bad_signature       ? "bad_signature"
+                                  : error.get_code() == ErrorCode::permission_denied ? "wrong_sender"
+                                                                                     : "invalid";
+  environment.increment_counter(fmt::format("rejected_{}_{}", message_name, reason));
+  if (get_time() < next_rejection_log_time_) return;
+  next_rejection_log_time_ = get_time() + std::chrono::milliseconds(100);
+  spdlog::warn("rejected {} from {}: {}", message_name, format_replica_name(cause.sender), error.what());
+}
+
+std::shared_ptr<const Configuration> ReplicaContext::get_configuration() const {
+  return ledger.get_configuration();
+}
+
+Duration ReplicaContext::draw_duration(Duration limit) const {
+  return Duration(environment.draw_random_number() % (limit.count() + 1));
+}
+
+}  // namespace lemark

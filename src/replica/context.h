@@ -1,0 +1,80 @@
+#pragma once
+
+#include <memory>
+
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "replica/environment.h"
+#include "replica/options.h"
+#include "replica/requests.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+class Certifier;
+class Election;
+class FrameReceiver;
+class FrameSender;
+class LeaderMonitor;
+class Leadership;
+class LogWriter;
+class Proposer;
+class Queries;
+class ReadBarrier;
+class ReceiptLookup;
+class ReplicatedLog;
+class SignerKeeper;
+class Submissions;
+
+// The components of one replica, and the services that they share.
+//
+// Components are level-triggered. A message, completion or timer only updates state; then
+// make_progress lets every component act on the current state, so no transition needs a notification.
+struct ReplicaContext {
+  ReplicaContext(ReplicaOptions replica_options, Environment& replica_environment);
+  ~ReplicaContext();
+
+  void make_progress() const;
+  // These run make_progress after the completion or callback.
+  void submit_job(Lane lane, Job job);
+  void schedule_callback(Duration delay, Completion callback);
+
+  void send_message(ReplicaId peer, PeerMessage message);
+  void broadcast_message(const PeerMessage& message);
+  // Traces, counts and logs the refusal of a message of type `message_name`.
+  void reject_message(const Cause& cause, std::string_view message_name, const Error& error);
+
+  ReplicaId get_self() const { return options.id; }
+  std::string_view get_origin() const { return options.genesis.origin; }
+  std::shared_ptr<const Configuration> get_configuration() const;
+  Duration get_time() const { return environment.get_monotonic_time(); }
+  // Returns a uniform random duration in [0, limit].
+  Duration draw_duration(Duration limit) const;
+
+  const ReplicaOptions options;
+  Environment& environment;
+  Ledger ledger;
+  Consensus consensus;
+
+  std::unique_ptr<SignerKeeper> signer;
+  std::unique_ptr<LogWriter> log_writer;
+  std::unique_ptr<ReplicatedLog> log;
+  std::unique_ptr<Certifier> certifier;
+  std::unique_ptr<LeaderMonitor> leader_monitor;
+  std::unique_ptr<Election> election;
+  std::unique_ptr<Leadership> leadership;
+  std::unique_ptr<Proposer> proposer;
+  std::unique_ptr<FrameSender> frame_sender;
+  std::unique_ptr<FrameReceiver> frame_receiver;
+  std::unique_ptr<ReadBarrier> read_barrier;
+  std::unique_ptr<ReceiptLookup> receipt_lookup;
+  std::unique_ptr<Queries> queries;
+  std::unique_ptr<Submissions> submissions;
+
+ private:
+  Completion append_progress(Completion completion) const;
+
+  Duration next_rejection_log_time_{};
+};
+
+}  // namespace lemark

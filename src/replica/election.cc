@@ -1,0 +1,214 @@
+#include "replica/election.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/certifier.h"
+#include "replica/leader_monitor.h"
+#include "replica/leadership.h"
+#include "replica/signature_checks.h"
+#include "replica/signer_keeper.h"
+#include "replica/vote_evidence.h"
+
+namespace lemark {
+namespace {
+
+constexpr Term max_claimed_term_step = 1024;
+// Slow disks or processors can make an election outlast the timeout, so the timeout grows.
+constexpr int max_timeout_factor = 8;
+// A candidate that gets this many votes without ever leading is distrusted.
+constexpr int max_unused_vote_count = 4;
+
+}  // namespace
+
+void Election::postpone_election() {
+  const Duration timeout =
+      context_.options.election_timeout * std::clamp(failed_election_count_, 1, max_timeout_factor);
+  deadline_ = context_.get_time() + timeout + context_.draw_duration(timeout / 2);
+  pre_vote_term_ = 0;
+}
+
+void Election::expedite_election(Duration delay) {
+  deadline_ = std::min(deadline_, context_.get_time() + delay);
+}
+
+void Election::acknowledge_leader() {
+  failed_election_count_ = 0;
+  unused_vote_counts_ = {};
+  postpone_election();
+}
+
+void Election::observe_claimed_term(Term term, const Cause& cause) {
+  Consensus& consensus = context_.consensus;
+  Duration& next_claim_time = next_term_claim_times_.at(cause.sender);
+  if (term <= consensus.get_term() || context_.get_time() < next_claim_time) return;
+  next_claim_time = context_.get_time() + context_.options.election_timeout / 2;
+  consensus.observe_term(std::min(term, consensus.get_term() + max_claimed_term_step), cause);
+}
+
+bool Election::is_open_to_candidate(ReplicaId candidate) const {
+  const LeaderMonitor& monitor = *context_.leader_monitor;
+  return monitor.get_leader() == no_replica && !monitor.is_distrusted_candidate(candidate) &&
+         context_.consensus.is_voter(candidate);
+}
+
+bool Election::is_collecting_votes() const {
+  return context_.consensus.get_role() == Role::candidate &&
+         election_.ballot.term == context_.consensus.get_term();
+}
+
+void Election::handle_tick() {
+  if (context_.consensus.is_leader()) {
+    acknowledge_leader();
+  } else if (context_.get_time() >= deadline_) {
+    start_pre_vote();
+  } else if (context_.get_time() >= next_request_time_) {
+    send_requests();
+  }
+}
+
+void Election::start_pre_vote() {
+  Consensus& consensus = context_.consensus;
+  postpone_election();
+  if (!consensus.can_start_election()) return;
+  pre_vote_term_ = consensus.get_term() + 1;
+  pre_voters_ = to_replica_set(context_.get_self());
+  if (consensus.has_quorum(pre_voters_)) return start_election();
+  send_requests();
+}
+
+void Election::send_requests() {
+  const Consensus& consensus = context_.consensus;
+  next_request_time_ = context_.get_time() + context_.options.heartbeat_interval;
+  if (pre_vote_term_ != 0) {
+    pre_vote_term_ = std::max(pre_vote_term_, consensus.get_term() + 1);
+    context_.broadcast_message(PreVoteRequest{pre_vote_term_, consensus.get_last_checkpoint().id});
+  } else if (is_collecting_votes()) {
+    for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
+      if (!contains_replica(voters_, replica.id)) send_vote_request(replica.id);
+    }
+  }
+}
+
+void Election::handle_message(const Cause& cause, const PreVoteRequest& message) {
+  const Consensus& consensus = context_.consensus;
+  const EntryId own_checkpoint = consensus.get_last_checkpoint().id;
+  const bool is_open = is_open_to_candidate(cause.sender);
+  const bool is_granted =
+      is_open && message.term > consensus.get_term() && consensus.can_support_candidate(message.checkpoint);
+  // Of two simultaneous pre-votes one yields, which avoids most split votes.
+  if (is_granted && (message.checkpoint > own_checkpoint || cause.sender < context_.get_self()))
+    pre_vote_term_ = 0;
+  // The leader seems gone and this replica has the better log, so it need not wait for its own timeout.
+  if (is_open && message.checkpoint < own_checkpoint && pre_vote_term_ == 0 && failed_election_count_ == 0) {
+    expedite_election(context_.draw_duration(context_.options.heartbeat_interval));
+  }
+  context_.send_message(cause.sender,
+                        PreVoteReply{message.term, is_granted, consensus.get_term(), own_checkpoint});
+}
+
+void Election::handle_message(const Cause& cause, const PreVoteReply& message) {
+  if (pre_vote_term_ == 0 || message.requested_term != pre_vote_term_) return;
+  peer_checkpoints_.at(cause.sender) = message.checkpoint;
+  if (!message.is_granted) return observe_claimed_term(message.term, cause);
+  pre_voters_ |= to_replica_set(cause.sender);
+  if (context_.consensus.has_quorum(pre_voters_)) start_election();
+}
+
+void Election::start_election() {
+  if (!context_.consensus.can_start_election()) return;
+  context_.consensus.start_election();
+  spdlog::info("standing for election in term {}", context_.consensus.get_term());
+  ++failed_election_count_;
+  postpone_election();
+  unsent_ballot_ = {context_.consensus.get_term(), context_.get_self(),
+                    context_.consensus.get_last_checkpoint()};
+  checkpoint_at_request_ = unsent_ballot_->checkpoint;
+}
+
+void Election::send_vote_request(ReplicaId voter) {
+  context_.send_message(
+      voter, VoteRequest{election_.ballot, build_vote_evidence(context_, peer_checkpoints_.at(voter))});
+}
+
+void Election::handle_message(const Cause& cause, const VoteRequest& message) {
+  Consensus& consensus = context_.consensus;
+  const Ballot& ballot = message.ballot;
+  if (ballot.candidate != cause.sender) {
+    throw_error(ErrorCode::permission_denied, "the ballot of term {} is for another replica", ballot.term);
+  }
+  if (!is_open_to_candidate(cause.sender)) return;
+  if (message.evidence.certificate)
+    context_.certifier->learn_certificate(*message.evidence.certificate, cause);
+  const bool is_supported = consensus.can_support_candidate(ballot.checkpoint.id) &&
+                            verify_vote_evidence(context_, ballot.checkpoint, message.evidence);
+  observe_claimed_term(ballot.term, cause);
+  if (!is_supported || ballot.term != consensus.get_term()) return send_vote_reply(cause.sender, {});
+
+  if (consensus.can_grant_vote(ballot.candidate, ballot.checkpoint.id)) {
+    consensus.grant_vote(ballot.candidate, ballot.checkpoint.id, cause);
+    ++failed_election_count_;
+    postpone_election();
+    if (++unused_vote_counts_.at(ballot.candidate) % max_unused_vote_count == 0) {
+      context_.leader_monitor->distrust_replica(ballot.candidate);
+    }
+  }
+  if (consensus.get_signer_state().vote == ballot.candidate) {
+    unsent_ballot_ = ballot;
+    checkpoint_at_request_ = consensus.get_last_checkpoint();
+  }
+}
+
+void Election::send_vote_reply(ReplicaId candidate, std::optional<Signature> vote) {
+  const Consensus& consensus = context_.consensus;
+  context_.send_message(candidate, VoteReply{consensus.get_term(), vote, consensus.get_last_checkpoint().id,
+                                             context_.environment.get_wall_time()});
+}
+
+Signature Election::sign_vote(const Ballot& ballot) {
+  context_.consensus.send_vote(ballot.candidate, ballot.checkpoint.id);
+  return context_.signer->sign_message(encode_vote_statement(context_.get_origin(), ballot));
+}
+
+void Election::make_progress() {
+  if (!unsent_ballot_) return;
+  const Consensus& consensus = context_.consensus;
+  const Ballot ballot = *unsent_ballot_;
+  const bool is_own_ballot = ballot.candidate == context_.get_self();
+  if (ballot.term != consensus.get_term() || checkpoint_at_request_ != consensus.get_last_checkpoint() ||
+      (is_own_ballot && consensus.get_role() != Role::candidate)) {
+    unsent_ballot_.reset();
+    return;
+  }
+  if (!consensus.can_send_vote(ballot.candidate, ballot.checkpoint.id)) return;
+  unsent_ballot_.reset();
+  if (!is_own_ballot) return send_vote_reply(ballot.candidate, sign_vote(ballot));
+  election_ = {ballot, {}};
+  voters_ = 0;
+  add_vote({ballot.candidate, sign_vote(ballot)}, {});
+  send_requests();
+}
+
+void Election::handle_message(const Cause& cause, const VoteReply& message) {
+  if (!is_collecting_votes() || contains_replica(voters_, cause.sender)) return;
+  if (message.term != election_.ballot.term) return observe_claimed_term(message.term, cause);
+  if (!message.vote) {
+    const bool has_other_checkpoint =
+        std::exchange(peer_checkpoints_.at(cause.sender), message.checkpoint) != message.checkpoint;
+    if (has_other_checkpoint) send_vote_request(cause.sender);
+    return;
+  }
+  verify_replica_signature(context_, cause.sender,
+                           encode_vote_statement(context_.get_origin(), election_.ballot), *message.vote);
+  context_.leadership->observe_clock(cause.sender, message.wall_time);
+  add_vote({cause.sender, *message.vote}, cause);
+}
+
+void Election::add_vote(const ReplicaSignature& vote, const Cause& cause) {
+  election_.votes.push_back(vote);
+  voters_ |= to_replica_set(vote.replica);
+  if (!context_.consensus.has_quorum(voters_)) return;
+  acknowledge_leader();
+  context_.leadership->start_term(election_, cause);
+}
+
+}  // namespace lemark

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// Pre-votes and votes, as a candidate and as a voter.
+class Election {
+ public:
+  explicit Election(ReplicaContext& context) : context_(context) {}
+
+  void handle_message(const Cause& cause, const PreVoteRequest& message);
+  void handle_message(const Cause& cause, const PreVoteReply& message);
+  void handle_message(const Cause& cause, const VoteRequest& message);
+  void handle_message(const Cause& cause, const VoteReply& message);
+
+  // Restarts the election timer and abandons a pre-vote.
+  void postpone_election();
+  void expedite_election(Duration delay);
+  // Reports that the current term has a leader.
+  void acknowledge_leader();
+  // Stands in the next term without a pre-vote, if this replica may stand.
+  void start_election();
+  // Moves toward a higher term that a peer claims without proof. The step and the rate are limited,
+  // so that a bad replica can neither exhaust the terms nor prevent every election.
+  void observe_claimed_term(Term term, const Cause& cause);
+
+  void handle_tick();
+  void make_progress();
+
+ private:
+  bool is_open_to_candidate(ReplicaId candidate) const;
+  bool is_collecting_votes() const;
+  void start_pre_vote();
+  void send_requests();
+  void send_vote_request(ReplicaId voter);
+  void send_vote_reply(ReplicaId candidate, std::optional<Signature> vote);
+  Signature sign_vote(const Ballot& ballot);
+  void add_vote(const ReplicaSignature& vote, const Cause& cause);
+
+  ReplicaContext& context_;
+  Duration deadline_{};
+  Duration next_request_time_{};
+  int failed_election_count_ = 0;
+  std::array<Duration, max_replica_count> next_term_claim_times_{};
+
+  // As a candidate.
+  Term pre_vote_term_ = 0;  // 0 outside a pre-vote.
+  ReplicaSet pre_voters_ = 0;
+  ElectionCertificate election_;
+  ReplicaSet voters_ = 0;
+  std::array<EntryId, max_replica_count> peer_checkpoints_{};
+
+  // As a voter.
+  std::optional<Ballot> unsent_ballot_;  // Waits for the vote to become durable.
+  Checkpoint checkpoint_at_request_;
+  std::array<int, max_replica_count> unused_vote_counts_{};  // Votes given since the last leader.
+};
+
+}  // namespace lemark

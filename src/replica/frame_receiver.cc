@@ -1,0 +1,129 @@
+// The subscription: choosing a source, acknowledging it, and noticing that it has stalled.
+
+#include "replica/frame_receiver.h"
+
+#include "replica/leader_monitor.h"
+#include "replica/replicated_log.h"
+
+namespace lemark {
+namespace {
+
+// The stall timeout doubles this many times before a leader that sends nothing is distrusted.
+constexpr int max_stall_count = 3;
+// In election timeouts.
+constexpr int relay_retry_delay = 10;
+
+}  // namespace
+
+bool FrameReceiver::is_current(const Cause& cause, uint64_t subscription_id) const {
+  return cause.sender == subscription_.source && subscription_id == subscription_.id;
+}
+
+ReplicaId FrameReceiver::select_source() const {
+  const Consensus& consensus = context_.consensus;
+  const LeaderMonitor& monitor = *context_.leader_monitor;
+  if (consensus.get_role() != Role::follower) return no_replica;
+  if (monitor.get_leader() != no_replica) {
+    // Only the leader resolves a divergence, and a log that reaches the current term has none.
+    const bool can_use_relay = monitor.get_relay() != no_replica &&
+                               context_.get_time() >= relay_retry_time_ &&
+                               consensus.get_last_id().term == consensus.get_term();
+    return can_use_relay ? monitor.get_relay() : monitor.get_leader();
+  }
+  if (!consensus.is_recovering()) return no_replica;
+  const auto configuration = context_.get_configuration();
+  const std::vector<ReplicaRecord>& replicas = configuration->replicas;
+  size_t offset = recovery_source_offset_ % replicas.size();
+  if (replicas[offset].id == context_.get_self()) offset = (offset + 1) % replicas.size();
+  return replicas[offset].id == context_.get_self() ? no_replica : replicas[offset].id;
+}
+
+void FrameReceiver::update_subscription() {
+  const ReplicaId source = select_source();
+  if (source == subscription_.source) return;
+  cancel_subscription();
+  const Duration now = context_.get_time();
+  if (source == no_replica || now < next_subscription_time_) return;
+  context_.log->drop_unsigned_tail();
+  subscription_ = {.source = source,
+                   .id = context_.environment.draw_random_number(),
+                   .last_acknowledgement_time = now,
+                   .last_progress_time = now};
+  const ReplicaId leader = context_.leader_monitor->get_leader();
+  context_.environment.increment_counter(source == leader       ? "subscribed_to_leader"
+                                         : leader == no_replica ? "subscribed_without_leader"
+                                                                : "subscribed_to_relay");
+  const Consensus& consensus = context_.consensus;
+  context_.send_message(
+      source,
+      Subscribe{subscription_.id, consensus.get_terms().list_run_ends(consensus.get_commit_id().index)});
+}
+
+void FrameReceiver::cancel_subscription() {
+  if (subscription_.source == no_replica) return;
+  context_.send_message(subscription_.source, Unsubscribe{subscription_.id});
+  subscription_ = {};
+}
+
+void FrameReceiver::abandon_source() {
+  const Duration now = context_.get_time();
+  if (subscription_.source == context_.leader_monitor->get_relay()) {
+    relay_retry_time_ = now + context_.options.election_timeout * relay_retry_delay;
+  } else {
+    next_subscription_time_ = now + context_.options.heartbeat_interval / 4;
+  }
+  ++recovery_source_offset_;
+  cancel_subscription();
+}
+
+void FrameReceiver::handle_message(const Cause& cause, const SubscriptionEnd& message) {
+  if (is_current(cause, message.subscription_id)) abandon_source();
+}
+
+void FrameReceiver::handle_disconnect(ReplicaId peer) {
+  if (peer == subscription_.source) abandon_source();
+}
+
+void FrameReceiver::acknowledge_frames() {
+  subscription_.unacknowledged_bytes = 0;
+  subscription_.unacknowledged_frame_count = 0;
+  subscription_.last_acknowledgement_time = context_.get_time();
+  context_.send_message(subscription_.source, Progress{subscription_.id, subscription_.appended_index});
+}
+
+// False while this replica is up to date, or is itself the cause of the delay.
+bool FrameReceiver::is_waiting_for_source() const {
+  if (subscription_.truncation) return false;
+  if (const IncomingFrame* next = find_next_frame()) return !is_time_acceptable(next->frame->header);
+  const LeaderMonitor& monitor = *context_.leader_monitor;
+  return monitor.get_leader() == no_replica ||
+         monitor.get_leader_last_id() > context_.consensus.get_last_id();
+}
+
+void FrameReceiver::handle_tick() {
+  if (subscription_.source == no_replica) return;
+  const Duration now = context_.get_time();
+  const ReplicaOptions& options = context_.options;
+  if (now - subscription_.last_acknowledgement_time >= options.heartbeat_interval) acknowledge_frames();
+  if (!is_waiting_for_source()) subscription_.last_progress_time = now;
+  if (now - subscription_.last_progress_time <= options.election_timeout / 2 * (1 << stall_count_)) return;
+
+  context_.environment.increment_counter("subscription_stalled");
+  const ReplicaId source = subscription_.source;
+  abandon_source();
+  if (source == context_.leader_monitor->get_leader() && ++stall_count_ > max_stall_count) {
+    stall_count_ = 0;
+    context_.leader_monitor->distrust_replica(source);
+  }
+}
+
+void FrameReceiver::make_progress() {
+  update_subscription();
+  if (subscription_.truncation) apply_truncation();
+  if (subscription_.frames.empty()) return;
+  start_verifications();
+  append_frames();
+  start_verifications();
+}
+
+}  // namespace lemark

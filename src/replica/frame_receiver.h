@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// Decompresses a frame's batches and verifies their members' signatures. Thread-safe.
+std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame);
+
+// Keeps a follower subscribed to one source, and appends the frames that it sends.
+//
+// The source is the leader, the site's relay, or any peer while recovering without a leader. No source
+// is trusted: an unsigned tail counts for nothing until a checkpoint confirms it, and it is dropped
+// whenever a subscription starts.
+class FrameReceiver {
+ public:
+  explicit FrameReceiver(ReplicaContext& context) : context_(context) {}
+
+  void handle_message(const Cause& cause, const FrameDelivery& message);
+  void handle_message(const Cause& cause, const Divergence& message);
+  void handle_message(const Cause& cause, const SubscriptionEnd& message);
+  void handle_disconnect(ReplicaId peer);
+
+  void handle_tick();
+  void make_progress();
+
+ private:
+  struct IncomingFrame {
+    SharedFrame frame;
+    Cause cause;
+    bool is_started = false;
+    std::optional<Result<std::vector<SharedBatch>>> batches;  // Set once verified on the pool.
+  };
+  struct Truncation {
+    EntryId checkpoint;
+    Cause cause;
+  };
+  struct Subscription {
+    ReplicaId source = no_replica;
+    uint64_t id = 0;
+    std::map<LogIndex, std::shared_ptr<IncomingFrame>> frames;  // By first index.
+    size_t queued_bytes = 0;
+    std::optional<Truncation> truncation;  // Waits for a lowered mark to become durable.
+    LogIndex appended_index = 0;
+    size_t unacknowledged_bytes = 0;
+    size_t unacknowledged_frame_count = 0;
+    Duration last_acknowledgement_time{};
+    Duration last_progress_time{};
+  };
+
+  bool is_current(const Cause& cause, uint64_t subscription_id) const;
+  ReplicaId select_source() const;
+  void update_subscription();
+  void cancel_subscription();
+  // Cancels the subscription, and prefers another source if there is one.
+  void abandon_source();
+  void acknowledge_frames();
+  bool is_waiting_for_source() const;
+
+  void verify_divergence(const Divergence& message) const;
+  void apply_truncation();
+  void start_verifications();
+  IncomingFrame* find_next_frame() const;
+  bool is_time_acceptable(const FrameHeader& header) const;
+  bool has_capacity_for(const Frame& frame) const;
+  void append_frames();
+  void append_frame(const IncomingFrame& incoming);
+
+  ReplicaContext& context_;
+  Subscription subscription_;
+  int stall_count_ = 0;
+  size_t verifying_frame_count_ = 0;
+  size_t recovery_source_offset_ = 0;
+  Duration next_subscription_time_{};
+  Duration relay_retry_time_{};
+};
+
+}  // namespace lemark

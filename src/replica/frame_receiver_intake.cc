@@ -1,0 +1,178 @@
+// The frames of a subscription: queueing, verifying on the pool, resolving a divergence, and appending.
+
+#include "replica/certifier.h"
+#include "replica/frame_receiver.h"
+#include "replica/leader_monitor.h"
+#include "replica/log_writer.h"
+#include "replica/signer_keeper.h"
+#include "replication/send_window.h"
+
+namespace lemark {
+namespace {
+
+// Bounds the memory of decompressed frames.
+constexpr size_t max_verified_frame_count = 32;
+// A replica that catches up verifies one embedded certificate per this many entries or checkpoints.
+constexpr uint64_t entries_per_commit = 10'000;
+constexpr size_t checkpoints_per_commit = 32;
+
+}  // namespace
+
+std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame) {
+  std::vector<SharedBatch> batches = decompress_batches(frame.batches);
+  for (const SharedBatch& batch : batches) verify_batch_signature(origin, *batch);
+  return batches;
+}
+
+void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& message) {
+  if (!is_current(cause, message.subscription_id)) return;
+  SharedFrame frame = parse_frame(message.tail);
+  if (frame->header.first_index <= subscription_.appended_index) return;
+  if (subscription_.queued_bytes >= max_window_bytes + max_frame_bytes ||
+      subscription_.frames.size() > max_window_frame_count) {
+    throw_error(ErrorCode::invalid_argument, "the source exceeds its send window");
+  }
+  auto& incoming = subscription_.frames[frame->header.first_index];
+  if (incoming) return;
+  subscription_.queued_bytes += frame->encoded.size();
+  incoming = std::make_shared<IncomingFrame>(IncomingFrame{std::move(frame), cause});
+}
+
+void FrameReceiver::handle_message(const Cause& cause, const Divergence& message) {
+  if (!is_current(cause, message.subscription_id) || subscription_.appended_index != 0) return;
+  Consensus& consensus = context_.consensus;
+  if (message.certificate) context_.certifier->learn_certificate(*message.certificate, cause);
+  const bool is_from_leader = cause.sender == context_.leader_monitor->get_leader();
+  if (!is_from_leader &&
+      (!consensus.is_recovering() || message.source_checkpoint <= consensus.get_last_checkpoint().id)) {
+    return abandon_source();
+  }
+  if (message.common_id == consensus.get_last_id() || subscription_.truncation) return;
+  if (!consensus.can_truncate_log(message.common_id, context_.certifier->get_highest_certified_id()) &&
+      message.common_id < consensus.get_signer_state().mark) {
+    verify_divergence(message);
+    consensus.lower_mark(message.common_id, cause);
+  }
+  subscription_.truncation = {message.common_id, cause};
+}
+
+// The tree that the leader was elected with holds every committed entry of earlier terms. If it ends at
+// the common entry or continues with another leaf, this replica's later entries can never commit.
+void FrameReceiver::verify_divergence(const Divergence& message) const {
+  const Consensus& consensus = context_.consensus;
+  const Ballot* ballot = context_.leader_monitor->find_leader_ballot();
+  if (ballot == nullptr || !consensus.can_lower_mark(message.common_id)) {
+    throw_error(ErrorCode::invalid_argument, "cannot truncate to {}: the commit is at {} and the mark at {}",
+                format_transaction_id(message.common_id), format_transaction_id(consensus.get_commit_id()),
+                format_transaction_id(consensus.get_signer_state().mark));
+  }
+  if (ballot->checkpoint == *consensus.find_checkpoint(message.common_id)) return;
+  const LogIndex next_index = message.common_id.index + 1;
+  verify_inclusion(message.next_leaf_hash, next_index, ballot->checkpoint.get_tree_size(),
+                   message.inclusion_proof, ballot->checkpoint.root);
+  if (message.next_leaf_hash == context_.ledger.get_tree().get_node(0, next_index)) {
+    throw_error(ErrorCode::invalid_argument, "the leader was elected with this replica's entry at index {}",
+                next_index);
+  }
+}
+
+void FrameReceiver::apply_truncation() {
+  const Consensus& consensus = context_.consensus;
+  const auto [checkpoint, cause] = *subscription_.truncation;
+  if (consensus.can_truncate_log(checkpoint, context_.certifier->get_highest_certified_id())) {
+    if (checkpoint < consensus.get_signer_state().mark)
+      context_.environment.increment_counter("truncated_below_mark");
+    context_.log->truncate_log(checkpoint, cause);
+  } else if (consensus.get_signer_state().mark != consensus.get_saved_signer_state().mark) {
+    return;
+  }
+  subscription_.truncation.reset();
+}
+
+void FrameReceiver::start_verifications() {
+  size_t frame_count = 0;
+  for (const auto& [first_index, incoming] : subscription_.frames) {
+    if (++frame_count > max_verified_frame_count || verifying_frame_count_ >= max_verified_frame_count)
+      return;
+    if (std::exchange(incoming->is_started, true)) continue;
+    if (incoming->frame->batches.empty()) {
+      incoming->batches.emplace();
+      continue;
+    }
+    ++verifying_frame_count_;
+    context_.submit_job(
+        Lane::pool, [this, incoming = incoming, origin = context_.get_origin()]() -> Completion {
+          auto batches = capture_error([&] { return verify_frame_batches(origin, *incoming->frame); });
+          return [this, incoming, batches = std::move(batches)]() mutable {
+            --verifying_frame_count_;
+            incoming->batches = std::move(batches);
+          };
+        });
+  }
+}
+
+FrameReceiver::IncomingFrame* FrameReceiver::find_next_frame() const {
+  if (subscription_.frames.empty() || subscription_.truncation) return nullptr;
+  IncomingFrame& incoming = *subscription_.frames.begin()->second;
+  return incoming.frame->header.get_previous_id() == context_.consensus.get_last_id() ? &incoming : nullptr;
+}
+
+// Ledger time never falls, so a frame from the future would expire references for good. It waits until
+// this replica's clock, or a majority's certificate, supports it.
+bool FrameReceiver::is_time_acceptable(const FrameHeader& header) const {
+  return header.ledger_time <= context_.ledger.get_time() ||
+         header.ledger_time <= context_.environment.get_wall_time() + max_clock_skew.count() ||
+         header.get_last_id() <= context_.certifier->get_highest_certified_id();
+}
+
+bool FrameReceiver::has_capacity_for(const Frame& frame) const {
+  const LogWriter& writer = *context_.log_writer;
+  return writer.has_capacity() && (frame.batches.empty() || writer.has_space_for_frames()) &&
+         !context_.signer->is_awaiting_sync();
+}
+
+void FrameReceiver::append_frames() {
+  while (IncomingFrame* next = find_next_frame()) {
+    if (!next->batches || !has_capacity_for(*next->frame) || !is_time_acceptable(next->frame->header)) break;
+    const auto incoming = std::move(subscription_.frames.begin()->second);
+    subscription_.frames.erase(subscription_.frames.begin());
+    try {
+      append_frame(*incoming);
+    } catch (const Error& error) {
+      context_.reject_message(incoming->cause, FrameDelivery::name, error);
+      const ReplicaId source = subscription_.source;
+      abandon_source();
+      context_.log->drop_unsigned_tail();
+      if (source == context_.leader_monitor->get_leader()) context_.leader_monitor->distrust_replica(source);
+      return;
+    }
+  }
+  if (subscription_.unacknowledged_bytes >= max_window_bytes / 8 ||
+      subscription_.unacknowledged_frame_count >= max_window_frame_count / 8) {
+    acknowledge_frames();
+  }
+}
+
+void FrameReceiver::append_frame(const IncomingFrame& incoming) {
+  if (const auto* error = std::get_if<Error>(&*incoming.batches)) throw *error;
+  const Frame& frame = *incoming.frame;
+  ReplicatedLog& log = *context_.log;
+  Certifier& certifier = *context_.certifier;
+  const bool needs_commit = log.count_uncommitted_entries() >= entries_per_commit ||
+                            context_.consensus.get_checkpoints().size() >= checkpoints_per_commit;
+  if (frame.certificate &&
+      (needs_commit || frame.certificate->checkpoint.id > certifier.get_highest_certified_id())) {
+    certifier.learn_certificate(*frame.certificate, incoming.cause);
+  }
+  log.accept_frame(incoming.frame, std::get<std::vector<SharedBatch>>(*incoming.batches), incoming.cause);
+  if (frame.proposal) certifier.apply_certificates();
+
+  stall_count_ = 0;
+  subscription_.last_progress_time = context_.get_time();
+  subscription_.appended_index = frame.header.get_last_id().index;
+  subscription_.queued_bytes -= frame.encoded.size();
+  subscription_.unacknowledged_bytes += frame.encoded.size();
+  ++subscription_.unacknowledged_frame_count;
+}
+
+}  // namespace lemark

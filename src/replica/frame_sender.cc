@@ -1,0 +1,133 @@
+#include "replica/frame_sender.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/log_writer.h"
+#include "replica/replicated_log.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t stored_read_bytes = size_t{2} << 20;
+// In election timeouts.
+constexpr int subscription_timeout = 3;
+
+}  // namespace
+
+FrameSender::Subscription* FrameSender::find_subscription(ReplicaId peer, uint64_t id) {
+  const auto entry = subscriptions_.find(peer);
+  return entry != subscriptions_.end() && entry->second.id == id ? &entry->second : nullptr;
+}
+
+void FrameSender::handle_message(const Cause& cause, const Subscribe& message) {
+  if (message.run_ends.empty()) throw_error(ErrorCode::invalid_argument, "the subscription describes no log");
+  if (find_subscription(cause.sender, message.subscription_id) != nullptr) return;
+  const Consensus& consensus = context_.consensus;
+  const EntryId peer_last_id = message.run_ends.back();
+  EntryId common_id = consensus.get_terms().find_common_entry(message.run_ends);
+  if (peer_last_id.term == consensus.get_last_id().term) {
+    common_id = peer_last_id;  // It may be ahead within the term; then the stream waits for this log.
+  } else if (peer_last_id.term > consensus.get_last_id().term) {
+    subscriptions_.erase(cause.sender);
+    return context_.send_message(cause.sender, SubscriptionEnd{message.subscription_id});
+  } else if (common_id != peer_last_id) {
+    context_.send_message(cause.sender, describe_divergence(message.subscription_id, common_id));
+  }
+  subscriptions_[cause.sender] = {message.subscription_id, common_id.index + 1, {}, context_.get_time()};
+}
+
+Divergence FrameSender::describe_divergence(uint64_t subscription_id, EntryId common_id) const {
+  Divergence divergence{subscription_id, common_id, context_.consensus.get_last_checkpoint().id,
+                        context_.log->copy_certificate()};
+  if (!context_.consensus.is_leader()) return divergence;
+  // Below the commit index the certificate releases the subscriber from its mark, without a proof.
+  const Checkpoint elected_checkpoint = context_.log->get_last_proposal().election->ballot.checkpoint;
+  const LogIndex next_index = common_id.index + 1;
+  if (next_index > context_.consensus.get_commit_id().index && next_index <= elected_checkpoint.id.index) {
+    const MerkleTree& tree = context_.ledger.get_tree();
+    divergence.next_leaf_hash = tree.get_node(0, next_index);
+    divergence.inclusion_proof =
+        build_inclusion_proof(tree.get_node_reader(), next_index, elected_checkpoint.get_tree_size());
+  }
+  return divergence;
+}
+
+void FrameSender::handle_message(const Cause& cause, const Progress& message) {
+  Subscription* subscription = find_subscription(cause.sender, message.subscription_id);
+  if (subscription == nullptr)
+    return context_.send_message(cause.sender, SubscriptionEnd{message.subscription_id});
+  subscription->window.acknowledge_through(message.last_index);
+  subscription->last_message_time = context_.get_time();
+}
+
+void FrameSender::handle_message(const Cause& cause, const Unsubscribe& message) {
+  if (find_subscription(cause.sender, message.subscription_id) != nullptr) subscriptions_.erase(cause.sender);
+}
+
+void FrameSender::end_subscriptions() {
+  for (const auto& [peer, subscription] : std::exchange(subscriptions_, {})) {
+    context_.send_message(peer, SubscriptionEnd{subscription.id});
+  }
+}
+
+void FrameSender::handle_tick() {
+  const Duration oldest_time = context_.get_time() - context_.options.election_timeout * subscription_timeout;
+  std::erase_if(subscriptions_,
+                [&](const auto& entry) { return entry.second.last_message_time < oldest_time; });
+}
+
+void FrameSender::make_progress() {
+  const LogIndex last_index = context_.consensus.get_last_id().index;
+  for (auto& [peer, subscription] : subscriptions_) {
+    while (subscription.next_index <= last_index && subscription.window.has_capacity() &&
+           !contains_replica(reading_peers_, peer)) {
+      if (const LogFrame* frame = context_.log->find_frame(subscription.next_index)) {
+        send_frame(peer, subscription, *frame->frame);
+      } else {
+        read_stored_frames(peer, subscription);
+      }
+    }
+  }
+}
+
+void FrameSender::send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame) {
+  const LogIndex last_index = frame.header.get_last_id().index;
+  subscription.window.add_frame(last_index, frame.encoded.size());
+  subscription.next_index = last_index + 1;
+  context_.send_message(peer, FrameDelivery{subscription.id, frame.encoded});
+}
+
+void FrameSender::read_stored_frames(ReplicaId peer, const Subscription& subscription) {
+  reading_peers_ |= to_replica_set(peer);
+  const LogStore& store = context_.log_writer->get_store();
+  context_.submit_job(
+      Lane::history,
+      [this, &store, peer, id = subscription.id, index = subscription.next_index]() -> Completion {
+        auto frames = capture_error([&] { return store.read_frames(index, stored_read_bytes); });
+        return [this, peer, id, index, frames = std::move(frames)] {
+          reading_peers_ &= ~to_replica_set(peer);
+          Subscription* current = find_subscription(peer, id);
+          if (current != nullptr && current->next_index == index) send_stored_frames(peer, *current, frames);
+        };
+      });
+}
+
+void FrameSender::send_stored_frames(ReplicaId peer, Subscription& subscription,
+                                     const Result<std::vector<SharedFrame>>& frames) {
+  if (const auto* error = std::get_if<Error>(&frames)) {
+    spdlog::warn("cannot send index {} to {}: {}", subscription.next_index, format_replica_name(peer),
+                 error->what());
+    context_.send_message(peer, SubscriptionEnd{subscription.id});
+    subscriptions_.erase(peer);
+    return;
+  }
+  context_.environment.increment_counter("frames_sent_from_disk");
+  for (const SharedFrame& frame : std::get<std::vector<SharedFrame>>(frames)) {
+    // The disk may still hold uncommitted frames that a queued truncation removes.
+    if (!subscription.window.has_capacity() || context_.log->find_frame(subscription.next_index) != nullptr)
+      break;
+    send_frame(peer, subscription, *frame);
+  }
+}
+
+}  // namespace lemark

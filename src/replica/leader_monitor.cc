@@ -1,0 +1,103 @@
+#include "replica/leader_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/certifier.h"
+#include "replica/election.h"
+#include "replica/log_writer.h"
+#include "replica/signature_checks.h"
+
+namespace lemark {
+namespace {
+
+// In election timeouts.
+constexpr int leader_distrust_duration = 4;
+constexpr int candidate_distrust_duration = 12;
+
+}  // namespace
+
+ReplicaId LeaderMonitor::get_leader() const {
+  if (context_.consensus.is_leader()) return context_.get_self();
+  return is_leader_live_ && find_leader_ballot() != nullptr ? ballot_.candidate : no_replica;
+}
+
+const Ballot* LeaderMonitor::find_leader_ballot() const {
+  return ballot_.term > 0 && ballot_.term == context_.consensus.get_term() ? &ballot_ : nullptr;
+}
+
+void LeaderMonitor::handle_message(const Cause& cause, const Heartbeat& message) {
+  Consensus& consensus = context_.consensus;
+  const Ballot& ballot = message.election.ballot;
+  if (ballot.candidate != cause.sender) {
+    throw_error(ErrorCode::permission_denied, "the election of term {} is for another replica", ballot.term);
+  }
+  if (was_distrusted_within(cause.sender, leader_distrust_duration)) return;
+  // The certificate comes first, because it may show that the signer state is stale.
+  if (message.certificate) context_.certifier->learn_certificate(*message.certificate, cause);
+  if (ballot.term >= consensus.get_term() && ballot.term > resigned_term_) {
+    if (ballot != ballot_ || ballot.term == 0) {
+      verify_election(context_, message.election);
+      spdlog::info("following {} in term {}", format_replica_name(ballot.candidate), ballot.term);
+    }
+    if (ballot.term > consensus.get_term()) consensus.observe_term(ballot.term, cause);
+    if (consensus.get_role() != Role::follower) consensus.step_down();
+    ballot_ = ballot;
+    is_leader_live_ = true;
+    last_heartbeat_time_ = context_.get_time();
+    leader_last_id_ = {ballot.term, message.last_index};
+    relay_ = message.relay < max_replica_count && message.relay != context_.get_self() ? message.relay
+                                                                                       : no_replica;
+    context_.election->acknowledge_leader();
+  }
+  context_.send_message(cause.sender,
+                        HeartbeatReply{.term = consensus.get_term(),
+                                       .wall_time = context_.environment.get_wall_time(),
+                                       .last_id = consensus.get_last_id(),
+                                       .durable_index = consensus.get_durable_id().index,
+                                       .is_recovering = consensus.is_recovering(),
+                                       .has_disk_space = context_.log_writer->has_space_for_writes()});
+}
+
+void LeaderMonitor::handle_message(const Cause& cause, const Handover& message) {
+  if (cause.sender != get_leader() || message.term != context_.consensus.get_term()) return;
+  resigned_term_ = message.term;
+  is_leader_live_ = false;
+  context_.election->postpone_election();
+  if (message.successor == context_.get_self()) context_.election->start_election();
+}
+
+void LeaderMonitor::handle_disconnect(ReplicaId peer) {
+  if (peer != get_leader() || context_.consensus.is_leader()) return;
+  forget_leader(context_.options.election_timeout / 8);
+}
+
+// The leader counts as live for less than the election timeout, so that the first follower to time
+// out finds the others willing to vote.
+void LeaderMonitor::handle_tick() {
+  if (context_.get_time() - last_heartbeat_time_ > context_.options.election_timeout * 3 / 4) {
+    is_leader_live_ = false;
+  }
+}
+
+void LeaderMonitor::forget_leader(Duration max_election_delay) {
+  is_leader_live_ = false;
+  context_.election->expedite_election(context_.draw_duration(max_election_delay));
+}
+
+void LeaderMonitor::distrust_replica(ReplicaId replica) {
+  spdlog::warn("distrusting {} as a leader", format_replica_name(replica));
+  context_.environment.increment_counter("leader_distrusted");
+  distrust_times_.at(replica) = context_.get_time();
+  if (replica == get_leader()) forget_leader(context_.options.election_timeout / 2);
+}
+
+bool LeaderMonitor::is_distrusted_candidate(ReplicaId replica) const {
+  return was_distrusted_within(replica, candidate_distrust_duration);
+}
+
+bool LeaderMonitor::was_distrusted_within(ReplicaId replica, int election_timeout_count) const {
+  const std::optional<Duration>& time = distrust_times_.at(replica);
+  return time && context_.get_time() - *time < context_.options.election_timeout * election_timeout_count;
+}
+
+}  // namespace lemark

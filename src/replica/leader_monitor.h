@@ -1,0 +1,43 @@
+#pragma once
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// A follower's knowledge of its leader, from heartbeats.
+class LeaderMonitor {
+ public:
+  explicit LeaderMonitor(ReplicaContext& context) : context_(context) {}
+
+  void handle_message(const Cause& cause, const Heartbeat& message);
+  void handle_message(const Cause& cause, const Handover& message);
+  void handle_disconnect(ReplicaId peer);
+  void handle_tick();
+
+  // The live leader of the current term, which may be this replica, or no_replica.
+  ReplicaId get_leader() const;
+  // The verified ballot of the current term's leader, or nullptr.
+  const Ballot* find_leader_ballot() const;
+  EntryId get_leader_last_id() const { return leader_last_id_; }
+  ReplicaId get_relay() const { return relay_; }
+
+  // Ignores the heartbeats of `replica` for a while, and refuses it votes for longer. A leader that a
+  // majority distrusts loses its leadership.
+  void distrust_replica(ReplicaId replica);
+  bool is_distrusted_candidate(ReplicaId replica) const;
+
+ private:
+  bool was_distrusted_within(ReplicaId replica, int election_timeout_count) const;
+  void forget_leader(Duration max_election_delay);
+
+  ReplicaContext& context_;
+  Ballot ballot_;
+  bool is_leader_live_ = false;
+  Term resigned_term_ = 0;
+  Duration last_heartbeat_time_{};
+  EntryId leader_last_id_;
+  ReplicaId relay_ = no_replica;
+  std::array<std::optional<Duration>, max_replica_count> distrust_times_;
+};
+
+}  // namespace lemark

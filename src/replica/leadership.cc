@@ -1,0 +1,248 @@
+#include "replica/leadership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replica/election.h"
+#include "replica/leader_monitor.h"
+#include "replica/log_writer.h"
+#include "replica/replicated_log.h"
+
+namespace lemark {
+namespace {
+
+// In election timeouts.
+constexpr int check_quorum_timeout = 2;
+constexpr int disk_stall_timeout = 2;
+constexpr int commit_timeout = 20;
+constexpr int transfer_timeout = 6;
+constexpr int reelection_interval = 20;
+
+constexpr size_t relay_lag_heartbeat_count = 3;
+constexpr Timestamp max_wall_time = Timestamp{1} << 62;
+
+}  // namespace
+
+void Leadership::start_term(const ElectionCertificate& election, const Cause& cause) {
+  spdlog::info("leading term {}", election.ballot.term);
+  election_ = election;
+  term_start_time_ = last_commit_time_ = context_.get_time();
+  relay_plan_ = {};
+  announced_indexes_.clear();
+  successor_ = no_replica;
+  context_.log->start_term(election, get_supported_time(), cause);
+  send_heartbeats();
+}
+
+void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
+  followers_.at(peer).clock_offset =
+      static_cast<int64_t>(std::min(wall_time, max_wall_time)) - context_.get_time().count();
+}
+
+Timestamp Leadership::get_supported_time() const {
+  std::vector<std::pair<Timestamp, ReplicaId>> clocks = {
+      {context_.environment.get_wall_time(), context_.get_self()}};
+  const int64_t now = context_.get_time().count();
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (const auto& offset = followers_[peer].clock_offset) clocks.emplace_back(*offset + now, peer);
+  }
+  std::ranges::sort(clocks, std::greater());
+  ReplicaSet supporters = 0;
+  for (const auto& [time, replica] : clocks) {
+    supporters |= to_replica_set(replica);
+    if (context_.consensus.has_quorum(supporters)) return time;
+  }
+  return 0;
+}
+
+void Leadership::handle_message(const Cause& cause, const HeartbeatReply& message) {
+  Consensus& consensus = context_.consensus;
+  if (!consensus.is_leader() || message.term < consensus.get_term()) return;
+  if (message.term == consensus.get_term()) {
+    Follower& follower = followers_.at(cause.sender);
+    follower.reply = message;
+    follower.reply_time = context_.get_time();
+    observe_clock(cause.sender, message.wall_time);
+    return;
+  }
+  // The follower stood in a failed election and cannot co-sign in this term. Its claim has no proof,
+  // so the leader moves the cluster to a later term itself, and at a limited rate.
+  if (context_.get_time() < next_reelection_time_) return;
+  next_reelection_time_ = context_.get_time() + context_.options.election_timeout * reelection_interval;
+  context_.environment.increment_counter("leader_saw_higher_term");
+  resign(context_.get_self());
+  context_.election->observe_claimed_term(message.term, cause);
+  context_.election->start_election();
+}
+
+ReplicaSet Leadership::get_responsive_followers(Duration max_silence) const {
+  ReplicaSet followers = 0;
+  const Duration now = context_.get_time();
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    const Follower& follower = followers_[peer];
+    if (follower.reply.term == election_.ballot.term && !follower.reply.is_recovering &&
+        now - follower.reply_time <= max_silence) {
+      followers |= to_replica_set(peer);
+    }
+  }
+  return followers;
+}
+
+bool Leadership::has_disk_space() const {
+  ReplicaSet replicas = 0;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    const HeartbeatReply& reply = followers_[peer].reply;
+    if (reply.has_disk_space || reply.term != election_.ballot.term) replicas |= to_replica_set(peer);
+  }
+  return context_.log_writer->has_space_for_writes() && context_.consensus.has_quorum(replicas);
+}
+
+void Leadership::send_heartbeats() {
+  const ReplicaOptions& options = context_.options;
+  const LogIndex last_index = context_.consensus.get_last_id().index;
+  const auto configuration = context_.get_configuration();
+  if (context_.get_time() >= next_heartbeat_time_ || announced_indexes_.empty()) {
+    next_heartbeat_time_ = context_.get_time() + options.heartbeat_interval;
+    announced_indexes_.push_back(last_index);
+    if (announced_indexes_.size() > relay_lag_heartbeat_count) announced_indexes_.pop_front();
+  }
+  if (options.relay_within_site) {
+    ReplicaSet eligible = get_responsive_followers(options.heartbeat_interval * relay_lag_heartbeat_count);
+    const EntryId required_id{election_.ballot.term, announced_indexes_.front()};
+    for (const ReplicaRecord& replica : configuration->replicas) {
+      if (followers_.at(replica.id).reply.last_id < required_id) eligible &= ~to_replica_set(replica.id);
+    }
+    relay_plan_.update_relays(*configuration, context_.get_self(), eligible);
+  }
+  Heartbeat heartbeat{election_, context_.log->copy_certificate(), last_index};
+  for (const ReplicaRecord& replica : configuration->replicas) {
+    if (replica.id == context_.get_self()) continue;
+    heartbeat.relay = relay_plan_.get_relay(replica);
+    context_.send_message(replica.id, heartbeat);
+  }
+}
+
+void Leadership::handle_tick() {
+  if (!context_.consensus.is_leader()) return;
+  if (context_.get_time() >= next_heartbeat_time_ || successor_ != no_replica) send_heartbeats();
+  check_health();
+}
+
+void Leadership::check_health() {
+  Consensus& consensus = context_.consensus;
+  const Duration now = context_.get_time();
+  const Duration election_timeout = context_.options.election_timeout;
+  const LogIndex commit_index = consensus.get_commit_id().index;
+  if (std::exchange(last_commit_index_, commit_index) != commit_index ||
+      commit_index == consensus.get_last_checkpoint().id.index) {
+    last_commit_time_ = now;
+  }
+  const Duration max_silence = election_timeout * check_quorum_timeout;
+  const bool has_lost_quorum =
+      now - term_start_time_ > max_silence &&
+      !consensus.has_quorum(get_responsive_followers(max_silence) | to_replica_set(context_.get_self()));
+  if (has_lost_quorum || now - last_commit_time_ > election_timeout * commit_timeout) {
+    spdlog::warn("stepping down in term {}: {}", consensus.get_term(),
+                 has_lost_quorum ? "no majority responds" : "checkpoints do not commit");
+    context_.environment.increment_counter(has_lost_quorum ? "leader_lost_quorum" : "leader_commit_timeout");
+    return resign(no_replica);
+  }
+
+  // Hand over only to a follower that is better off, since a shared disk stalls or fills for all.
+  const bool is_disk_stalled =
+      context_.log_writer->get_stall_duration() > election_timeout * disk_stall_timeout;
+  const bool is_disk_full = !context_.log_writer->has_space_for_writes();
+  if (successor_ != no_replica || (!is_disk_stalled && !is_disk_full)) return;
+  const ReplicaId successor = select_successor();
+  if (successor == no_replica) return;
+  const HeartbeatReply& reply = followers_.at(successor).reply;
+  if (reply.has_disk_space && (is_disk_full || commit_index > consensus.get_durable_id().index)) {
+    context_.environment.increment_counter(is_disk_full ? "handover_for_full_disk"
+                                                        : "handover_for_stalled_disk");
+    start_handover(successor);
+  }
+}
+
+ReplicaId Leadership::select_successor() const {
+  const ReplicaSet followers = get_responsive_followers(context_.options.election_timeout);
+  const auto get_rank = [this](ReplicaId peer) {
+    const HeartbeatReply& reply = followers_.at(peer).reply;
+    return std::tuple(reply.has_disk_space, reply.last_id.term, reply.durable_index);
+  };
+  ReplicaId successor = no_replica;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (!contains_replica(followers, peer) || !context_.consensus.is_voter(peer)) continue;
+    if (successor == no_replica || get_rank(peer) > get_rank(successor)) successor = peer;
+  }
+  return successor;
+}
+
+void Leadership::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {
+  if (!context_.consensus.is_leader() || target == context_.get_self()) {
+    return callback(context_.leader_monitor->get_leader());
+  }
+  const ReplicaId successor = target == no_replica ? select_successor() : target;
+  if (!context_.consensus.is_voter(successor) ||
+      !contains_replica(get_responsive_followers(context_.options.election_timeout), successor)) {
+    return callback(Error(ErrorCode::unavailable,
+                          target == no_replica ? "no follower is ready to lead"
+                                               : format_replica_name(target) + " is not a responsive voter"));
+  }
+  transfer_requests_.push_back(
+      {std::move(callback), context_.get_time() + context_.options.election_timeout * transfer_timeout});
+  if (successor_ == no_replica) start_handover(successor);
+}
+
+void Leadership::start_handover(ReplicaId successor) {
+  spdlog::info("handing term {} over to {}", context_.consensus.get_term(), format_replica_name(successor));
+  successor_ = successor;
+  handover_deadline_ = context_.get_time() + context_.options.election_timeout * 2;
+  is_drained_ = false;
+}
+
+// Once everything has committed, no client waits on this leader and the successor can win.
+void Leadership::advance_handover() {
+  const bool is_drained = context_.log->count_uncommitted_entries() == 0;
+  if (is_drained && followers_.at(successor_).reply.last_id == context_.consensus.get_last_id()) {
+    context_.environment.increment_counter("handover_completed");
+    return resign(successor_);
+  }
+  if (is_drained && !std::exchange(is_drained_, true)) send_heartbeats();
+  if (context_.get_time() > handover_deadline_) successor_ = no_replica;
+}
+
+void Leadership::resign(ReplicaId successor) {
+  context_.consensus.step_down();
+  context_.broadcast_message(Handover{context_.consensus.get_term(), successor});
+  context_.election->postpone_election();
+  context_.schedule_callback({}, {});  // Lets the components that ran earlier see the new role.
+}
+
+void Leadership::make_progress() {
+  if (successor_ != no_replica) {
+    if (context_.consensus.is_leader()) {
+      advance_handover();
+    } else if (context_.leader_monitor->get_leader() != no_replica ||
+               context_.get_time() > handover_deadline_) {
+      successor_ = no_replica;
+    }
+  }
+  if (!transfer_requests_.empty()) answer_transfer_requests();
+}
+
+void Leadership::answer_transfer_requests() {
+  const ReplicaId leader = context_.leader_monitor->get_leader();
+  const bool has_new_leader = leader != no_replica && leader != context_.get_self();
+  for (TransferRequest& request : std::exchange(transfer_requests_, {})) {
+    if (has_new_leader) {
+      request.callback(leader);
+    } else if (context_.get_time() > request.deadline) {
+      request.callback(Error(ErrorCode::unavailable, "no successor took over before the timeout"));
+    } else {
+      transfer_requests_.push_back(std::move(request));
+    }
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "replica/context.h"
+#include "replication/relay_plan.h"
+
+namespace lemark {
+
+// The leader's view of its followers: heartbeats, check-quorum, ledger time, relays and handover.
+class Leadership {
+ public:
+  explicit Leadership(ReplicaContext& context) : context_(context) {}
+
+  void start_term(const ElectionCertificate& election, const Cause& cause);
+  void handle_message(const Cause& cause, const HeartbeatReply& message);
+  void observe_clock(ReplicaId peer, Timestamp wall_time);
+
+  // The latest time that the clocks of a majority have reached, or 0 if too few are known.
+  Timestamp get_supported_time() const;
+  // Whether the leader and a majority have disk space for more writes.
+  bool has_disk_space() const;
+  // The target of a handover in progress, or no_replica. The leader appends no transfer meanwhile.
+  ReplicaId get_successor() const { return successor_; }
+  void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+
+  void handle_tick();
+  void make_progress();
+
+ private:
+  struct Follower {
+    HeartbeatReply reply;
+    Duration reply_time{};
+    std::optional<int64_t> clock_offset;  // Its wall time minus this replica's monotonic time.
+  };
+  struct TransferRequest {
+    Callback<ReplicaId> callback;
+    Duration deadline{};
+  };
+
+  // The followers that replied in this term within `max_silence`, and are not recovering.
+  ReplicaSet get_responsive_followers(Duration max_silence) const;
+  ReplicaId select_successor() const;
+  void send_heartbeats();
+  void check_health();
+  void start_handover(ReplicaId successor);
+  void advance_handover();
+  void resign(ReplicaId successor);
+  void answer_transfer_requests();
+
+  ReplicaContext& context_;
+  ElectionCertificate election_;
+  std::array<Follower, max_replica_count> followers_{};
+  RelayPlan relay_plan_;
+  Duration term_start_time_{};
+  Duration next_heartbeat_time_{};
+  // The last index of recent heartbeats, oldest first. A relay must have reached the oldest.
+  std::deque<LogIndex> announced_indexes_;
+  LogIndex last_commit_index_ = 0;
+  Duration last_commit_time_{};
+  Duration next_reelection_time_{};
+
+  ReplicaId successor_ = no_replica;
+  Duration handover_deadline_{};
+  bool is_drained_ = false;
+  std::vector<TransferRequest> transfer_requests_;
+};
+
+}  // namespace lemark

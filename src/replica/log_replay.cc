@@ -1,0 +1,94 @@
+#include "replica/log_replay.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/certifier.h"
+#include "replica/frame_receiver.h"
+#include "replica/log_writer.h"
+#include "replica/replicated_log.h"
+
+namespace lemark {
+namespace {
+
+// A certificate costs several signature checks, so only one per this many entries is verified.
+constexpr uint64_t entries_per_commit = 20'000;
+
+class LogReplay {
+ public:
+  explicit LogReplay(ReplicaContext& context) : context_(context) {}
+
+  bool accept_record(const LogRecord& record) {
+    if (const auto* frame = std::get_if<SharedFrame>(&record)) return accept_frame(*frame);
+    remember_certificate(std::get<CommitCertificate>(record));
+    return true;
+  }
+
+  void finish_replay() {
+    apply_certificate();
+    // A certified root covers the members' signatures, so only uncommitted frames need that check.
+    Consensus& consensus = context_.consensus;
+    for (LogIndex index = consensus.get_commit_id().index + 1; index <= consensus.get_last_id().index;) {
+      const Frame& frame = *context_.log->find_frame(index)->frame;
+      const auto batches = capture_error([&] { return verify_frame_batches(context_.get_origin(), frame); });
+      if (const auto* error = std::get_if<Error>(&batches)) {
+        throw_error(ErrorCode::corrupt_data,
+                    "the stored frame at index {} is forged: {}; move {} aside to recover from the peers",
+                    index, error->what(), context_.options.data_directory.string());
+      }
+      index += frame.header.entry_count;
+    }
+    if (consensus.get_last_id() > consensus.get_durable_id()) consensus.sync_log(consensus.get_last_id());
+  }
+
+ private:
+  bool accept_frame(const SharedFrame& frame) {
+    try {
+      if (frame->header.get_previous_id() != context_.consensus.get_last_id()) {
+        throw_error(ErrorCode::corrupt_data, "it does not follow entry {}",
+                    format_transaction_id(context_.consensus.get_last_id()));
+      }
+      context_.log->accept_frame(frame, decompress_batches(frame->batches), {});
+    } catch (const Error& error) {
+      spdlog::error("the stored frame at index {} is invalid, so the log ends before it: {}",
+                    frame->header.first_index, error.what());
+      context_.environment.increment_counter("stored_frame_invalid");
+      return false;
+    }
+    if (frame->certificate) remember_certificate(*frame->certificate);
+    return true;
+  }
+
+  void remember_certificate(const CommitCertificate& certificate) {
+    if (context_.consensus.find_checkpoint(certificate.checkpoint.id) == nullptr) return;
+    if (!certificate_ || certificate.checkpoint.id > certificate_->checkpoint.id) certificate_ = certificate;
+    if (context_.log->count_uncommitted_entries() >= entries_per_commit) apply_certificate();
+  }
+
+  void apply_certificate() {
+    if (!certificate_) return;
+    try {
+      context_.certifier->learn_certificate(*certificate_, {});
+    } catch (const Error& error) {
+      spdlog::error("ignored an invalid stored certificate: {}", error.what());
+      context_.environment.increment_counter("stored_certificate_invalid");
+    }
+    certificate_.reset();
+  }
+
+  ReplicaContext& context_;
+  std::optional<CommitCertificate> certificate_;  // The highest so far, not yet verified.
+};
+
+}  // namespace
+
+void replay_log(ReplicaContext& context) {
+  LogReplay replay(context);
+  context.log->set_replaying(true);
+  context.log_writer->get_store().replay_records(
+      context.consensus.get_last_id().index + 1,
+      [&replay](const LogRecord& record) { return replay.accept_record(record); });
+  replay.finish_replay();
+  context.log->set_replaying(false);
+}
+
+}  // namespace lemark

@@ -1,0 +1,87 @@
+#include "replica/log_writer.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_unwritten_bytes = size_t{32} << 20;
+
+}  // namespace
+
+LogWriter::LogWriter(ReplicaContext& context)
+    : context_(context),
+      store_(context.environment.get_file_system(), context.options.data_directory / "log",
+             context.options.log),
+      available_bytes_(read_available_bytes()) {}
+
+uint64_t LogWriter::read_available_bytes() const {
+  return context_.environment.get_file_system().get_available_bytes(context_.options.data_directory);
+}
+
+void LogWriter::write_frame(const SharedFrame& frame) {
+  operations_.emplace_back([frame](LogStore& store) { store.append_record(frame); });
+  queued_bytes_ += frame->encoded.size();
+  needs_sync_ = needs_sync_ || frame->proposal.has_value();
+}
+
+void LogWriter::write_certificate(std::shared_ptr<const CommitCertificate> certificate) {
+  certificate_ = std::move(certificate);
+}
+
+void LogWriter::rewrite_log(StoreOperation operation) {
+  ++log_epoch_;
+  operations_.push_back(std::move(operation));
+  needs_sync_ = true;
+}
+
+bool LogWriter::has_capacity() const { return queued_bytes_ + running_bytes_ < max_unwritten_bytes; }
+
+Duration LogWriter::get_stall_duration() const {
+  return is_running_ ? context_.get_time() - job_start_time_ : Duration{};
+}
+
+void LogWriter::handle_tick() {
+  if (is_running_ || context_.get_time() - job_start_time_ < context_.options.heartbeat_interval) return;
+  if (certificate_) {
+    needs_sync_ = true;
+    start_job();
+  } else if (!has_space_for_writes() ||
+             context_.get_time() - job_start_time_ > context_.options.election_timeout) {
+    start_job();  // An empty job only measures the free space.
+  }
+}
+
+void LogWriter::make_progress() {
+  if (!is_running_ && !operations_.empty()) start_job();
+}
+
+void LogWriter::start_job() {
+  if (certificate_) {
+    operations_.emplace_back([certificate = std::exchange(certificate_, {})](LogStore& store) {
+      store.append_record(*certificate);
+    });
+  }
+  is_running_ = true;
+  job_start_time_ = context_.get_time();
+  running_bytes_ = std::exchange(queued_bytes_, 0);
+  FileSystem& file_system = context_.environment.get_file_system();
+  context_.submit_job(Lane::log,
+                      [this, &file_system, operations = std::exchange(operations_, {}),
+                       needs_sync = std::exchange(needs_sync_, false), log_epoch = log_epoch_,
+                       last_id = context_.consensus.get_last_id()]() -> Completion {
+                        for (const StoreOperation& operation : operations) operation(store_);
+                        if (needs_sync) store_.sync_records();
+                        const uint64_t available_bytes =
+                            file_system.get_available_bytes(context_.options.data_directory);
+                        return [=, this] {
+                          is_running_ = false;
+                          running_bytes_ = 0;
+                          available_bytes_ = available_bytes;
+                          if (needs_sync && log_epoch == log_epoch_ &&
+                              last_id.index > context_.consensus.get_durable_id().index) {
+                            context_.consensus.sync_log(last_id);
+                          }
+                        };
+                      });
+}
+
+}  // namespace lemark

@@ -1,0 +1,150 @@
+#include "replica/proposer.h"
+
+#include "replica/leadership.h"
+#include "replica/log_writer.h"
+#include "replica/signer_keeper.h"
+#include "replica/submissions.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_pending_frame_count = 8;
+// Nothing commits before the next checkpoint, so until then a smaller frame would only add overhead.
+constexpr size_t min_early_frame_bytes = size_t{128} << 10;
+// Followers verify one frame's signatures on one thread, so this bounds that delay to about 1 ms.
+constexpr size_t max_frame_batch_count = 16;
+
+}  // namespace
+
+std::optional<Error> Proposer::find_admission_error(const SignedBatch& batch) const {
+  const auto configuration = context_.get_configuration();
+  const MemberRecord* member = configuration->find_member(batch.member);
+  if (member == nullptr || member->public_key != batch.public_key || member->is_suspended) {
+    return Error(
+        ErrorCode::permission_denied,
+        fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
+  }
+  if (!context_.leadership->has_disk_space()) {
+    context_.environment.increment_counter("write_refused_for_full_disk");
+    return Error(ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full");
+  }
+  const size_t queued_bytes = queue_.get_member_byte_count(batch.member);
+  if (queued_bytes >= context_.options.max_member_queue_bytes) {
+    context_.environment.increment_counter("write_refused_for_overload");
+    return Error(ErrorCode::overloaded,
+                 fmt::format("{} bytes from {} are waiting", queued_bytes, batch.member));
+  }
+  return std::nullopt;
+}
+
+void Proposer::submit_batch(Submission submission) {
+  if (!context_.consensus.is_leader()) return context_.submissions->redirect_submission(submission.callback);
+  if (auto error = find_admission_error(*submission.batch)) {
+    return submission.callback({.error = std::move(error), .is_final = true});
+  }
+  queue_.push_submission(std::move(submission));
+}
+
+void Proposer::handle_message(const Cause& cause, const NonceRequest& message) {
+  Consensus& consensus = context_.consensus;
+  Duration& next_nonce_time = next_nonce_times_.at(cause.sender);
+  if (!consensus.is_leader() || context_.get_time() < next_nonce_time) return;
+  next_nonce_time = context_.get_time() + context_.options.election_timeout / 2;
+  consensus.append_nonce(cause.sender, message.nonce, consensus.get_last_id().index + 1, cause);
+  append_control_entry({EntryKind::nonce, encode_nonce_entry(cause.sender, message.nonce)});
+}
+
+void Proposer::append_control_entry(ControlEntry entry) {
+  append_draft({.control_entries = {std::move(entry)}, .ends_with_checkpoint = true});
+}
+
+std::vector<TransferResult> Proposer::append_draft(FrameDraft draft) {
+  draft.ledger_time = context_.leadership->get_supported_time();
+  if (draft.ends_with_checkpoint)
+    next_checkpoint_time_ = context_.get_time() + context_.options.checkpoint_interval;
+  return context_.log->append_frame(std::move(draft));
+}
+
+bool Proposer::is_checkpoint_due() const {
+  return context_.get_time() >= next_checkpoint_time_ || context_.leadership->get_successor() != no_replica;
+}
+
+bool Proposer::should_close_frame() const {
+  const ReplicaOptions& options = context_.options;
+  if (queue_.empty() || pending_frames_.size() >= max_pending_frame_count ||
+      context_.leadership->get_successor() != no_replica || !context_.log_writer->has_capacity() ||
+      context_.log->count_uncommitted_entries() + pending_transfer_count_ >=
+          options.max_uncommitted_entry_count) {
+    return false;
+  }
+  if (queue_.get_byte_count() >= options.frame_target_bytes ||
+      queue_.get_batch_count() >= max_frame_batch_count) {
+    return true;
+  }
+  return pending_frames_.empty() && (is_checkpoint_due() || queue_.get_byte_count() >= min_early_frame_bytes);
+}
+
+void Proposer::close_frame() {
+  const auto frame = pending_frames_.emplace_back(std::make_shared<PendingFrame>());
+  const size_t target_bytes = std::min(context_.options.frame_target_bytes, max_frame_batch_bytes);
+  size_t byte_count = 0;
+  do {
+    auto [batch, callback] = queue_.pop_submission();
+    byte_count += batch->encoded.size();
+    frame->transfer_count += batch->items.size();
+    frame->batches.push_back(std::move(batch));
+    frame->callbacks.push_back(std::move(callback));
+  } while (!queue_.empty() && frame->batches.size() < max_frame_batch_count &&
+           byte_count + queue_.get_next().batch->encoded.size() <= target_bytes);
+  pending_transfer_count_ += frame->transfer_count;
+  context_.submit_job(Lane::pool, [frame]() -> Completion {
+    return [frame, compressed = compress_batches(frame->batches)] { frame->compressed_batches = compressed; };
+  });
+}
+
+void Proposer::append_pending_frame(PendingFrame& frame) {
+  const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
+  const LogIndex first_index = context_.consensus.get_last_id().index + 1;
+  const std::vector<TransferResult> results =
+      append_draft({.batches = frame.batches,
+                    .compressed_batches = std::move(*frame.compressed_batches),
+                    .ends_with_checkpoint = is_last_ready && is_checkpoint_due()});
+  context_.submissions->track_frame(frame.batches, frame.callbacks, results, first_index);
+}
+
+void Proposer::refuse_waiting_batches() {
+  for (const auto& frame : std::exchange(pending_frames_, {})) {
+    for (const SubmitCallback& callback : frame->callbacks)
+      context_.submissions->redirect_submission(callback);
+  }
+  pending_transfer_count_ = 0;
+  while (!queue_.empty()) context_.submissions->redirect_submission(queue_.pop_submission().callback);
+}
+
+void Proposer::make_progress() {
+  const Consensus& consensus = context_.consensus;
+  if (!consensus.is_leader()) return refuse_waiting_batches();
+  while (!pending_frames_.empty() && pending_frames_.front()->compressed_batches) {
+    const auto frame = std::move(pending_frames_.front());
+    pending_frames_.pop_front();
+    pending_transfer_count_ -= frame->transfer_count;
+    append_pending_frame(*frame);
+  }
+  while (should_close_frame()) close_frame();
+
+  const bool needs_checkpoint = consensus.get_last_id() != consensus.get_last_checkpoint().id ||
+                                context_.submissions->needs_checkpoint();
+  if (!is_checkpoint_due()) {
+    if (needs_checkpoint || !queue_.empty()) schedule_wakeup();
+  } else if (needs_checkpoint && pending_frames_.empty()) {
+    append_draft({.ends_with_checkpoint = true});
+  }
+}
+
+void Proposer::schedule_wakeup() {
+  if (std::exchange(is_wakeup_scheduled_, true)) return;
+  context_.schedule_callback(next_checkpoint_time_ - context_.get_time(),
+                             [this] { is_wakeup_scheduled_ = false; });
+}
+
+}  // namespace lemark

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "replica/batch_queue.h"
+#include "replica/replicated_log.h"
+
+namespace lemark {
+
+// The leader's write pipeline: admits batches, closes them into frames, compresses those on the pool,
+// appends them in order, and paces checkpoints.
+class Proposer {
+ public:
+  explicit Proposer(ReplicaContext& context) : context_(context) {}
+
+  void submit_batch(Submission submission);
+  void handle_message(const Cause& cause, const NonceRequest& message);
+  // Appends `entry` at once, first in a frame that ends with a checkpoint. Requires leadership.
+  // Throws Error(invalid_argument), and appends nothing, if the ledger refuses the entry.
+  void append_control_entry(ControlEntry entry);
+
+  void make_progress();
+
+ private:
+  struct PendingFrame {
+    std::vector<SharedBatch> batches;
+    std::vector<SubmitCallback> callbacks;
+    size_t transfer_count = 0;
+    std::optional<SharedBytes> compressed_batches;
+  };
+
+  std::optional<Error> find_admission_error(const SignedBatch& batch) const;
+  void refuse_waiting_batches();
+  bool is_checkpoint_due() const;
+  bool should_close_frame() const;
+  void close_frame();
+  void append_pending_frame(PendingFrame& frame);
+  std::vector<TransferResult> append_draft(FrameDraft draft);
+  void schedule_wakeup();
+
+  ReplicaContext& context_;
+  BatchQueue queue_;
+  std::deque<std::shared_ptr<PendingFrame>> pending_frames_;
+  size_t pending_transfer_count_ = 0;
+  Duration next_checkpoint_time_{};
+  bool is_wakeup_scheduled_ = false;
+  std::array<Duration, max_replica_count> next_nonce_times_{};
+};
+
+}  // namespace lemark

@@ -1,0 +1,104 @@
+#include "replica/queries.h"
+
+#include "replica/read_barrier.h"
+#include "replica/receipt_lookup.h"
+
+namespace lemark {
+namespace {
+
+TransferStatus to_transfer_status(EntryStatus status) {
+  switch (status) {
+    case EntryStatus::pending:
+      return TransferStatus::pending;
+    case EntryStatus::committed:
+      return TransferStatus::committed;
+    case EntryStatus::invalid:
+      return TransferStatus::invalid;
+    default:
+      return TransferStatus::unknown;
+  }
+}
+
+}  // namespace
+
+void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
+  const LogIndex min_commit_index = query.min_commit_index;
+  context_.read_barrier->wait_for_barrier(
+      min_commit_index,
+      [this, query = std::move(query), callback = std::move(callback)](const std::optional<Error>& error) {
+        if (error) return callback(*error);
+        context_.consensus.answer_read();
+        const auto account = context_.ledger.find_committed_account(query.account, query.currency);
+        if (!account) {
+          return callback(Error(ErrorCode::not_found,
+                                fmt::format("there is no account {} in {}", query.account, query.currency)));
+        }
+        callback(BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence,
+                               context_.consensus.get_commit_id().index});
+      });
+}
+
+std::optional<EntryId> Queries::find_entry(const StatusQuery& query) const {
+  if (const auto* id = std::get_if<EntryId>(&query.key)) return *id;
+  const auto& key = std::get<ReferenceKey>(query.key);
+  const std::optional<LogIndex> index = context_.ledger.find_reference(key.member, key.reference);
+  return index ? std::optional(context_.consensus.get_terms().get_entry_id(*index)) : std::nullopt;
+}
+
+void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  const Consensus& consensus = context_.consensus;
+  const LogIndex min_commit_index = query.min_commit_index;
+  if (consensus.can_answer() && consensus.get_commit_id().index >= min_commit_index) {
+    const std::optional<EntryId> id = find_entry(query);
+    const EntryStatus status = id ? consensus.get_entry_status(*id) : EntryStatus::unknown;
+    if (status == EntryStatus::committed || (status == EntryStatus::invalid && query.key.index() == 0)) {
+      return answer_entry_status(*id, query.include_receipt, callback);
+    }
+  }
+  context_.read_barrier->wait_for_barrier(
+      min_commit_index,
+      [this, query = std::move(query), callback = std::move(callback)](const std::optional<Error>& error) {
+        if (error) return callback(*error);
+        if (const auto id = find_entry(query))
+          return answer_entry_status(*id, query.include_receipt, callback);
+        answer_from_history(query, callback);
+      });
+}
+
+void Queries::answer_entry_status(EntryId id, bool include_receipt, const Callback<StatusAnswer>& callback) {
+  StatusAnswer answer{.status = to_transfer_status(context_.consensus.answer_status(id)),
+                      .id = id,
+                      .commit_index = context_.consensus.get_commit_id().index};
+  if (answer.status != TransferStatus::committed || !include_receipt) return callback(std::move(answer));
+  context_.receipt_lookup->read_receipts(id.index, 1,
+                                         [answer, callback](Result<ReceiptRange> receipt) mutable {
+                                           if (const auto* error = std::get_if<Error>(&receipt))
+                                             return callback(*error);
+                                           answer.receipt = std::get<ReceiptRange>(std::move(receipt));
+                                           callback(std::move(answer));
+                                         });
+}
+
+void Queries::answer_from_history(const StatusQuery& query, const Callback<StatusAnswer>& callback) {
+  context_.consensus.answer_read();
+  const auto& key = std::get<ReferenceKey>(query.key);
+  StatusAnswer answer{.commit_index = context_.consensus.get_commit_id().index};
+  // A transfer inside the duplicate window is retained, so its absence needs no search.
+  if (key.created_at && *key.created_at >= context_.ledger.get_committed_retention_horizon()) {
+    return callback(std::move(answer));
+  }
+  if (key.created_at) answer.status = TransferStatus::expired;
+  context_.receipt_lookup->search_history(key, [answer, callback, include_receipt = query.include_receipt](
+                                                   Result<std::vector<ReceiptRange>> result) mutable {
+    if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+    auto& receipts = std::get<std::vector<ReceiptRange>>(result);
+    if (!receipts.empty()) {
+      answer.status = TransferStatus::committed;
+      answer.id = parse_leaf(receipts.front().leaves.get_leaf(0)).id;
+      if (include_receipt) answer.receipt = std::move(receipts.front());
+    }
+    callback(std::move(answer));
+  });
+}
+
+}  // namespace lemark

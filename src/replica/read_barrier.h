@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// Makes reads linearizable without leases. A barrier asks a majority for the highest checkpoint that
+// each has co-signed, and finishes when the local commit has reached those. One barrier serves all the
+// reads that were waiting when it started.
+class ReadBarrier {
+ public:
+  // Gets no error if the committed state may be read now, synchronously.
+  using ReadAction = std::function<void(const std::optional<Error>&)>;
+
+  explicit ReadBarrier(ReplicaContext& context) : context_(context) {}
+
+  void wait_for_barrier(LogIndex min_commit_index, ReadAction action);
+  void handle_message(const Cause& cause, const BarrierRequest& message);
+  void handle_message(const Cause& cause, const BarrierReply& message);
+
+  void handle_tick();
+  void make_progress();
+
+ private:
+  struct Read {
+    LogIndex min_commit_index = 0;
+    Duration deadline{};
+    ReadAction action;
+  };
+  struct Reply {
+    EntryId highest_signed;
+    Cause cause;
+  };
+
+  void fail_reads(Duration deadline, const std::string& reason);
+  void start_barrier();
+  void send_requests();
+  void confirm_replies();
+
+  ReplicaContext& context_;
+  std::vector<Read> waiting_reads_;
+  std::vector<Read> active_reads_;  // Empty exactly if no barrier is in progress.
+  uint64_t nonce_ = 0;
+  std::map<ReplicaId, Reply> replies_;
+  Duration next_request_time_{};
+};
+
+}  // namespace lemark

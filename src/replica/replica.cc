@@ -1,0 +1,142 @@
+#include "replica/replica.h"
+
+#include "replica/components.h"
+#include "replica/log_replay.h"
+
+namespace lemark {
+namespace {
+
+constexpr int ticks_per_heartbeat = 4;
+
+// Passes `message` to the component that has a handler for its type.
+template <typename Message, typename Component, typename... Others>
+void dispatch_message(const Cause& cause, const Message& message, Component& component, Others&... others) {
+  if constexpr (requires { component.handle_message(cause, message); }) {
+    component.handle_message(cause, message);
+  } else {
+    dispatch_message(cause, message, others...);
+  }
+}
+
+void schedule_tick(ReplicaContext& context) {
+  context.schedule_callback(context.options.heartbeat_interval / ticks_per_heartbeat, [&context] {
+    context.leader_monitor->handle_tick();
+    context.election->handle_tick();
+    context.leadership->handle_tick();
+    context.frame_receiver->handle_tick();
+    context.frame_sender->handle_tick();
+    context.log_writer->handle_tick();
+    context.certifier->handle_tick();
+    context.signer->handle_tick();
+    context.read_barrier->handle_tick();
+    schedule_tick(context);
+  });
+}
+
+std::string get_role_name(const Consensus& consensus) {
+  if (consensus.is_recovering()) return "recovering";
+  if (!consensus.is_voter(consensus.get_self())) return "learner";
+  if (consensus.is_leader()) return "leader";
+  return consensus.get_role() == Role::candidate ? "candidate" : "follower";
+}
+
+// Returns "" for a healthy replica.
+std::string describe_health_problem(const ReplicaContext& context) {
+  const Consensus& consensus = context.consensus;
+  if (consensus.is_signer_lost()) {
+    return "the signer state is lost; waiting for the other replicas to certify this replica's nonce";
+  }
+  if (consensus.is_recovering()) {
+    return fmt::format(
+        "the log ends at {}, before the co-signed checkpoint {}; waiting for a peer that has it",
+        format_transaction_id(consensus.get_durable_id()),
+        format_transaction_id(consensus.get_signer_state().mark));
+  }
+  if (context.leader_monitor->get_leader() == no_replica) return "no leader is known";
+  if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
+    return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());
+  }
+  if (!context.log_writer->has_space_for_writes()) return "the data directory's disk is nearly full";
+  return "";
+}
+
+}  // namespace
+
+Replica::Replica(ReplicaOptions options, Environment& environment)
+    : context_(std::make_unique<ReplicaContext>(std::move(options), environment)) {
+  context_->consensus.load_configuration(context_->options.genesis.get_voters());
+  replay_log(*context_);
+  environment.apply_configuration(context_->get_configuration());
+  context_->election->postpone_election();
+  schedule_tick(*context_);
+}
+
+Replica::~Replica() = default;
+
+void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
+  ReplicaContext& context = *context_;
+  if (sender >= max_replica_count || sender == context.get_self()) return;
+  Cause cause{.sender = sender};
+  std::string_view message_name = "message";
+  try {
+    const Envelope envelope = decode_envelope(message);
+    cause.stamp = envelope.stamp;
+    context.consensus.observe_stamp(envelope.stamp);
+    std::visit(
+        [&](const auto& body) {
+          message_name = body.name;
+          dispatch_message(cause, body, *context.leader_monitor, *context.leadership, *context.election,
+                           *context.frame_sender, *context.frame_receiver, *context.certifier,
+                           *context.read_barrier, *context.proposer);
+        },
+        envelope.message);
+  } catch (const Error& error) {
+    context.reject_message(cause, message_name, error);
+  }
+  context.make_progress();
+}
+
+void Replica::handle_disconnect(ReplicaId peer) {
+  context_->leader_monitor->handle_disconnect(peer);
+  context_->frame_receiver->handle_disconnect(peer);
+  context_->make_progress();
+}
+
+void Replica::submit_batch(SharedBatch batch, SubmitCallback callback) {
+  context_->proposer->submit_batch({std::move(batch), std::move(callback)});
+  context_->make_progress();
+}
+
+void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
+  context_->queries->read_balance(std::move(query), std::move(callback));
+  context_->make_progress();
+}
+
+void Replica::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  context_->queries->read_status(std::move(query), std::move(callback));
+  context_->make_progress();
+}
+
+void Replica::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {
+  context_->leadership->transfer_leadership(target, std::move(callback));
+  context_->make_progress();
+}
+
+ReplicaStatus Replica::get_status() const {
+  const Consensus& consensus = context_->consensus;
+  std::string health_detail = describe_health_problem(*context_);
+  return {.id = consensus.get_self(),
+          .role = get_role_name(consensus),
+          .term = consensus.get_term(),
+          .leader = context_->leader_monitor->get_leader(),
+          .last_index = consensus.get_last_id().index,
+          .last_checkpoint_index = consensus.get_last_checkpoint().id.index,
+          .durable_index = consensus.get_durable_id().index,
+          .commit_index = consensus.get_commit_id().index,
+          .configuration_number = context_->get_configuration()->number,
+          .trace_event_count = consensus.get_stamp().sequence,
+          .is_healthy = health_detail.empty(),
+          .health_detail = std::move(health_detail)};
+}
+
+}  // namespace lemark

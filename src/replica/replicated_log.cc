@@ -1,0 +1,205 @@
+#include "replica/replicated_log.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+#include "replica/certifier.h"
+#include "replica/frame_sender.h"
+#include "replica/log_writer.h"
+#include "replica/signature_checks.h"
+#include "replica/signer_keeper.h"
+
+namespace lemark {
+namespace {
+
+size_t estimate_memory_bytes(const LogFrame& frame) {
+  constexpr size_t frame_overhead_bytes = 512;
+  constexpr size_t typical_leaf_bytes = 256;
+  return frame_overhead_bytes + frame.frame->encoded.size() + frame.leaves->size() * typical_leaf_bytes;
+}
+
+const Checkpoint* find_frame_checkpoint(const Frame& frame) {
+  return frame.proposal ? &frame.proposal->checkpoint : nullptr;
+}
+
+}  // namespace
+
+ReplicatedLog::ReplicatedLog(ReplicaContext& context)
+    : context_(context), committed_proposal_{{context.consensus.get_last_checkpoint()}} {}
+
+const LogFrame* ReplicatedLog::find_frame(LogIndex index) const {
+  const auto frame = std::ranges::lower_bound(
+      frames_, index, {}, [](const LogFrame& entry) { return entry.frame->header.get_last_id().index; });
+  return frame != frames_.end() && frame->frame->header.first_index <= index ? &*frame : nullptr;
+}
+
+ProposedCheckpoint ReplicatedLog::get_last_proposal() const {
+  const LogFrame* frame = find_frame(context_.consensus.get_last_checkpoint().id.index);
+  return frame == nullptr ? committed_proposal_
+                          : ProposedCheckpoint{*frame->frame->proposal, frame->election};
+}
+
+std::optional<CommitCertificate> ReplicatedLog::copy_certificate() const {
+  return certificate_ ? std::optional(*certificate_) : std::nullopt;
+}
+
+uint64_t ReplicatedLog::count_uncommitted_entries() const {
+  return context_.consensus.get_last_id().index - context_.consensus.get_commit_id().index;
+}
+
+Checkpoint ReplicatedLog::compute_checkpoint(EntryId id, uint64_t configuration_number) const {
+  return {id, compute_root(context_.ledger.get_tree().get_node_reader(), id.index + 1), configuration_number};
+}
+
+void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {
+  ReplicaSet voters = 0;
+  for (const ReplicaSignature& vote : election.votes) voters |= to_replica_set(vote.replica);
+  context_.consensus.become_leader(voters, cause);
+  discard_frames_after(context_.consensus.get_last_id().index);
+  FrameDraft draft{.control_entries = {{EntryKind::term_start, encode_fields(election)}},
+                   .ledger_time = ledger_time,
+                   .ends_with_checkpoint = true};
+  append_frame(std::move(draft), std::make_shared<const ElectionCertificate>(std::move(election)));
+}
+
+std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft) {
+  return append_frame(std::move(draft), get_last_proposal().election);
+}
+
+std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, SharedElection election) {
+  Consensus& consensus = context_.consensus;
+  const Timestamp ledger_time = std::max(draft.ledger_time, context_.ledger.get_time());
+  const uint64_t configuration_number = context_.get_configuration()->number;
+  FrameOutput output = context_.ledger.execute_frame(
+      {consensus.get_term(), ledger_time, draft.control_entries, draft.batches, draft.ends_with_checkpoint});
+  if (output.leaves.size() == 0) return std::move(output.results);
+
+  FrameContent content{.header = {consensus.get_term(), consensus.get_last_id().term, output.first_index,
+                                  static_cast<uint32_t>(output.leaves.size()), ledger_time},
+                       .control_entries = std::move(draft.control_entries),
+                       .results = SharedBytes(encode_results(output.results)),
+                       .batches = std::move(draft.compressed_batches)};
+  const EntryId last_id = content.header.get_last_id();
+  if (draft.ends_with_checkpoint) {
+    const Checkpoint checkpoint = compute_checkpoint(last_id, configuration_number);
+    content.proposal = {checkpoint, context_.signer->sign_message(
+                                        encode_proposal_statement(context_.get_origin(), checkpoint))};
+    const LogIndex commit_index = consensus.get_commit_id().index;
+    if (std::exchange(embedded_certificate_index_, commit_index) != commit_index) {
+      content.certificate = copy_certificate();
+    }
+  }
+  SharedFrame frame = encode_frame(content);
+  consensus.append_frame(last_id.index, find_frame_checkpoint(*frame));
+  store_frame(
+      {std::move(frame), std::make_shared<const LeafList>(std::move(output.leaves)), std::move(election)});
+  return std::move(output.results);
+}
+
+// Returns the election of the frame's term.
+SharedElection ReplicatedLog::verify_leadership(const Frame& frame) const {
+  const FrameHeader& header = frame.header;
+  const auto term_start_count =
+      std::ranges::count(frame.control_entries, EntryKind::term_start, &ControlEntry::kind);
+  if (header.term == header.previous_term && header.term > 0 && term_start_count == 0) {
+    return get_last_proposal().election;
+  }
+  if (header.term <= header.previous_term || term_start_count != 1 ||
+      frame.control_entries.front().kind != EntryKind::term_start || !frame.proposal) {
+    throw_error(ErrorCode::invalid_argument,
+                "frame at index {}: a term begins with one term-start entry, in a frame with a checkpoint",
+                header.first_index);
+  }
+  auto election = std::make_shared<const ElectionCertificate>(
+      decode_value<ElectionCertificate>(frame.control_entries.front().body));
+  const Ballot& ballot = election->ballot;
+  if (ballot.term != header.term || ballot.checkpoint.id != header.get_previous_id() ||
+      ballot.checkpoint != context_.consensus.get_last_checkpoint()) {
+    throw_error(ErrorCode::invalid_argument,
+                "term {} starts at index {}, not after the checkpoint that was voted for", header.term,
+                header.first_index);
+  }
+  verify_election(context_, *election);
+  return election;
+}
+
+void ReplicatedLog::accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches,
+                                 const Cause& cause) {
+  Consensus& consensus = context_.consensus;
+  const FrameHeader& header = frame->header;
+  SharedElection election = verify_leadership(*frame);
+  if (frame->proposal) verify_proposal(context_, *election, *frame->proposal);
+
+  const uint64_t configuration_number = context_.get_configuration()->number;
+  FrameOutput output = context_.ledger.execute_frame(
+      {header.term, header.ledger_time, frame->control_entries, batches, frame->proposal.has_value()});
+  const Checkpoint* checkpoint = find_frame_checkpoint(*frame);
+  const bool results_match = output.leaves.size() == header.entry_count &&
+                             std::ranges::equal(encode_results(output.results), frame->results.get_view());
+  if (!results_match || (checkpoint != nullptr &&
+                         *checkpoint != compute_checkpoint(header.get_last_id(), configuration_number))) {
+    context_.ledger.roll_back_to(header.first_index - 1);
+    throw_error(ErrorCode::invalid_argument, "frame at index {}: execution gives {}", header.first_index,
+                results_match ? "another root" : "other results");
+  }
+
+  if (header.term > consensus.get_term()) consensus.observe_term(header.term, cause);
+  consensus.accept_frame(header.get_previous_id(), header.get_last_id(), checkpoint, cause);
+  store_frame({frame, std::make_shared<const LeafList>(std::move(output.leaves)), std::move(election)});
+  context_.signer->find_nonce(*frame, cause);
+}
+
+void ReplicatedLog::store_frame(LogFrame frame) {
+  if (!is_replaying_) context_.log_writer->write_frame(frame.frame);
+  frame_bytes_ += estimate_memory_bytes(frame);
+  frames_.push_back(std::move(frame));
+  evict_frames();
+}
+
+void ReplicatedLog::evict_frames() {
+  const Consensus& consensus = context_.consensus;
+  const LogIndex commit_index = consensus.get_commit_id().index;
+  const LogIndex evictable_index =
+      is_replaying_ ? commit_index : std::min(commit_index, consensus.get_durable_id().index);
+  while (frame_bytes_ > context_.options.frame_cache_bytes &&
+         frames_.front().frame->header.get_last_id().index <= evictable_index) {
+    frame_bytes_ -= estimate_memory_bytes(frames_.front());
+    frames_.pop_front();
+  }
+}
+
+void ReplicatedLog::truncate_log(EntryId checkpoint, const Cause& cause) {
+  context_.consensus.truncate_log(checkpoint, context_.certifier->get_highest_certified_id(), cause);
+  discard_frames_after(checkpoint.index);
+}
+
+void ReplicatedLog::drop_unsigned_tail() {
+  const EntryId checkpoint = context_.consensus.get_last_checkpoint().id;
+  if (context_.consensus.can_truncate_log(checkpoint, context_.certifier->get_highest_certified_id())) {
+    truncate_log(checkpoint, {});
+  }
+}
+
+void ReplicatedLog::discard_frames_after(LogIndex last_index) {
+  if (frames_.empty() || frames_.back().frame->header.first_index <= last_index) return;
+  context_.environment.increment_counter("log_rolled_back");
+  for (; !frames_.empty() && frames_.back().frame->header.first_index > last_index; frames_.pop_back()) {
+    frame_bytes_ -= estimate_memory_bytes(frames_.back());
+  }
+  context_.ledger.roll_back_to(last_index);
+  context_.log_writer->rewrite_log([last_index](LogStore& store) { store.truncate_after(last_index); });
+  context_.frame_sender->end_subscriptions();
+}
+
+void ReplicatedLog::commit_checkpoint(SharedCertificate certificate, ReplicaSet signers, const Cause& cause) {
+  const LogIndex commit_index = certificate->checkpoint.id.index;
+  context_.consensus.advance_commit(certificate->checkpoint, signers, cause);
+  context_.ledger.commit_through(commit_index);
+  const LogFrame& frame = *find_frame(commit_index);
+  committed_proposal_ = {*frame.frame->proposal, frame.election};
+  certificate_ = std::move(certificate);
+  commit_signers_ = signers;
+  if (!is_replaying_) context_.log_writer->write_certificate(certificate_);
+}
+
+}  // namespace lemark

@@ -1,0 +1,160 @@
+#include "replica/submissions.h"
+
+#include <algorithm>
+
+#include "replica/leader_monitor.h"
+#include "replica/leadership.h"
+#include "replica/receipt_lookup.h"
+
+namespace lemark {
+namespace {
+
+void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id) {
+  if (!runs.empty()) {
+    PendingRun& run = runs.back();
+    if (run.first_offset + run.count == offset &&
+        EntryId{run.first_id.term, run.first_id.index + run.count} == id) {
+      ++run.count;
+      return;
+    }
+  }
+  runs.push_back({offset, 1, id});
+}
+
+bool is_receipt_for(const ReceiptRange& receipt, const TransferFields& fields) {
+  return std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).fields == fields;
+}
+
+}  // namespace
+
+void Submissions::redirect_submission(const SubmitCallback& callback) const {
+  const ReplicaId leader = context_.leader_monitor->get_leader();
+  callback(
+      {.error = Error(ErrorCode::not_leader, format_replica_name(context_.get_self()) + " is not the leader"),
+       .leader_hint = leader != no_replica ? leader : context_.leadership->get_successor(),
+       .is_final = true});
+}
+
+void Submissions::track_frame(std::span<const SharedBatch> batches, std::span<SubmitCallback> callbacks,
+                              std::span<const TransferResult> results, LogIndex first_index) {
+  for (size_t offset = 0; offset < batches.size(); ++offset) {
+    const size_t transfer_count = batches[offset]->items.size();
+    track_batch(batches[offset], std::move(callbacks[offset]), results.first(transfer_count), first_index);
+    results = results.subspan(transfer_count);
+  }
+}
+
+void Submissions::track_batch(const SharedBatch& batch, SubmitCallback callback,
+                              std::span<const TransferResult> results, LogIndex& next_index) {
+  const Consensus& consensus = context_.consensus;
+  const auto tracked = std::make_shared<TrackedBatch>(TrackedBatch{std::move(callback)});
+  std::optional<Error>& error = tracked->final_update.error;
+  LogIndex wait_index = 0;
+  for (uint32_t offset = 0; offset < results.size(); ++offset) {
+    const TransferFields& fields = batch->items[offset].fields;
+    switch (results[offset].disposition) {
+      case Disposition::appended:
+        wait_index = std::max(wait_index, next_index);
+        extend_runs(tracked->runs, offset, {consensus.get_term(), next_index++});
+        break;
+      case Disposition::retry: {
+        const auto index = static_cast<LogIndex>(results[offset].result.detail);
+        wait_index = std::max(wait_index, index);
+        extend_runs(tracked->runs, offset, consensus.get_terms().get_entry_id(index));
+        break;
+      }
+      case Disposition::too_old:
+        tracked->batch = batch;
+        tracked->old_offsets.push_back(offset);
+        // `expired` rests on committed time, which only a further entry advances.
+        if (fields.created_at >= context_.ledger.get_committed_retention_horizon()) {
+          wait_index = consensus.get_last_id().index + 1;
+        }
+        break;
+      case Disposition::in_future:
+        if (error) break;
+        error =
+            Error(ErrorCode::unavailable,
+                  fmt::format("created_at of reference {} is ahead of ledger time; check the clock and retry",
+                              fields.reference));
+        break;
+      case Disposition::unauthorized:
+        error =
+            Error(ErrorCode::permission_denied, fmt::format("the key of {} is not active", fields.member));
+        break;
+    }
+  }
+  if (wait_index > consensus.get_commit_id().index && !tracked->runs.empty()) {
+    tracked->callback({.pending = tracked->runs});
+  }
+  waiting_batches_.emplace(wait_index, tracked);
+}
+
+bool Submissions::needs_checkpoint() const {
+  return !waiting_batches_.empty() &&
+         waiting_batches_.rbegin()->first > context_.consensus.get_last_id().index;
+}
+
+void Submissions::make_progress() {
+  // After a loss of leadership the indexes may come to hold other entries. A retry finds the outcome.
+  if (!context_.consensus.is_leader()) {
+    for (const auto& [index, tracked] : std::exchange(waiting_batches_, {}))
+      redirect_submission(tracked->callback);
+  }
+  const LogIndex commit_index = context_.consensus.get_commit_id().index;
+  while (!waiting_batches_.empty() && waiting_batches_.begin()->first <= commit_index) {
+    answer_batch(waiting_batches_.extract(waiting_batches_.begin()).mapped());
+  }
+}
+
+void Submissions::answer_batch(const SharedTrackedBatch& tracked) {
+  tracked->lookup_count = tracked->runs.size() + tracked->old_offsets.size() + 1;
+  for (const PendingRun& run : tracked->runs) {
+    context_.receipt_lookup->read_receipts(
+        run.first_id.index, run.count, [tracked, offset = run.first_offset](Result<ReceiptRange> result) {
+          if (auto* receipts = std::get_if<ReceiptRange>(&result)) {
+            tracked->final_update.receipts.push_back({offset, std::move(*receipts)});
+          } else {
+            tracked->final_update.error = std::get<Error>(result);
+          }
+          finish_lookup(*tracked);
+        });
+  }
+  for (const uint32_t offset : tracked->old_offsets) resolve_old_transfer(tracked, offset);
+  finish_lookup(*tracked);
+}
+
+// A transfer from before the duplicate window gets its receipt from history, or `expired`.
+void Submissions::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset) {
+  const TransferFields& fields = tracked->batch->items[offset].fields;
+  const ReferenceKey key{std::string(fields.member), std::string(fields.reference), fields.created_at};
+  if (fields.created_at >= context_.ledger.get_committed_retention_horizon()) {
+    tracked->final_update.error = Error(
+        ErrorCode::unavailable, fmt::format("committed time has not passed the window of {}", key.reference));
+    return finish_lookup(*tracked);
+  }
+  context_.receipt_lookup->search_history(
+      key, [tracked, offset, &fields](Result<std::vector<ReceiptRange>> result) {
+        SubmitUpdate& update = tracked->final_update;
+        if (auto* receipts = std::get_if<std::vector<ReceiptRange>>(&result)) {
+          const auto receipt = std::ranges::find_if(
+              *receipts, [&](const ReceiptRange& found) { return is_receipt_for(found, fields); });
+          if (receipt == receipts->end()) {
+            update.expired_offsets.push_back(offset);
+          } else {
+            update.receipts.push_back({offset, std::move(*receipt)});
+          }
+        } else {
+          update.error = std::get<Error>(result);
+        }
+        finish_lookup(*tracked);
+      });
+}
+
+void Submissions::finish_lookup(TrackedBatch& tracked) {
+  if (--tracked.lookup_count > 0) return;
+  tracked.final_update.is_final = true;
+  tracked.callback(std::move(tracked.final_update));
+}
+
+}  // namespace lemark

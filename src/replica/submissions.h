@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// Answers the batches that the leader has executed: `pending` at once, and receipts after the commit.
+class Submissions {
+ public:
+  explicit Submissions(ReplicaContext& context) : context_(context) {}
+
+  // Takes over the callbacks of a frame that was just executed from `first_index` on.
+  void track_frame(std::span<const SharedBatch> batches, std::span<SubmitCallback> callbacks,
+                   std::span<const TransferResult> results, LogIndex first_index);
+  // Tells the client to retry on the leader.
+  void redirect_submission(const SubmitCallback& callback) const;
+  // Whether a batch waits for an entry that does not exist yet.
+  bool needs_checkpoint() const;
+
+  void make_progress();
+
+ private:
+  struct TrackedBatch {
+    SubmitCallback callback;
+    std::vector<PendingRun> runs;
+    SharedBatch batch;  // Kept only for the transfers in old_offsets.
+    std::vector<uint32_t> old_offsets;
+    SubmitUpdate final_update;
+    size_t lookup_count = 0;
+  };
+  using SharedTrackedBatch = std::shared_ptr<TrackedBatch>;
+
+  // `next_index` is the index of the batch's first new entry, and is advanced past its last.
+  void track_batch(const SharedBatch& batch, SubmitCallback callback, std::span<const TransferResult> results,
+                   LogIndex& next_index);
+  void answer_batch(const SharedTrackedBatch& tracked);
+  void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);
+  static void finish_lookup(TrackedBatch& tracked);
+
+  ReplicaContext& context_;
+  std::multimap<LogIndex, SharedTrackedBatch> waiting_batches_;  // By the index that must commit.
+};
+
+}  // namespace lemark

@@ -1,0 +1,224 @@
+#pragma once
+
+// Peer messages. A message is a version byte, the sender's trace stamp and a PeerMessage.
+
+#include <variant>
+
+#include "receipt/merkle.h"
+#include "trace/event.h"
+#include "wire/election.h"
+
+namespace lemark {
+
+struct Heartbeat {
+  static constexpr std::string_view name = "heartbeat";
+  ElectionCertificate election;
+  std::optional<CommitCertificate> certificate;
+  LogIndex last_index = 0;
+  ReplicaId relay = no_replica;  // The replica to subscribe to instead of the leader.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.election, self.certificate, self.last_index, self.relay);
+  }
+};
+
+// Nothing in it counts toward a commit. It informs check-quorum, ledger time, relays and handover.
+struct HeartbeatReply {
+  static constexpr std::string_view name = "heartbeat_reply";
+  Term term = 0;
+  Timestamp wall_time = 0;
+  EntryId last_id;
+  LogIndex durable_index = 0;
+  bool is_recovering = false;
+  bool has_disk_space = true;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.term, self.wall_time, self.last_id, self.durable_index, self.is_recovering,
+                    self.has_disk_space);
+  }
+};
+
+// The leader of `term` has stepped down, and `successor` should stand at once.
+struct Handover {
+  static constexpr std::string_view name = "handover";
+  Term term = 0;
+  ReplicaId successor = no_replica;
+
+  static auto tie_fields(auto& self) { return std::tie(self.term, self.successor); }
+};
+
+struct PreVoteRequest {
+  static constexpr std::string_view name = "pre_vote_request";
+  Term term = 0;  // The term in which the sender would stand.
+  EntryId checkpoint;
+
+  static auto tie_fields(auto& self) { return std::tie(self.term, self.checkpoint); }
+};
+
+struct PreVoteReply {
+  static constexpr std::string_view name = "pre_vote_reply";
+  Term requested_term = 0;
+  bool is_granted = false;
+  Term term = 0;
+  EntryId checkpoint;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.requested_term, self.is_granted, self.term, self.checkpoint);
+  }
+};
+
+// Shows one voter that a candidate's checkpoint is genuine and extends everything that the voter
+// may have helped to commit. See replica/vote_evidence.h.
+struct VoteEvidence {
+  std::optional<CommitCertificate> certificate;  // The candidate's latest.
+  std::optional<ElectionCertificate> election;   // Of the checkpoint's term.
+  Signature proposal_signature{};
+  LogIndex anchor_index = 0;
+  MerkleProof consistency_proof;  // From the anchor to the candidate's checkpoint.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.certificate, self.election, self.proposal_signature, self.anchor_index,
+                    self.consistency_proof);
+  }
+};
+
+struct VoteRequest {
+  static constexpr std::string_view name = "vote_request";
+  Ballot ballot;
+  VoteEvidence evidence;
+
+  static auto tie_fields(auto& self) { return std::tie(self.ballot, self.evidence); }
+};
+
+struct VoteReply {
+  static constexpr std::string_view name = "vote_reply";
+  Term term = 0;
+  std::optional<Signature> vote;
+  EntryId checkpoint;  // The voter's last, which the evidence must cover.
+  Timestamp wall_time = 0;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.term, self.vote, self.checkpoint, self.wall_time);
+  }
+};
+
+// Asks for every frame after the last entry that the two logs share.
+struct Subscribe {
+  static constexpr std::string_view name = "subscribe";
+  uint64_t subscription_id = 0;
+  std::vector<EntryId> run_ends;  // TermHistory::list_run_ends from the subscriber's commit index.
+
+  static auto tie_fields(auto& self) { return std::tie(self.subscription_id, self.run_ends); }
+};
+
+// Opens the send window and keeps the subscription alive.
+struct Progress {
+  static constexpr std::string_view name = "progress";
+  uint64_t subscription_id = 0;
+  LogIndex last_index = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.subscription_id, self.last_index); }
+};
+
+struct Unsubscribe {
+  static constexpr std::string_view name = "unsubscribe";
+  uint64_t subscription_id = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.subscription_id); }
+};
+
+// The source cannot continue the subscription.
+struct SubscriptionEnd {
+  static constexpr std::string_view name = "subscription_end";
+  uint64_t subscription_id = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.subscription_id); }
+};
+
+// The subscriber's entries after `common_id` are not in the source's log.
+struct Divergence {
+  static constexpr std::string_view name = "divergence";
+  uint64_t subscription_id = 0;
+  EntryId common_id;
+  EntryId source_checkpoint;
+  std::optional<CommitCertificate> certificate;
+  // From a leader: the entry after common_id in the tree that it was elected with.
+  Digest next_leaf_hash{};
+  MerkleProof inclusion_proof;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.subscription_id, self.common_id, self.source_checkpoint, self.certificate,
+                    self.next_leaf_hash, self.inclusion_proof);
+  }
+};
+
+struct FrameDelivery {
+  static constexpr std::string_view name = "frame";
+  uint64_t subscription_id = 0;
+  SharedBytes tail;  // The encoded frame.
+
+  static auto tie_fields(auto& self) { return std::tie(self.subscription_id, self.tail); }
+};
+
+struct CoSignature {
+  static constexpr std::string_view name = "cosignature";
+  EntryId checkpoint;
+  Signature signature{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.checkpoint, self.signature); }
+};
+
+struct CertificateNotice {
+  static constexpr std::string_view name = "certificate";
+  CommitCertificate certificate;
+
+  static auto tie_fields(auto& self) { return std::tie(self.certificate); }
+};
+
+struct BarrierRequest {
+  static constexpr std::string_view name = "barrier_request";
+  uint64_t nonce = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.nonce); }
+};
+
+struct BarrierReply {
+  static constexpr std::string_view name = "barrier_reply";
+  uint64_t nonce = 0;
+  EntryId highest_signed;
+
+  static auto tie_fields(auto& self) { return std::tie(self.nonce, self.highest_signed); }
+};
+
+// Asks the leader to append the nonce of a replica that lost its signer state.
+struct NonceRequest {
+  static constexpr std::string_view name = "nonce_request";
+  uint64_t nonce = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.nonce); }
+};
+
+// The position of an alternative is its type tag on the wire, so new ones go last.
+using PeerMessage =
+    std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
+                 Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
+                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest>;
+
+struct Envelope {
+  Stamp stamp;
+  PeerMessage message;
+
+  static auto tie_fields(auto& self) { return std::tie(self.stamp, self.message); }
+};
+
+// The encoding is `head` followed by `tail`. A message's last field is not copied if it is named tail.
+struct EncodedEnvelope {
+  Bytes head;
+  SharedBytes tail;
+};
+
+EncodedEnvelope encode_envelope(Envelope envelope);
+// Throws Error(invalid_argument).
+Envelope decode_envelope(const SharedBytes& encoded);
+
+}  // namespace lemark
