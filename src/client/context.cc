@@ -3,6 +3,7 @@
 #include "client/certificate_cache.h"
 #include "client/event_loop.h"
 #include "client/replica_tracker.h"
+#include "common/atomic.h"
 #include "rpc/credentials.h"
 
 namespace lemark {
@@ -43,10 +44,7 @@ std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange
       history, &history->get_certifying_configuration(range.certificate->checkpoint));
   range.certificate = certificates_->verify_certificate(*configuration, range.certificate);
   verify_receipt_range(range);
-  const LogIndex index = range.certificate->checkpoint.id.index;
-  LogIndex known_index = commit_index_;
-  while (known_index < index && !commit_index_.compare_exchange_weak(known_index, index)) {
-  }
+  store_max(commit_index_, range.certificate->checkpoint.id.index);
   return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});
 }
 

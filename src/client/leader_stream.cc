@@ -25,6 +25,9 @@ void LeaderStream::maintain_stream(TimePoint now) {
   if (stream_ && unanswered_count_ > 0) check_silence(now);
   if (is_searching_) connections_.poll_replicas(now);
   if (stream_) return;
+  if (const Term term = tracker_.get_majority_term(); std::exchange(failure_term_, term) != term) {
+    failed_replicas_ = 0;
+  }
   const ReplicaId leader = tracker_.get_leader();
   const bool is_new_leader = leader != no_replica && !contains_replica(failed_replicas_, leader);
   if (is_new_leader || now >= reconnect_time_) {

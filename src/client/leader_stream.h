@@ -48,6 +48,7 @@ class LeaderStream {
   bool is_searching_ = false;
   // Since the last successful update. A stream to one of these waits for reconnect_time_.
   ReplicaSet failed_replicas_ = 0;
+  Term failure_term_ = 0;  // An election clears failed_replicas_.
   TimePoint reconnect_time_;
   Backoff reconnect_backoff_;
   std::string failure_message_;

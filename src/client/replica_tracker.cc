@@ -36,6 +36,11 @@ ReplicaId ReplicaTracker::get_leader() const {
   return leader_;
 }
 
+Term ReplicaTracker::get_majority_term() const {
+  const std::lock_guard lock(mutex_);
+  return majority_term_;
+}
+
 void ReplicaTracker::record_leader(ReplicaId replica) {
   const std::lock_guard lock(mutex_);
   if (leader_ == no_replica) leader_ = replica;

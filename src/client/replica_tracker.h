@@ -21,6 +21,8 @@ class ReplicaTracker {
 
   // The presumed leader, or no_replica.
   ReplicaId get_leader() const;
+  // The term of the last leader that a majority named.
+  Term get_majority_term() const;
   // `replica` answered a probe as the leader.
   void record_leader(ReplicaId replica);
   // `replica` refused a write, and named `leader_hint`, which may be no_replica.
@@ -55,7 +57,7 @@ class ReplicaTracker {
   ReplicaSet voters_;
   std::array<ReplicaState, max_replica_count> replicas_;
   ReplicaId leader_ = no_replica;
-  Term majority_term_ = 0;  // Of the last leader that a majority named.
+  Term majority_term_ = 0;
   TimePoint search_start_time_;
   TimePoint last_poll_time_;
   ReplicaId last_selected_ = 0;

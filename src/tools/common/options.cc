@@ -27,10 +27,14 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
   return config;
 }
 
+std::filesystem::path get_key_path(const ConnectionOptions& options, std::string_view party) {
+  return options.directory / "keys" / fmt::format("{}.pem", party);
+}
+
 }  // namespace
 
-Duration ConnectionOptions::get_timeout() const {
-  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(timeout_seconds));
+Duration to_duration(double seconds) {
+  return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 
 void add_connection_options(CLI::App& command, ConnectionOptions& options) {
@@ -75,6 +79,10 @@ ConfigurationHistory load_history(const ConnectionOptions& options) {
       get_history_path(options));
 }
 
+bool has_identity(const ConnectionOptions& options, std::string_view party) {
+  return std::filesystem::exists(get_key_path(options, party));
+}
+
 Identity load_identity(const ConnectionOptions& options, std::string_view default_party) {
   if (!options.config_path.empty()) {
     const ClientConfig config = load_client_config(options.config_path);
@@ -82,8 +90,8 @@ Identity load_identity(const ConnectionOptions& options, std::string_view defaul
   }
   const std::string party(options.party.empty() ? default_party : options.party);
   validate_party_name("party", party);
-  const auto key_path = options.directory / "keys" / (party + ".pem");
-  if (!std::filesystem::exists(key_path)) {
+  const auto key_path = get_key_path(options, party);
+  if (!has_identity(options, party)) {
     throw_error(ErrorCode::not_found, "no key for '{}': {} does not exist", party, key_path.string());
   }
   return {party, load_signing_key(key_path)};

@@ -12,6 +12,8 @@
 
 namespace lemark {
 
+Duration to_duration(double seconds);
+
 // Where a command finds the ledger and its own key.
 struct ConnectionOptions {
   std::filesystem::path directory;    // Holds genesis.toml and keys/<party>.pem.
@@ -19,7 +21,7 @@ struct ConnectionOptions {
   std::string party;                  // Overrides the party that the command would act as.
   double timeout_seconds = 30;
 
-  Duration get_timeout() const;
+  Duration get_timeout() const { return to_duration(timeout_seconds); }
 };
 
 struct Identity {
@@ -38,6 +40,8 @@ CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::s
 // The config file's `history`, or else history.txt beside the genesis file. The file need not exist.
 std::filesystem::path get_history_path(const ConnectionOptions& options);
 ConfigurationHistory load_history(const ConnectionOptions& options);
+// Whether the directory of --directory holds the key of `party`.
+bool has_identity(const ConnectionOptions& options, std::string_view party);
 // With --directory, loads the key of `default_party`. With --config, loads the identity that it names.
 Identity load_identity(const ConnectionOptions& options, std::string_view default_party);
 

@@ -1,0 +1,216 @@
+#include "unit/client/mock_cluster.h"
+
+#include <thread>
+
+#include "rpc/conversions.h"
+#include "testing/test_genesis.h"
+#include "transport/socket_address.h"
+
+namespace lemark {
+namespace {
+
+constexpr Term mock_term = 1;
+constexpr Duration poll_interval = std::chrono::milliseconds(1);
+
+}  // namespace
+
+class MockCluster::Service final : public v1::Ledger::Service {
+ public:
+  Service(MockCluster& cluster, const ReplicaRecord& record)
+      : cluster_(cluster),
+        id_(record.id),
+        credentials_(
+            std::make_shared<ReloadableServerCredentials>(issue_server_identity(make_replica_key(id_)))) {
+    grpc::ServerBuilder builder;
+    add_tls_port(builder, record.client_address, credentials_);
+    server_ = builder.RegisterService(this).BuildAndStart();
+    LEMARK_CHECK(server_ != nullptr, "cannot listen on {}", record.client_address);
+  }
+  ~Service() override { stop_server(); }
+
+  void stop_server() { server_->Shutdown(std::chrono::system_clock::now()); }
+
+  grpc::Status Submit(grpc::ServerContext* /*context*/,
+                      grpc::ServerReaderWriter<v1::SubmitResponse, v1::SubmitRequest>* stream) override {
+    for (v1::SubmitRequest request; stream->Read(&request);) {
+      if (const auto response = answer_submission(request)) stream->Write(*response);
+    }
+    return grpc::Status::OK;
+  }
+
+  grpc::Status GetBalance(grpc::ServerContext* context, const v1::GetBalanceRequest* request,
+                          v1::GetBalanceResponse* response) override {
+    const auto lock = wait_while_silent(*context);
+    log.min_commit_indexes.push_back(request->min_commit_index());
+    const auto account = cluster_.ledger_->find_committed_account(request->account(), request->currency());
+    if (!account) return to_grpc_status(Error(ErrorCode::not_found, "no such account"));
+    *response = to_proto(BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence,
+                                       get_commit_index()});
+    if (behavior.edit_balance_response) behavior.edit_balance_response(*response);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status GetStatus(grpc::ServerContext* context, const v1::GetStatusRequest* request,
+                         v1::GetStatusResponse* response) override {
+    const auto lock = wait_while_silent(*context);
+    log.min_commit_indexes.push_back(request->min_commit_index());
+    *response = to_proto(answer_status(from_proto(*request)));
+    if (behavior.edit_status_response) behavior.edit_status_response(*response);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status GetReplicaStatus(grpc::ServerContext* context, const v1::GetReplicaStatusRequest* /*request*/,
+                                v1::GetReplicaStatusResponse* response) override {
+    const auto lock = wait_while_silent(*context);
+    *response = to_proto(ReplicaStatus{
+        .id = id_, .term = mock_term, .leader = behavior.reported_leader.value_or(cluster_.leader_)});
+    return grpc::Status::OK;
+  }
+
+  MockBehavior behavior;
+  MockLog log;
+
+ private:
+  LogIndex get_commit_index() const { return cluster_.leaves_.size() - 1; }
+
+  std::unique_lock<std::mutex> wait_while_silent(const grpc::ServerContext& context) {
+    for (;; std::this_thread::sleep_for(poll_interval)) {
+      const bool is_cancelled = context.IsCancelled();
+      std::unique_lock lock(cluster_.mutex_);
+      if (!behavior.is_silent || is_cancelled) return lock;
+    }
+  }
+
+  std::optional<v1::SubmitResponse> answer_submission(const v1::SubmitRequest& request) {
+    const std::lock_guard lock(cluster_.mutex_);
+    const SharedBatch batch = request.batch().empty() ? nullptr : parse_batch(SharedBytes(request.batch()));
+    if (batch) log.batches.push_back(batch);
+    if (behavior.is_silent) return std::nullopt;
+    SubmitUpdate update;
+    if (cluster_.leader_ != id_) {
+      update = {.error = Error(ErrorCode::not_leader, "not the leader"), .leader_hint = cluster_.leader_};
+    } else if (batch) {
+      if (behavior.refuse_batch) update.error = behavior.refuse_batch();
+      if (!update.error) update = cluster_.execute_batch(batch);
+    }
+    update.is_final = true;
+    v1::SubmitResponse response = to_proto(update);
+    response.set_request_id(request.request_id());
+    if (batch && behavior.edit_submit_response) behavior.edit_submit_response(response);
+    return response;
+  }
+
+  StatusAnswer answer_status(const StatusQuery& query) const {
+    StatusAnswer answer{.commit_index = get_commit_index()};
+    std::optional<LogIndex> index;
+    if (const auto* key = std::get_if<ReferenceKey>(&query.key)) {
+      index = cluster_.ledger_->find_reference(key->member, key->reference);
+      if (key->created_at && *key->created_at < cluster_.ledger_->get_committed_retention_horizon()) {
+        answer.status = TransferStatus::expired;
+      }
+    } else if (const auto id = std::get<EntryId>(query.key); id.index <= get_commit_index()) {
+      answer.status = TransferStatus::invalid;
+      if (id.term == mock_term) index = id.index;
+    }
+    if (index) {
+      answer.status = TransferStatus::committed;
+      answer.id = {mock_term, *index};
+      if (query.include_receipt) answer.receipt = cluster_.build_receipt(*index);
+    }
+    return answer;
+  }
+
+  MockCluster& cluster_;
+  const ReplicaId id_;
+  std::shared_ptr<ReloadableServerCredentials> credentials_;
+  std::unique_ptr<grpc::Server> server_;
+};
+
+MockCluster::MockCluster(size_t replica_count) : genesis_(make_test_genesis(replica_count, 2)) {
+  const std::vector<uint16_t> ports = find_free_ports(replica_count);
+  for (ReplicaRecord& replica : genesis_.replicas) {
+    replica.client_address = fmt::format("127.0.0.1:{}", ports[replica.id]);
+  }
+  ledger_ = std::make_unique<Ledger>(genesis_, 1);
+  for (const ReplicaRecord& replica : genesis_.replicas)
+    services_.push_back(std::make_unique<Service>(*this, replica));
+  context_ = std::make_shared<ClientContext>(ConfigurationHistory(genesis_), 2);
+}
+
+MockCluster::~MockCluster() = default;
+
+std::unique_ptr<Client> MockCluster::create_client(ClientOptions options, const std::string& member) {
+  return std::make_unique<Client>(context_, member, make_test_key(member), std::move(options));
+}
+
+void MockCluster::set_leader(ReplicaId leader) {
+  const std::lock_guard lock(mutex_);
+  leader_ = leader;
+}
+
+void MockCluster::set_behavior(ReplicaId replica, MockBehavior behavior) {
+  const std::lock_guard lock(mutex_);
+  services_[replica]->behavior = std::move(behavior);
+}
+
+void MockCluster::stop_replica(ReplicaId replica) { services_[replica]->stop_server(); }
+
+MockLog MockCluster::get_log(ReplicaId replica) {
+  const std::lock_guard lock(mutex_);
+  return services_[replica]->log;
+}
+
+void MockCluster::wait_for_batches(ReplicaId replica, size_t batch_count) {
+  while (get_log(replica).batches.size() < batch_count) std::this_thread::sleep_for(poll_interval);
+}
+
+SubmitUpdate MockCluster::execute_batch(const SharedBatch& batch) {
+  verify_batch_signature(genesis_.origin, *batch);
+  const FrameOutput output =
+      ledger_->execute_frame({.term = mock_term,
+                              .ledger_time = std::max(get_current_timestamp(), ledger_->get_time()),
+                              .batches = {&batch, 1},
+                              .ends_with_checkpoint = true});
+  for (size_t offset = 0; offset < output.leaves.size(); ++offset)
+    leaves_.push_back(to_bytes(output.leaves.get_leaf(offset)));
+  const Checkpoint checkpoint{{mock_term, leaves_.size() - 1},
+                              compute_root(ledger_->get_tree().get_node_reader(), leaves_.size())};
+  ledger_->commit_through(checkpoint.id.index);
+  certificate_ =
+      std::make_shared<CommitCertificate>(make_test_certificate(checkpoint, genesis_.get_voters()));
+
+  SubmitUpdate update;
+  LogIndex next_index = output.first_index;
+  for (uint32_t offset = 0; offset < output.results.size(); ++offset) {
+    const auto& [disposition, result] = output.results[offset];
+    if (disposition == Disposition::appended) {
+      update.pending.push_back({offset, 1, {mock_term, next_index}});
+      update.receipts.push_back({offset, build_receipt(next_index++)});
+    } else if (disposition == Disposition::retry) {
+      update.receipts.push_back({offset, build_receipt(result.detail)});
+    } else if (disposition == Disposition::too_old) {
+      update.expired_offsets.push_back(offset);
+    } else {
+      update.error = Error(ErrorCode::unavailable, "created_at is in the future");
+    }
+  }
+  return update;
+}
+
+ReceiptRange MockCluster::build_receipt(LogIndex index) const {
+  ReceiptRange range{.first_index = index, .certificate = certificate_};
+  range.leaves.append_encoded(leaves_[index]);
+  range.range_proof = build_range_proof(ledger_->get_tree().get_node_reader(), index, 1, leaves_.size());
+  return range;
+}
+
+TransferRequest make_transfer(std::string reference) {
+  return {.reference = std::move(reference),
+          .created_at = get_current_timestamp(),
+          .debtor_account = "bank01",
+          .creditor_account = "bank02",
+          .amount_minor = 100,
+          .currency = "EUR"};
+}
+
+}  // namespace lemark

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <mutex>
+
+#include "client/client.h"
+#include "ledger/ledger.h"
+#include "lemark/v1/ledger.grpc.pb.h"
+#include "rpc/credentials.h"
+
+namespace lemark {
+
+// How one mock replica deviates from a correct one. The hooks run under the cluster's lock.
+struct MockBehavior {
+  bool is_silent = false;  // Reads requests and answers none.
+  std::optional<ReplicaId> reported_leader;
+  // Returns the error with which the batch is refused, if any.
+  std::function<std::optional<Error>()> refuse_batch;
+  std::function<void(v1::SubmitResponse&)> edit_submit_response;
+  std::function<void(v1::GetBalanceResponse&)> edit_balance_response;
+  std::function<void(v1::GetStatusResponse&)> edit_status_response;
+};
+
+struct MockLog {
+  std::vector<SharedBatch> batches;          // Every batch received, answered or not.
+  std::vector<LogIndex> min_commit_indexes;  // One per read.
+};
+
+// gRPC replicas on loopback that share one ledger and commit each batch at once. r0 leads at first.
+class MockCluster {
+ public:
+  explicit MockCluster(size_t replica_count = 3);
+  ~MockCluster();
+
+  std::unique_ptr<Client> create_client(ClientOptions options = {}, const std::string& member = "bank01");
+  const Configuration& get_genesis() const { return genesis_; }
+  void set_leader(ReplicaId leader);
+  void set_behavior(ReplicaId replica, MockBehavior behavior);
+  void stop_replica(ReplicaId replica);
+  MockLog get_log(ReplicaId replica);
+  // Blocks until `replica` has received `batch_count` batches.
+  void wait_for_batches(ReplicaId replica, size_t batch_count);
+
+ private:
+  class Service;
+
+  SubmitUpdate execute_batch(const SharedBatch& batch);
+  ReceiptRange build_receipt(LogIndex index) const;
+
+  Configuration genesis_;
+  std::mutex mutex_;
+  std::unique_ptr<Ledger> ledger_;
+  std::vector<Bytes> leaves_ = {{}};
+  std::shared_ptr<const CommitCertificate> certificate_;
+  ReplicaId leader_ = 0;
+  std::vector<std::unique_ptr<Service>> services_;
+  std::shared_ptr<ClientContext> context_;
+};
+
+// A transfer of one euro from bank01 to bank02, created now.
+TransferRequest make_transfer(std::string reference);
+
+}  // namespace lemark

@@ -1,0 +1,89 @@
+#include "testing/error_matchers.h"
+#include "unit/client/mock_cluster.h"
+
+namespace lemark {
+namespace {
+
+constexpr ReplicaId replica_count = 3;
+
+class ReadTest : public testing::Test {
+ protected:
+  // The rotation takes a read to each replica in turn.
+  void expect_every_balance_read_correct() {
+    for (int count = 0; count < 2 * replica_count; ++count) {
+      EXPECT_EQ(client_->get_balance({"bank01", "EUR"}).balance_minor, -100);
+    }
+  }
+
+  MockCluster cluster_{replica_count};
+  std::unique_ptr<Client> client_ = cluster_.create_client();
+  const TransferRequest transfer_ = make_transfer("a");
+  const EntryId id_ = client_->submit_transfer(transfer_).id.value();
+};
+
+TEST_F(ReadTest, ReadsCarryTheReceiptedIndexAndReachEveryReplica) {
+  for (ReplicaId replica = 0; replica < replica_count; ++replica) {
+    while (cluster_.get_log(replica).min_commit_indexes.empty()) expect_every_balance_read_correct();
+    EXPECT_THAT(cluster_.get_log(replica).min_commit_indexes, testing::Each(testing::Ge(id_.index)));
+  }
+}
+
+TEST_F(ReadTest, ReadFailsOverFromSilentAndStoppedReplicas) {
+  cluster_.set_behavior(0, {.is_silent = true});
+  cluster_.stop_replica(1);
+  expect_every_balance_read_correct();
+}
+
+TEST_F(ReadTest, StaleAnswerIsRejected) {
+  cluster_.set_behavior(
+      1, {.edit_balance_response = [](v1::GetBalanceResponse& response) { response.Clear(); }});
+  expect_every_balance_read_correct();
+}
+
+TEST_F(ReadTest, SelectedReplicaIsTheOnlyOneAsked) {
+  cluster_.stop_replica(1);
+  const auto client = cluster_.create_client({.timeout = std::chrono::milliseconds(100)});
+  EXPECT_ERROR(client->get_balance({"bank01", "EUR"}, 1), unavailable, "last failure: r1");
+  EXPECT_ERROR(client->get_balance({"bank01", "EUR"}, 9), invalid_argument, "no replica r9");
+  EXPECT_ERROR(client_->get_balance({"bank01/none", "EUR"}, 2), not_found, "r2: no such account");
+  EXPECT_THAT(cluster_.get_log(0).min_commit_indexes, testing::IsEmpty());
+}
+
+TEST_F(ReadTest, InvalidAndExpiredNeedASecondReplica) {
+  const auto claim_status = [&](v1::GetStatusResponse::Status status) {
+    cluster_.set_behavior(
+        1, {.edit_status_response = [status](auto& response) { response.set_status(status); }});
+  };
+  claim_status(v1::GetStatusResponse::INVALID);
+  EXPECT_EQ(client_->get_status({.key = id_}, 1).status, TransferStatus::committed);
+  EXPECT_EQ(client_->get_status({.key = EntryId{7, id_.index}}, 1).status, TransferStatus::invalid);
+  claim_status(v1::GetStatusResponse::EXPIRED);
+  EXPECT_EQ(client_->get_status({.key = ReferenceKey{"bank01", "a"}}, 1).status, TransferStatus::committed);
+  EXPECT_EQ(client_->get_status({.key = ReferenceKey{"bank01", "b", 1}}, 1).status, TransferStatus::expired);
+}
+
+TEST_F(ReadTest, ReceiptOfAnotherTransferIsRejected) {
+  v1::GetStatusResponse other_response;
+  cluster_.set_behavior(1, {.edit_status_response = [&](auto& response) { other_response = response; }});
+  client_->get_status({.key = id_, .include_receipt = true}, 1);
+  cluster_.set_behavior(1, {.edit_status_response = [&](auto& response) { response = other_response; }});
+  for (int count = 0; count < 2 * replica_count; ++count) {
+    EXPECT_EQ(client_->get_status({.key = ReferenceKey{"bank01", "b"}, .include_receipt = true}).status,
+              TransferStatus::unknown);
+  }
+}
+
+TEST_F(ReadTest, CreatedAtOfAPendingTransferIsReusedOnceItCommits) {
+  int pending_answer_count = 3;
+  for (ReplicaId replica = 0; replica < replica_count; ++replica) {
+    cluster_.set_behavior(replica, {.edit_status_response = [&](v1::GetStatusResponse& response) {
+                            if (pending_answer_count-- > 0)
+                              response.set_status(v1::GetStatusResponse::PENDING);
+                          }});
+  }
+  EXPECT_EQ(client_->resolve_created_at("a"), transfer_.created_at);
+  EXPECT_GT(client_->resolve_created_at("new"), transfer_.created_at);
+}
+
+}  // namespace
+}  // namespace lemark

@@ -1,0 +1,221 @@
+#include <future>
+
+#include "testing/error_matchers.h"
+#include "unit/client/mock_cluster.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::future<Result<TransferAnswer>> start_transfer(Client& client, TransferRequest transfer) {
+  auto promise = std::make_shared<std::promise<Result<TransferAnswer>>>();
+  client.submit_transfer_async(std::move(transfer), [promise](Result<TransferAnswer> result) {
+    promise->set_value(std::move(result));
+  });
+  return promise->get_future();
+}
+
+Outcome get_outcome(const Result<TransferAnswer>& result) {
+  return std::get<TransferAnswer>(result).receipt.value().get_transfer().result.outcome;
+}
+
+std::vector<TransferRequest> make_transfers(size_t count, size_t payload_bytes) {
+  std::vector<TransferRequest> transfers;
+  while (transfers.size() < count) {
+    transfers.push_back(make_transfer(std::to_string(transfers.size())));
+    transfers.back().payload.assign(payload_bytes, 'x');
+  }
+  return transfers;
+}
+
+class SubmitTest : public testing::Test {
+ protected:
+  int64_t get_debtor_balance() { return client_->get_balance({"bank01", "EUR"}).balance_minor; }
+
+  MockCluster cluster_;
+  std::unique_ptr<Client> client_ = cluster_.create_client();
+};
+
+TEST_F(SubmitTest, ReceiptExpandsToAFileThatVerifiesOffline) {
+  cluster_.set_leader(2);
+  const TransferAnswer answer = client_->submit_transfer(make_transfer("a"));
+  const VerifiedReceipt receipt =
+      verify_receipt(ConfigurationHistory(cluster_.get_genesis()), answer.receipt.value().format_text());
+  EXPECT_EQ(parse_leaf(receipt.leaf).id, answer.id);
+  EXPECT_EQ(get_outcome(answer), Outcome::settled);
+  EXPECT_THAT(cluster_.get_log(0).batches, testing::IsEmpty());
+  EXPECT_THAT(cluster_.get_log(1).batches, testing::IsEmpty());
+}
+
+TEST_F(SubmitTest, BulkSubmissionKeepsOrderAndRespectsEveryLimit) {
+  const auto client = cluster_.create_client({.max_batch_size = 50, .max_queue_bytes = size_t{16} << 20});
+  const auto results = client->submit_transfers(make_transfers(400, max_payload_bytes));
+  for (size_t index = 0; index < results.size(); ++index) {
+    EXPECT_EQ(std::get<TransferAnswer>(results[index]).receipt->get_transfer().result.debtor_sequence,
+              index + 1);
+  }
+  for (const SharedBatch& batch : cluster_.get_log(0).batches)
+    EXPECT_LE(batch->encoded.size(), max_batch_bytes);
+}
+
+TEST_F(SubmitTest, TransfersThatWaitShareOneSignature) {
+  cluster_.set_leader(no_replica);
+  std::vector<std::future<Result<TransferAnswer>>> futures;
+  for (TransferRequest& transfer : make_transfers(100, 0))
+    futures.push_back(start_transfer(*client_, transfer));
+  cluster_.set_leader(1);
+  for (auto& future : futures) EXPECT_EQ(get_outcome(future.get()), Outcome::settled);
+  EXPECT_EQ(cluster_.get_log(1).batches.front()->items.size(), 100);
+}
+
+TEST_F(SubmitTest, SilentLeaderIsReplacedAndGetsNoRetries) {
+  client_->submit_transfer(make_transfer("a"));
+  const size_t batch_count = cluster_.get_log(0).batches.size();
+  cluster_.set_behavior(0, {.is_silent = true});
+  auto future = start_transfer(*client_, make_transfer("b"));
+  cluster_.wait_for_batches(0, batch_count + 1);
+  cluster_.set_leader(1);
+  EXPECT_EQ(get_outcome(future.get()), Outcome::settled);
+  ASSERT_EQ(cluster_.get_log(0).batches.size(), batch_count + 1);
+  EXPECT_EQ(cluster_.get_log(0).batches.back()->root, cluster_.get_log(1).batches.front()->root);
+}
+
+TEST_F(SubmitTest, StoppedLeaderIsReplaced) {
+  client_->submit_transfer(make_transfer("a"));
+  cluster_.stop_replica(0);
+  auto future = start_transfer(*client_, make_transfer("b"));
+  cluster_.set_leader(2);
+  EXPECT_EQ(get_outcome(future.get()), Outcome::settled);
+  EXPECT_EQ(get_debtor_balance(), -200);
+}
+
+TEST_F(SubmitTest, LostAnswerIsRetriedAndPaysOnce) {
+  cluster_.set_behavior(0, {.edit_submit_response = [is_first = true](v1::SubmitResponse& response) mutable {
+                          if (!std::exchange(is_first, false)) return;
+                          response.clear_receipts();
+                          response.mutable_error()->set_code(v1::SubmitError::NOT_LEADER);
+                        }});
+  EXPECT_EQ(get_outcome(client_->submit_transfer(make_transfer("a"))), Outcome::settled);
+  EXPECT_GE(cluster_.get_log(0).batches.size(), 2);
+  EXPECT_EQ(get_debtor_balance(), -100);
+}
+
+TEST_F(SubmitTest, OverloadIsRetriedAndPermanentErrorIsNot) {
+  cluster_.set_behavior(0, {.refuse_batch = [count = 0]() mutable -> std::optional<Error> {
+                          return ++count <= 2 ? Error(ErrorCode::overloaded, "busy")
+                                              : Error(ErrorCode::permission_denied, "suspended");
+                        }});
+  EXPECT_ERROR(client_->submit_transfer(make_transfer("a")), permission_denied, "r0: suspended");
+  EXPECT_EQ(cluster_.get_log(0).batches.size(), 3);
+}
+
+TEST_F(SubmitTest, OnlyUnresolvedTransfersAreRetried) {
+  cluster_.set_leader(no_replica);
+  TransferRequest future_transfer = make_transfer("future");
+  future_transfer.created_at += Duration(1h).count();
+  auto unresolved = start_transfer(*client_, future_transfer);
+  auto resolved = start_transfer(*client_, make_transfer("now"));
+  cluster_.set_leader(0);
+  EXPECT_EQ(get_outcome(resolved.get()), Outcome::settled);
+  cluster_.wait_for_batches(0, 2);
+  const SharedBatch retry = cluster_.get_log(0).batches[1];
+  ASSERT_EQ(retry->items.size(), 1);
+  EXPECT_EQ(retry->items[0].fields.created_at, future_transfer.created_at);
+  client_.reset();
+  EXPECT_STREQ(std::get<Error>(unresolved.get()).what(), "the client was closed");
+}
+
+TEST_F(SubmitTest, FullQueueRefusesAtOnceAndTimeoutFreesIt) {
+  cluster_.set_leader(no_replica);
+  const auto client = cluster_.create_client({.timeout = 500ms, .max_queue_bytes = 1});
+  auto first = start_transfer(*client, make_transfer("a"));
+  EXPECT_ERROR(client->submit_transfer(make_transfer("b")), overloaded, "the limit is 1");
+  EXPECT_THAT(std::get<Error>(first.get()).what(), testing::HasSubstr("timed out after 0.5 s"));
+  EXPECT_ERROR(client->submit_transfer(make_transfer("b")), unavailable, "timed out");
+}
+
+TEST_F(SubmitTest, MalformedTransferIsNotSent) {
+  EXPECT_ERROR(client_->submit_transfer(make_transfer("")), invalid_argument, "reference");
+}
+
+TEST_F(SubmitTest, PendingIdIsReported) {
+  std::optional<EntryId> pending_id;
+  const auto client =
+      cluster_.create_client({.on_pending = [&](std::string_view, EntryId id) { pending_id = id; }});
+  const TransferAnswer answer = client->submit_transfer(make_transfer("a"));
+  EXPECT_EQ(answer.id.value(), pending_id);
+}
+
+TEST_F(SubmitTest, ExpiryIsConfirmedByAnotherReplica) {
+  TransferRequest transfer = make_transfer("old");
+  transfer.created_at = 1;
+  EXPECT_EQ(client_->submit_transfer(transfer).status, TransferStatus::expired);
+  EXPECT_THAT(cluster_.get_log(0).min_commit_indexes, testing::IsEmpty());
+  EXPECT_GE(cluster_.get_log(1).min_commit_indexes.size() + cluster_.get_log(2).min_commit_indexes.size(), 1);
+}
+
+TEST_F(SubmitTest, FalseExpiryYieldsTheReceipt) {
+  cluster_.set_behavior(0, {.edit_submit_response = [](v1::SubmitResponse& response) {
+                          response.clear_receipts();
+                          response.add_expired_offsets(0);
+                        }});
+  EXPECT_EQ(get_outcome(client_->submit_transfer(make_transfer("a"))), Outcome::settled);
+}
+
+// The leader falsifies its answer to the second transfer. `previous` is its answer to the first.
+struct Forgery {
+  const char* name;
+  void (*edit_run)(v1::SubmitResponse::ReceiptRun& run, const v1::ReceiptRange& previous);
+};
+
+class ForgeryTest : public SubmitTest, public testing::WithParamInterface<Forgery> {};
+
+TEST_P(ForgeryTest, ClientAcceptsOnlyTheHonestLeadersReceipt) {
+  v1::ReceiptRange previous;
+  cluster_.set_behavior(0, {.edit_submit_response = [&](v1::SubmitResponse& response) {
+                          previous = response.receipts(0).receipts();
+                        }});
+  client_->submit_transfer(make_transfer("a"));
+  cluster_.set_behavior(0, {.edit_submit_response = [&](v1::SubmitResponse& response) {
+                          if (!response.has_error())
+                            GetParam().edit_run(*response.mutable_receipts(0), previous);
+                        }});
+  const size_t batch_count = cluster_.get_log(0).batches.size();
+  auto future = start_transfer(*client_, make_transfer("b"));
+  cluster_.wait_for_batches(0, batch_count + 2);
+  EXPECT_EQ(future.wait_for(0s), std::future_status::timeout);
+  cluster_.set_leader(1);
+  const Receipt receipt = std::get<TransferAnswer>(future.get()).receipt.value();
+  EXPECT_EQ(receipt.get_transfer().fields.reference, "b");
+  EXPECT_NO_THROW(verify_receipt(ConfigurationHistory(cluster_.get_genesis()), receipt.format_text()));
+  EXPECT_EQ(get_debtor_balance(), -200);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Forgeries, ForgeryTest,
+    testing::Values(
+        Forgery{"OtherTransfer", [](auto& run, const auto& previous) { *run.mutable_receipts() = previous; }},
+        Forgery{"EditedLeaf",
+                [](auto& run, const auto&) { run.mutable_receipts()->mutable_leaves(0)->back() ^= 1; }},
+        Forgery{"EditedProof",
+                [](auto& run, const auto&) { run.mutable_receipts()->mutable_range_proof()->front() ^= 1; }},
+        Forgery{"OffsetOutOfRange", [](auto& run, const auto&) { run.set_first_offset(UINT32_MAX); }},
+        Forgery{"NoLeaves", [](auto& run, const auto&) { run.mutable_receipts()->clear_leaves(); }},
+        Forgery{"MinorityCertificate",
+                [](auto& run, const auto&) {
+                  run.mutable_receipts()->mutable_certificate()->mutable_signatures()->DeleteSubrange(0, 2);
+                }},
+        Forgery{"OtherCheckpointsSignatures",
+                [](auto& run, const auto& previous) {
+                  *run.mutable_receipts()->mutable_certificate()->mutable_signatures() =
+                      previous.certificate().signatures();
+                }},
+        Forgery{"UnknownConfiguration",
+                [](auto& run, const auto&) {
+                  run.mutable_receipts()->mutable_certificate()->set_configuration_number(9);
+                }}),
+    [](const auto& parameter) { return parameter.param.name; });
+
+}  // namespace
+}  // namespace lemark
