@@ -39,10 +39,7 @@ void commit_first_frame(LedgerState& state) {
 
 Ledger::Ledger(const Configuration& genesis, uint64_t hash_seed)
     : state_(std::make_unique<LedgerState>(hash_seed)) {
-  const Digest digest = compute_configuration_digest(genesis);
-  Bytes leaf;
-  append_leaf({.kind = EntryKind::genesis, .body = ByteView(digest)}, leaf);
-  state_->tree.append_leaf_hash(hash_leaf(leaf));
+  state_->tree.append_leaf_hash(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis))));
   apply_configuration_to_accounts(genesis, state_->accounts);
   state_->committed.configuration_state = make_configuration_state(ConfigurationHistory(genesis));
   state_->committed.account_count = state_->accounts.get_account_count();

@@ -77,6 +77,12 @@ Leaf parse_leaf(ByteView encoded) {
   return leaf;
 }
 
+Bytes encode_genesis_leaf(const Digest& genesis_digest) {
+  Bytes leaf;
+  append_leaf({.kind = EntryKind::genesis, .body = ByteView(genesis_digest)}, leaf);
+  return leaf;
+}
+
 std::string format_transaction_id(EntryId id) { return fmt::format("{}.{}", id.term, id.index); }
 
 EntryId parse_transaction_id(std::string_view text) {

@@ -73,6 +73,9 @@ void append_leaf(const Leaf& leaf, Bytes& output);
 // The result's views point into `encoded`. Throws Error(invalid_argument).
 Leaf parse_leaf(ByteView encoded);
 
+// Leaf 0 of the ledger whose configuration 0 has `genesis_digest`.
+Bytes encode_genesis_leaf(const Digest& genesis_digest);
+
 // Encoded leaves with consecutive indexes, in one buffer.
 class LeafList {
  public:
@@ -89,6 +92,10 @@ class LeafList {
   void reserve(size_t leaf_count, size_t byte_count) {
     end_offsets_.reserve(leaf_count);
     buffer_.reserve(byte_count);
+  }
+  void clear() {
+    buffer_.clear();
+    end_offsets_.clear();
   }
   ByteView get_leaf(size_t offset) const {
     const size_t begin = offset == 0 ? 0 : end_offsets_[offset - 1];

@@ -5,9 +5,8 @@
 
 #include "wire/frame.h"
 
-#include <zstd.h>
-
 #include "common/varint.h"
+#include "wire/compression.h"
 
 namespace lemark {
 namespace {
@@ -25,34 +24,6 @@ constexpr unsigned outcome_shift = 3;
 constexpr unsigned disposition_mask = 0x07;
 constexpr unsigned outcome_mask = 0x0f;
 constexpr unsigned detail_flag = 0x80;
-
-ZSTD_CCtx* get_compression_context() {
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
-  return context.get();
-}
-
-ZSTD_DCtx* get_decompression_context() {
-  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
-                                                                                  ZSTD_freeDCtx);
-  return context.get();
-}
-
-SharedBytes decompress_bytes(const SharedBytes& compressed) {
-  // The values that report an error or an unknown size also exceed the limit.
-  const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
-  if (size > max_decompressed_bytes) {
-    throw_error(ErrorCode::invalid_argument, "batches are not a zstd frame of at most {} content bytes",
-                max_decompressed_bytes);
-  }
-  const auto buffer = std::make_shared_for_overwrite<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
-  const size_t status = ZSTD_decompressDCtx(get_decompression_context(), buffer.get(), size,
-                                            compressed.data(), compressed.size());
-  if (ZSTD_isError(status) != 0) {
-    throw_error(ErrorCode::invalid_argument, "cannot decompress batches: {}", ZSTD_getErrorName(status));
-  }
-  return {buffer, ByteView(buffer.get(), status)};
-}
 
 void validate_header(const FrameHeader& header) {
   if (header.first_index == 0 || header.first_index > max_first_index || header.entry_count == 0) {
@@ -135,20 +106,15 @@ SharedFrame parse_frame(SharedBytes encoded) {
 SharedBytes compress_batches(std::span<const SharedBatch> batches) {
   if (batches.empty()) return {};
   thread_local Bytes input;
-  thread_local Bytes output;
   input.clear();
   for (const SharedBatch& batch : batches) ByteWriter(input).write_fields(batch->encoded);
-  output.resize(std::max(output.size(), ZSTD_compressBound(input.size())));
-  const size_t size = ZSTD_compressCCtx(get_compression_context(), output.data(), output.size(), input.data(),
-                                        input.size(), compression_level);
-  LEMARK_CHECK(ZSTD_isError(size) == 0, "zstd: {}", ZSTD_getErrorName(size));
-  return SharedBytes(to_bytes(ByteView(output).first(size)));
+  return compress_bytes(input, compression_level);
 }
 
 std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
   std::vector<SharedBatch> batches;
   if (compressed.empty()) return batches;
-  const SharedBytes content = decompress_bytes(compressed);
+  const SharedBytes content = decompress_bytes(compressed.get_view(), max_decompressed_bytes);
   ByteReader reader(content);
   while (!reader.get_remaining().empty()) batches.push_back(parse_batch(reader.read_value<SharedBytes>()));
   return batches;

@@ -1,0 +1,49 @@
+#include "wire/compression.h"
+
+#include <zstd.h>
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+ZSTD_CCtx* get_compression_context() {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  return context.get();
+}
+
+ZSTD_DCtx* get_decompression_context() {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  return context.get();
+}
+
+}  // namespace
+
+SharedBytes compress_bytes(ByteView content, int level) {
+  thread_local Bytes output;
+  output.resize(std::max(output.size(), ZSTD_compressBound(content.size())));
+  const size_t size = ZSTD_compressCCtx(get_compression_context(), output.data(), output.size(),
+                                        content.data(), content.size(), level);
+  LEMARK_CHECK(ZSTD_isError(size) == 0, "zstd: {}", ZSTD_getErrorName(size));
+  return SharedBytes(to_bytes(ByteView(output).first(size)));
+}
+
+SharedBytes decompress_bytes(ByteView compressed, size_t max_bytes) {
+  // The values that report an error or an unknown size also exceed the limit.
+  const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  if (size > max_bytes) {
+    throw_error(ErrorCode::invalid_argument, "input is not a zstd frame of at most {} content bytes",
+                max_bytes);
+  }
+  const auto buffer = std::make_shared_for_overwrite<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
+  const size_t status = ZSTD_decompressDCtx(get_decompression_context(), buffer.get(), size,
+                                            compressed.data(), compressed.size());
+  if (ZSTD_isError(status) != 0) {
+    throw_error(ErrorCode::invalid_argument, "cannot decompress input: {}", ZSTD_getErrorName(status));
+  }
+  return {buffer, ByteView(buffer.get(), status)};
+}
+
+}  // namespace lemark
