@@ -1,0 +1,1 @@
+lemark_add_test(consensus lemark_replica lemark_testing)

@@ -1,0 +1,46 @@
+#include <gtest/gtest.h>
+
+#include "replica/batch_queue.h"
+#include "replication/relay_plan.h"
+#include "replication/send_window.h"
+#include "testing/test_batch.h"
+
+namespace lemark {
+namespace {
+
+TEST(SendWindow, ClosesAtTheByteLimitAndOpensOnAcknowledgement) {
+  SendWindow window;
+  window.add_frame(10, max_window_bytes - 1);
+  EXPECT_TRUE(window.has_capacity());
+  window.add_frame(20, 1);
+  window.acknowledge_through(9);
+  EXPECT_FALSE(window.has_capacity());
+  window.acknowledge_through(10);
+  EXPECT_TRUE(window.has_capacity());
+}
+
+TEST(RelayPlan, KeepsOneRelayPerRemoteSiteWhileItIsEligible) {
+  const Configuration configuration{.replicas = {{0, "a"}, {1, "a"}, {2, "b"}, {3, "b"}}};
+  RelayPlan plan;
+  plan.update_relays(configuration, 0, 0b1010);
+  plan.update_relays(configuration, 0, 0b1110);
+  EXPECT_EQ(plan.get_relay(configuration.replicas[1]), no_replica);
+  EXPECT_EQ(plan.get_relay(configuration.replicas[2]), 3);
+  EXPECT_EQ(plan.get_relay(configuration.replicas[3]), no_replica);
+  plan.update_relays(configuration, 0, 0b0110);
+  EXPECT_EQ(plan.get_relay(configuration.replicas[3]), 2);
+}
+
+TEST(BatchQueue, ABacklogOfOneMemberDoesNotDelayAnother) {
+  BatchQueue queue;
+  for (int count = 0; count < 100; ++count)
+    queue.push_submission({make_test_batch("bank01", {{.reference = "a"}})});
+  for (int count = 0; count < 10; ++count) queue.pop_submission();
+  queue.push_submission({make_test_batch("bank02", {{.reference = "b"}})});
+  EXPECT_EQ(queue.pop_submission().batch->member, "bank02");
+  EXPECT_EQ(queue.get_member_byte_count("bank02"), 0);
+  EXPECT_EQ(queue.get_batch_count(), 90);
+}
+
+}  // namespace
+}  // namespace lemark
