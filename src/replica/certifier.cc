@@ -1,7 +1,5 @@
 #include "replica/certifier.h"
 
-#include <ranges>
-
 #include "replica/signature_checks.h"
 #include "replica/signer_keeper.h"
 
@@ -99,9 +97,10 @@ void Certifier::cosign_checkpoints() {
 
 void Certifier::raise_mark() {
   Consensus& consensus = context_.consensus;
-  for (const Checkpoint& checkpoint : consensus.get_checkpoints() | std::views::reverse) {
-    if (checkpoint.id.index > consensus.get_durable_id().index) continue;
-    if (consensus.can_raise_mark(checkpoint.id)) consensus.raise_mark(checkpoint.id);
+  const std::deque<Checkpoint>& checkpoints = consensus.get_checkpoints();
+  for (auto checkpoint = checkpoints.rbegin(); checkpoint != checkpoints.rend(); ++checkpoint) {
+    if (checkpoint->id.index > consensus.get_durable_id().index) continue;
+    if (consensus.can_raise_mark(checkpoint->id)) consensus.raise_mark(checkpoint->id);
     return;
   }
 }

@@ -124,7 +124,7 @@ void Replica::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback
 
 ReplicaStatus Replica::get_status() const {
   const Consensus& consensus = context_->consensus;
-  std::string health_detail = describe_health_problem(*context_);
+  const std::string health_detail = describe_health_problem(*context_);
   return {.id = consensus.get_self(),
           .role = get_role_name(consensus),
           .term = consensus.get_term(),
@@ -136,7 +136,7 @@ ReplicaStatus Replica::get_status() const {
           .configuration_number = context_->get_configuration()->number,
           .trace_event_count = consensus.get_stamp().sequence,
           .is_healthy = health_detail.empty(),
-          .health_detail = std::move(health_detail)};
+          .health_detail = health_detail};
 }
 
 }  // namespace lemark
