@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "tools/gateway/commands.h"
+#include "tools/governance/commands.h"
 #include "tools/submit/commands.h"
 #include "tools/transfer/commands.h"
 
@@ -14,6 +15,7 @@ int run_command(int argument_count, char** arguments) {
   app.set_version_flag("--version", LEMARK_VERSION);
   app.require_subcommand(1);
   lemark::register_transfer_commands(app);
+  lemark::register_governance_commands(app);
   lemark::register_submit_commands(app);
   lemark::register_gateway_commands(app);
 

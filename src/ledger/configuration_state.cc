@@ -94,6 +94,17 @@ SharedConfigurationState make_configuration_state(ConfigurationHistory history) 
       ConfigurationState{std::move(configuration), std::move(history), std::nullopt});
 }
 
+void verify_configuration_state(const Configuration& genesis, const ConfigurationState& state) {
+  ConfigurationHistory history(genesis);
+  for (uint64_t number = 1; state.history.find_configuration(number) != nullptr; ++number) {
+    history.append_link(state.history.get_link(number));
+  }
+  if (encode_fields(*make_configuration_state(std::move(history))) != encode_fields(state)) {
+    throw_error(ErrorCode::bad_signature, "configuration {} does not follow from genesis",
+                state.configuration.number);
+  }
+}
+
 void validate_governance(const ConfigurationState& state, const SignedProposal& signed_proposal) {
   if (state.pending) {
     throw_error(ErrorCode::unavailable, "the change to configuration {} is still pending",

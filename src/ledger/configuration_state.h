@@ -37,6 +37,9 @@ using SharedConfigurationState = std::shared_ptr<const ConfigurationState>;
 
 SharedConfigurationState make_configuration_state(ConfigurationHistory history);
 
+// Throws an Error unless the links of `state`, which is untrusted, prove all of it from `genesis`.
+void verify_configuration_state(const Configuration& genesis, const ConfigurationState& state);
+
 // Throws an Error unless a governance entry with `signed_proposal` can follow `state`.
 void validate_governance(const ConfigurationState& state, const SignedProposal& signed_proposal);
 

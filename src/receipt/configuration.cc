@@ -64,13 +64,8 @@ class UniquenessChecker {
 };
 
 void validate_replica(const ReplicaRecord& replica, UniquenessChecker& checker) {
-  const std::string name = format_replica_name(replica.id);
-  require_condition(replica.id < max_replica_count, "replica id {} exceeds r{}", name, max_replica_count - 1);
-  validate_party_name(name + " site", replica.site);
-  validate_token(name + " key name", replica.key_name);
-  validate_address(name + " peer_address", replica.peer_address);
-  validate_address(name + " client_address", replica.client_address);
-  checker.add_party(name, replica.public_key);
+  validate_replica_record(replica);
+  checker.add_party(format_replica_name(replica.id), replica.public_key);
   checker.add_value("key name", replica.key_name);
   checker.add_value("address", replica.peer_address);
   checker.add_value("address", replica.client_address);
@@ -141,6 +136,15 @@ void validate_currency_code(std::string_view code) {
     throw_error(ErrorCode::invalid_argument, "currency {} must be three upper-case letters",
                 quote_text(code));
   }
+}
+
+void validate_replica_record(const ReplicaRecord& replica) {
+  const std::string name = format_replica_name(replica.id);
+  require_condition(replica.id < max_replica_count, "replica id {} exceeds r{}", name, max_replica_count - 1);
+  validate_party_name(name + " site", replica.site);
+  validate_token(name + " key name", replica.key_name);
+  validate_address(name + " peer_address", replica.peer_address);
+  validate_address(name + " client_address", replica.client_address);
 }
 
 void validate_configuration(const Configuration& configuration) {

@@ -97,6 +97,7 @@ struct Configuration {
 
 // Throws Error(invalid_argument) that names the offending field.
 void validate_configuration(const Configuration& configuration);
+void validate_replica_record(const ReplicaRecord& replica);
 Digest compute_configuration_digest(const Configuration& configuration);
 
 // The name of a member, governor, auditor, operator, validator or site: 1 to 32 letters, digits, '.',

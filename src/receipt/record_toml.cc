@@ -4,6 +4,20 @@
 #include "receipt/batch.h"
 
 namespace lemark {
+namespace {
+
+std::string format_currency_table(const CurrencyRecord& currency) {
+  return fmt::format("code = {}\nminor_digits = {}\n", quote_toml_string(currency.code),
+                     currency.minor_digits);
+}
+
+CurrencyRecord read_currency_table(TomlReader& table) {
+  CurrencyRecord currency;
+  currency.code = table.get_string("code");
+  currency.minor_digits = static_cast<uint8_t>(table.get_integer("minor_digits", 0, UINT8_MAX));
+  table.reject_unknown_keys();
+  return currency;
+}
 
 std::string format_replica_table(const ReplicaRecord& replica) {
   return fmt::format("id = \"{}\"\nsite = {}\nverifier_key = {}\npeer_address = {}\nclient_address = {}\n{}",
@@ -64,6 +78,42 @@ PartyRecord read_party_table(TomlReader& table) {
   party.public_key = table.parse_string("public_key", parse_public_key);
   table.reject_unknown_keys();
   return party;
+}
+
+template <typename Record>
+std::string format_tables(std::string_view key, const std::vector<Record>& records,
+                          std::string (*format_table)(const Record&)) {
+  std::string text;
+  for (const Record& record : records) text += fmt::format("\n[[{}]]\n{}", key, format_table(record));
+  return text;
+}
+
+template <typename Record>
+void read_tables(TomlReader& document, std::string_view key, Record (*read_table)(TomlReader&),
+                 std::vector<Record>& records) {
+  for (TomlReader& table : document.get_tables(key)) records.push_back(read_table(table));
+}
+
+}  // namespace
+
+std::string format_record_tables(const Configuration& configuration) {
+  return format_tables("currencies", configuration.currencies, format_currency_table) +
+         format_tables("replicas", configuration.replicas, format_replica_table) +
+         format_tables("governors", configuration.governors, format_party_table) +
+         format_tables("auditors", configuration.auditors, format_party_table) +
+         format_tables("operators", configuration.operators, format_party_table) +
+         format_tables("validators", configuration.validators, format_party_table) +
+         format_tables("members", configuration.members, format_member_table);
+}
+
+void read_record_tables(TomlReader& document, Configuration& configuration) {
+  read_tables(document, "currencies", read_currency_table, configuration.currencies);
+  read_tables(document, "replicas", read_replica_table, configuration.replicas);
+  read_tables(document, "governors", read_party_table, configuration.governors);
+  read_tables(document, "auditors", read_party_table, configuration.auditors);
+  read_tables(document, "operators", read_party_table, configuration.operators);
+  read_tables(document, "validators", read_party_table, configuration.validators);
+  read_tables(document, "members", read_member_table, configuration.members);
 }
 
 PublicKey parse_public_key(std::string_view base64_text) {

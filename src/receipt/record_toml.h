@@ -1,20 +1,16 @@
 #pragma once
 
-// The TOML tables of configuration records, as genesis.toml holds them. A formatter returns the keys of
-// one table without its header. A reader rejects unknown keys.
+// The TOML tables of a configuration's records, as genesis.toml and public key files hold them.
 
 #include "common/toml_reader.h"
 #include "receipt/configuration.h"
 
 namespace lemark {
 
-std::string format_replica_table(const ReplicaRecord& replica);
-std::string format_member_table(const MemberRecord& member);
-std::string format_party_table(const PartyRecord& party);
-
-ReplicaRecord read_replica_table(TomlReader& table);
-MemberRecord read_member_table(TomlReader& table);
-PartyRecord read_party_table(TomlReader& table);
+// The [[currencies]], [[replicas]], [[members]] and party tables of `configuration`.
+std::string format_record_tables(const Configuration& configuration);
+// Appends those tables of `document` to `configuration`, without validating the result.
+void read_record_tables(TomlReader& document, Configuration& configuration);
 
 PublicKey parse_public_key(std::string_view base64_text);
 

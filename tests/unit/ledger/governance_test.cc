@@ -57,6 +57,11 @@ TEST_F(GovernanceTest, ConfigurationEntryNeedsBothMajorities) {
   EXPECT_EQ(ledger_.get_configuration()->number, 0);
   finish_change(0b01110);
   EXPECT_EQ(ledger_.get_configuration()->get_voters(), 0b11100);
+
+  ConfigurationState state = *ledger_.get_configuration_state();
+  verify_configuration_state(genesis_, state);
+  state.configuration.governor_threshold = 1;
+  EXPECT_ERROR(verify_configuration_state(genesis_, state), bad_signature, "does not follow from genesis");
 }
 
 TEST_F(GovernanceTest, PendingChangeExcludesTransfersAndOtherChanges) {

@@ -1,0 +1,90 @@
+#include "tools/governance/configuration_report.h"
+
+#include "receipt/leaf.h"
+
+namespace lemark {
+namespace {
+
+Json describe_member(const Configuration& configuration, const MemberRecord& member) {
+  Json caps = Json::object();
+  for (const DebitCap& cap : member.debit_caps) {
+    caps[cap.currency] =
+        format_amount(static_cast<int64_t>(cap.amount_minor), get_minor_digits(configuration, cap.currency));
+  }
+  return {{"bic", member.bic},
+          {"public_key", to_base64(member.public_key)},
+          {"is_suspended", member.is_suspended},
+          {"debit_caps", caps}};
+}
+
+Json describe_parties(const std::vector<PartyRecord>& parties) {
+  Json report = Json::object();
+  for (const PartyRecord& party : parties) report[party.name] = {{"public_key", to_base64(party.public_key)}};
+  return report;
+}
+
+}  // namespace
+
+Json describe_configuration(const Configuration& configuration) {
+  Json report = {{"origin", configuration.origin},
+                 {"number", configuration.number},
+                 {"digest", to_hex(compute_configuration_digest(configuration))},
+                 {"rules_version", configuration.rules_version},
+                 {"duplicate_window_seconds", configuration.duplicate_window_seconds},
+                 {"governor_threshold", configuration.governor_threshold}};
+  for (const CurrencyRecord& currency : configuration.currencies) {
+    report["currencies"][currency.code] = {{"minor_digits", currency.minor_digits}};
+  }
+  for (const ReplicaRecord& replica : configuration.replicas) {
+    report["replicas"][format_replica_name(replica.id)] = {{"site", replica.site},
+                                                           {"is_voter", replica.is_voter},
+                                                           {"peer_address", replica.peer_address},
+                                                           {"client_address", replica.client_address},
+                                                           {"verifier_key", format_verifier_key(replica)}};
+  }
+  report["governors"] = describe_parties(configuration.governors);
+  report["auditors"] = describe_parties(configuration.auditors);
+  report["operators"] = describe_parties(configuration.operators);
+  report["validators"] = describe_parties(configuration.validators);
+  report["members"] = Json::object();
+  for (const MemberRecord& member : configuration.members)
+    report["members"][member.name] = describe_member(configuration, member);
+  return report;
+}
+
+void print_configuration(const Configuration& configuration, bool use_json) {
+  const Json report = describe_configuration(configuration);
+  if (use_json) return print_json(report);
+  for (const auto& field : report.items()) {
+    if (!field.value().is_object()) {
+      fmt::print("{}: {}\n", field.key(), field.value().dump());
+      continue;
+    }
+    for (const auto& record : field.value().items())
+      fmt::print("{}/{}: {}\n", field.key(), record.key(), record.value().dump());
+  }
+}
+
+std::vector<std::string> describe_changes(const Configuration& base, const Proposal& proposal) {
+  std::vector<std::string> lines;
+  if (const auto& resume = proposal.resume_checkpoint) {
+    lines.push_back(fmt::format("DISASTER RECOVERY: discard every entry after checkpoint {} with root {}",
+                                format_transaction_id(resume->id), to_base64(resume->root)));
+  }
+  const Json before = describe_configuration(base);
+  for (const Json& change : Json::diff(before, describe_configuration(proposal.configuration))) {
+    const std::string path = change["path"];
+    if (path == "/number" || path == "/digest") continue;
+    if (change["op"] == "remove") {
+      lines.push_back(fmt::format("remove {}", path.substr(1)));
+    } else if (change["op"] == "add") {
+      lines.push_back(fmt::format("add {}: {}", path.substr(1), change["value"].dump()));
+    } else {
+      lines.push_back(fmt::format("change {}: {} -> {}", path.substr(1),
+                                  before.at(Json::json_pointer(path)).dump(), change["value"].dump()));
+    }
+  }
+  return lines;
+}
+
+}  // namespace lemark

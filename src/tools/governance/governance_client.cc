@@ -1,0 +1,111 @@
+#include "tools/governance/governance_client.h"
+
+#include <future>
+#include <thread>
+
+#include "client/connections.h"
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto history_call_timeout = 1s;
+constexpr auto submit_call_timeout = 3s;
+constexpr auto retry_delay = 50ms;
+
+template <typename Request, typename Response>
+Response call_replica(Client& client, ReplicaId replica, Duration timeout,
+                      grpc::Status (v1::Ledger::Stub::*method)(grpc::ClientContext*, const Request&,
+                                                               Response*),
+                      const Request& request) {
+  grpc::ClientContext context;
+  context.set_deadline(to_grpc_deadline(Clock::now() + timeout));
+  Response response;
+  const grpc::Status status =
+      (*v1::Ledger::NewStub(client.get_channel(replica)).*method)(&context, request, &response);
+  if (!status.ok()) throw attribute_error(replica, from_grpc_status(status));
+  return response;
+}
+
+}  // namespace
+
+bool GovernanceClient::fetch_page(ReplicaId replica) {
+  ClientContext& context = client_.get_context();
+  v1::GetHistoryRequest request;
+  request.set_first_number(context.get_configuration()->number + 1);
+  const HistoryPage page = from_proto(
+      call_replica(client_, replica, history_call_timeout, &v1::Ledger::Stub::GetHistory, request));
+  context.extend_history(request.first_number(), page);
+  return page.latest_number <= context.get_configuration()->number;
+}
+
+ConfigurationHistory GovernanceClient::fetch_history() {
+  std::string last_failure = "no majority answered";
+  for (const TimePoint deadline = Clock::now() + timeout_; Clock::now() < deadline;) {
+    const auto history = client_.get_context().get_history();
+    std::map<ReplicaId, std::future<bool>> calls;
+    for (const ReplicaRecord& replica : history->get_latest().replicas) {
+      calls[replica.id] = std::async(std::launch::async, &GovernanceClient::fetch_page, this, replica.id);
+    }
+    ReplicaSet responders = 0;
+    for (auto& [replica, call] : calls) {
+      try {
+        if (call.get()) responders |= to_replica_set(replica);
+      } catch (const Error& error) {
+        last_failure = error.what();
+      }
+    }
+    if (client_.get_context().get_history() != history) continue;
+    if (contains_majority(responders, history->get_latest().get_voters())) return *history;
+    std::this_thread::sleep_for(retry_delay);
+  }
+  throw create_timeout_error(timeout_, last_failure);
+}
+
+void GovernanceClient::call_submit(ReplicaId replica, const SignedProposal& step) {
+  v1::SubmitProposalRequest request;
+  request.set_signed_proposal(std::string(to_string_view(encode_fields(step))));
+  const auto response =
+      call_replica(client_, replica, submit_call_timeout, &v1::Ledger::Stub::SubmitProposal, request);
+  client_.get_context().extend_history(step.proposal.configuration.number,
+                                       {{to_bytes(to_byte_view(response.link()))}});
+}
+
+bool GovernanceClient::is_applied(const SignedProposal& step) const {
+  const Configuration& proposed = step.proposal.configuration;
+  const auto history = client_.get_context().get_history();
+  const Configuration* existing = history->find_configuration(proposed.number);
+  if (existing != nullptr && *existing != proposed) {
+    throw_error(ErrorCode::invalid_argument,
+                "another proposal has created configuration {}; propose the change again", proposed.number);
+  }
+  return existing != nullptr;
+}
+
+void GovernanceClient::submit_proposal(const SignedProposal& step,
+                                       const std::function<void(std::string_view)>& report_delay) {
+  std::string last_failure = "no leader answered";
+  for (const TimePoint deadline = Clock::now() + timeout_; Clock::now() < deadline;
+       std::this_thread::sleep_for(retry_delay)) {
+    const ConfigurationHistory history = fetch_history();
+    if (is_applied(step)) return;
+    for (const ReplicaRecord& replica : history.get_latest().replicas) {
+      try {
+        call_submit(replica.id, step);
+        if (is_applied(step)) return;
+      } catch (const Error& error) {
+        if (!is_retryable(error)) throw;
+        // Only the leader answers `overloaded`, with the reason why the change must wait.
+        if (error.get_code() != ErrorCode::overloaded) continue;
+        if (std::exchange(last_failure, error.what()) != error.what() && report_delay)
+          report_delay(last_failure);
+        break;
+      }
+    }
+  }
+  throw create_timeout_error(timeout_, last_failure);
+}
+
+}  // namespace lemark

@@ -1,0 +1,146 @@
+#include "common/file.h"
+#include "tools/common/connect.h"
+#include "tools/governance/commands.h"
+#include "tools/governance/configuration_report.h"
+#include "tools/governance/governance_client.h"
+#include "tools/governance/proposal_file.h"
+
+namespace lemark {
+namespace {
+
+constexpr int max_freeze_attempt_count = 5;
+
+struct CommandOptions {
+  ConnectionOptions connection;
+  std::vector<std::filesystem::path> proposal_paths;
+  std::filesystem::path output_path;
+  bool is_dry_run = false;
+  bool use_json = false;
+};
+
+// Adds a subcommand with the connection options and --json. Returns it for further options.
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      const std::shared_ptr<CommandOptions>& options,
+                      void (*run_command)(const CommandOptions&)) {
+  CLI::App& command = *parent.add_subcommand(name, description);
+  add_connection_options(command, options->connection);
+  add_json_option(command, options->use_json);
+  return *command.callback([options, run_command] { run_command(*options); });
+}
+
+ConfigurationHistory fetch_history(const ConnectionOptions& connection) {
+  return GovernanceClient(*connect_client(connection, "operator"), connection.get_timeout()).fetch_history();
+}
+
+void save_and_report_history(const ConfigurationHistory& history, const std::filesystem::path& path,
+                             bool use_json) {
+  replace_file(path, format_history(history));
+  const Configuration& latest = history.get_latest();
+  if (!use_json)
+    return fmt::print("The ledger is at configuration {}. Its history is in {}.\n", latest.number,
+                      path.string());
+  print_json({{"configuration_number", latest.number},
+              {"digest", to_hex(compute_configuration_digest(latest))},
+              {"history_path", path.string()}});
+}
+
+void run_sign_command(const CommandOptions& options) {
+  const std::filesystem::path& path = options.proposal_paths.front();
+  ProposalFile file = load_proposal_file(load_history(options.connection).get_genesis(), path);
+  if (!options.is_dry_run) {
+    if (options.connection.config_path.empty() && options.connection.party.empty()) {
+      throw_error(ErrorCode::invalid_argument, "with --directory, name the signing governor with --as");
+    }
+    const Identity governor = load_identity(options.connection, "");
+    sign_proposal_file(file, governor.name, governor.key);
+    replace_file(path, format_proposal_file(file));
+  }
+  print_proposal_file(file, options.use_json);
+}
+
+void run_submit_command(const CommandOptions& options) {
+  const auto client = connect_client(options.connection, "operator");
+  const ProposalFile file =
+      load_signed_proposal_files(client->get_context().get_history()->get_genesis(), options.proposal_paths);
+  const std::filesystem::path history_path = get_history_path(options.connection);
+  GovernanceClient governance(*client, options.connection.get_timeout());
+  for (const SignedProposal& step : file.steps) {
+    governance.submit_proposal(step,
+                               [](std::string_view reason) { fmt::print(stderr, "Waiting: {}\n", reason); });
+    // A new replica needs the link that adds it before the next step can finish.
+    replace_file(history_path, format_history(*client->get_context().get_history()));
+  }
+  save_and_report_history(*client->get_context().get_history(), history_path, options.use_json);
+}
+
+void run_freeze_command(const CommandOptions& options) {
+  if (options.connection.config_path.empty() && options.connection.party.empty()) {
+    throw_error(ErrorCode::invalid_argument, "with --directory, name the member with --as");
+  }
+  const Identity member = load_identity(options.connection, "");
+  const auto client = connect_client(options.connection, "");
+  GovernanceClient governance(*client, options.connection.get_timeout());
+  // Another change can take the next configuration number first.
+  for (int attempt_count = 1;; ++attempt_count) {
+    const ConfigurationHistory history = governance.fetch_history();
+    SignedProposal freeze{make_freeze_proposal(history.get_latest(), member.name), {}};
+    if (history.get_latest().find_member(member.name)->is_suspended) {
+      return save_and_report_history(history, get_history_path(options.connection), options.use_json);
+    }
+    add_signature(freeze, member.name, member.key);
+    try {
+      governance.submit_proposal(freeze);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::invalid_argument || attempt_count >= max_freeze_attempt_count) throw;
+    }
+  }
+}
+
+void run_show_command(const CommandOptions& options) {
+  print_configuration(fetch_history(options.connection).get_latest(), options.use_json);
+}
+
+void run_export_command(const CommandOptions& options) {
+  save_and_report_history(fetch_history(options.connection), options.output_path, options.use_json);
+}
+
+}  // namespace
+
+void add_sign_command(CLI::App& parent) {
+  auto options = std::make_shared<CommandOptions>();
+  CLI::App& command = add_command(parent, "sign", "Add a governor's signature to a proposal file, offline",
+                                  options, run_sign_command);
+  command.add_option("file", options->proposal_paths, "The proposal file")->required()->expected(1);
+  command.add_flag("--dry-run", options->is_dry_run, "Only print what the proposal changes");
+}
+
+void add_submit_proposal_command(CLI::App& parent) {
+  auto options = std::make_shared<CommandOptions>();
+  CLI::App& command = add_command(parent, "submit", "Execute a signed proposal, and update the history file",
+                                  options, run_submit_command);
+  command
+      .add_option("files", options->proposal_paths, "The proposal file, or separately signed copies of it")
+      ->required();
+  command.footer(
+      "After a timeout, run the command again: it continues with the first step that is not committed.");
+}
+
+void add_freeze_command(CLI::App& parent) {
+  add_command(parent, "freeze", "Suspend a member at once, with its own key; only governors can undo this",
+              std::make_shared<CommandOptions>(), run_freeze_command);
+}
+
+void add_configuration_show_command(CLI::App& parent) {
+  add_command(parent, "show", "Print the current configuration", std::make_shared<CommandOptions>(),
+              run_show_command);
+}
+
+void add_history_export_command(CLI::App& parent) {
+  auto options = std::make_shared<CommandOptions>();
+  add_command(parent, "export", "Write the configuration history, for `receipt verify --history`", options,
+              run_export_command)
+      .add_option("--output", options->output_path, "The file to write")
+      ->required();
+}
+
+}  // namespace lemark
