@@ -92,6 +92,7 @@ type
     -- Each term's entries follow its base, so these records form the tree of all logs.
     terms: array [Term] of record
       has_leader: boolean;
+      leader: OptionalReplica;  -- NO_REPLICA only if gaps.m has rebuilt the term.
       base_term: Term;
       base_index: Index;
       last_index: Index;
@@ -388,25 +389,28 @@ begin
     add_replica(history.ballots[term][candidate][checkpoint_index].voters, voter);
 end;
 
-procedure record_leader(term: Term; base_term: Term; base_index: Index);
-begin
-  assert !history.terms[term].has_leader "P2: a term has one leader";
-  assert history.certified_term >= term
-    | was_entry_in_log(history.certified_term, history.certified_index, base_term, base_index)
-    "P1: a new leader holds every certified entry";
-  history.terms[term].has_leader := true;
-  history.terms[term].base_term := base_term;
-  history.terms[term].base_index := base_index;
-  history.terms[term].last_index := base_index;
-end;
-
 procedure record_frame(term: Term; last_index: Index; is_checkpoint: boolean; root: Root);
 begin
-  history.terms[term].last_index := last_index;
+  if last_index > history.terms[term].last_index then
+    history.terms[term].last_index := last_index;
+  end;
   if is_checkpoint then
     history.proposals[term][last_index].is_proposed := true;
     history.proposals[term][last_index].root := root;
   end;
+end;
+
+procedure record_leader(leader: Replica; term: Term; base_term: Term; base_index: Index);
+begin
+  assert !history.terms[term].has_leader | history.terms[term].leader = NO_REPLICA "P2: a term has one leader";
+  assert history.certified_term >= term
+    | was_entry_in_log(history.certified_term, history.certified_index, base_term, base_index)
+    "P1: a new leader holds every certified entry";
+  history.terms[term].has_leader := true;
+  history.terms[term].leader := leader;
+  history.terms[term].base_term := base_term;
+  history.terms[term].base_index := base_index;
+  record_frame(term, base_index, false, 0);
 end;
 
 procedure record_nonce(requester: Replica; nonce: Nonce; term: Term; index: Index);
@@ -737,7 +741,7 @@ ruleset self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Inde
   ==> begin
     replicas[self].role := LEADER;
     cut_log(self, checkpoint_term, checkpoint_index);
-    record_leader(term, checkpoint_term, checkpoint_index);
+    record_leader(self, term, checkpoint_term, checkpoint_index);
   end;
 end;
 

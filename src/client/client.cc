@@ -131,8 +131,4 @@ std::shared_ptr<grpc::Channel> Client::get_channel(ReplicaId replica) {
 
 const std::string& Client::get_name() const { return connections_->get_name(); }
 
-Timestamp get_current_timestamp() {
-  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 }  // namespace lemark

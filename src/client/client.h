@@ -6,6 +6,7 @@
 
 #include "client/context.h"
 #include "client/types.h"
+#include "common/clock.h"
 
 namespace grpc {
 class Channel;
@@ -67,8 +68,5 @@ class Client {
   std::unique_ptr<Reader> reader_;
   std::unique_ptr<Submitter> submitter_;
 };
-
-// The system clock, for created_at.
-Timestamp get_current_timestamp();
 
 }  // namespace lemark

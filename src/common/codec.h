@@ -4,6 +4,7 @@
 //   integer, enum        fixed width, little-endian
 //   bool                 one byte, 0 or 1
 //   std::array<byte, N>  N bytes
+//   other std::array     the elements
 //   string, string_view  u8 length, then the bytes
 //   Bytes, ByteView      u32 length, then the bytes (also SharedBytes)
 //   std::vector          u32 count, then the elements
@@ -76,6 +77,10 @@ class BasicByteWriter {
   template <size_t Size>
   void write_field(const std::array<uint8_t, Size>& bytes) {
     write_raw(bytes);
+  }
+  template <typename Element, size_t Size>
+  void write_field(const std::array<Element, Size>& elements) {
+    for (const Element& element : elements) write_field(element);
   }
   void write_field(std::string_view text) {
     if (text.size() > UINT8_MAX) {
@@ -160,6 +165,10 @@ class ByteReader {
   template <size_t Size>
   void read_field(std::array<uint8_t, Size>& bytes) {
     std::memcpy(bytes.data(), read_raw(Size).data(), Size);
+  }
+  template <typename Element, size_t Size>
+  void read_field(std::array<Element, Size>& elements) {
+    for (Element& element : elements) read_field(element);
   }
   void read_field(std::string_view& text) { text = to_string_view(read_raw(read_value<uint8_t>())); }
   void read_field(std::string& text) { text = read_value<std::string_view>(); }

@@ -1,0 +1,161 @@
+
+-- Gaps in traces. Only the trace validator appends this file to lemark.m.
+--
+-- A replica's trace has a gap where its tail was lost, and while its stream is silent. When a was_x guard
+-- is false although all other events have been replayed, the validator calls assume_x. That function
+-- returns whether a gap can hide the message, and if so adds the message to `history`. It never
+-- contradicts what `history` already holds.
+
+var
+  gaps: record
+    open: ReplicaSet;       -- The replicas that may have sent anything.
+    -- What each replica may have sent in gaps that have ended, from its signer state at the restart.
+    ended: array [Replica] of record term: Term; signed_term: Term; signed_index: Index; end;
+    -- Each replica's barrier that was replayed after the answers to it.
+    late_barrier_nonces: array [Replica] of Nonce;
+    terms: array [Term] of record is_base_guessed: boolean; end;
+  end;
+
+procedure set_open_gaps(members: ReplicaSet);
+begin
+  gaps.open := members;
+end;
+
+procedure end_gap(replica: Replica; term: Term; signed_term: Term; signed_index: Index);
+begin
+  if term > gaps.ended[replica].term then
+    gaps.ended[replica].term := term;
+  end;
+  if is_at_least(signed_term, signed_index, gaps.ended[replica].signed_term,
+                 gaps.ended[replica].signed_index) then
+    gaps.ended[replica].signed_term := signed_term;
+    gaps.ended[replica].signed_index := signed_index;
+  end;
+end;
+
+-- The replica's latest step was replayed after steps that followed it. If that step started a barrier, the
+-- answers to the barrier are missing and its certified checkpoint is too recent.
+procedure mark_late_step(replica: Replica);
+begin
+  gaps.late_barrier_nonces[replica] := history.barriers[replica].nonce;
+  history.barriers[replica].certified_term := 0;
+  history.barriers[replica].certified_index := 0;
+end;
+
+function has_gap_in_term(replica: Replica; term: Term): boolean;
+begin
+  return contains_replica(gaps.open, replica) | (term > 0 & term <= gaps.ended[replica].term);
+end;
+
+function has_leader_gap(term: Term): boolean;
+begin
+  if history.terms[term].has_leader & history.terms[term].leader != NO_REPLICA then
+    return has_gap_in_term(history.terms[term].leader, term);
+  end;
+  return exists replica: Replica do has_gap_in_term(replica, term) end;
+end;
+
+procedure rebuild_term(term: Term; base_term: Term; base_index: Index);
+begin
+  if !history.terms[term].has_leader then
+    history.terms[term].has_leader := true;
+    history.terms[term].leader := NO_REPLICA;
+  end;
+  history.terms[term].base_term := base_term;
+  history.terms[term].base_index := base_index;
+  record_frame(term, base_index, false, 0);
+end;
+
+function assume_voted(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
+                      voters: ReplicaSet): boolean;
+begin
+  for voter: Replica do
+    if contains_replica(voters, voter) & has_gap_in_term(voter, term) then
+      record_vote(voter, term, candidate, checkpoint_term, checkpoint_index);
+    end;
+  end;
+  return was_voted(term, candidate, checkpoint_term, checkpoint_index, voters);
+end;
+
+function assume_vote_requested(term: Term; candidate: Replica; checkpoint_term: Term;
+                               checkpoint_index: Index): boolean;
+begin
+  return assume_voted(term, candidate, checkpoint_term, checkpoint_index, 1 << candidate);
+end;
+
+function assume_appended(term: Term; previous_term: Term; first_index: Index; last_index: Index;
+                         is_checkpoint: boolean; root: Root): boolean;
+begin
+  if !has_leader_gap(term) then
+    return false;
+  end;
+  if previous_term != term & (!history.terms[term].has_leader | gaps.terms[term].is_base_guessed) then
+    rebuild_term(term, previous_term, first_index - 1);
+    gaps.terms[term].is_base_guessed := false;
+  end;
+  if !history.proposals[term][last_index].is_proposed then
+    record_frame(term, last_index, is_checkpoint, root);
+  end;
+  return was_appended(term, previous_term, first_index, last_index, is_checkpoint, root);
+end;
+
+function assume_proposed(term: Term; index: Index; root: Root): boolean;
+begin
+  if !has_leader_gap(term) | history.proposals[term][index].is_proposed then
+    return false;
+  end;
+  -- Only a snapshot can show a term before its first frame does.
+  if !history.terms[term].has_leader & term > history.certified_term then
+    rebuild_term(term, history.certified_term, history.certified_index);
+    gaps.terms[term].is_base_guessed := true;
+  end;
+  record_frame(term, index, true, root);
+  return true;
+end;
+
+function assume_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
+begin
+  for signer: Replica do
+    if contains_replica(signers, signer) & history.proposals[term][index].is_proposed
+      & (contains_replica(gaps.open, signer)
+         | is_at_least(gaps.ended[signer].signed_term, gaps.ended[signer].signed_index, term, index)) then
+      record_cosignature(signer, term, index, history.proposals[term][index].root);
+    end;
+  end;
+  return was_cosigned(term, index, signers);
+end;
+
+function assume_certified(term: Term; index: Index): boolean;
+begin
+  return assume_cosigned(term, index, history.voters) | was_certified(term, index)
+    | (!history.proposals[term][index].is_proposed & has_leader_gap(term));
+end;
+
+function assume_committed(term: Term; index: Index): boolean;
+begin
+  return assume_certified(term, index) & was_committed(term, index);
+end;
+
+function assume_superseded(term: Term; index: Index; leader_term: Term): boolean;
+begin
+  return !history.terms[leader_term].has_leader & has_leader_gap(leader_term);
+end;
+
+function assume_nonce_appended(requester: Replica; nonce: Nonce; term: Term; index: Index): boolean;
+begin
+  return has_leader_gap(term);
+end;
+
+function assume_barrier_answered(requester: Replica; responder: Replica; nonce: Nonce; term: Term;
+                                 index: Index): boolean;
+begin
+  if nonce != gaps.late_barrier_nonces[requester] & !contains_replica(gaps.open, responder)
+    & (gaps.ended[responder].term = 0
+       | !is_at_least(gaps.ended[responder].signed_term, gaps.ended[responder].signed_index, term, index)) then
+    return false;
+  end;
+  -- Without the answer, nothing orders the barrier's start before the responder's later co-signatures.
+  history.barriers[requester].certified_term := 0;
+  history.barriers[requester].certified_index := 0;
+  return true;
+end;

@@ -1,0 +1,1 @@
+"""Translates the Murphi specification to C++."""

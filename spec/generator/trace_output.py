@@ -1,0 +1,132 @@
+"""The code that checks traces: the state types in a header, and the functions of src/model/rules.h."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from generator import syntax
+from generator.conventions import LOCAL_VARIABLE, EffectAnalysis, SplitRule, require, split_rule
+from generator.emitter import Emitter, emit_argument_bindings, emit_block
+
+STEP_PARAMETERS = "Step step, Value self, const Value* arguments"
+
+
+def get_assumption(call: syntax.Call) -> syntax.Call:
+    """The function assume_x of spec/gaps.m rebuilds the message that was_x lacks."""
+    return replace(call, name="assume_" + call.name.removeprefix("was_"))
+
+
+class TraceOutput:
+    def __init__(self, model: syntax.Model) -> None:
+        self.model = model
+        self.analysis = EffectAnalysis(model)
+        self.emitter = Emitter(self.analysis, is_for_traces=True)
+        self.rules = [split_rule(self.analysis, rule) for rule in model.rules]
+        self.assumptions = [get_assumption(call) for rule in self.rules for call in rule.history_conjuncts]
+        for call in self.assumptions:
+            require(call.name in model.functions, "spec/gaps.m", f"the function {call.name} is missing")
+        all_code = [model.rules, model.start_state, list(model.functions.values())]
+        called_names = self.analysis.find_effects(all_code).called_functions
+        # The validator calls the procedures that the specification itself does not.
+        self.exported_functions = [
+            function
+            for function in model.functions.values()
+            if function.return_type is None and function.name not in called_names
+        ]
+
+    def emit_header(self) -> list[str]:
+        lines = [
+            "#pragma once",
+            '#include "model/runtime.h"',
+            '#include "model/table.h"',
+            "namespace lemark::model {",
+            *self.emitter.emit_records(),
+        ]
+        local_type = next(
+            variable.type for variable in self.model.variables if variable.name == LOCAL_VARIABLE
+        )
+        assert isinstance(local_type, syntax.ArrayType)
+        lines += self.emitter.emit_record(
+            "LocalState", [syntax.Variable("replica", local_type.element_type)], "CheckContext"
+        )
+        history_variables = [variable for variable in self.model.variables if variable.name != LOCAL_VARIABLE]
+        lines += self.emitter.emit_record("HistoryState", history_variables, "CheckContext")
+        lines += [self.emitter.emit_signature(function) + ";" for function in self.exported_functions]
+        return [*lines, "}"]
+
+    def emit_source(self) -> list[str]:
+        history_rule_names = [
+            split.rule.name for split in self.rules if split.history_conjuncts or split.history_statements
+        ]
+        lines = ['#include "model/rules.h"', "namespace lemark::model {", *self.emit_functions()]
+        lines += self.emitter.emit_rule_table(history_rule_names)
+        cases = [f"case Step::{rule.name}: return &{rule.name}_rule;" for rule in self.model.rules]
+        lines += emit_block(
+            "const RuleDescription* find_rule(Step step)",
+            [*emit_block("switch (step)", cases), "return nullptr;"],
+        )
+        for signature, emit_case in [
+            ("void check_local_guard(const LocalState& state", self.emit_local_guard),
+            ("void apply_local_effect(LocalState& state", self.emit_local_effect),
+            ("bool evaluate_history_guard(const HistoryState& state", self.emit_history_test),
+            ("void check_history_guard(const HistoryState& state", self.emit_history_guard),
+            ("bool assume_history_guard(HistoryState& state", self.emit_assumptions),
+            ("void apply_history_effect(HistoryState& state", self.emit_history_effect),
+        ]:
+            lines += self.emit_dispatcher(signature, emit_case)
+        return [*lines, "}"]
+
+    def emit_functions(self) -> list[str]:
+        parts = [
+            (split.local_conjuncts, split.local_statements, split.history_conjuncts, split.history_statements)
+            for split in self.rules
+        ]
+        roots = [parts, self.assumptions, [function.body for function in self.exported_functions]]
+        used_names = self.analysis.find_effects(roots).called_functions
+        lines = []
+        for name, function in self.model.functions.items():
+            effects = self.analysis.function_effects[name]
+            if function in self.exported_functions:
+                lines += self.emitter.emit_function(function, specifier="")
+            elif name in used_names:
+                lines += self.emitter.emit_function(function, "static inline ")
+                if function.return_type and effects.used_variables and not effects.is_writing:
+                    explainer = replace(self.emitter, is_explaining=True)
+                    lines += explainer.emit_function(function, "[[gnu::cold]] static inline ")
+        return lines
+
+    def emit_dispatcher(self, signature: str, emit_case: Callable[[SplitRule], list[str]]) -> list[str]:
+        cases = []
+        for split in self.rules:
+            body = [*emit_argument_bindings(split.rule), *emit_case(split), "break;"]
+            cases += emit_block(f"case Step::{split.rule.name}:", body)
+        result = ["return true;"] if signature.startswith("bool") else []
+        return emit_block(f"{signature}, {STEP_PARAMETERS})", emit_block("switch (step)", cases) + result)
+
+    def emit_local_guard(self, split: SplitRule) -> list[str]:
+        return [
+            self.emitter.emit_check(conjunct, "", "check_condition") for conjunct in split.local_conjuncts
+        ]
+
+    def emit_local_effect(self, split: SplitRule) -> list[str]:
+        return self.emitter.emit_statements(split.local_statements)
+
+    def emit_history_condition(self, call: syntax.Call) -> str:
+        return f"is_true_or_pruned(state, [&] {{ return {self.emitter.emit_call(call)}; }})"
+
+    def emit_history_test(self, split: SplitRule) -> list[str]:
+        return [
+            f"if (!{self.emit_history_condition(call)}) return false;" for call in split.history_conjuncts
+        ]
+
+    def emit_history_guard(self, split: SplitRule) -> list[str]:
+        return [self.emitter.emit_check(call, "", "check_assertion") for call in split.history_conjuncts]
+
+    def emit_assumptions(self, split: SplitRule) -> list[str]:
+        return [
+            f"if (!{self.emit_history_condition(call)} && !{self.emitter.emit_call(get_assumption(call))}) "
+            "return false;"
+            for call in split.history_conjuncts
+        ]
+
+    def emit_history_effect(self, split: SplitRule) -> list[str]:
+        return self.emitter.emit_statements(split.history_statements)

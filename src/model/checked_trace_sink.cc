@@ -1,0 +1,68 @@
+#include "model/checked_trace_sink.h"
+
+#include "common/file.h"
+#include "io/file_system.h"
+#include "model/event_text.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_halt_reason_bytes = size_t{1} << 20;
+
+std::filesystem::path get_halt_path(const std::filesystem::path& directory) { return directory / "halted"; }
+
+const TraceRecorderOptions& check_not_halted(const TraceRecorderOptions& options) {
+  if (!exists(get_halt_path(options.directory))) return options;
+  throw_error(
+      ErrorCode::corrupt_data, "{}\nThe replica stays halted until you run: lemark trace acknowledge {}",
+      read_text_file(get_halt_path(options.directory), max_halt_reason_bytes), options.directory.string());
+}
+
+}  // namespace
+
+CheckedTraceSink::CheckedTraceSink(ReplicaId replica, TraceSink& next_sink)
+    : replica_(replica), next_sink_(next_sink), checker_(replica) {}
+
+void CheckedTraceSink::record_event(const TraceEvent& event) {
+  if (halt_reason_.empty()) {
+    next_sink_.record_event(event);
+    try {
+      checker_.check_event(event);
+      return;
+    } catch (const model::ConditionFailure& failure) {
+      halt_reason_ = fmt::format("r{} halted at an illegal step: {}\n  failed condition: {}", replica_,
+                                 format_event(event), format_failure(failure));
+    }
+  }
+  throw Error(ErrorCode::corrupt_data, halt_reason_);
+}
+
+TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key)
+    : options_(check_not_halted(options)),
+      writer_({.directory = options.directory, .replica = options.replica}, key),
+      checked_sink_(options.replica, writer_) {}
+
+void TraceRecorder::record_event(const TraceEvent& event) {
+  if (!options_.check_steps) return writer_.record_event(event);
+  try {
+    checked_sink_.record_event(event);
+  } catch (const Error&) {
+    if (!checked_sink_.get_halt_reason().empty()) {
+      replace_file(get_halt_path(options_.directory), checked_sink_.get_halt_reason());
+      writer_.sync_events();
+    }
+    throw;
+  }
+}
+
+std::string acknowledge_halt(const std::filesystem::path& trace_directory) {
+  const std::filesystem::path path = get_halt_path(trace_directory);
+  if (!exists(path))
+    throw_error(ErrorCode::not_found, "the replica has not halted: {} does not exist", path.string());
+  std::string reason = read_text_file(path, max_halt_reason_bytes);
+  get_posix_file_system().remove_file(path);
+  get_posix_file_system().sync_directory(trace_directory);
+  return reason;
+}
+
+}  // namespace lemark

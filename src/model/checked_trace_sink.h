@@ -1,0 +1,53 @@
+#pragma once
+
+// The check inside a replica: an illegal step halts the replica before any effect of the step leaves it.
+
+#include "model/replica_checker.h"
+#include "trace/trace_writer.h"
+
+namespace lemark {
+
+// Passes each event to `next_sink`, and then checks it. Throws Error(corrupt_data) for an illegal step,
+// and for every event after it.
+class CheckedTraceSink : public TraceSink {
+ public:
+  CheckedTraceSink(ReplicaId replica, TraceSink& next_sink);
+
+  void record_event(const TraceEvent& event) override;
+  // Empty until a step is illegal.
+  const std::string& get_halt_reason() const { return halt_reason_; }
+
+ private:
+  ReplicaId replica_;
+  TraceSink& next_sink_;
+  ReplicaChecker checker_;
+  std::string halt_reason_;
+};
+
+struct TraceRecorderOptions {
+  std::filesystem::path directory;
+  ReplicaId replica = 0;
+  // Off only to measure what the check costs.
+  bool check_steps = true;
+};
+
+// The sink of a replica process: trace files, the check, and a file that keeps a halted replica halted.
+class TraceRecorder : public TraceSink {
+ public:
+  // Throws Error(corrupt_data) if the replica has halted and no operator has acknowledged that.
+  TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key);
+
+  void record_event(const TraceEvent& event) override;
+  void sync_events() { writer_.sync_events(); }
+
+ private:
+  TraceRecorderOptions options_;
+  TraceWriter writer_;
+  CheckedTraceSink checked_sink_;
+};
+
+// Lets the replica of `trace_directory` start again, and returns why it had halted.
+// Throws Error(not_found) if it has not halted.
+std::string acknowledge_halt(const std::filesystem::path& trace_directory);
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_library(trace lemark_io lemark_crypto)

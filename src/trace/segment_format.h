@@ -1,0 +1,95 @@
+#pragma once
+
+// A trace is a chain of segments. A segment is a header, a seal, and then events and seals, each in a
+// record: u8 record size, u8 type, payload, u32 checksum. A size of zero ends the segment.
+// docs/traces.md describes the format.
+
+#include <string>
+
+#include "common/codec.h"
+#include "crypto/signature.h"
+#include "trace/event.h"
+
+namespace lemark {
+
+constexpr uint32_t trace_format_version = 1;
+constexpr size_t max_trace_record_bytes = 255;
+// Each seal signs the whole trace before it, and at most this many events follow the last one.
+constexpr uint32_t max_unsealed_event_count = 4096;
+// A record type below this is the Step of an event.
+constexpr uint8_t step_type_count = 64;
+constexpr uint8_t header_record_type = 128;
+constexpr uint8_t seal_record_type = 129;
+
+struct TraceRecord {
+  TraceEvent event;
+  Timestamp wall_time = 0;  // Only for lag and display.
+};
+
+enum class SegmentEnd : uint8_t {
+  none,     // In a header: the directory was empty. In a seal: more records follow.
+  rotated,  // The same process continues in the next segment.
+  stopped,  // The process closed the trace.
+  killed,   // The process died, and every event that it recorded is in the segment.
+  lost,     // The page cache was lost, so later events may have existed.
+  damaged,  // The next process found the segment altered.
+};
+
+struct TracePosition {
+  uint64_t segment_number = 0;  // From 1, increasing but not consecutive.
+  uint64_t offset = 0;
+
+  auto operator<=>(const TracePosition&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.segment_number, self.offset); }
+};
+
+struct SegmentHeader {
+  uint32_t version = trace_format_version;
+  ReplicaId replica = 0;
+  PublicKey public_key{};
+  uint64_t segment_number = 0;
+  uint64_t capacity_bytes = 0;  // The size of the file while it is open.
+  SegmentEnd previous_end = SegmentEnd::none;
+  TracePosition previous_position;  // The end of the previous segment's last record.
+  Digest previous_digest{};
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.version, self.replica, self.public_key, self.segment_number, self.capacity_bytes,
+                    self.previous_end, self.previous_position, self.previous_digest);
+  }
+};
+
+// The state that the encoder and the decoder of a segment both keep: the running checksum and digest,
+// and the previous value of each event field, from which an event stores only the differences.
+struct SegmentContext {
+  static constexpr size_t common_value_count = 10;
+  static constexpr size_t cause_value_count = 3;
+  static constexpr size_t value_count = max_event_argument_count + common_value_count + cause_value_count;
+  // The last common value is the sender of the cause, or max_replica_count for none.
+  static constexpr size_t sender_value_index = common_value_count - 1;
+
+  // Returns the checksum of the next record, given without its checksum, and chains from it.
+  uint32_t advance_checksum(ByteView record);
+  // The digest of all records so far.
+  Digest compute_digest() const;
+  // Starts the next run of unsealed records, and returns the message that the seal signs.
+  Bytes advance_seal(SegmentEnd end);
+
+  std::array<uint64_t, step_type_count * max_event_argument_count> arguments{};  // By step.
+  std::array<uint64_t, common_value_count> common_values{};
+  std::array<uint64_t, (max_replica_count + 1) * cause_value_count> cause_values{};  // By sender.
+  uint32_t checksum = 0;
+  Digest sealed_digest{};
+  Bytes unsealed_bytes;
+  uint32_t unsealed_event_count = 0;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.arguments, self.common_values, self.cause_values, self.checksum, self.sealed_digest,
+                    self.unsealed_bytes, self.unsealed_event_count);
+  }
+};
+
+// The size of the longest prefix of `bytes` that consists of whole records.
+size_t measure_whole_records(ByteView bytes);
+
+}  // namespace lemark

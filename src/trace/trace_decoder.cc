@@ -1,0 +1,184 @@
+#include "trace/trace_decoder.h"
+
+#include "common/varint.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t record_prefix_bytes = 2;
+constexpr size_t checksum_bytes = sizeof(uint32_t);
+
+// Returns the record at the start of `records`, which is not empty.
+ByteView get_first_record(ByteView records) {
+  const size_t size = records[0];
+  if (size < record_prefix_bytes + checksum_bytes || size > records.size()) {
+    throw_error(ErrorCode::corrupt_data, "record size {} is invalid, with {} bytes left", size,
+                records.size());
+  }
+  return records.first(size);
+}
+
+// Verifies the checksum of `record` and returns its payload.
+ByteReader open_record(ByteView record, SegmentContext& context) {
+  const ByteView content = record.first(record.size() - checksum_bytes);
+  if (context.advance_checksum(content) != decode_value<uint32_t>(record.last(checksum_bytes))) {
+    throw_error(ErrorCode::corrupt_data, "record checksum does not match");
+  }
+  return ByteReader(content.subspan(record_prefix_bytes));
+}
+
+void add_differences(uint32_t mask, ByteReader& payload, uint64_t* values) {
+  for (; mask != 0; mask &= mask - 1) {
+    values[std::countr_zero(mask)] += static_cast<uint64_t>(decode_zigzag(read_varint(payload)));
+  }
+}
+
+// Removes the low `bit_count` bits from `mask` and returns them.
+uint32_t take_bits(uint32_t& mask, size_t bit_count) {
+  const uint32_t bits = mask & ((uint32_t{1} << bit_count) - 1);
+  mask >>= bit_count;
+  return bits;
+}
+
+}  // namespace
+
+void TraceDecoder::decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer) {
+  ByteView records = chunk.records;
+  if (records.empty()) return;
+  try {
+    if (chunk.position.offset == 0) {
+      const ByteView record = get_first_record(records);
+      start_segment(chunk.position.segment_number, record);
+      records = records.subspan(record.size());
+      consumer.consume_header(header_);
+    } else if (chunk.position != position_) {
+      throw_error(ErrorCode::corrupt_data, "the next chunk starts at offset {} of segment {}",
+                  chunk.position.offset, chunk.position.segment_number);
+    }
+    is_resumed_ = false;
+    decode_records(records, consumer);
+  } catch (const Error& error) {
+    const bool is_started = position_.segment_number == chunk.position.segment_number;
+    throw_error(ErrorCode::corrupt_data, "trace segment {}, offset {}: {}", chunk.position.segment_number,
+                is_started ? position_.offset : 0, error.what());
+  }
+}
+
+void TraceDecoder::start_segment(uint64_t segment_number, ByteView record) {
+  if (record[1] != header_record_type) throw_error(ErrorCode::corrupt_data, "not a Lemark trace segment");
+  SegmentContext context;
+  ByteReader payload = open_record(record, context);
+  const auto version = ByteReader(payload).read_value<uint32_t>();
+  if (version != trace_format_version) {
+    throw_error(ErrorCode::corrupt_data, "format version is {}, expected {}", version, trace_format_version);
+  }
+  const auto header = decode_value<SegmentHeader>(payload.get_remaining());
+  if (header.segment_number != segment_number || header.replica >= max_replica_count ||
+      header.previous_end > SegmentEnd::damaged) {
+    throw_error(ErrorCode::corrupt_data, "the header describes segment {} of replica {}, with end kind {}",
+                header.segment_number, header.replica, static_cast<int>(header.previous_end));
+  }
+  if (position_.segment_number != 0) check_continuity(header);
+  context.unsealed_bytes = to_bytes(record);
+  context_ = std::move(context);
+  header_ = header;
+  position_ = {segment_number, record.size()};
+  end_ = SegmentEnd::none;
+  has_seal_ = false;
+}
+
+void TraceDecoder::check_continuity(const SegmentHeader& header) const {
+  if (header.segment_number <= position_.segment_number) {
+    throw_error(ErrorCode::corrupt_data, "the segment is replayed after segment {}",
+                position_.segment_number);
+  }
+  if (header.replica != header_.replica || header.public_key != header_.public_key) {
+    throw_error(ErrorCode::corrupt_data, "the replica or the key differs from that of the previous segment");
+  }
+  const bool is_after_loss =
+      header.previous_end == SegmentEnd::lost || header.previous_end == SegmentEnd::none;
+  if (is_resumed_ && is_after_loss && header.previous_position < position_) return;
+  if (header.previous_position != position_) {
+    throw_error(ErrorCode::corrupt_data,
+                "the segment continues offset {} of segment {}, but the trace before it ends at offset {} of "
+                "segment {}",
+                header.previous_position.offset, header.previous_position.segment_number, position_.offset,
+                position_.segment_number);
+  }
+  if (header.previous_digest != context_.compute_digest()) {
+    throw_error(ErrorCode::corrupt_data, "the digest of the previous segment does not match");
+  }
+}
+
+void TraceDecoder::decode_records(ByteView records, TraceConsumer& consumer) {
+  // A seal covers all earlier ones, so only the last needs verification.
+  std::optional<Seal> last_seal;
+  while (!records.empty()) {
+    const ByteView record = get_first_record(records);
+    const ByteReader payload = open_record(record, context_);
+    if (end_ != SegmentEnd::none) throw_error(ErrorCode::corrupt_data, "a record follows the closing seal");
+    if (record[1] == seal_record_type) {
+      last_seal = decode_seal(payload);
+    } else {
+      consumer.consume_record(decode_event(record[1], payload));
+    }
+    ByteWriter(context_.unsealed_bytes).write_raw(record);
+    position_.offset += record.size();
+    records = records.subspan(record.size());
+  }
+  if (last_seal) verify_seal(*last_seal);
+}
+
+TraceRecord TraceDecoder::decode_event(uint8_t type, ByteReader payload) {
+  if (type >= step_type_count) throw_error(ErrorCode::corrupt_data, "record type {} is unknown", type);
+  if (!has_seal_ || ++context_.unsealed_event_count > max_unsealed_event_count) {
+    throw_error(ErrorCode::corrupt_data, "a seal is missing");
+  }
+  auto mask = payload.read_value<uint32_t>();
+  uint64_t* arguments = &context_.arguments[type * max_event_argument_count];
+  auto& values = context_.common_values;
+  add_differences(take_bits(mask, max_event_argument_count), payload, arguments);
+  add_differences(take_bits(mask, SegmentContext::common_value_count), payload, values.data());
+  const uint32_t cause_mask = take_bits(mask, SegmentContext::cause_value_count);
+  const uint32_t argument_count = mask;
+  const uint64_t sender = values[SegmentContext::sender_value_index];
+  if (sender > max_replica_count || argument_count > max_event_argument_count) {
+    throw_error(ErrorCode::corrupt_data, "sender {} or argument count {} is out of range", sender,
+                argument_count);
+  }
+  uint64_t* cause = &context_.cause_values[sender * SegmentContext::cause_value_count];
+  add_differences(cause_mask, payload, cause);
+  payload.expect_end();
+
+  const auto [term, role_and_vote, last_index, durable_index, commit_index, incarnation, sequence,
+              lamport_time, wall_time, unused_sender] = values;
+  TraceRecord record{
+      .event = {.step = static_cast<Step>(type),
+                .argument_count = static_cast<uint8_t>(argument_count),
+                .state = {term, static_cast<Role>(role_and_vote >> 8), static_cast<ReplicaId>(role_and_vote),
+                          last_index, durable_index, commit_index},
+                .stamp = {incarnation, sequence, lamport_time}},
+      .wall_time = wall_time};
+  std::memcpy(record.event.arguments.data(), arguments, sizeof record.event.arguments);
+  if (sender != max_replica_count) {
+    record.event.cause = {static_cast<ReplicaId>(sender), {cause[0], cause[1], cause[2]}};
+  }
+  return record;
+}
+
+TraceDecoder::Seal TraceDecoder::decode_seal(ByteReader payload) {
+  Seal seal;
+  payload.read_fields(end_, seal.signature);
+  payload.expect_end();
+  seal.message = context_.advance_seal(end_);
+  has_seal_ = true;
+  return seal;
+}
+
+void TraceDecoder::verify_seal(const Seal& seal) const {
+  if (!is_signature_valid(header_.public_key, seal.message, seal.signature)) {
+    throw_error(ErrorCode::corrupt_data, "the signature of the last seal does not verify");
+  }
+}
+
+}  // namespace lemark

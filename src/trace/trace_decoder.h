@@ -1,0 +1,63 @@
+#pragma once
+
+#include <optional>
+
+#include "trace/segment_format.h"
+
+namespace lemark {
+
+// Whole records of one segment, which start at `position`.
+struct TraceChunk {
+  TracePosition position;
+  Bytes records;
+};
+
+class TraceConsumer {
+ public:
+  virtual ~TraceConsumer() = default;
+  virtual void consume_header(const SegmentHeader& header) = 0;
+  virtual void consume_record(const TraceRecord& record) = 0;
+};
+
+// Decodes one replica's trace, and checks its checksums, its seals and the chain of its segments.
+// The first chunk may start any segment. The consumer decides whether to trust the header's key.
+class TraceDecoder {
+ public:
+  // Throws Error(corrupt_data). The decoder then stands after the last intact record.
+  void decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer);
+  // Declares that the next chunk comes from a new reader. Only then may a header declare lost what this
+  // decoder has already seen, which it saw before that power loss.
+  void mark_resumed() { is_resumed_ = true; }
+
+  TracePosition get_position() const { return position_; }
+  const SegmentHeader& get_header() const { return header_; }
+  // The kind of the last seal of the current segment.
+  SegmentEnd get_end() const { return end_; }
+  const SegmentContext& get_context() const { return context_; }
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.position_, self.header_, self.end_, self.has_seal_, self.context_);
+  }
+
+ private:
+  struct Seal {
+    Bytes message;
+    Signature signature{};
+  };
+
+  void start_segment(uint64_t segment_number, ByteView record);
+  void check_continuity(const SegmentHeader& header) const;
+  void decode_records(ByteView records, TraceConsumer& consumer);
+  TraceRecord decode_event(uint8_t type, ByteReader payload);
+  Seal decode_seal(ByteReader payload);
+  void verify_seal(const Seal& seal) const;
+
+  TracePosition position_;
+  SegmentHeader header_;
+  SegmentEnd end_ = SegmentEnd::none;
+  bool has_seal_ = false;
+  bool is_resumed_ = false;
+  SegmentContext context_;
+};
+
+}  // namespace lemark

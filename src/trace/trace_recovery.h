@@ -1,0 +1,29 @@
+#pragma once
+
+// How a new process finds out the way in which its predecessor's trace ended.
+
+#include "trace/mapped_file.h"
+#include "trace/segment_format.h"
+
+namespace lemark {
+
+// The writer's position, kept in shared memory. It outlives a killed process but not its machine, so a
+// trace that reaches this position has lost nothing.
+class VolatilePosition {
+ public:
+  VolatilePosition(const std::filesystem::path& directory, const PublicKey& public_key);
+
+  // Segment number 0 means that no position survived.
+  TracePosition load_position() const;
+  void store_position(TracePosition position);
+  void remove_file();
+
+ private:
+  MappedFile file_;
+};
+
+// Returns a header for the next segment of `directory`, with its number and its previous_* fields set.
+// After a lost tail, it first removes what follows the last intact record.
+SegmentHeader recover_trace(const std::filesystem::path& directory, TracePosition volatile_position);
+
+}  // namespace lemark

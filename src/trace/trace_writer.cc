@@ -1,0 +1,129 @@
+#include "trace/trace_writer.h"
+
+#include <atomic>
+
+#include "common/clock.h"
+#include "trace/trace_reader.h"
+
+namespace lemark {
+namespace {
+
+const std::filesystem::path& ensure_directory(const std::filesystem::path& directory) {
+  get_posix_file_system().create_directories(directory);
+  return directory;
+}
+
+void truncate_segment(const std::filesystem::path& directory, TracePosition end) {
+  const auto path = get_segment_path(directory, end.segment_number);
+  get_posix_file_system().open_file(path, OpenMode::read_write)->truncate_to(end.offset);
+}
+
+}  // namespace
+
+TraceWriter::TraceWriter(TraceWriterOptions options, const SigningKey& key)
+    : options_(std::move(options)),
+      key_(key),
+      volatile_position_(ensure_directory(options_.directory), key.get_public_key()) {
+  const SegmentHeader header = recover_trace(options_.directory, volatile_position_.load_position());
+  start_segment(create_segment(header.segment_number), header);
+  segment_->sync_data();
+  remove_unused_space(header);
+  next_segment_ = std::async(std::launch::async,
+                             [this, number = header.segment_number + 1] { return create_segment(number); });
+}
+
+TraceWriter::~TraceWriter() {
+  append_record(encoder_.encode_seal(SegmentEnd::stopped, key_));
+  next_segment_.wait();
+  try {
+    segment_->sync_data();
+    truncate_segment(options_.directory, position_);
+    std::filesystem::remove(next_segment_.get()->get_path());
+    volatile_position_.remove_file();
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "cannot close the trace: {}\n", error.what());
+  }
+}
+
+void TraceWriter::record_event(const TraceEvent& event) {
+  // The space for an event, a periodic seal and a closing seal.
+  if (position_.offset + 3 * max_trace_record_bytes > options_.segment_bytes) rotate_segment();
+  const Timestamp now = get_current_timestamp();
+  append_record(encoder_.encode_event(event, now));
+  const bool is_sync_due = now - last_seal_time_ >= static_cast<uint64_t>(options_.sync_interval.count());
+  if (is_sync_due || encoder_.get_context().unsealed_event_count == max_unsealed_event_count) {
+    append_record(encoder_.encode_seal(SegmentEnd::none, key_));
+  }
+  if (is_sync_due) {
+    last_seal_time_ = now;
+    start_background_sync();
+  }
+}
+
+void TraceWriter::sync_events() {
+  next_segment_.get();
+  segment_->sync_data();
+}
+
+TraceWriter::Segment TraceWriter::create_segment(uint64_t segment_number) const {
+  auto segment = std::make_shared<MappedFile>(get_segment_path(options_.directory, segment_number),
+                                              options_.segment_bytes);
+  segment->sync_data();
+  get_posix_file_system().sync_directory(options_.directory);
+  return segment;
+}
+
+void TraceWriter::start_segment(Segment segment, SegmentHeader header) {
+  header.replica = options_.replica;
+  header.public_key = key_.get_public_key();
+  header.capacity_bytes = options_.segment_bytes;
+  segment_ = std::move(segment);
+  position_ = {header.segment_number, 0};
+  encoder_ = {};
+  append_record(encoder_.encode_header(header));
+  append_record(encoder_.encode_seal(SegmentEnd::none, key_));
+}
+
+void TraceWriter::rotate_segment() {
+  Segment next_segment = next_segment_.get();
+  append_record(encoder_.encode_seal(SegmentEnd::rotated, key_));
+  Segment previous_segment = segment_;
+  start_segment(std::move(next_segment), {.segment_number = position_.segment_number + 1,
+                                          .previous_end = SegmentEnd::rotated,
+                                          .previous_position = position_,
+                                          .previous_digest = encoder_.get_context().compute_digest()});
+  next_segment_ = std::async(std::launch::async, [this, previous = std::move(previous_segment),
+                                                  number = position_.segment_number + 1]() mutable {
+    std::exchange(previous, nullptr)->sync_data();
+    return create_segment(number);
+  });
+}
+
+void TraceWriter::remove_unused_space(const SegmentHeader& header) const {
+  if (header.previous_end == SegmentEnd::damaged) return;
+  if (header.previous_end != SegmentEnd::none) truncate_segment(options_.directory, header.previous_position);
+  for (const uint64_t number : list_segments(options_.directory)) {
+    if (number > header.previous_position.segment_number && number < header.segment_number) {
+      get_posix_file_system().remove_file(get_segment_path(options_.directory, number));
+    }
+  }
+}
+
+void TraceWriter::append_record(ByteView record) {
+  uint8_t* output = segment_->get_bytes().data() + position_.offset;
+  std::memcpy(output + 1, record.data() + 1, record.size() - 1);
+  // The size makes the record visible, so a kill never leaves a partial one.
+  std::atomic_ref(*output).store(record[0], std::memory_order_release);
+  position_.offset += record.size();
+  volatile_position_.store_position(position_);
+}
+
+void TraceWriter::start_background_sync() {
+  if (background_sync_.valid()) {
+    if (background_sync_.wait_for(Duration::zero()) != std::future_status::ready) return;
+    background_sync_.get();
+  }
+  background_sync_ = std::async(std::launch::async, [segment = segment_] { segment->sync_data(); });
+}
+
+}  // namespace lemark

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <future>
+
+#include "trace/segment_encoder.h"
+#include "trace/trace_recovery.h"
+
+namespace lemark {
+
+struct TraceWriterOptions {
+  std::filesystem::path directory;
+  ReplicaId replica = 0;
+  size_t segment_bytes = size_t{4} << 20;
+  // While events arrive, the trace is sealed and synced in the background this often. That bounds the
+  // tail that a power loss takes.
+  Duration sync_interval = std::chrono::seconds(1);
+};
+
+// Appends events to memory-mapped segment files, so that a killed process loses none. One thread uses it.
+// Methods throw Error(io_failure).
+class TraceWriter : public TraceSink {
+ public:
+  // Continues the trace in options.directory, which is created if it is missing. `key` signs the seals.
+  TraceWriter(TraceWriterOptions options, const SigningKey& key);
+  // Closes the trace with a signed seal.
+  ~TraceWriter() override;
+
+  void record_event(const TraceEvent& event) override;
+  // Makes every recorded event durable.
+  void sync_events();
+
+ private:
+  using Segment = std::shared_ptr<MappedFile>;
+
+  Segment create_segment(uint64_t segment_number) const;
+  void start_segment(Segment segment, SegmentHeader header);
+  void rotate_segment();
+  void remove_unused_space(const SegmentHeader& header) const;
+  void append_record(ByteView record);
+  void start_background_sync();
+
+  TraceWriterOptions options_;
+  SigningKey key_;
+  VolatilePosition volatile_position_;
+  SegmentEncoder encoder_;
+  Segment segment_;
+  TracePosition position_;
+  Timestamp last_seal_time_ = 0;
+  std::shared_future<Segment> next_segment_;  // Ready once the previous segment is durable.
+  std::future<void> background_sync_;
+};
+
+}  // namespace lemark
