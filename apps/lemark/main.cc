@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <exception>
 
+#include "tools/bench/commands.h"
 #include "tools/gateway/commands.h"
 #include "tools/governance/commands.h"
 #include "tools/submit/commands.h"
@@ -16,6 +17,7 @@ int run_command(int argument_count, char** arguments) {
   app.require_subcommand(1);
   lemark::register_transfer_commands(app);
   lemark::register_governance_commands(app);
+  lemark::register_bench_commands(app);
   lemark::register_submit_commands(app);
   lemark::register_gateway_commands(app);
 

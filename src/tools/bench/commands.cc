@@ -1,0 +1,67 @@
+#include "tools/bench/commands.h"
+
+#include "tools/bench/bench.h"
+
+namespace lemark {
+namespace {
+
+template <typename Value>
+CLI::Option* add_bounded_option(CLI::App& command, const std::string& name, Value& value, Value min_value,
+                                Value max_value, const std::string& description) {
+  return command.add_option(name, value, description)
+      ->check(CLI::Range(min_value, max_value).description(""))
+      ->capture_default_str();
+}
+
+// The first of `names` is the default. Their order is that of the enumerators.
+template <typename Enum>
+void add_enum_option(CLI::App& command, const std::string& name, Enum& value,
+                     const std::vector<std::string>& names, const std::string& description) {
+  const auto store_value = [&value, names](const std::string& text) {
+    value = static_cast<Enum>(std::ranges::find(names, text) - names.begin());
+  };
+  command.add_option_function<std::string>(name, store_value, description)
+      ->check(CLI::IsMember(names))
+      ->default_str(names.front());
+}
+
+}  // namespace
+
+void register_bench_commands(CLI::App& app) {
+  auto options = std::make_shared<BenchOptions>();
+  CLI::App& command = *app.add_subcommand("bench", "Offer open-loop load, and check every answer");
+  add_bounded_option(command, "--rate", options->rate, 0.01, 1e8, "Transfers per second");
+  add_bounded_option(command, "--duration", options->duration_seconds, 0.001, max_bench_seconds, "Seconds");
+  add_enum_option(command, "--payload", options->payload_kind, {"xml", "random"},
+                  "pacs.008 messages, or incompressible bytes");
+  add_bounded_option<size_t>(command, "--payload-bytes", options->payload_bytes, 0, max_payload_bytes,
+                             "Size of each payload");
+  add_bounded_option<size_t>(command, "--transfers-per-signature", options->transfers_per_signature, 1,
+                             max_batch_transfer_count, "Most transfers in a signed batch");
+  add_bounded_option<size_t>(command, "--pipeline-depth", options->pipeline_depth, 1, 1024,
+                             "Partial batches per connection and commit latency");
+  add_bounded_option(command, "--read-fraction", options->read_fraction, 0.0, 0.9999,
+                     "Share of reads among all requests; they are in addition to --rate");
+  add_enum_option(command, "--read-kind", options->read_kind, {"mixed", "balance", "status", "receipt"},
+                  "What reads ask for; mixed is half balance and half status");
+  add_bounded_option<size_t>(command, "--accounts", options->account_count, 2, 100'000'000,
+                             "New accounts to open and fund before the run");
+  add_bounded_option<size_t>(command, "--connections", options->connection_count, 0, 100'000,
+                             "Submitting connections in all, at least one per member");
+  add_bounded_option<size_t>(command, "--threads", options->thread_count, 0, 256,
+                             "Client threads; 0 derives the count from the rate");
+  command.add_option("--members", options->member_names, "Members to act as (default: all that have a key)")
+      ->delimiter(',');
+  command.add_option("--workload", options->workload_path, "JSON Lines schedule to replay instead")
+      ->check(CLI::ExistingFile);
+  command.add_option("--record", options->record_path, "File to save every request and answer to");
+  command.add_option("--plot", options->plot_path, "SVG file to plot latency over time to");
+  add_connection_options(command, options->connection);
+  add_json_option(command, options->use_json);
+  command.footer("Fails after a miss, a wrong answer or a violation that the validator reports.");
+  command.callback([options] {
+    if (!run_bench(*options)) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace lemark

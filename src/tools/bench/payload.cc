@@ -1,0 +1,160 @@
+#include "tools/bench/payload.h"
+
+#include <fmt/compile.h>
+
+#include <cstring>
+
+#include "common/text.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::string_view_literals;
+
+// Far more than a frame holds, so that a customer rarely repeats within the compression window.
+constexpr size_t customer_count = size_t{1} << 16;
+constexpr size_t max_identifier_length = 35;
+constexpr size_t max_remittance_line_bytes = 140;
+
+constexpr std::array remittance_terms = {
+    "Invoice "sv,       "Order "sv,         "Customer no. "sv,     "Contract "sv,
+    "Rent for unit "sv, "Salary, staff "sv, "Insurance policy "sv, "Refund of payment "sv,
+    "Delivery note "sv, "Credit note "sv,   "Subscription "sv,     "Instalment of loan "sv,
+    "Tax reference "sv, "Meter "sv,         "Membership fee "sv,   "Booking "sv};
+
+void append_parts(std::string& message, std::initializer_list<std::string_view> parts) {
+  for (const std::string_view part : parts) message += part;
+}
+
+// Pronounceable and random, like a surname in its entropy.
+std::string generate_word(RandomGenerator& generator) {
+  constexpr std::string_view consonants = "bcdfghklmnprstvz";
+  constexpr std::string_view vowels = "aeiou";
+  std::string word;
+  for (auto count = 2 + generator() % 3; count > 0; --count) {
+    word += consonants[generator() % consonants.size()];
+    word += vowels[generator() % vowels.size()];
+  }
+  word.front() = static_cast<char>(word.front() - 'a' + 'A');
+  return word;
+}
+
+// A German IBAN with valid check digits. ISO 13616 appends "DE00", as 131400, before the modulo.
+std::string generate_iban(RandomGenerator& generator) {
+  const uint64_t account_number = generator() % 1'000'000'000'000'000'000;
+  return fmt::format("DE{:02}{:018}", 98 - (account_number % 97 * 1'000'000 + 131'400) % 97, account_number);
+}
+
+// Appends `length` random letters and digits.
+void append_identifier(std::string& message, size_t length, RandomGenerator& generator) {
+  constexpr std::string_view alphabet = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+  constexpr size_t characters_per_word = 12;
+  const size_t start_offset = message.size();
+  message.resize(start_offset + length);
+  uint64_t bits = 0;
+  for (size_t offset = 0; offset < length; ++offset, bits /= alphabet.size()) {
+    if (offset % characters_per_word == 0) bits = generator();
+    message[start_offset + offset] = alphabet[bits % alphabet.size()];
+  }
+}
+
+// A version 4 UUID.
+void append_uetr(std::string& message, RandomGenerator& generator) {
+  const uint64_t high = generator();
+  const uint64_t low = generator();
+  std::array<char, 36> text{};
+  fmt::format_to(text.data(), FMT_COMPILE("{:08x}-{:04x}-4{:03x}-{:04x}-{:012x}"), high >> 32,
+                 (high >> 16) & 0xffff, high & 0xfff, 0x8000 | (low >> 50), low & 0xffff'ffff'ffff);
+  message.append(text.data(), text.size());
+}
+
+// Formatting a time costs more than the rest of a message, so the text of the last second is kept.
+std::string_view format_creation_time(Timestamp time) {
+  thread_local Timestamp cached_second = 0;
+  thread_local std::string cached_text;
+  if (cached_text.empty() || time / 1'000'000 != cached_second) {
+    cached_second = time / 1'000'000;
+    cached_text = format_timestamp(time).substr(0, "1970-01-01T00:00:00"sv.size());
+  }
+  return cached_text;
+}
+
+std::string generate_random_bytes(size_t byte_count, RandomGenerator& generator) {
+  std::string bytes(byte_count, '\0');
+  for (size_t offset = 0; offset < byte_count; offset += sizeof(uint64_t)) {
+    const uint64_t word = generator();
+    std::memcpy(&bytes[offset], &word, std::min(sizeof word, byte_count - offset));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+PayloadGenerator::PayloadGenerator(PayloadKind kind, size_t byte_count, uint64_t seed)
+    : kind_(kind), byte_count_(byte_count) {
+  if (kind != PayloadKind::xml) return;
+  if (byte_count < min_xml_bytes) {
+    throw_error(ErrorCode::invalid_argument,
+                "an xml payload needs at least {} bytes; use a random payload for {} bytes", min_xml_bytes,
+                byte_count);
+  }
+  RandomGenerator generator(seed);
+  while (customers_.size() < customer_count) {
+    customers_.push_back(
+        {generate_word(generator) + " " + generate_word(generator), generate_iban(generator)});
+  }
+}
+
+std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, std::string_view amount,
+                                               std::string_view debtor_bic, std::string_view creditor_bic,
+                                               RandomGenerator& generator) const {
+  if (kind_ == PayloadKind::random) return generate_random_bytes(byte_count_, generator);
+  const Customer& debtor = customers_[generator() % customer_count];
+  const Customer& creditor = customers_[generator() % customer_count];
+  const std::string_view creation_time = format_creation_time(transfer.created_at);
+  std::string message;
+  message.reserve(byte_count_ + max_remittance_line_bytes);
+  // clang-format off
+  append_parts(message, {
+      R"(<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>)"
+      "<GrpHdr><MsgId>", transfer.reference, "</MsgId><CreDtTm>", creation_time, "Z</CreDtTm>"
+      "<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>"
+      "<CdtTrfTxInf><PmtId><EndToEndId>"});
+  append_identifier(message, max_identifier_length, generator);
+  message += "</EndToEndId><UETR>";
+  append_uetr(message, generator);
+  append_parts(message, {
+      R"(</UETR></PmtId><IntrBkSttlmAmt Ccy=")", transfer.currency, R"(">)", amount, "</IntrBkSttlmAmt>"
+      "<IntrBkSttlmDt>", creation_time.substr(0, "1970-01-01"sv.size()), "</IntrBkSttlmDt>"
+      "<ChrgBr>SLEV</ChrgBr><Dbtr><Nm>", debtor.name, "</Nm></Dbtr>"
+      "<DbtrAcct><Id><IBAN>", debtor.iban, "</IBAN></Id></DbtrAcct>"
+      "<DbtrAgt><FinInstnId><BICFI>", debtor_bic, "</BICFI></FinInstnId></DbtrAgt>"
+      "<CdtrAgt><FinInstnId><BICFI>", creditor_bic, "</BICFI></FinInstnId></CdtrAgt>"
+      "<Cdtr><Nm>", creditor.name, "</Nm></Cdtr>"
+      "<CdtrAcct><Id><IBAN>", creditor.iban, "</IBAN></Id></CdtrAcct><RmtInf>"});
+  // clang-format on
+  constexpr std::string_view suffix = "</RmtInf></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";
+  append_remittance(message, byte_count_ - suffix.size(), generator);
+  message += suffix;
+  return message;
+}
+
+// Appends Ustrd elements, and whitespace if less than one fits, until `message` has `end_size` bytes.
+void PayloadGenerator::append_remittance(std::string& message, size_t end_size, RandomGenerator& generator) {
+  constexpr std::string_view start_tag = "<Ustrd>";
+  constexpr std::string_view end_tag = "</Ustrd>";
+  while (message.size() + start_tag.size() + end_tag.size() < end_size) {
+    message += start_tag;
+    const size_t line_end = std::min(message.size() + max_remittance_line_bytes, end_size - end_tag.size());
+    while (message.size() < line_end) {
+      message += remittance_terms[generator() % remittance_terms.size()];
+      append_identifier(message, 24, generator);
+      message += ", ";
+    }
+    message.resize(line_end);
+    message += end_tag;
+  }
+  message.resize(std::max(message.size(), end_size), ' ');
+}
+
+}  // namespace lemark

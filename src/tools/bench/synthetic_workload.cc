@@ -1,0 +1,211 @@
+#include <fmt/compile.h>
+
+#include <boost/random/discrete_distribution.hpp>
+#include <cmath>
+
+#include "tools/bench/parallel_requests.h"
+#include "tools/bench/workload.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint64_t max_transfer_amount_minor = 10'000;
+constexpr double requests_per_thread_second = 120'000;
+constexpr size_t setup_window_size = 16'384;
+
+// Sampling takes constant time. The weight of index i is 1 / (i + 1).
+using ZipfDistribution = boost::random::discrete_distribution<size_t>;
+
+ZipfDistribution create_zipf_distribution(size_t size) {
+  std::vector<double> weights(size);
+  for (size_t index = 0; index < size; ++index) weights[index] = 1 / static_cast<double>(index + 1);
+  return ZipfDistribution(weights);
+}
+
+// The first currency in which every member has a settlement account.
+const CurrencyRecord& select_currency(const MemberPool& members) {
+  for (const CurrencyRecord& currency : members.get_configuration().currencies) {
+    size_t holder_count = 0;
+    for (size_t index = 0; index < members.get_member_count(); ++index) {
+      holder_count +=
+          std::ranges::count(members.get_member(index).debit_caps, currency.code, &DebitCap::currency);
+    }
+    if (holder_count == members.get_member_count()) return currency;
+  }
+  throw_error(ErrorCode::invalid_argument, "the members have no currency in common");
+}
+
+std::optional<Error> find_setup_error(const TrackedAccount& account, const Result<TransferAnswer>& result) {
+  if (const auto* error = std::get_if<Error>(&result)) return *error;
+  const auto& receipt = std::get<TransferAnswer>(result).receipt;
+  if (receipt && receipt->get_transfer().result.outcome == Outcome::settled) return std::nullopt;
+  return Error(ErrorCode::invalid_argument,
+               fmt::format("account {}: {}", account.name,
+                           receipt ? describe_outcome(receipt->get_transfer().result.outcome) : "expired"));
+}
+
+// Account i belongs to member i % member_count, and has rank i / member_count among its accounts.
+class SyntheticWorkload final : public Workload {
+ public:
+  SyntheticWorkload(const BenchOptions& options, MemberPool& members)
+      : options_(options),
+        members_(members),
+        currency_(select_currency(members)),
+        payloads_(options.payload_kind, options.payload_bytes, std::random_device{}()),
+        member_distribution_(create_zipf_distribution(members.get_member_count())),
+        rank_distribution_(create_zipf_distribution(get_accounts_per_member())) {
+    for (size_t index = 0; index < get_accounts_per_member() * members.get_member_count(); ++index) {
+      const size_t member_index = index % members.get_member_count();
+      accounts_.emplace_back(fmt::format("{}/{}-{}", members.get_member(member_index).name, run_id_,
+                                         index / members.get_member_count()),
+                             currency_.code, member_index);
+    }
+  }
+
+  void prepare_accounts(LoadRunner& /*runner*/) override {
+    submit_per_account("opening accounts", [this](size_t index) {
+      return TransferRequest{.operation = Operation::open_account,
+                             .reference = fmt::format("{}-open-{}", run_id_, index),
+                             .debtor_account = accounts_[index].name};
+    });
+    const std::vector<double> member_shares = member_distribution_.probabilities();
+    const std::vector<double> rank_shares = rank_distribution_.probabilities();
+    submit_per_account("funding accounts", [&](size_t index) {
+      TrackedAccount& account = accounts_[index];
+      // A balance is a random walk. This funding is about ten standard deviations of it.
+      const double share = member_shares[account.member_index] * rank_shares[index / member_shares.size()];
+      const double debit_count = options_.rate * options_.duration_seconds * share;
+      const auto amount_minor =
+          static_cast<uint64_t>(10 + 8 * std::sqrt(debit_count)) * max_transfer_amount_minor;
+      account.apply_settlement(static_cast<int64_t>(amount_minor), 1);
+      return TransferRequest{.reference = fmt::format("{}-fund-{}", run_id_, index),
+                             .debtor_account = members_.get_member(account.member_index).name,
+                             .creditor_account = account.name,
+                             .amount_minor = amount_minor};
+    });
+    connect_readers();
+  }
+
+  Duration get_duration() const override { return to_duration(options_.duration_seconds); }
+
+  size_t get_thread_count() const override {
+    const double size_factor = std::max(1.0, static_cast<double>(options_.payload_bytes) / 2048);
+    const double thread_count =
+        std::ceil(options_.get_request_rate() * size_factor / requests_per_thread_second);
+    return std::min(static_cast<size_t>(thread_count), size_t{16});
+  }
+
+  void send_requests(LoadRunner& runner, size_t thread_index) override {
+    RandomGenerator generator(std::random_device{}());
+    const auto transfer_count =
+        static_cast<uint64_t>(std::llround(options_.rate * options_.duration_seconds));
+    const double reads_per_transfer = options_.read_fraction / (1 - options_.read_fraction);
+    const size_t thread_count = get_thread_count();
+    double due_read_count = 0;
+    for (uint64_t number = thread_index; number < transfer_count; number += thread_count) {
+      const double seconds = static_cast<double>(number) / options_.rate;
+      runner.send_transfer(to_duration(seconds), generate_transfer(number, generator));
+      due_read_count += reads_per_transfer;
+      // The reads that are due are spread over the time until this thread's next transfer.
+      const auto read_count = static_cast<size_t>(due_read_count);
+      due_read_count -= static_cast<double>(read_count);
+      for (size_t index = 0; index < read_count; ++index) {
+        const double gap_fraction =
+            static_cast<double>(index * thread_count) / static_cast<double>(read_count);
+        send_read(runner, to_duration(seconds + gap_fraction / options_.rate), generator);
+      }
+    }
+  }
+
+  const AccountList& get_accounts() const override { return accounts_; }
+
+ private:
+  // Setup uses every connection, and a transfer needs two accounts.
+  size_t get_accounts_per_member() const {
+    const size_t account_count =
+        std::max({options_.account_count, members_.get_connection_count(), size_t{2}});
+    return (account_count + members_.get_member_count() - 1) / members_.get_member_count();
+  }
+
+  void submit_per_account(std::string_view activity,
+                          const std::function<TransferRequest(size_t)>& build_request) {
+    run_parallel_requests(
+        activity, accounts_.size(), setup_window_size, [&](size_t index, RequestCompletion complete) {
+          TransferRequest request = build_request(index);
+          request.created_at = get_current_timestamp();
+          request.currency = currency_.code;
+          members_.submit_transfer(
+              accounts_[index].member_index, std::move(request),
+              [this, index, complete = std::move(complete)](const Result<TransferAnswer>& result) {
+                complete(find_setup_error(accounts_[index], result));
+              });
+        });
+  }
+
+  // Each reader rotates over the replicas, so this many reads open nearly all of their connections.
+  void connect_readers() {
+    AccountList settlement_accounts;
+    for (size_t index = 0; index < members_.get_member_count(); ++index) {
+      for (size_t count = 3 * members_.get_configuration().replicas.size(); count > 0; --count) {
+        settlement_accounts.emplace_back(members_.get_member(index).name, currency_.code, index);
+      }
+    }
+    read_accounts("connecting", members_, settlement_accounts, [](size_t, const BalanceAnswer&) {});
+  }
+
+  TrackedAccount& select_account(RandomGenerator& generator) {
+    return accounts_[rank_distribution_(generator) * members_.get_member_count() +
+                     member_distribution_(generator)];
+  }
+
+  ScheduledTransfer generate_transfer(uint64_t number, RandomGenerator& generator) {
+    ScheduledTransfer transfer;
+    // Both are drawn again, so that every account's expected debits equal its expected credits.
+    while (transfer.debtor == transfer.creditor) {
+      transfer.debtor = &select_account(generator);
+      transfer.creditor = &select_account(generator);
+    }
+    transfer.member_index = transfer.debtor->member_index;
+    TransferRequest& request = transfer.request;
+    request = {.reference = fmt::format(FMT_COMPILE("{}-{}"), run_id_, number),
+               .created_at = get_current_timestamp(),
+               .debtor_account = transfer.debtor->name,
+               .creditor_account = transfer.creditor->name,
+               .amount_minor = 1 + generator() % max_transfer_amount_minor,
+               .currency = currency_.code};
+    request.payload = payloads_.generate_payload(
+        request, format_amount(static_cast<int64_t>(request.amount_minor), currency_.minor_digits),
+        members_.get_member(transfer.member_index).bic,
+        members_.get_member(transfer.creditor->member_index).bic, generator);
+    return transfer;
+  }
+
+  void send_read(LoadRunner& runner, Duration offset, RandomGenerator& generator) {
+    const TrackedAccount& account = select_account(generator);
+    ReadKind kind = options_.read_kind;
+    if (kind == ReadKind::mixed) kind = generator() % 2 == 0 ? ReadKind::balance : ReadKind::status;
+    if (kind == ReadKind::balance) return runner.send_balance_read(offset, account.member_index, account);
+    ReferenceKey key{members_.get_member(account.member_index).name,
+                     runner.get_receipted_reference(account.member_index)};
+    if (key.reference.empty()) key.reference = fmt::format("{}-fund-{}", run_id_, account.member_index);
+    runner.send_status_read(offset, account.member_index,
+                            {.key = std::move(key), .include_receipt = kind == ReadKind::receipt}, true);
+  }
+
+  const BenchOptions& options_;
+  MemberPool& members_;
+  const CurrencyRecord& currency_;
+  const std::string run_id_ = generate_run_id();
+  const PayloadGenerator payloads_;
+  const ZipfDistribution member_distribution_;
+  const ZipfDistribution rank_distribution_;
+  AccountList accounts_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> create_synthetic_workload(const BenchOptions& options, MemberPool& members) {
+  return std::make_unique<SyntheticWorkload>(options, members);
+}
+
+}  // namespace lemark
