@@ -16,7 +16,7 @@ check_files() {
 
 check_files '\.(cc|h)$' clang-format --dry-run --Werror
 check_files '\.py$' flake8
-check_files '^(?!(.*/)?tests/).*\.py$' mypy
+check_files '^(?!(.*/)?tests/).*(?<!_pb2)\.py$' mypy
 check_files '\.go$' sh -c '! gofmt -d "$@" | grep .' gofmt
 check_files '\.cc$' -n 1 -P "$(get_job_count)" clang-tidy -p build/release --quiet \
   --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics

@@ -1,0 +1,34 @@
+"""The results of requests."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+from .leaf import TransactionId
+from .receipt import Receipt
+
+
+class Status(IntEnum):
+    UNKNOWN = 0
+    PENDING = 1
+    COMMITTED = 2  # Settled or rejected: the receipt has the outcome.
+    INVALID = 3  # Only by transaction ID. A retry may settle the transfer under another ID.
+    EXPIRED = 4  # Only by reference. The transfer is too old, and will never execute.
+
+
+@dataclass(slots=True)
+class Answer:
+    status: Status
+    receipt: Receipt | None = None  # Set exactly if the status is COMMITTED.
+    pending_id: TransactionId | None = None
+
+    @property
+    def is_settled(self) -> bool:
+        return self.receipt is not None and self.receipt.is_settled
+
+
+@dataclass(frozen=True)
+class Balance:
+    balance_minor: int
+    debit_cap_minor: int
+    sequence: int  # The number of settled transfers of the account.
+    commit_index: int

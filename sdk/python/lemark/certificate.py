@@ -1,0 +1,86 @@
+"""Checkpoints, their co-signatures, and the C2SP signed notes that hold both."""
+
+from dataclasses import dataclass
+
+from .configuration import Configuration, Replica
+from .encoding import DIGEST_SIZE, LineReader, parse_base64, parse_decimal, to_base64
+from .errors import InvalidArgumentError, VerificationError
+from .keys import is_signature_valid
+
+_SIGNATURE_PREFIX = "\u2014 "
+_KEY_ID_SIZE = 4
+_MAX_SIGNATURE_LINE_COUNT = 100
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    tree_size: int
+    root: bytes
+    term: int
+    configuration_number: int
+
+    def format_text(self, origin: str) -> str:
+        return (
+            f"{origin}\n{self.tree_size}\n{to_base64(self.root)}\n"
+            f"term {self.term}\nconfig {self.configuration_number}\n"
+        )
+
+
+@dataclass(frozen=True)
+class Certificate:
+    """A checkpoint that a majority of the voters of `configuration` has signed. Construction verifies it."""
+
+    configuration: Configuration
+    checkpoint: Checkpoint
+    signatures: dict[Replica, bytes]
+
+    def __post_init__(self) -> None:
+        message = self.checkpoint.format_text(self.configuration.origin).encode()
+        for replica, signature in self.signatures.items():
+            if not is_signature_valid(replica.public_key, message, signature):
+                raise VerificationError(f"the signature of {replica.name} does not verify")
+        voter_count = sum(replica.is_voter for replica in self.configuration.replicas)
+        signer_count = sum(replica.is_voter for replica in self.signatures)
+        if 2 * signer_count <= voter_count:
+            raise VerificationError(
+                f"the certificate has co-signatures from {signer_count} of {voter_count} "
+                f"voters, a majority is {voter_count // 2 + 1}"
+            )
+
+    def format_note(self) -> str:
+        lines = (
+            f"{_SIGNATURE_PREFIX}{replica.key_name} {to_base64(replica.key_id + signature)}\n"
+            for replica, signature in self.signatures.items()
+        )
+        return self.checkpoint.format_text(self.configuration.origin) + "\n" + "".join(lines)
+
+
+def read_checkpoint(origin: str, reader: LineReader) -> Checkpoint:
+    """Reads a note up to its signature lines."""
+    reader.expect_line("origin", origin)
+    checkpoint = Checkpoint(
+        tree_size=parse_decimal("tree size", reader.read_line("tree size")),
+        root=parse_base64("root", reader.read_line("root"), DIGEST_SIZE),
+        term=parse_decimal("term", reader.read_line("term", "term ")),
+        configuration_number=parse_decimal("config", reader.read_line("config", "config ")),
+    )
+    reader.expect_line("separator", "")
+    return checkpoint
+
+
+def read_signatures(configuration: Configuration, reader: LineReader) -> dict[Replica, bytes]:
+    """Reads the remaining lines of a note, and ignores unknown keys and a replica's later lines."""
+    replicas = {(replica.key_name, replica.key_id): replica for replica in configuration.replicas}
+    signatures: dict[Replica, bytes] = {}
+    for _ in range(_MAX_SIGNATURE_LINE_COUNT):
+        if not reader.has_lines():
+            break
+        key_name, _separator, encoded = reader.read_line("signature", _SIGNATURE_PREFIX).partition(" ")
+        data = parse_base64("signature", encoded)
+        if len(data) < _KEY_ID_SIZE:
+            raise InvalidArgumentError(f"the signature line of {key_name[:80]!r} has no key ID")
+        if replica := replicas.get((key_name, data[:_KEY_ID_SIZE])):
+            signatures.setdefault(replica, data[_KEY_ID_SIZE:])
+    if reader.has_lines():
+        raise InvalidArgumentError(f"the note has more than {_MAX_SIGNATURE_LINE_COUNT} signature lines")
+    return signatures

@@ -1,0 +1,180 @@
+"""The connection of one member or auditor to a ledger."""
+
+import time
+import tomllib
+from collections.abc import Iterable
+from concurrent.futures import Future
+from datetime import datetime, timezone
+from functools import partial
+from pathlib import Path
+from queue import SimpleQueue
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .answers import Answer, Balance, Status
+from .configuration import Configuration
+from .connections import Connections, RetrySchedule
+from .encoding import parse_decimal, to_microseconds
+from .errors import InvalidArgumentError
+from .keys import load_signing_key
+from .leaf import TransactionId
+from .reader import read_balance, read_status
+from .submitter import ResultCallback, Submission, Submitter
+from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
+from .v1 import ledger_pb2
+from .verifier import Verifier
+
+DEFAULT_TIMEOUT_SECONDS = 30.0
+
+
+def _load_verifier(genesis_path: Path, history_path: Path | None) -> Verifier:
+    """A client needs no history file, since it fetches missing links from the replicas."""
+    history_path = history_path or genesis_path.with_name("history.txt")
+    return Verifier.load_files(genesis_path, history_path if history_path.exists() else None)
+
+
+class Client:
+    """Finds the leader, batches, signs, retries and verifies every receipt. Thread-safe.
+
+    Each request is retried for `timeout` seconds, and then raises UnavailableError.
+    """
+
+    def __init__(
+        self, verifier: Verifier, name: str, key: Ed25519PrivateKey, timeout: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> None:
+        self.name = name
+        self._timeout = timeout
+        self._connections = Connections(verifier, key)
+        self._submitter = Submitter(self._connections, name, key, timeout)
+
+    @classmethod
+    def from_directory(
+        cls, directory: str | Path, name: str, timeout: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> "Client":
+        """Connects as the party `name` to the cluster that `lemark cluster up` created in `directory`."""
+        verifier = _load_verifier(Path(directory, "genesis.toml"), None)
+        return cls(verifier, name, load_signing_key(Path(directory, "keys", f"{name}.pem")), timeout)
+
+    @classmethod
+    def from_config(cls, path: str | Path, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> "Client":
+        """Reads a TOML file with `genesis`, `key`, `name` and optionally `history`. Paths are relative to it."""
+        fields = tomllib.loads(Path(path).read_text("utf-8-sig"))
+        if missing_names := {"genesis", "key", "name"} - fields.keys():
+            raise InvalidArgumentError(f"{path} has no key {', '.join(sorted(missing_names))}")
+        directory = Path(path).parent
+        verifier = _load_verifier(
+            directory / fields["genesis"], directory / fields["history"] if "history" in fields else None
+        )
+        return cls(verifier, fields["name"], load_signing_key(directory / fields["key"]), timeout)
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *exception_details: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Fails the unanswered submissions, which may still commit."""
+        self._connections.close_channels()
+        self._submitter.join_workers()
+
+    @property
+    def configuration(self) -> Configuration:
+        """The latest known configuration."""
+        return self._connections.verifier.configuration
+
+    def submit_transfer(self, transfer: Transfer) -> Answer:
+        """Returns COMMITTED with a verified receipt, which may be a rejection, or EXPIRED."""
+        return self.submit_transfers([transfer])[0]
+
+    def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
+        """Blocks only to look up a missing created_at, or while the queue is full. Callbacks must not block."""
+        future: Future[Answer] = Future()
+        future.set_running_or_notify_cancel()
+
+        def deliver_result(result: Answer | Exception) -> None:
+            if isinstance(result, Exception):
+                future.set_exception(result)
+            else:
+                future.set_result(result)
+
+        validate_transfer(transfer)
+        self._submitter.add_submissions([self._create_submission(transfer, deliver_result)])
+        return future
+
+    def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
+        """Checks all transfers, sends them in order, and returns their answers or raises the first error.
+
+        After an error, call it again with the same transfers: none is paid twice.
+        """
+        transfers = list(transfers)
+        for transfer in transfers:
+            validate_transfer(transfer)
+        answers = [Answer(Status.UNKNOWN)] * len(transfers)
+        errors: list[Exception] = []
+        completions: SimpleQueue[None] = SimpleQueue()
+
+        def deliver_result(index: int, result: Answer | Exception) -> None:
+            if isinstance(result, Exception):
+                errors.append(result)
+            else:
+                answers[index] = result
+            completions.put(None)
+
+        sent_count = 0
+        while sent_count < len(transfers) and not errors:
+            self._submitter.add_submissions(
+                [
+                    self._create_submission(transfer, partial(deliver_result, index))
+                    for index, transfer in enumerate(
+                        transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT], sent_count
+                    )
+                ]
+            )
+            sent_count = min(sent_count + MAX_BATCH_TRANSFER_COUNT, len(transfers))
+        for _ in range(sent_count):
+            completions.get()
+        if errors:
+            raise errors[0]
+        return answers
+
+    def get_balance(self, account: str, currency: str) -> Balance:
+        return read_balance(self._connections, account, currency, self._get_deadline())
+
+    def get_status(
+        self, reference: str, created_at: datetime | None = None, member: str | None = None
+    ) -> Answer:
+        """Looks up a transfer of `member`, by default this one. `created_at` narrows the search and permits EXPIRED."""
+        key = ledger_pb2.GetStatusRequest.Reference(
+            member=member or self.name,
+            reference=reference,
+            created_at=to_microseconds(created_at) if created_at else None,
+        )
+        return read_status(
+            self._connections, ledger_pb2.GetStatusRequest(reference=key), self._get_deadline()
+        )
+
+    def get_transaction_status(self, transaction_id: TransactionId | str) -> Answer:
+        term, _, index = str(transaction_id).partition(".")
+        key = ledger_pb2.TransactionId(term=parse_decimal("term", term), index=parse_decimal("index", index))
+        return read_status(
+            self._connections, ledger_pb2.GetStatusRequest(transaction_id=key), self._get_deadline()
+        )
+
+    def _get_deadline(self) -> float:
+        return time.monotonic() + self._timeout
+
+    def _create_submission(self, transfer: Transfer, deliver_result: ResultCallback) -> Submission:
+        created_at = transfer.created_at or self._resolve_created_at(transfer.reference)
+        return Submission(
+            transfer.reference, created_at, encode_transfer(self.name, transfer, created_at), deliver_result
+        )
+
+    def _resolve_created_at(self, reference: str) -> datetime:
+        """A retry must repeat the original's time, or it would be rejected as a different transfer."""
+        schedule = RetrySchedule(self._get_deadline(), self._connections.is_closed)
+        schedule.last_failure = f"the earlier transfer with reference {reference!r} is still pending"
+        for _ in schedule:
+            if (answer := self.get_status(reference)).status != Status.PENDING:
+                break
+        return answer.receipt.transfer.created_at if answer.receipt else datetime.now(timezone.utc)

@@ -1,0 +1,224 @@
+"""Authenticated channels to the replicas, with retries and verification of the receipts they return."""
+
+import itertools
+import threading
+import time
+from collections.abc import Iterator
+from typing import Any, TypeVar
+
+import grpc
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .certificate import Certificate, Checkpoint
+from .configuration import Replica
+from .encoding import DIGEST_SIZE
+from .errors import (
+    InvalidArgumentError,
+    LemarkError,
+    NotFoundError,
+    PermissionDeniedError,
+    UnavailableError,
+    VerificationError,
+)
+from .keys import create_party_certificate, create_trust_anchor, format_signing_key
+from .merkle import RangeTree, hash_leaf
+from .receipt import Receipt
+from .v1 import ledger_pb2
+from .verifier import Verifier
+
+Response = TypeVar("Response")
+
+_CHANNEL_OPTIONS = (
+    ("grpc.ssl_target_name_override", "server.lemark.invalid"),
+    ("grpc.max_receive_message_length", 8 << 20),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+)
+_PERMANENT_ERRORS = {
+    grpc.StatusCode.INVALID_ARGUMENT: InvalidArgumentError,
+    grpc.StatusCode.NOT_FOUND: NotFoundError,
+    grpc.StatusCode.PERMISSION_DENIED: PermissionDeniedError,
+    grpc.StatusCode.UNAUTHENTICATED: PermissionDeniedError,
+}
+_INITIAL_ATTEMPT_SECONDS = 1.0
+_STATUS_TIMEOUT_SECONDS = 0.5
+_MIN_BACKOFF_SECONDS = 0.002
+_MAX_BACKOFF_SECONDS = 0.1
+_MAX_CACHED_CERTIFICATE_COUNT = 256
+
+
+class RetrySchedule:
+    """Iterating yields the timeout of each attempt, and raises UnavailableError at `deadline`."""
+
+    def __init__(self, deadline: float, is_closed: threading.Event) -> None:
+        self._deadline = deadline
+        self._is_closed = is_closed
+        self._attempt_seconds = _INITIAL_ATTEMPT_SECONDS
+        self.last_failure = "no attempt was made"
+
+    def __iter__(self) -> Iterator[float]:
+        backoff_seconds = _MIN_BACKOFF_SECONDS
+        while (remaining_seconds := self._deadline - time.monotonic()) > 0:
+            if self._is_closed.is_set():
+                raise UnavailableError("the client is closed")
+            yield min(self._attempt_seconds, remaining_seconds)
+            self._is_closed.wait(backoff_seconds)
+            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+        raise UnavailableError(f"the request timed out; last failure: {self.last_failure}")
+
+    def record_failure(self, replica: Replica, error: Any) -> None:
+        """Takes a grpc.RpcError or a LemarkError. Raises if a retry would fail in the same way."""
+        if isinstance(error, LemarkError):
+            self.last_failure = f"{replica.name}: {error}"
+            return
+        if error_type := _PERMANENT_ERRORS.get(error.code()):
+            raise error_type(error.details()) from None
+        if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
+            self._attempt_seconds *= 2
+        self.last_failure = f"{replica.name}: {error.details()}"
+
+
+class Connections:
+    """Thread-safe."""
+
+    def __init__(self, verifier: Verifier, key: Ed25519PrivateKey) -> None:
+        self.verifier = verifier
+        self.is_closed = threading.Event()
+        # The highest index that a verified certificate covers. Every read is at least this fresh.
+        self.commit_index = 0
+        self._identity = (format_signing_key(key), create_party_certificate(key))
+        self._lock = threading.Lock()
+        self._history_lock = threading.Lock()
+        self._channels: dict[Replica, grpc.Channel] = {}
+        self._certificates: dict[Checkpoint, Certificate] = {}
+        self._read_counter = itertools.count()
+
+    def close_channels(self) -> None:
+        self.is_closed.set()
+        with self._lock:
+            for channel in self._channels.values():
+                channel.close()
+
+    def get_method(self, replica: Replica, call_type: str, method: str, response_type: Any) -> Any:
+        """`call_type` names a method of grpc.Channel, such as "unary_unary"."""
+        with self._lock:
+            if self.is_closed.is_set():
+                raise UnavailableError("the client is closed")
+            if replica not in self._channels:
+                credentials = grpc.ssl_channel_credentials(
+                    create_trust_anchor(replica.public_key), *self._identity
+                )
+                self._channels[replica] = grpc.secure_channel(
+                    replica.client_address, credentials, _CHANNEL_OPTIONS
+                )
+            return getattr(self._channels[replica], call_type)(
+                f"/lemark.v1.{method}", lambda request: request.SerializeToString(), response_type.FromString
+            )
+
+    def call_replica(
+        self, replica: Replica, method: str, request: object, response_type: type[Response], timeout: float
+    ) -> Response:
+        response: Response = self.get_method(replica, "unary_unary", method, response_type)(request, timeout)
+        return response
+
+    def rotate_replicas(self, excluded: Replica | None = None) -> Iterator[Replica]:
+        """Yields the replicas of the latest configuration in turn, without end."""
+        position = next(self._read_counter)
+        while True:
+            replicas = self.verifier.configuration.replicas
+            position += 1
+            replica = replicas[position % len(replicas)]
+            if replica != excluded or len(replicas) == 1:
+                yield replica
+
+    def find_leader(self) -> Replica | None:
+        """Asks all replicas at once, and returns the leader that the answer with the highest term names."""
+        replicas = self.verifier.configuration.replicas
+        calls = [
+            self.get_method(
+                replica, "unary_unary", "Ledger/GetReplicaStatus", ledger_pb2.GetReplicaStatusResponse
+            ).future(ledger_pb2.GetReplicaStatusRequest(), _STATUS_TIMEOUT_SECONDS)
+            for replica in replicas
+        ]
+        answers = [
+            (call.result(), replica)
+            for call, replica in zip(calls, replicas)
+            if call.code() == grpc.StatusCode.OK
+        ]
+        for call in calls:
+            if not answers and _PERMANENT_ERRORS.get(call.code()) is PermissionDeniedError:
+                raise PermissionDeniedError(call.details())
+        for status, replica in answers:
+            self._update_history(replica, status.configuration_number)
+        leaders = [(status.term, status.leader_id) for status, _ in answers if status.HasField("leader_id")]
+        return self.find_replica(max(leaders)[1]) if leaders else None
+
+    def find_replica(self, replica_id: int) -> Replica | None:
+        return next(
+            (replica for replica in self.verifier.configuration.replicas if replica.id == replica_id), None
+        )
+
+    def verify_range(self, source: Replica, message: ledger_pb2.ReceiptRange) -> list[Receipt]:
+        """Verifies the receipts that the replica `source` returned."""
+        certificate = self._verify_certificate(source, message.certificate)
+        checkpoint = certificate.checkpoint
+        leaves, proof = list(message.leaves), message.range_proof
+        tree = RangeTree(
+            list(map(hash_leaf, leaves)),
+            message.first_index,
+            checkpoint.tree_size,
+            [proof[offset : offset + DIGEST_SIZE] for offset in range(0, len(proof), DIGEST_SIZE)],
+        )
+        if len(proof) % DIGEST_SIZE or tree.root != checkpoint.root:
+            raise VerificationError(
+                f"the range proof gives the root {tree.root.hex()}, expected {checkpoint.root.hex()}"
+            )
+        build_proof = tree.build_inclusion_proof
+        return [
+            Receipt(leaf, index, certificate, build_proof)
+            for index, leaf in enumerate(leaves, message.first_index)
+        ]
+
+    def _verify_certificate(self, source: Replica, message: ledger_pb2.Certificate) -> Certificate:
+        checkpoint = Checkpoint(message.tree_size, message.root, message.term, message.configuration_number)
+        self._update_history(source, checkpoint.configuration_number)
+        configuration = self.verifier.get_signing_configuration(checkpoint)
+        if certificate := self._certificates.get(checkpoint):
+            return certificate
+        replicas = {replica.id: replica for replica in configuration.replicas}
+        certificate = Certificate(
+            configuration,
+            checkpoint,
+            {
+                replicas[entry.replica_id]: entry.signature
+                for entry in message.signatures
+                if entry.replica_id in replicas
+            },
+        )
+        with self._lock:
+            if len(self._certificates) >= _MAX_CACHED_CERTIFICATE_COUNT:
+                self._certificates.clear()
+            self._certificates[checkpoint] = certificate
+            self.commit_index = max(self.commit_index, checkpoint.tree_size - 1)
+        return certificate
+
+    def _update_history(self, source: Replica, configuration_number: int) -> None:
+        """Fetches the links up to `configuration_number`. If that fails, the history stays as it is."""
+        with self._history_lock:
+            while (first_number := self.verifier.configuration.number + 1) <= configuration_number:
+                try:
+                    links = self.call_replica(
+                        source,
+                        "Ledger/GetHistory",
+                        ledger_pb2.GetHistoryRequest(first_number=first_number),
+                        ledger_pb2.GetHistoryResponse,
+                        _INITIAL_ATTEMPT_SECONDS,
+                    ).links
+                    for link in links:
+                        self.verifier.add_link(link)
+                except (grpc.RpcError, LemarkError):
+                    return
+                if not links:
+                    return

@@ -1,0 +1,76 @@
+"""Signed proposals, each of which replaces one configuration by the next."""
+
+from dataclasses import dataclass, replace
+
+from .certificate import Checkpoint
+from .configuration import Configuration, read_configuration, validate_configuration
+from .encoding import DIGEST_SIZE, SIGNATURE_SIZE, ByteReader, encode_string
+from .errors import VerificationError
+from .keys import is_signature_valid
+
+
+@dataclass(frozen=True)
+class Proposal:
+    configuration: Configuration
+    resume_checkpoint: Checkpoint | None  # Set for a disaster recovery.
+
+
+def _read_checkpoint(reader: ByteReader) -> Checkpoint:
+    term, index = reader.read_integer(8), reader.read_integer(8)
+    return Checkpoint(index + 1, reader.read_raw(DIGEST_SIZE), term, reader.read_integer(8))
+
+
+def _is_freeze(base: Configuration, proposal: Proposal, signer_names: list[str]) -> bool:
+    """A member alone may suspend itself, and change nothing else."""
+    members = tuple(
+        replace(member, is_suspended=True) if [member.name] == signer_names else member
+        for member in base.members
+    )
+    return (
+        members != base.members
+        and proposal.resume_checkpoint is None
+        and proposal.configuration == replace(base, number=base.number + 1, members=members)
+    )
+
+
+def verify_proposal(base: Configuration, signed_proposal: bytes) -> Proposal:
+    """Returns the proposal if it extends `base`."""
+    reader = ByteReader(signed_proposal)
+    base_digest = reader.read_raw(DIGEST_SIZE)
+    proposal = Proposal(
+        read_configuration(reader), _read_checkpoint(reader) if reader.read_boolean() else None
+    )
+    message = encode_string("lemark/governance/v1") + signed_proposal[: reader.offset]
+    signatures = reader.read_list(lambda _: (reader.read_string(), reader.read_raw(SIGNATURE_SIZE)))
+    reader.expect_end()
+
+    configuration = proposal.configuration
+    if (base_digest, configuration.origin, configuration.number) != (
+        base.compute_digest(),
+        base.origin,
+        base.number + 1,
+    ):
+        raise VerificationError(f"the proposal does not extend configuration {base.number} of this ledger")
+    validate_configuration(configuration)
+    signer_names = [name for name, _ in signatures]
+    is_freeze = _is_freeze(base, proposal, signer_names)
+    keys = (
+        {member.name: member.public_key for member in base.members}
+        if is_freeze
+        else {governor.name: governor.public_key for governor in base.governors}
+    )
+    for name, signature in signatures:
+        if (
+            name not in keys
+            or signer_names.count(name) > 1
+            or not is_signature_valid(keys[name], message, signature)
+        ):
+            raise VerificationError(
+                f"the proposal's signature of {name!r} is unauthorised, repeated or invalid"
+            )
+    if not is_freeze and len(signatures) < base.governor_threshold:
+        raise VerificationError(
+            f"the proposal has {len(signatures)} governor signatures, "
+            f"the threshold is {base.governor_threshold}"
+        )
+    return proposal

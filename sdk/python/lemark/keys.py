@@ -1,0 +1,67 @@
+"""Ed25519 keys, and the TLS certificates that derive from them."""
+
+from datetime import datetime
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from .errors import InvalidArgumentError
+
+
+def load_signing_key(path: str | Path) -> Ed25519PrivateKey:
+    """Reads an unencrypted PKCS#8 PEM file."""
+    try:
+        key = serialization.load_pem_private_key(Path(path).read_bytes(), password=None)
+    except (TypeError, ValueError):
+        key = None
+    if not isinstance(key, Ed25519PrivateKey):
+        raise InvalidArgumentError(f"{path} is not an unencrypted Ed25519 key in PKCS#8 PEM format")
+    return key
+
+
+def get_public_key(key: Ed25519PrivateKey) -> bytes:
+    return key.public_key().public_bytes(serialization.Encoding.Raw, serialization.PublicFormat.Raw)
+
+
+def format_signing_key(key: Ed25519PrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def is_signature_valid(public_key: bytes, message: bytes, signature: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
+
+
+def _create_certificate(
+    common_name: str, public_key: bytes, signing_key: Ed25519PrivateKey, is_ca: bool
+) -> bytes:
+    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, common_name)])
+    builder = x509.CertificateBuilder(
+        issuer_name=name,
+        subject_name=name,
+        public_key=Ed25519PublicKey.from_public_bytes(public_key),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=datetime(1970, 1, 1),
+        not_valid_after=datetime(9999, 12, 31, 23, 59, 59),
+    )
+    if is_ca:
+        builder = builder.add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+    return builder.sign(signing_key, None).public_bytes(serialization.Encoding.PEM)
+
+
+def create_party_certificate(key: Ed25519PrivateKey) -> bytes:
+    """A replica identifies the party by the certificate's key alone."""
+    return _create_certificate("Lemark party", get_public_key(key), key, is_ca=False)
+
+
+def create_trust_anchor(replica_key: bytes) -> bytes:
+    """Path validation ignores an anchor's own signature, so a random key signs it."""
+    return _create_certificate(replica_key.hex(), replica_key, Ed25519PrivateKey.generate(), is_ca=True)

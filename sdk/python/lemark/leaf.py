@@ -1,0 +1,123 @@
+"""The entries of the ledger."""
+
+from dataclasses import dataclass
+from datetime import datetime
+from enum import IntEnum
+from typing import NamedTuple, TypeVar
+
+from .encoding import DIGEST_SIZE, ByteReader, encode_string
+from .errors import InvalidArgumentError
+from .transfer import Operation
+
+Enumeration = TypeVar("Enumeration", bound=IntEnum)
+
+LEAF_TAG = encode_string("lemark/leaf/v1")
+KIND_OFFSET = len(LEAF_TAG)
+# The kind, term, index and ledger time precede the body.
+BODY_OFFSET = KIND_OFFSET + 1 + 3 * 8
+# The outcome, two sequence numbers and the detail end a transfer's leaf.
+OUTCOME_OFFSET = -(1 + 3 * 8)
+
+
+class EntryKind(IntEnum):
+    GENESIS = 0
+    TRANSFER = 1
+    CHECKPOINT = 2
+    TERM_START = 3
+    NONCE = 4
+    SNAPSHOT = 5
+    GOVERNANCE = 6
+    CONFIGURATION = 7
+
+
+class Outcome(IntEnum):
+    SETTLED = 0
+    ZERO_AMOUNT = 1
+    INVALID_CURRENCY = 2
+    INSUFFICIENT_FUNDS = 3
+    DUPLICATE = 4
+    INVALID_AMOUNT = 5
+    UNKNOWN_ACCOUNT = 6
+    BLOCKED_ACCOUNT = 7
+    FORBIDDEN = 8
+
+    @property
+    def reason_code(self) -> str:
+        """The ISO 20022 reason code, or "" for SETTLED."""
+        return ("", "AM01", "AM03", "AM04", "AM05", "AM12", "AC01", "AC06", "AG01")[self]
+
+
+class TransactionId(NamedTuple):
+    term: int
+    log_index: int
+
+    def __str__(self) -> str:
+        return f"{self.term}.{self.log_index}"
+
+
+@dataclass(frozen=True, slots=True)
+class ExecutedTransfer:
+    member: str
+    operation: Operation
+    reference: str
+    created_at: datetime
+    debtor_account: str
+    creditor_account: str
+    amount_minor: int
+    currency: str
+    payload_digest: bytes
+    signature_commitment: bytes
+    outcome: Outcome
+    debtor_sequence: int
+    creditor_sequence: int
+    detail: int  # The original's index for DUPLICATE, the balance for CLOSE_STATEMENT, and otherwise 0.
+
+
+@dataclass(frozen=True, slots=True)
+class Leaf:
+    kind: EntryKind
+    transaction_id: TransactionId
+    ledger_time: datetime
+    body: ExecutedTransfer | bytes
+
+
+def _read_enumerator(reader: ByteReader, enumeration: type[Enumeration]) -> Enumeration:
+    value = reader.read_integer(1)
+    try:
+        return enumeration(value)
+    except ValueError:
+        raise InvalidArgumentError(f"the leaf has the unknown {enumeration.__name__} {value}") from None
+
+
+def _read_transfer(reader: ByteReader) -> ExecutedTransfer:
+    return ExecutedTransfer(
+        member=reader.read_string(),
+        operation=_read_enumerator(reader, Operation),
+        reference=reader.read_string(),
+        created_at=reader.read_time(),
+        debtor_account=reader.read_string(),
+        creditor_account=reader.read_string(),
+        amount_minor=reader.read_integer(8),
+        currency=reader.read_string(),
+        payload_digest=reader.read_raw(DIGEST_SIZE),
+        signature_commitment=reader.read_raw(DIGEST_SIZE),
+        outcome=_read_enumerator(reader, Outcome),
+        debtor_sequence=reader.read_integer(8),
+        creditor_sequence=reader.read_integer(8),
+        detail=reader.read_integer(8, signed=True),
+    )
+
+
+def parse_leaf(encoded: bytes) -> Leaf:
+    reader = ByteReader(encoded)
+    if (tag := reader.read_raw(len(LEAF_TAG))) != LEAF_TAG:
+        raise InvalidArgumentError(f"the leaf tag is {tag!r}, expected {LEAF_TAG!r}")
+    kind = _read_enumerator(reader, EntryKind)
+    leaf = Leaf(
+        kind,
+        TransactionId(reader.read_integer(8), reader.read_integer(8)),
+        reader.read_time(),
+        _read_transfer(reader) if kind == EntryKind.TRANSFER else reader.read_bytes(),
+    )
+    reader.expect_end()
+    return leaf

@@ -1,0 +1,64 @@
+"""Verified receipts."""
+
+from collections.abc import Callable
+
+from .certificate import Certificate
+from .encoding import to_base64
+from .errors import InvalidArgumentError
+from .leaf import KIND_OFFSET, OUTCOME_OFFSET, EntryKind, ExecutedTransfer, Leaf, Outcome, parse_leaf
+
+RECEIPT_HEADER = "c2sp.org/tlog-proof@v1"
+
+
+class Receipt:
+    """Proves that a ledger entry is committed. A rejected transfer has a receipt too: check `is_settled`."""
+
+    __slots__ = ("leaf_bytes", "index", "certificate", "_build_proof", "_leaf")
+
+    def __init__(
+        self,
+        leaf_bytes: bytes,
+        index: int,
+        certificate: Certificate,
+        build_proof: Callable[[int], list[bytes]],
+    ) -> None:
+        """`build_proof(index)` returns the inclusion proof, which the caller has verified."""
+        self.leaf_bytes = leaf_bytes
+        self.index = index
+        self.certificate = certificate
+        self._build_proof = build_proof
+        self._leaf: Leaf | None = None
+
+    @property
+    def leaf(self) -> Leaf:
+        if self._leaf is None:
+            self._leaf = parse_leaf(self.leaf_bytes)
+        return self._leaf
+
+    @property
+    def transfer(self) -> ExecutedTransfer:
+        if not isinstance(self.leaf.body, ExecutedTransfer):
+            raise InvalidArgumentError(f"entry {self.index} is of kind {self.leaf.kind.name}, not a transfer")
+        return self.leaf.body
+
+    @property
+    def is_settled(self) -> bool:
+        leaf = self.leaf_bytes
+        return leaf[KIND_OFFSET] == EntryKind.TRANSFER and leaf[OUTCOME_OFFSET] == Outcome.SETTLED
+
+    @property
+    def signer_names(self) -> list[str]:
+        return [replica.name for replica in self.certificate.signatures]
+
+    def format_text(self) -> str:
+        """Returns the C2SP tlog-proof file, which must be saved as UTF-8."""
+        lines = [
+            RECEIPT_HEADER,
+            f"extra {to_base64(self.leaf_bytes)}",
+            f"index {self.index}",
+            *map(to_base64, self._build_proof(self.index)),
+        ]
+        return "\n".join(lines) + "\n\n" + self.certificate.format_note()
+
+    def __repr__(self) -> str:
+        return f"Receipt({self.leaf})"

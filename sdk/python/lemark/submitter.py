@@ -1,0 +1,215 @@
+"""Batches transfers, sends them to the leader, and retries until each has a verified answer."""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from datetime import datetime
+
+import grpc
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .answers import Answer, Status
+from .configuration import Replica
+from .connections import Connections, RetrySchedule
+from .encoding import to_microseconds
+from .errors import (
+    InvalidArgumentError,
+    LemarkError,
+    PermissionDeniedError,
+    UnavailableError,
+    VerificationError,
+)
+from .leaf import BODY_OFFSET, KIND_OFFSET, EntryKind
+from .reader import read_status
+from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, EncodedTransfer, sign_batch
+from .v1 import ledger_pb2
+
+# Called once, on a thread of the submitter.
+ResultCallback = Callable[[Answer | Exception], object]
+
+_MAX_IN_FLIGHT_BATCH_COUNT = 4
+_MAX_QUEUE_BYTES = 16 << 20
+_BATCH_HEADER_BYTES = 256
+_PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
+    ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
+    ledger_pb2.SubmitError.BAD_SIGNATURE: PermissionDeniedError,
+    ledger_pb2.SubmitError.PERMISSION_DENIED: PermissionDeniedError,
+}
+
+
+@dataclass(slots=True)
+class Submission:
+    reference: str
+    created_at: datetime
+    encoded: EncodedTransfer
+    deliver_result: ResultCallback
+    is_answered: bool = False
+
+    def set_result(self, result: Answer | Exception) -> None:
+        if not self.is_answered:
+            self.is_answered = True
+            self.deliver_result(result)
+
+
+class _SendTurn:
+    """Holds `lock` from the selection of a batch until the leader orders it, to keep batches in order."""
+
+    def __init__(self, lock: threading.Lock) -> None:
+        lock.acquire()
+        self._lock: threading.Lock | None = lock
+
+    def release_lock(self) -> None:
+        if self._lock is not None:
+            self._lock.release()
+            self._lock = None
+
+
+class Submitter:
+    """Each worker thread takes whatever is waiting, and sends it as one batch on a stream of its own."""
+
+    def __init__(self, connections: Connections, member: str, key: Ed25519PrivateKey, timeout: float) -> None:
+        self._connections = connections
+        self._member = member
+        self._key = key
+        self._timeout = timeout
+        self._leader: Replica | None = None
+        self._queue: deque[tuple[Submission, float]] = deque()  # With each submission's deadline.
+        self._queue_bytes = 0
+        self._queue_changed = threading.Condition(threading.Lock())
+        self._send_lock = threading.Lock()
+        self._workers = [
+            threading.Thread(target=self._run_worker, name="lemark-submitter", daemon=True)
+            for _ in range(_MAX_IN_FLIGHT_BATCH_COUNT)
+        ]
+        for worker in self._workers:
+            worker.start()
+
+    def add_submissions(self, submissions: list[Submission]) -> None:
+        """Blocks while the queue is full."""
+        with self._queue_changed:
+            self._queue_changed.wait_for(lambda: self._queue_bytes < _MAX_QUEUE_BYTES)
+            if self._connections.is_closed.is_set():
+                raise UnavailableError("the client is closed")
+            deadline = time.monotonic() + self._timeout
+            for submission in submissions:
+                self._queue.append((submission, deadline))
+                self._queue_bytes += len(submission.encoded.record)
+            self._queue_changed.notify_all()
+
+    def join_workers(self) -> None:
+        """Requires that the connections are closed. The remaining submissions fail."""
+        with self._queue_changed:
+            self._queue_changed.notify_all()
+        for worker in self._workers:
+            worker.join()
+
+    def _take_batch(self) -> tuple[list[Submission], float]:
+        """Returns the batch and its deadline. The batch is empty once the client is closed."""
+        batch: list[Submission] = []
+        batch_bytes, deadline = _BATCH_HEADER_BYTES, 0.0
+        with self._queue_changed:
+            self._queue_changed.wait_for(lambda: self._queue or self._connections.is_closed.is_set())
+            while self._queue and len(batch) < MAX_BATCH_TRANSFER_COUNT:
+                record_bytes = len(self._queue[0][0].encoded.record)
+                if (batch_bytes := batch_bytes + record_bytes) > MAX_BATCH_BYTES:
+                    break
+                submission, deadline = self._queue.popleft()
+                batch.append(submission)
+                self._queue_bytes -= record_bytes
+            self._queue_changed.notify_all()
+        return batch, deadline
+
+    def _run_worker(self) -> None:
+        while True:
+            turn = _SendTurn(self._send_lock)
+            batch, deadline = self._take_batch()
+            try:
+                if not batch:
+                    return
+                self._submit_batch(batch, deadline, turn)
+            except Exception as error:  # A caller waits for each result, so no error may end the thread.
+                for submission in batch:
+                    submission.set_result(error)
+            finally:
+                turn.release_lock()
+
+    def _submit_batch(self, batch: list[Submission], deadline: float, turn: _SendTurn) -> None:
+        schedule = RetrySchedule(deadline, self._connections.is_closed)
+        for timeout in schedule:
+            leader = self._leader = self._leader or self._connections.find_leader()
+            if leader is None:
+                schedule.last_failure = "no reachable replica knows a leader"
+                continue
+            try:
+                response = self._send_batch(leader, batch, timeout, turn)
+                self._deliver_answers(leader, batch, response, deadline)
+            except (grpc.RpcError, LemarkError) as error:
+                self._leader = None
+                schedule.record_failure(leader, error)
+            else:
+                if error_type := _PERMANENT_ERRORS.get(response.error.code):
+                    raise error_type(response.error.message)
+                if response.error.code == ledger_pb2.SubmitError.NOT_LEADER:
+                    self._leader = None
+                schedule.last_failure = f"{leader.name}: {response.error.message}"
+            if not (batch := [submission for submission in batch if not submission.is_answered]):
+                return
+
+    def _send_batch(
+        self, leader: Replica, batch: list[Submission], timeout: float, turn: _SendTurn
+    ) -> ledger_pb2.SubmitResponse:
+        """Returns the final response."""
+        origin = self._connections.verifier.configuration.origin
+        request = ledger_pb2.SubmitRequest(
+            request_id=1, batch=sign_batch(origin, self._member, self._key, [item.encoded for item in batch])
+        )
+        submit = self._connections.get_method(
+            leader, "stream_stream", "Ledger/Submit", ledger_pb2.SubmitResponse
+        )
+        final_response: ledger_pb2.SubmitResponse | None = None
+        for response in submit(iter([request]), timeout):
+            if not response.HasField("error"):
+                turn.release_lock()
+            if response.is_final:
+                final_response = response
+        if final_response is None:
+            raise UnavailableError("the stream ended without a final response")
+        return final_response
+
+    def _deliver_answers(
+        self, source: Replica, batch: list[Submission], response: ledger_pb2.SubmitResponse, deadline: float
+    ) -> None:
+        for run in response.receipts:
+            for submission, receipt in zip(
+                batch[run.first_offset :], self._connections.verify_range(source, run.receipts)
+            ):
+                leaf = receipt.leaf_bytes
+                if leaf[KIND_OFFSET] != EntryKind.TRANSFER or not leaf.startswith(
+                    submission.encoded.fields, BODY_OFFSET
+                ):
+                    raise VerificationError(
+                        f"the receipt for {submission.reference!r} is that of another transfer"
+                    )
+                submission.set_result(Answer(Status.COMMITTED, receipt))
+        for offset in response.expired_offsets:
+            if offset < len(batch):
+                self._confirm_expiry(source, batch[offset], deadline)
+
+    def _confirm_expiry(self, source: Replica, submission: Submission, deadline: float) -> None:
+        request = ledger_pb2.GetStatusRequest(
+            reference=ledger_pb2.GetStatusRequest.Reference(
+                member=self._member,
+                reference=submission.reference,
+                created_at=to_microseconds(submission.created_at),
+            )
+        )
+        answer = read_status(self._connections, request, deadline, source)
+        if answer.receipt and not answer.receipt.leaf_bytes.startswith(
+            submission.encoded.fields, BODY_OFFSET
+        ):
+            # The reference belongs to a transfer with other content, so this one has never executed.
+            answer = Answer(Status.EXPIRED)
+        if answer.status in (Status.COMMITTED, Status.EXPIRED):
+            submission.set_result(answer)

@@ -1,0 +1,228 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Certificate(_message.Message):
+    __slots__ = ["configuration_number", "root", "signatures", "term", "tree_size"]
+    CONFIGURATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    ROOT_FIELD_NUMBER: _ClassVar[int]
+    SIGNATURES_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    TREE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    configuration_number: int
+    root: bytes
+    signatures: _containers.RepeatedCompositeFieldContainer[CoSignature]
+    term: int
+    tree_size: int
+    def __init__(self, term: _Optional[int] = ..., tree_size: _Optional[int] = ..., root: _Optional[bytes] = ..., configuration_number: _Optional[int] = ..., signatures: _Optional[_Iterable[_Union[CoSignature, _Mapping]]] = ...) -> None: ...
+
+class CoSignature(_message.Message):
+    __slots__ = ["replica_id", "signature"]
+    REPLICA_ID_FIELD_NUMBER: _ClassVar[int]
+    SIGNATURE_FIELD_NUMBER: _ClassVar[int]
+    replica_id: int
+    signature: bytes
+    def __init__(self, replica_id: _Optional[int] = ..., signature: _Optional[bytes] = ...) -> None: ...
+
+class GetBalanceRequest(_message.Message):
+    __slots__ = ["account", "currency", "min_commit_index"]
+    ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    CURRENCY_FIELD_NUMBER: _ClassVar[int]
+    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    account: str
+    currency: str
+    min_commit_index: int
+    def __init__(self, account: _Optional[str] = ..., currency: _Optional[str] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
+
+class GetBalanceResponse(_message.Message):
+    __slots__ = ["balance_minor", "commit_index", "debit_cap_minor", "sequence"]
+    BALANCE_MINOR_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    DEBIT_CAP_MINOR_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    balance_minor: int
+    commit_index: int
+    debit_cap_minor: int
+    sequence: int
+    def __init__(self, balance_minor: _Optional[int] = ..., debit_cap_minor: _Optional[int] = ..., sequence: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
+
+class GetHistoryRequest(_message.Message):
+    __slots__ = ["first_number"]
+    FIRST_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    first_number: int
+    def __init__(self, first_number: _Optional[int] = ...) -> None: ...
+
+class GetHistoryResponse(_message.Message):
+    __slots__ = ["latest_number", "links"]
+    LATEST_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    latest_number: int
+    links: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, links: _Optional[_Iterable[str]] = ..., latest_number: _Optional[int] = ...) -> None: ...
+
+class GetReplicaStatusRequest(_message.Message):
+    __slots__ = []
+    def __init__(self) -> None: ...
+
+class GetReplicaStatusResponse(_message.Message):
+    __slots__ = ["commit_index", "configuration_number", "durable_index", "health_detail", "is_healthy", "last_checkpoint_index", "last_index", "leader_id", "replica_id", "role", "term", "trace_event_count"]
+    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    CONFIGURATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    DURABLE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    HEALTH_DETAIL_FIELD_NUMBER: _ClassVar[int]
+    IS_HEALTHY_FIELD_NUMBER: _ClassVar[int]
+    LAST_CHECKPOINT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    LEADER_ID_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_ID_FIELD_NUMBER: _ClassVar[int]
+    ROLE_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    TRACE_EVENT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    commit_index: int
+    configuration_number: int
+    durable_index: int
+    health_detail: str
+    is_healthy: bool
+    last_checkpoint_index: int
+    last_index: int
+    leader_id: int
+    replica_id: int
+    role: str
+    term: int
+    trace_event_count: int
+    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ...) -> None: ...
+
+class GetStatusRequest(_message.Message):
+    __slots__ = ["include_receipt", "min_commit_index", "reference", "transaction_id"]
+    class Reference(_message.Message):
+        __slots__ = ["created_at", "member", "reference"]
+        CREATED_AT_FIELD_NUMBER: _ClassVar[int]
+        MEMBER_FIELD_NUMBER: _ClassVar[int]
+        REFERENCE_FIELD_NUMBER: _ClassVar[int]
+        created_at: int
+        member: str
+        reference: str
+        def __init__(self, member: _Optional[str] = ..., reference: _Optional[str] = ..., created_at: _Optional[int] = ...) -> None: ...
+    INCLUDE_RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    REFERENCE_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    include_receipt: bool
+    min_commit_index: int
+    reference: GetStatusRequest.Reference
+    transaction_id: TransactionId
+    def __init__(self, transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., reference: _Optional[_Union[GetStatusRequest.Reference, _Mapping]] = ..., include_receipt: bool = ..., min_commit_index: _Optional[int] = ...) -> None: ...
+
+class GetStatusResponse(_message.Message):
+    __slots__ = ["commit_index", "receipt", "status", "transaction_id"]
+    class Status(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    COMMITTED: GetStatusResponse.Status
+    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    EXPIRED: GetStatusResponse.Status
+    INVALID: GetStatusResponse.Status
+    PENDING: GetStatusResponse.Status
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
+    UNKNOWN: GetStatusResponse.Status
+    commit_index: int
+    receipt: ReceiptRange
+    status: GetStatusResponse.Status
+    transaction_id: TransactionId
+    def __init__(self, status: _Optional[_Union[GetStatusResponse.Status, str]] = ..., transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., commit_index: _Optional[int] = ...) -> None: ...
+
+class ReceiptRange(_message.Message):
+    __slots__ = ["certificate", "first_index", "leaves", "range_proof"]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    LEAVES_FIELD_NUMBER: _ClassVar[int]
+    RANGE_PROOF_FIELD_NUMBER: _ClassVar[int]
+    certificate: Certificate
+    first_index: int
+    leaves: _containers.RepeatedScalarFieldContainer[bytes]
+    range_proof: bytes
+    def __init__(self, first_index: _Optional[int] = ..., leaves: _Optional[_Iterable[bytes]] = ..., range_proof: _Optional[bytes] = ..., certificate: _Optional[_Union[Certificate, _Mapping]] = ...) -> None: ...
+
+class SubmitError(_message.Message):
+    __slots__ = ["code", "leader_id", "message"]
+    class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    BAD_SIGNATURE: SubmitError.Code
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    CODE_UNSPECIFIED: SubmitError.Code
+    INVALID_ARGUMENT: SubmitError.Code
+    LEADER_ID_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    NOT_LEADER: SubmitError.Code
+    OVERLOADED: SubmitError.Code
+    PERMISSION_DENIED: SubmitError.Code
+    UNAVAILABLE: SubmitError.Code
+    code: SubmitError.Code
+    leader_id: int
+    message: str
+    def __init__(self, code: _Optional[_Union[SubmitError.Code, str]] = ..., message: _Optional[str] = ..., leader_id: _Optional[int] = ...) -> None: ...
+
+class SubmitProposalRequest(_message.Message):
+    __slots__ = ["signed_proposal"]
+    SIGNED_PROPOSAL_FIELD_NUMBER: _ClassVar[int]
+    signed_proposal: bytes
+    def __init__(self, signed_proposal: _Optional[bytes] = ...) -> None: ...
+
+class SubmitProposalResponse(_message.Message):
+    __slots__ = ["link"]
+    LINK_FIELD_NUMBER: _ClassVar[int]
+    link: str
+    def __init__(self, link: _Optional[str] = ...) -> None: ...
+
+class SubmitRequest(_message.Message):
+    __slots__ = ["batch", "request_id"]
+    BATCH_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    batch: bytes
+    request_id: int
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ...) -> None: ...
+
+class SubmitResponse(_message.Message):
+    __slots__ = ["error", "expired_offsets", "is_final", "pending", "receipts", "request_id"]
+    class PendingRun(_message.Message):
+        __slots__ = ["count", "first_id", "first_offset"]
+        COUNT_FIELD_NUMBER: _ClassVar[int]
+        FIRST_ID_FIELD_NUMBER: _ClassVar[int]
+        FIRST_OFFSET_FIELD_NUMBER: _ClassVar[int]
+        count: int
+        first_id: TransactionId
+        first_offset: int
+        def __init__(self, first_offset: _Optional[int] = ..., count: _Optional[int] = ..., first_id: _Optional[_Union[TransactionId, _Mapping]] = ...) -> None: ...
+    class ReceiptRun(_message.Message):
+        __slots__ = ["first_offset", "receipts"]
+        FIRST_OFFSET_FIELD_NUMBER: _ClassVar[int]
+        RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+        first_offset: int
+        receipts: ReceiptRange
+        def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ...) -> None: ...
+    ERROR_FIELD_NUMBER: _ClassVar[int]
+    EXPIRED_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    IS_FINAL_FIELD_NUMBER: _ClassVar[int]
+    PENDING_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    error: SubmitError
+    expired_offsets: _containers.RepeatedScalarFieldContainer[int]
+    is_final: bool
+    pending: _containers.RepeatedCompositeFieldContainer[SubmitResponse.PendingRun]
+    receipts: _containers.RepeatedCompositeFieldContainer[SubmitResponse.ReceiptRun]
+    request_id: int
+    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ...) -> None: ...
+
+class TransactionId(_message.Message):
+    __slots__ = ["index", "term"]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    TERM_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    term: int
+    def __init__(self, term: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,115 @@
+"""Offline verification of receipts against genesis.toml and the configuration history."""
+
+import re
+from pathlib import Path
+
+from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures
+from .configuration import Configuration
+from .encoding import DIGEST_SIZE, LineReader, normalize_text_file, parse_base64, parse_decimal
+from .errors import InvalidArgumentError, UnknownConfigurationError, VerificationError
+from .genesis import load_genesis
+from .governance import Proposal, verify_proposal
+from .leaf import EntryKind
+from .merkle import hash_leaf, verify_inclusion
+from .receipt import RECEIPT_HEADER, Receipt
+
+_HISTORY_HEADER = "lemark/history/v1\n"
+_RECOVERY_HEADER = "lemark/recovery/v1"
+_LINK_START = re.compile(f"^(?=(?:{re.escape(RECEIPT_HEADER)}|{_RECOVERY_HEADER})$)", re.MULTILINE)
+_MAX_RECEIPT_SIZE = 16 << 20
+
+
+class Verifier:
+    """Trusts `genesis`, and the later configurations that verified links lead to."""
+
+    def __init__(self, genesis: Configuration) -> None:
+        self._proposals = [Proposal(genesis, None)]
+
+    @classmethod
+    def load_files(cls, genesis_path: str | Path, history_path: str | Path | None = None) -> "Verifier":
+        """`history_path` is a file that `lemark history export` wrote."""
+        verifier = cls(load_genesis(genesis_path))
+        if history_path is not None:
+            verifier.add_history(Path(history_path).read_text("utf-8", errors="replace"))
+        return verifier
+
+    @property
+    def configuration(self) -> Configuration:
+        """The latest known configuration."""
+        return self._proposals[-1].configuration
+
+    def add_history(self, text: str) -> None:
+        """Requires that no link has been added yet."""
+        header, *links = _LINK_START.split(normalize_text_file(text))
+        if header != _HISTORY_HEADER:
+            raise InvalidArgumentError(
+                f"the history starts with {header[:80]!r}, expected {_HISTORY_HEADER!r}"
+            )
+        for link in links:
+            self.add_link(link)
+
+    def add_link(self, link: str) -> None:
+        """Verifies the link from the latest configuration to the next."""
+        base = self.configuration
+        is_recovery = link.startswith(_RECOVERY_HEADER + "\n")
+        if is_recovery:
+            signed_proposal = parse_base64(
+                "recovery link", link[len(_RECOVERY_HEADER) + 1 :].removesuffix("\n")
+            )
+        else:
+            receipt = self.verify_receipt(link)
+            if receipt.leaf.kind != EntryKind.GOVERNANCE or receipt.certificate.configuration is not base:
+                raise VerificationError(f"the link is not a governance entry of configuration {base.number}")
+            assert isinstance(receipt.leaf.body, bytes)
+            signed_proposal = receipt.leaf.body
+        proposal = verify_proposal(base, signed_proposal)
+        if is_recovery != (proposal.resume_checkpoint is not None):
+            raise VerificationError("a link has a resume checkpoint exactly if it is a recovery link")
+        self._proposals.append(proposal)
+
+    def get_signing_configuration(self, checkpoint: Checkpoint) -> Configuration:
+        """Returns the configuration that `checkpoint` names, unless a recovery has revoked the checkpoint."""
+        number = checkpoint.configuration_number
+        if number >= len(self._proposals):
+            raise UnknownConfigurationError(
+                f"the checkpoint names configuration {number}, but the history ends at "
+                f"{self.configuration.number}; `lemark history export` writes a newer one"
+            )
+        for proposal in self._proposals[number + 1 :]:
+            resumed = proposal.resume_checkpoint
+            if resumed and checkpoint.tree_size >= resumed.tree_size and checkpoint != resumed:
+                raise VerificationError(
+                    f"the recovery to configuration {proposal.configuration.number} revoked this checkpoint"
+                )
+        return self._proposals[number].configuration
+
+    def read_certificate(self, reader: LineReader) -> Certificate:
+        """Verifies the signed note that is the rest of `reader`."""
+        checkpoint = read_checkpoint(self.configuration.origin, reader)
+        configuration = self.get_signing_configuration(checkpoint)
+        return Certificate(configuration, checkpoint, read_signatures(configuration, reader))
+
+    def verify_receipt(self, text: str) -> Receipt:
+        """Verifies a tlog-proof file, or raises a LemarkError that says what is wrong."""
+        if len(text) > _MAX_RECEIPT_SIZE:
+            raise InvalidArgumentError(
+                f"the receipt has {len(text)} characters, the limit is {_MAX_RECEIPT_SIZE}"
+            )
+        reader = LineReader(normalize_text_file(text))
+        reader.expect_line("receipt header", RECEIPT_HEADER)
+        leaf_bytes = parse_base64("extra", reader.read_line("extra", "extra "))
+        index = parse_decimal("index", reader.read_line("index", "index "))
+        proof = []
+        while line := reader.read_line("proof"):
+            proof.append(parse_base64("proof hash", line, DIGEST_SIZE))
+        certificate = self.read_certificate(reader)
+        checkpoint = certificate.checkpoint
+        verify_inclusion(hash_leaf(leaf_bytes), index, checkpoint.tree_size, proof, checkpoint.root)
+        receipt = Receipt(leaf_bytes, index, certificate, lambda _: proof)
+        transaction_id = receipt.leaf.transaction_id
+        if transaction_id.log_index != index or transaction_id.term > checkpoint.term:
+            raise VerificationError(
+                f"the leaf has the ID {transaction_id}, but is at index {index} "
+                f"under a checkpoint of term {checkpoint.term}"
+            )
+        return receipt

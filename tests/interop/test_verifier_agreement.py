@@ -1,0 +1,71 @@
+"""The C++, Python, browser and Go verifiers give the expected verdict on every shared vector."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from interop.receipt_vectors import GENESIS, ORIGIN, VECTORS, format_verifier_key, write_vector_files
+from interop.verifier_page import VerifierPage
+from lemark import EntryKind, LemarkError, Verifier
+
+
+@pytest.fixture(scope="module")
+def vector_paths(tmp_path_factory):
+    return {
+        name: write_vector_files(vector, tmp_path_factory.mktemp(name)) for name, vector in VECTORS.items()
+    }
+
+
+def check_verdicts(vector_paths, get_verdict):
+    verdicts = {name: get_verdict(*paths) for name, paths in vector_paths.items()}
+    assert verdicts == {name: vector.verdict for name, vector in VECTORS.items()}
+
+
+def test_cpp_verifier(vector_paths):
+    def get_verdict(genesis, receipt, history):
+        arguments = [receipt, "--genesis", genesis, "--json", *(["--history", history] if history else [])]
+        result = subprocess.run(
+            [os.environ["LEMARK_BIN_DIRECTORY"] + "/lemark", "receipt", "verify", *arguments],
+            capture_output=True,
+        )
+        report = json.loads(result.stdout)
+        assert result.returncode == (0 if report["valid"] else 1)
+        return report.get("outcome", "committed") if report["valid"] else "invalid"
+
+    check_verdicts(vector_paths, get_verdict)
+
+
+def test_python_verifier(vector_paths):
+    def get_verdict(genesis, receipt_path, history):
+        try:
+            receipt = Verifier.load_files(genesis, history).verify_receipt(receipt_path.read_bytes().decode())
+        except LemarkError:
+            return "invalid"
+        if receipt.leaf.kind != EntryKind.TRANSFER:
+            return "committed"
+        return "settled" if receipt.is_settled else "rejected"
+
+    check_verdicts(vector_paths, get_verdict)
+
+
+def test_browser_verifier(vector_paths, browser):
+    def get_verdict(*paths):
+        page = VerifierPage(browser)
+        page.add_files(*paths)
+        return page.get_verdict()
+
+    check_verdicts(vector_paths, get_verdict)
+
+
+def test_go_verifier(vector_paths, go_verifier):
+    keys = [format_verifier_key(replica) for replica in GENESIS.replicas if replica.is_voter]
+    vectors = [vector for vector in VECTORS.values() if vector.is_checked_by_go]
+    exit_statuses = {
+        vector.name: subprocess.run(
+            [go_verifier, vector_paths[vector.name][1], ORIGIN, *keys], capture_output=True
+        ).returncode
+        for vector in vectors
+    }
+    assert exit_statuses == {vector.name: 1 if vector.verdict == "invalid" else 0 for vector in vectors}

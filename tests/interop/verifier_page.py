@@ -1,0 +1,29 @@
+from pathlib import Path
+
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.wait import WebDriverWait
+
+WEB_DIRECTORY = Path(__file__).parents[2] / "web"
+
+
+class VerifierPage:
+    """web/verifier.html, opened as a local file."""
+
+    def __init__(self, driver):
+        self.driver = driver
+        driver.get((WEB_DIRECTORY / "verifier.html").as_uri())
+
+    def add_files(self, *paths):
+        """Skips paths that are None. Returns the text of the new result."""
+        self.driver.execute_script("document.getElementById('result').replaceChildren()")
+        self.driver.find_element(By.ID, "files").send_keys("\n".join(str(path) for path in paths if path))
+        return self.wait_for_result()
+
+    def wait_for_result(self):
+        return WebDriverWait(self.driver, 60, 0.01).until(
+            lambda driver: driver.find_element(By.ID, "result").text
+        )
+
+    def get_verdict(self):
+        heading = self.driver.find_element(By.CSS_SELECTOR, "#result h2").text
+        return "invalid" if heading == "Not verified" else heading.partition(":")[0].lower()

@@ -1,0 +1,37 @@
+// SHA-256, Ed25519 and RFC 6962 proofs, on the browser's Web Crypto API.
+
+import { concatenateBytes } from "./encoding.js";
+
+export async function computeSha256(...parts) {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", concatenateBytes(parts)));
+}
+
+export const hashLeaf = (leaf) => computeSha256([0], leaf);
+export const hashNode = (left, right) => computeSha256([1], left, right);
+
+export async function isSignatureValid(publicKey, message, signature) {
+  const key = await crypto.subtle.importKey("raw", publicKey, "Ed25519", false, ["verify"]);
+  return crypto.subtle.verify("Ed25519", key, signature, message);
+}
+
+// Returns the largest power of two below `size`, a BigInt above 1.
+export const getLeftSubtreeSize = (size) => 1n << BigInt((size - 1n).toString(2).length - 1);
+
+// Returns the root that `proof` gives for the leaf at `index`. `index` and `treeSize` are BigInts.
+export async function computeRootFromInclusion(leafHash, index, treeSize, proof) {
+  if (index >= treeSize) throw new Error(`index ${index} is outside the tree of size ${treeSize}`);
+  const isLeftChild = [];
+  for (let offset = index, size = treeSize; size > 1n;) {
+    const leftSize = getLeftSubtreeSize(size);
+    isLeftChild.unshift(offset < leftSize);
+    [offset, size] = offset < leftSize ? [offset, leftSize] : [offset - leftSize, size - leftSize];
+  }
+  if (proof.length !== isLeftChild.length) {
+    throw new Error(`the inclusion proof has ${proof.length} hashes, expected ${isLeftChild.length}`);
+  }
+  let node = leafHash;
+  for (const [level, sibling] of proof.entries()) {
+    node = await (isLeftChild[level] ? hashNode(node, sibling) : hashNode(sibling, node));
+  }
+  return node;
+}

@@ -1,0 +1,69 @@
+// The entries of the ledger.
+
+import { ByteReader, bytes, defineRecord, digest, i64, quoteText, string, u8, u64 } from "./encoding.js";
+
+const leafTag = "lemark/leaf/v1";
+const kindNames = [
+  "genesis",
+  "transfer",
+  "checkpoint",
+  "term start",
+  "nonce",
+  "snapshot",
+  "governance",
+  "configuration",
+];
+export const operationNames = [undefined, "transfer", "open account", "close statement"];
+// Indexed by the outcome. Outcome 0 is "settled".
+export const rejectionReasons = [
+  null,
+  "AM01, zero amount",
+  "AM03, currency not allowed",
+  "AM04, insufficient funds",
+  "AM05, duplicate reference",
+  "AM12, invalid amount",
+  "AC01, unknown account",
+  "AC06, blocked account",
+  "AG01, transaction forbidden",
+];
+
+const headerCodec = defineRecord({ kind: u8, term: u64, index: u64, ledgerTime: u64 });
+export const transferFieldsCodec = defineRecord({
+  member: string,
+  operation: u8,
+  reference: string,
+  createdAt: u64,
+  debtorAccount: string,
+  creditorAccount: string,
+  amountMinor: u64,
+  currency: string,
+  payloadDigest: digest,
+});
+const transferBodyCodec = defineRecord({
+  fields: transferFieldsCodec,
+  commitment: digest,
+  outcome: u8,
+  debtorSequence: u64,
+  creditorSequence: u64,
+  detail: i64,
+});
+
+export function parseLeaf(encoded) {
+  const reader = new ByteReader(encoded);
+  const tag = string.read(reader);
+  if (tag !== leafTag) throw new Error(`the leaf tag is ${quoteText(tag)}, expected ${leafTag}`);
+  const header = headerCodec.read(reader);
+  const kind = kindNames[header.kind];
+  if (kind === undefined) throw new Error(`the leaf has the unknown kind ${header.kind}`);
+  const body = (kind === "transfer" ? transferBodyCodec : bytes).read(reader);
+  reader.expectEnd();
+  if (
+    kind === "transfer" &&
+    (!operationNames[body.fields.operation] || body.outcome >= rejectionReasons.length)
+  ) {
+    throw new Error(
+      `the leaf has an unknown operation (${body.fields.operation}) or outcome (${body.outcome})`,
+    );
+  }
+  return { ...header, kind, body };
+}

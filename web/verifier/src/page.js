@@ -1,0 +1,93 @@
+// Sorts the user's files into slots by their content, and verifies them after each change.
+
+import { parseGenesis } from "./configuration.js";
+import { computeSha256 } from "./crypto.js";
+import { decodeText, normalizeTextFile, toHex } from "./encoding.js";
+import { createElement, createErrorReport, createReceiptReport } from "./report.js";
+import { Verifier, historyHeader } from "./verifier.js";
+
+const maxFileBytes = 64 << 20;
+const resultPanel = document.getElementById("result");
+const fileInput = document.getElementById("files");
+// The keys are the IDs of the slot elements.
+const filesBySlot = new Map();
+let pendingUpdate = Promise.resolve();
+
+class FileError extends Error {
+  constructor(fileName, message) {
+    super(message);
+    this.fileName = fileName;
+  }
+}
+
+// Any other file counts as a receipt, so that a damaged receipt replaces the previous verdict.
+function selectSlot(name, text) {
+  if (normalizeTextFile(text.slice(0, 100)).startsWith(`${historyHeader}\n`)) return "history";
+  return name.toLowerCase().endsWith(".toml") || text.includes("[[replicas]]") ? "genesis" : "receipt";
+}
+
+async function loadFile(file) {
+  if (file.size > maxFileBytes) throw new FileError(file.name, `the file exceeds ${maxFileBytes} bytes`);
+  const bytes = new Uint8Array(await file.arrayBuffer());
+  const text = decodeText(bytes);
+  const slot = selectSlot(file.name, text);
+  filesBySlot.set(slot, { name: file.name, text });
+  const slotElement = document.getElementById(slot);
+  slotElement.classList.add("loaded");
+  slotElement.querySelector("span").replaceChildren(file.name);
+  if (slot === "genesis")
+    slotElement.querySelector("code").replaceChildren(`SHA-256 ${toHex(await computeSha256(bytes))}`);
+}
+
+// Returns null if the slot is empty.
+async function processSlot(slot, processText) {
+  const file = filesBySlot.get(slot);
+  try {
+    return file ? await processText(file.text) : null;
+  } catch (error) {
+    const isUnsupported = error.name === "NotSupportedError";
+    throw new FileError(
+      file.name,
+      isUnsupported ? "this browser lacks Ed25519; use a current version" : error.message,
+    );
+  }
+}
+
+async function createReport() {
+  const genesis = await processSlot("genesis", parseGenesis);
+  if (!genesis) return [createElement("p", "hint", "Now add the ledger's genesis.toml.")];
+  const verifier = new Verifier(genesis);
+  await processSlot("history", (text) => verifier.addHistory(text));
+  const report = await processSlot("receipt", async (text) =>
+    createReceiptReport(await verifier.verifyReceipt(text)),
+  );
+  return report ?? [createElement("p", "hint", "Now add a receipt.")];
+}
+
+async function updateResult(files) {
+  resultPanel.replaceChildren();
+  try {
+    if (!crypto.subtle) throw new Error("browsers allow cryptography only in a local file or over HTTPS");
+    for (const file of files) await loadFile(file);
+    resultPanel.replaceChildren(...(await createReport()));
+  } catch (error) {
+    resultPanel.replaceChildren(...createErrorReport(error.fileName ?? "Error", error.message));
+  }
+}
+
+// Updates run one at a time, so that the verdict always belongs to the files that the slots show.
+function addFiles(fileList) {
+  const files = [...fileList];
+  if (files.length > 0) pendingUpdate = pendingUpdate.then(() => updateResult(files));
+}
+
+fileInput.addEventListener("change", () => {
+  addFiles(fileInput.files);
+  fileInput.value = "";
+});
+document.addEventListener("dragover", (event) => event.preventDefault());
+document.addEventListener("drop", (event) => {
+  event.preventDefault();
+  addFiles(event.dataTransfer.files);
+});
+document.getElementById("reset").addEventListener("click", () => location.reload());

@@ -1,0 +1,125 @@
+// Builds the result panel. Text enters the page only through Element.append, never as markup.
+
+import { toHex } from "./encoding.js";
+import { operationNames, rejectionReasons } from "./leaf.js";
+
+const duplicateOutcome = 4;
+
+export function createElement(tagName, className, ...children) {
+  const element = document.createElement(tagName);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function formatAmount(configuration, amountMinor, currencyCode) {
+  const digitCount = configuration.currencies.find(({ code }) => code === currencyCode)?.minorDigits;
+  if (digitCount === undefined) return `${amountMinor} minor units of ${currencyCode}`;
+  const digits = (amountMinor < 0n ? -amountMinor : amountMinor).toString().padStart(digitCount + 1, "0");
+  // A narrow space groups the digits, since a comma is a decimal mark for many readers.
+  const integerPart = digits.slice(0, digits.length - digitCount).replace(/\B(?=(\d{3})+$)/g, "\u202f");
+  const fraction = digitCount > 0 ? `.${digits.slice(-digitCount)}` : "";
+  return `${amountMinor < 0n ? "-" : ""}${integerPart}${fraction} ${currencyCode}`;
+}
+
+function formatTime(microseconds) {
+  return new Date(Number(microseconds / 1000n)).toISOString().replace("T", " ").replace("Z", " UTC");
+}
+
+function formatAccount(configuration, account) {
+  const bic = configuration.members.find(({ name }) => name === account.split("/")[0])?.bic;
+  return bic ? `${account} (${bic})` : account;
+}
+
+// Omits the rows whose value is null.
+function createDetailList(rows) {
+  const items = rows
+    .filter(([, value]) => value !== null)
+    .flatMap(([label, value]) => [createElement("dt", "", label), createElement("dd", "", value)]);
+  return createElement("dl", "", ...items);
+}
+
+function createBanner(className, verdict, summary) {
+  return createElement(
+    "div",
+    `banner ${className}`,
+    createElement("h2", "", verdict),
+    createElement("p", "", summary),
+  );
+}
+
+function createTransferBanner(configuration, { fields, outcome, detail }) {
+  const { debtorAccount, creditorAccount, currency } = fields;
+  const operation = operationNames[fields.operation];
+  const amount = formatAmount(configuration, fields.amountMinor, currency);
+  if (outcome !== 0) {
+    const request =
+      operation === "transfer"
+        ? `pay ${amount} from ${debtorAccount} to ${creditorAccount}`
+        : `${operation} ${debtorAccount}`;
+    const verdict = `Rejected: ${rejectionReasons[outcome]}`;
+    return createBanner("rejected", verdict, `The ledger refused to ${request}. This entry moved no money.`);
+  }
+  const summaries = {
+    transfer: `${debtorAccount} paid ${amount} to ${creditorAccount}.`,
+    "open account": `The ${currency} account ${debtorAccount} was opened.`,
+    "close statement": `The balance of ${debtorAccount} was ${formatAmount(configuration, detail, currency)}.`,
+  };
+  return createBanner("settled", operation === "transfer" ? "Settled" : "Recorded", summaries[operation]);
+}
+
+function listTransferRows(configuration, { fields, outcome, detail }) {
+  return [
+    ["Reference", fields.reference],
+    ["Submitted by", fields.member],
+    ["Debtor", formatAccount(configuration, fields.debtorAccount)],
+    ["Creditor", fields.creditorAccount ? formatAccount(configuration, fields.creditorAccount) : null],
+    ["Original entry", outcome === duplicateOutcome ? `index ${detail}` : null],
+    ["Created", formatTime(fields.createdAt)],
+    ["Payload SHA-256", createElement("code", "", toHex(fields.payloadDigest))],
+  ];
+}
+
+function createSignerList({ configuration, signers }) {
+  const items = configuration.replicas.map((replica) => {
+    const hasSigned = signers.has(replica);
+    const state = `${hasSigned ? "\u2713 signed" : "not listed"}${replica.isVoter ? "" : " (learner)"}`;
+    return createElement(
+      "li",
+      hasSigned ? "signed" : "",
+      createElement("strong", "", `r${replica.id}`),
+      createElement("span", "", replica.site),
+      createElement("span", "", state),
+    );
+  });
+  return createElement("ul", "signers", ...items);
+}
+
+// `receipt` is a result of Verifier.verifyReceipt.
+export function createReceiptReport(receipt) {
+  const { leaf, checkpoint, configuration, signers } = receipt;
+  const isTransfer = leaf.kind === "transfer";
+  const voters = configuration.replicas.filter((replica) => replica.isVoter);
+  const signerCount = voters.filter((replica) => signers.has(replica)).length;
+  return [
+    isTransfer
+      ? createTransferBanner(configuration, leaf.body)
+      : createBanner("neutral", "Committed", `This is a ${leaf.kind} entry, not a transfer.`),
+    createDetailList([
+      ...(isTransfer ? listTransferRows(configuration, leaf.body) : []),
+      ["Ledger time", formatTime(leaf.ledgerTime)],
+      ["Transaction ID", `${leaf.term}.${leaf.index}`],
+    ]),
+    createElement("h3", "", `Authentic: signed by ${signerCount} of ${voters.length} voting replicas`),
+    createSignerList(receipt),
+    createDetailList([
+      ["Ledger", `${configuration.origin}, configuration ${configuration.number}`],
+      ["Checkpoint", `${checkpoint.index + 1n} entries, term ${checkpoint.term}`],
+      ["Root", createElement("code", "", toHex(checkpoint.root))],
+    ]),
+  ];
+}
+
+export function createErrorReport(fileName, message) {
+  return [createBanner("invalid", "Not verified", `${fileName}: ${message}`)];
+}

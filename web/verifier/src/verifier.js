@@ -1,0 +1,172 @@
+// Offline verification of receipts against genesis.toml and the configuration history.
+
+import { checkpointCodec, computeKeyId, verifyProposal } from "./configuration.js";
+import { computeRootFromInclusion, hashLeaf, isSignatureValid } from "./crypto.js";
+import {
+  LineReader,
+  areBytesEqual,
+  encodeText,
+  normalizeTextFile,
+  parseBase64,
+  parseDecimal,
+  quoteText,
+  toHex,
+} from "./encoding.js";
+import { parseLeaf } from "./leaf.js";
+
+export const receiptHeader = "c2sp.org/tlog-proof@v1";
+export const historyHeader = "lemark/history/v1";
+const recoveryHeader = "lemark/recovery/v1";
+const linkStart = /(?<=\n)(?=(?:c2sp\.org\/tlog-proof@v1|lemark\/recovery\/v1)\n)/;
+const keyIdSize = 4;
+const maxSignatureLineCount = 100;
+
+// Reads a note up to its signature lines. Returns the checkpoint and the signed text.
+function readCheckpoint(origin, reader) {
+  reader.expectLine("origin", origin);
+  const treeSize = parseDecimal("tree size", reader.readLine("tree size"));
+  const rootText = reader.readLine("root");
+  const term = parseDecimal("term", reader.readLine("term", "term "));
+  const configurationNumber = parseDecimal("config", reader.readLine("config", "config "));
+  reader.expectLine("separator", "");
+  return {
+    checkpoint: { term, index: treeSize - 1n, root: parseBase64("root", rootText, 32), configurationNumber },
+    signedText: `${origin}\n${treeSize}\n${rootText}\nterm ${term}\nconfig ${configurationNumber}\n`,
+  };
+}
+
+// Verifies the remaining lines of a note, and returns the replicas that signed it.
+// Ignores unknown keys and a replica's later lines.
+async function verifySignatureLines(configuration, signedText, reader) {
+  const keyIds = await Promise.all(configuration.replicas.map(computeKeyId));
+  const signers = new Set();
+  for (let lineCount = 1; reader.hasLines(); lineCount++) {
+    if (lineCount > maxSignatureLineCount)
+      throw new Error(`the note has more than ${maxSignatureLineCount} signature lines`);
+    const [keyName, ...rest] = reader.readLine("signature", "\u2014 ").split(" ");
+    const data = parseBase64("signature", rest.join(" "));
+    if (data.length < keyIdSize) throw new Error(`the signature line of ${quoteText(keyName)} has no key ID`);
+    const replica = configuration.replicas.find(
+      (candidate, index) =>
+        candidate.keyName === keyName && areBytesEqual(keyIds[index], data.subarray(0, keyIdSize)),
+    );
+    if (!replica || signers.has(replica)) continue;
+    if (!(await isSignatureValid(replica.publicKey, encodeText(signedText), data.subarray(keyIdSize)))) {
+      throw new Error(`the signature of r${replica.id} does not verify`);
+    }
+    signers.add(replica);
+  }
+  return signers;
+}
+
+// Trusts a genesis configuration, and the later ones that verified links lead to.
+export class Verifier {
+  #proposals;
+
+  constructor(genesis) {
+    this.#proposals = [{ configuration: genesis, resumeCheckpoint: null }];
+  }
+
+  getLatestConfiguration() {
+    return this.#proposals.at(-1).configuration;
+  }
+
+  // Requires that no link has been added yet.
+  async addHistory(text) {
+    const [header, ...links] = normalizeTextFile(text).split(linkStart);
+    if (header !== `${historyHeader}\n`)
+      throw new Error(`the history starts with ${quoteText(header)}, expected ${historyHeader}`);
+    for (const link of links) {
+      try {
+        await this.#addLink(link);
+      } catch (error) {
+        throw new Error(`history link to configuration ${this.#proposals.length}: ${error.message}`);
+      }
+    }
+  }
+
+  async #addLink(link) {
+    const base = this.getLatestConfiguration();
+    const isRecovery = link.startsWith(`${recoveryHeader}\n`);
+    let signedProposal;
+    if (isRecovery) {
+      signedProposal = parseBase64("recovery link", link.slice(recoveryHeader.length + 1, -1));
+    } else {
+      const { leaf, configuration } = await this.verifyReceipt(link);
+      if (leaf.kind !== "governance" || configuration !== base) {
+        throw new Error(`the link is not a governance entry of configuration ${base.number}`);
+      }
+      signedProposal = leaf.body;
+    }
+    const proposal = await verifyProposal(base, signedProposal);
+    if (isRecovery !== (proposal.resumeCheckpoint !== null)) {
+      throw new Error("a link has a resume checkpoint exactly if it is a recovery link");
+    }
+    this.#proposals.push(proposal);
+  }
+
+  // Returns the configuration that `checkpoint` names, unless a recovery has revoked the checkpoint.
+  #getSigningConfiguration(checkpoint) {
+    const number = Number(checkpoint.configurationNumber);
+    if (number >= this.#proposals.length) {
+      throw new Error(
+        `the checkpoint names configuration ${number}, but the history ends at ${this.#proposals.length - 1}; ` +
+          "add the file that `lemark history export` writes",
+      );
+    }
+    for (const { configuration, resumeCheckpoint } of this.#proposals.slice(number + 1)) {
+      if (resumeCheckpoint === null || checkpoint.index < resumeCheckpoint.index) continue;
+      if (!areBytesEqual(checkpointCodec.encode(checkpoint), checkpointCodec.encode(resumeCheckpoint))) {
+        throw new Error(`the recovery to configuration ${configuration.number} revoked this checkpoint`);
+      }
+    }
+    return this.#proposals[number].configuration;
+  }
+
+  // Verifies the signed note that is the rest of `reader`.
+  async readCertificate(reader) {
+    const { checkpoint, signedText } = readCheckpoint(this.getLatestConfiguration().origin, reader);
+    const configuration = this.#getSigningConfiguration(checkpoint);
+    const signers = await verifySignatureLines(configuration, signedText, reader);
+    const voters = configuration.replicas.filter((replica) => replica.isVoter);
+    const signerCount = voters.filter((replica) => signers.has(replica)).length;
+    if (2 * signerCount <= voters.length) {
+      throw new Error(
+        `the certificate has co-signatures from ${signerCount} of ${voters.length} voters, ` +
+          `a majority is ${Math.floor(voters.length / 2) + 1}`,
+      );
+    }
+    return { checkpoint, configuration, signers };
+  }
+
+  // Returns the leaf with its certificate, or throws an Error that says what is wrong.
+  async verifyReceipt(text) {
+    const reader = new LineReader(normalizeTextFile(text));
+    reader.expectLine("receipt header", receiptHeader);
+    const leafBytes = parseBase64("extra", reader.readLine("extra", "extra "));
+    const index = parseDecimal("index", reader.readLine("index", "index "));
+    const proof = [];
+    for (let line; (line = reader.readLine("proof")) !== "";) proof.push(parseBase64("proof hash", line, 32));
+    const certificate = await this.readCertificate(reader);
+    const { checkpoint } = certificate;
+    const root = await computeRootFromInclusion(
+      await hashLeaf(leafBytes),
+      index,
+      checkpoint.index + 1n,
+      proof,
+    );
+    if (!areBytesEqual(root, checkpoint.root)) {
+      throw new Error(
+        "the entry is not in the signed ledger, so it or its proof has been altered: " +
+          `the inclusion proof gives the root ${toHex(root)}, expected ${toHex(checkpoint.root)}`,
+      );
+    }
+    const leaf = parseLeaf(leafBytes);
+    if (leaf.index !== index || leaf.term > checkpoint.term) {
+      throw new Error(
+        `the leaf has the ID ${leaf.term}.${leaf.index}, but is at index ${index} under a checkpoint of term ${checkpoint.term}`,
+      );
+    }
+    return { leaf, ...certificate };
+  }
+}
