@@ -65,7 +65,7 @@ class AccountTable {
   void prefetch_slot(uint64_t hash) const { index_.prefetch_slot(hash); }
   void prefetch_account(uint64_t hash) const {
     const AccountId id = index_.find_position(hash, [](AccountId) { return true; });
-    if (id != no_account) __builtin_prefetch(&accounts_[id]);
+    if (id != no_account) prefetch_address(&accounts_[id]);
   }
 
   // Requires that the account does not exist.

@@ -1,8 +1,10 @@
 #include "ledger/frame_executor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/error.h"
+#include "wire/snapshot_entry.h"
 
 namespace lemark {
 namespace {
@@ -32,6 +34,7 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
                 input.ledger_time, end.ledger_time);
   }
   end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
+  for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
   end.ledger_time = input.ledger_time;
   end.retention_horizon =
       std::max(end.retention_horizon,
@@ -40,17 +43,33 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
   size_t transfer_count = 0;
   for (const SharedBatch& batch : input.batches) transfer_count += batch->items.size();
   transfers_.reserve(transfer_count);
-  for (const SharedBatch& batch : input.batches) prepare_batch(*batch);
+  for (size_t offset = 0; offset < input.batches.size(); ++offset) prepare_batch(offset);
 }
 
-void FrameExecutor::prepare_batch(const SignedBatch& batch) {
+void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
+  if (entry.kind != EntryKind::snapshot) return;
+  if (const auto attestation = parse_snapshot_entry(entry.body)) {
+    verify_snapshot_attestation(get_configuration(), *attestation);
+  } else {
+    changes_.end.has_snapshot_marker = true;
+  }
+}
+
+void FrameExecutor::prepare_batch(size_t batch_offset) {
+  const SignedBatch& batch = *input_.batches[batch_offset];
+  const SharedStoredReferences& stored = state_.references.get_stored_references();
+  const bool has_lookup = !input_.lookups.empty() && input_.lookups[batch_offset].source == stored;
+  const BatchLookup& lookup = has_lookup ? input_.lookups[batch_offset]
+                                         : repeated_lookups_.emplace_back(look_up_batch(stored, batch));
   const bool is_authorized = is_batch_authorized(get_configuration(), batch);
-  for (const BatchItem& item : batch.items) {
+  for (size_t offset = 0; offset < batch.items.size(); ++offset) {
+    const BatchItem& item = batch.items[offset];
     const TransferFields& fields = item.fields;
-    const RecordKey key = compute_identity_key(fields.member, fields.reference);
+    const RecordKey& key = lookup.identity_keys[offset];
     transfers_.push_back({&batch,
                           &item,
                           is_authorized,
+                          &lookup,
                           key,
                           state_.references.hash_key(key),
                           {state_.accounts.hash_account(fields.debtor_account, fields.currency),
@@ -71,13 +90,20 @@ FrameOutput FrameExecutor::execute_entries() {
   execute_transfers();
   if (input_.ends_with_checkpoint) append_entry(EntryKind::checkpoint, ByteView());
 
-  if (output_.leaves.size() > 0) {
-    changes_.end.last_index = get_next_index() - 1;
-    changes_.end.account_count = state_.accounts.get_account_count();
-    changes_.end.record_count = state_.references.get_records().size();
-    state_.uncommitted.push_back(std::move(changes_));
-  }
+  if (output_.leaves.size() > 0) finish_frame();
   return std::move(output_);
+}
+
+void FrameExecutor::finish_frame() {
+  FrameBoundary& end = changes_.end;
+  // A pending configuration change needs tree nodes that a snapshot lacks, so it defers the point.
+  changes_.is_snapshot_point = input_.ends_with_checkpoint && !end.configuration_state->pending &&
+                               std::exchange(end.has_snapshot_marker, false);
+  if (changes_.is_snapshot_point) state_.references.add_table();
+  end.last_id = {input_.term, get_next_index() - 1};
+  end.account_count = state_.accounts.get_account_count();
+  end.record_count = state_.references.get_newest_table().get_records().size();
+  state_.uncommitted.push_back(std::move(changes_));
 }
 
 void FrameExecutor::execute_transfers() {
@@ -109,7 +135,8 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer)
   }
 
   const uint64_t content_tag = get_content_tag(transfer.item->transfer_digest);
-  if (const ReferenceRecord* original = find_retained_record(transfer.identity_hash, transfer.identity_key)) {
+  if (const ReferenceRecord* original =
+          find_retained_record(*transfer.lookup, transfer.identity_hash, transfer.identity_key)) {
     if (original->content_tag == content_tag) return make_retry_result(original->index);
     return execute_duplicate(transfer, *original);
   }
@@ -123,7 +150,7 @@ TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer
   const BatchItem& item = *transfer.item;
   const RecordKey key = get_conflict_key(item.transfer_digest);
   const uint64_t hash = state_.references.hash_key(key);
-  if (const ReferenceRecord* conflict = find_retained_record(hash, key)) {
+  if (const ReferenceRecord* conflict = find_retained_record(*transfer.lookup, hash, key)) {
     return make_retry_result(conflict->index);
   }
   store_record(hash, {key, get_content_tag(item.transfer_digest), get_next_index(), item.fields.created_at});
@@ -143,13 +170,14 @@ TransferResult FrameExecutor::append_transfer(const PreparedTransfer& transfer,
   return {Disposition::appended, result};
 }
 
-const ReferenceRecord* FrameExecutor::find_retained_record(uint64_t hash, const RecordKey& key) const {
-  const ReferenceRecord* record = state_.references.find_record(hash, key);
+const ReferenceRecord* FrameExecutor::find_retained_record(const BatchLookup& lookup, uint64_t hash,
+                                                           const RecordKey& key) const {
+  const ReferenceRecord* record = state_.references.find_record(lookup, hash, key);
   return record != nullptr && record->created_at >= changes_.end.retention_horizon ? record : nullptr;
 }
 
 void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {
-  if (const auto replaced = state_.references.store_record(hash, record)) {
+  if (const auto replaced = state_.references.get_newest_table().store_record(hash, record)) {
     changes_.replaced_records.push_back(*replaced);
   }
 }

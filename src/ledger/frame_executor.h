@@ -18,24 +18,29 @@ class FrameExecutor {
     const SignedBatch* batch = nullptr;
     const BatchItem* item = nullptr;
     bool is_authorized = false;
+    const BatchLookup* lookup = nullptr;
     RecordKey identity_key;
     uint64_t identity_hash = 0;
     AccountHashes account_hashes;
   };
 
   const Configuration& get_configuration() const { return changes_.end.configuration_state->configuration; }
-  void prepare_batch(const SignedBatch& batch);
+  void inspect_control_entry(const ControlEntry& entry);
+  void prepare_batch(size_t batch_offset);
+  void finish_frame();
   void execute_transfers();
   TransferResult execute_transfer(const PreparedTransfer& transfer);
   TransferResult execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original);
   TransferResult append_transfer(const PreparedTransfer& transfer, const ExecutionResult& result);
-  const ReferenceRecord* find_retained_record(uint64_t hash, const RecordKey& key) const;
+  const ReferenceRecord* find_retained_record(const BatchLookup& lookup, uint64_t hash,
+                                              const RecordKey& key) const;
   void store_record(uint64_t hash, const ReferenceRecord& record);
   void append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body);
   LogIndex get_next_index() const { return output_.first_index + output_.leaves.size(); }
 
   LedgerState& state_;
   const FrameInput& input_;
+  std::deque<BatchLookup> repeated_lookups_;
   std::vector<PreparedTransfer> transfers_;
   FrameChanges changes_;
   FrameOutput output_;

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "ledger/prefetch.h"
+
 namespace lemark {
 
 // An open-addressed index from a keyed 64-bit hash to a position in an array that the caller owns.
@@ -27,7 +29,7 @@ class HashIndex {
   }
   void prefetch_slot(uint64_t hash) const {
     const Shard& shard = shards_[get_shard_index(hash)];
-    __builtin_prefetch(shard.slots.data() + (hash & shard.mask));
+    prefetch_address(shard.slots.data() + (hash & shard.mask));
   }
 
   void insert_position(uint64_t hash, uint32_t position);

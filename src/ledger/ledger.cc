@@ -1,10 +1,16 @@
 #include "ledger/ledger.h"
 
-#include "common/error.h"
+#include <utility>
+
+#include "common/codec.h"
 #include "ledger/frame_executor.h"
 
 namespace lemark {
 namespace {
+
+void append_account_name(const Account& account, Bytes& output) {
+  ByteWriter(output).write_fields(AccountName{account.get_name(), account.get_currency()});
+}
 
 void undo_last_frame(LedgerState& state) {
   const FrameChanges changes = std::move(state.uncommitted.back());
@@ -18,11 +24,22 @@ void undo_last_frame(LedgerState& state) {
   if (changes.end.configuration_state != previous.configuration_state) {
     apply_configuration_to_accounts(previous.configuration_state->configuration, state.accounts);
   }
+  if (changes.is_snapshot_point) state.references.remove_newest_table();
+  ReferenceTable& table = state.references.get_newest_table();
   const auto& replaced = changes.replaced_records;
   for (auto record = replaced.rbegin(); record != replaced.rend(); ++record) {
-    state.references.store_record(state.references.hash_key(record->key), *record);
+    table.store_record(table.hash_key(record->key), *record);
   }
-  state.references.truncate_to(previous.record_count);
+  table.truncate_to(previous.record_count);
+}
+
+void close_delta(LedgerState& state) {
+  const FrameBoundary& end = state.committed;
+  LedgerDelta delta = std::exchange(state.open_delta, {});
+  delta.summary = {end.last_id, build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
+                   end.ledger_time, end.retention_horizon, *end.configuration_state};
+  delta.references = state.references.share_next_table();
+  state.closed_deltas.push_back(std::move(delta));
 }
 
 void commit_first_frame(LedgerState& state) {
@@ -31,17 +48,42 @@ void commit_first_frame(LedgerState& state) {
     apply_movement(movement, state.accounts.get_account(movement.debtor).committed,
                    state.accounts.get_account(movement.creditor).committed);
   }
+  if (!changes.movements.empty()) state.open_delta.movements.push_back(std::move(changes.movements));
+  for (size_t id = state.committed.account_count; id < changes.end.account_count; ++id) {
+    append_account_name(state.accounts.get_account(id), state.open_delta.opened_accounts);
+  }
   state.committed = std::move(changes.end);
+  if (changes.is_snapshot_point) close_delta(state);
   state.uncommitted.pop_front();
 }
 
 }  // namespace
 
 Ledger::Ledger(const Configuration& genesis, uint64_t hash_seed)
-    : state_(std::make_unique<LedgerState>(hash_seed)) {
+    : state_(std::make_unique<LedgerState>(hash_seed, nullptr)) {
   state_->tree.append_leaf_hash(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis))));
-  apply_configuration_to_accounts(genesis, state_->accounts);
   state_->committed.configuration_state = make_configuration_state(ConfigurationHistory(genesis));
+  finish_restore();
+  for (AccountId id = 0; id < state_->committed.account_count; ++id) {
+    append_account_name(state_->accounts.get_account(id), state_->open_delta.opened_accounts);
+  }
+}
+
+Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, uint64_t hash_seed)
+    : state_(std::make_unique<LedgerState>(hash_seed, std::move(references))) {
+  state_->tree = MerkleTree(summary.frontier);
+  state_->committed = {summary.last_id, summary.ledger_time, summary.retention_horizon,
+                       std::make_shared<const ConfigurationState>(summary.configuration_state)};
+}
+
+void Ledger::restore_account(std::string_view name, std::string_view currency, AccountBalance balance) {
+  Account& account = state_->accounts.get_account(state_->accounts.add_account(name, currency));
+  account.current = balance;
+  account.committed = balance;
+}
+
+void Ledger::finish_restore() {
+  apply_configuration_to_accounts(*get_configuration(), state_->accounts);
   state_->committed.account_count = state_->accounts.get_account_count();
 }
 
@@ -54,31 +96,41 @@ FrameOutput Ledger::execute_frame(const FrameInput& input) {
 }
 
 void Ledger::roll_back_to(LogIndex last_index) {
-  while (!state_->uncommitted.empty() && state_->get_latest().last_index > last_index) {
+  while (!state_->uncommitted.empty() && state_->get_latest().last_id.index > last_index) {
     undo_last_frame(*state_);
   }
-  LEMARK_CHECK(state_->get_latest().last_index == last_index,
+  LEMARK_CHECK(state_->get_latest().last_id.index == last_index,
                "last_index {} does not end a frame at or above commit_index {}", last_index,
-               state_->committed.last_index);
+               state_->committed.last_id.index);
   state_->tree.truncate_to(last_index + 1);
 }
 
 void Ledger::commit_through(LogIndex commit_index) {
-  while (!state_->uncommitted.empty() && state_->committed.last_index < commit_index) {
+  while (!state_->uncommitted.empty() && state_->committed.last_id.index < commit_index) {
     commit_first_frame(*state_);
   }
-  LEMARK_CHECK(state_->committed.last_index == commit_index,
+  LEMARK_CHECK(state_->committed.last_id.index == commit_index,
                "commit_index {} does not end a frame; the nearest frame ends at {}", commit_index,
-               state_->committed.last_index);
+               state_->committed.last_id.index);
 }
 
 void Ledger::prune_tree_below(uint64_t tree_size) {
-  LEMARK_CHECK(tree_size <= state_->committed.last_index + 1, "tree_size {} exceeds commit_index {} + 1",
-               tree_size, state_->committed.last_index);
+  LEMARK_CHECK(tree_size <= state_->committed.last_id.index + 1, "tree_size {} exceeds commit_index {} + 1",
+               tree_size, state_->committed.last_id.index);
   // The configuration entry will embed the inclusion proof of the pending governance entry.
   if (const auto& pending = state_->committed.configuration_state->pending)
     tree_size = std::min(tree_size, pending->index);
   if (tree_size > state_->tree.get_base_size()) state_->tree.prune_below(tree_size);
+}
+
+std::vector<LedgerDelta> Ledger::take_deltas() { return std::exchange(state_->closed_deltas, {}); }
+
+std::shared_ptr<const ReferenceTable> Ledger::replace_stored_references(SharedStoredReferences references) {
+  return state_->references.replace_stored_references(std::move(references));
+}
+
+const SharedStoredReferences& Ledger::get_stored_references() const {
+  return state_->references.get_stored_references();
 }
 
 const MerkleTree& Ledger::get_tree() const { return state_->tree; }
@@ -98,9 +150,14 @@ const SharedConfigurationState& Ledger::get_committed_configuration_state() cons
   return state_->committed.configuration_state;
 }
 
-std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference) const {
-  const RecordKey key = compute_identity_key(member, reference);
-  const ReferenceRecord* record = state_->references.find_record(state_->references.hash_key(key), key);
+std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference,
+                                               BatchLookup lookup) const {
+  if (lookup.identity_keys.empty() || lookup.source != get_stored_references()) {
+    lookup = look_up_reference(get_stored_references(), member, reference);
+  }
+  const RecordKey& key = lookup.identity_keys.front();
+  const ReferenceRecord* record =
+      state_->references.find_record(lookup, state_->references.hash_key(key), key);
   if (record == nullptr || record->created_at < state_->committed.retention_horizon) return std::nullopt;
   return record->index;
 }

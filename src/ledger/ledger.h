@@ -4,6 +4,8 @@
 #include <optional>
 
 #include "ledger/configuration_state.h"
+#include "ledger/ledger_delta.h"
+#include "ledger/stored_references.h"
 #include "receipt/merkle.h"
 #include "wire/frame.h"
 
@@ -18,6 +20,8 @@ struct FrameInput {
   std::span<const ControlEntry> control_entries;
   std::span<const SharedBatch> batches;  // Signatures are already verified.
   bool ends_with_checkpoint = false;
+  // Empty, or look_up_batch of each batch. Execution repeats a lookup that is missing or stale.
+  std::span<const BatchLookup> lookups;
 };
 
 struct FrameOutput {
@@ -35,16 +39,23 @@ struct AccountState {
 struct LedgerState;
 
 // The deterministic state machine: accounts, references, configuration and the Merkle tree.
+// A snapshot point is the first checkpoint entry after a snapshot marker (wire/snapshot_entry.h).
 // It reads no clock and is not thread-safe. Frames above the commit index can be rolled back.
 class Ledger {
  public:
   // Starts with the genesis entry. `hash_seed` keys the hash tables and affects no result.
   Ledger(const Configuration& genesis, uint64_t hash_seed);
+  // Starts at a snapshot. Call restore_account for each of its accounts, then finish_restore.
+  Ledger(const LedgerSummary& summary, SharedStoredReferences references, uint64_t hash_seed);
   Ledger(Ledger&&) noexcept;
   Ledger& operator=(Ledger&&) noexcept;
   ~Ledger();
 
-  // Throws Error(invalid_argument), and changes nothing, if a control entry or the time is invalid.
+  void restore_account(std::string_view name, std::string_view currency, AccountBalance balance);
+  void finish_restore();
+
+  // Throws Error(invalid_argument) if a control entry or the time is invalid, and the errors of
+  // StoredReferences. It then changes nothing.
   FrameOutput execute_frame(const FrameInput& input);
   // Both take the last index of a frame, at or above the commit index.
   void roll_back_to(LogIndex last_index);
@@ -52,13 +63,23 @@ class Ledger {
   // Frees the tree nodes below `tree_size`, which is at most the commit index + 1.
   void prune_tree_below(uint64_t tree_size);
 
+  // Returns what changed up to each snapshot point that has committed since the last call.
+  std::vector<LedgerDelta> take_deltas();
+  // `references` holds the records of every delta through the oldest one that is still in memory.
+  // Returns that delta's table, so that the caller can free it on another thread.
+  std::shared_ptr<const ReferenceTable> replace_stored_references(SharedStoredReferences references);
+  // Null before the first snapshot.
+  const SharedStoredReferences& get_stored_references() const;
+
   // These include uncommitted entries.
   const MerkleTree& get_tree() const;
   Timestamp get_time() const;
   std::shared_ptr<const Configuration> get_configuration() const;
   const SharedConfigurationState& get_configuration_state() const;
   // The index of the first entry with this identity, while the reference is retained.
-  std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference) const;
+  // It reads from disk unless `lookup` is a look_up_reference in the current stored references.
+  std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference,
+                                         BatchLookup lookup = {}) const;
 
   const SharedConfigurationState& get_committed_configuration_state() const;
   Timestamp get_committed_time() const;

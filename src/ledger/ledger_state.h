@@ -7,38 +7,45 @@
 #include "ledger/account_table.h"
 #include "ledger/configuration_state.h"
 #include "ledger/ledger.h"
-#include "ledger/reference_table.h"
+#include "ledger/reference_window.h"
 
 namespace lemark {
 
 // The scalar state at the end of a frame.
 struct FrameBoundary {
-  LogIndex last_index = 0;
+  EntryId last_id;
   Timestamp ledger_time = 0;
   // The earliest created_at that can execute. It never falls, even if the duplicate window grows.
   Timestamp retention_horizon = 0;
   SharedConfigurationState configuration_state;
   size_t account_count = 0;
-  size_t record_count = 0;
+  size_t record_count = 0;           // In the newest reference table.
+  bool has_snapshot_marker = false;  // Since the last checkpoint entry.
 };
 
 // What rollback and commit need to know about an uncommitted frame.
 struct FrameChanges {
   FrameBoundary end;
+  bool is_snapshot_point = false;  // Then a new reference table starts after this frame.
   std::vector<Movement> movements;
   std::vector<ReferenceRecord> replaced_records;
 };
 
 struct LedgerState {
-  explicit LedgerState(uint64_t hash_seed) : accounts(hash_seed), references(hash_seed) {}
+  LedgerState(uint64_t hash_seed, SharedStoredReferences stored)
+      : accounts(hash_seed), references(hash_seed, std::move(stored)) {}
 
   const FrameBoundary& get_latest() const { return uncommitted.empty() ? committed : uncommitted.back().end; }
 
   AccountTable accounts;
-  ReferenceTable references;
+  ReferenceWindow references;
   MerkleTree tree;
   FrameBoundary committed;
   std::deque<FrameChanges> uncommitted;
+
+  // These cover committed entries only.
+  LedgerDelta open_delta;  // The accounts and movements since the last snapshot point.
+  std::vector<LedgerDelta> closed_deltas;
 };
 
 }  // namespace lemark

@@ -1,1 +1,1 @@
-lemark_add_test(ledger lemark_ledger lemark_testing)
+lemark_add_test(ledger lemark_snapshot lemark_testing)

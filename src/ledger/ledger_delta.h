@@ -1,0 +1,41 @@
+#pragma once
+
+// What the ledger hands to the snapshot builder. The builder keeps its own copy of the balances and
+// applies deltas to it, so that taking a snapshot costs the replica thread no copy of the state.
+
+#include "ledger/configuration_state.h"
+#include "ledger/reference_table.h"
+#include "receipt/merkle.h"
+
+namespace lemark {
+
+// The state at a snapshot point, apart from accounts and references.
+struct LedgerSummary {
+  EntryId last_id;
+  MerkleFrontier frontier;
+  Timestamp ledger_time = 0;
+  Timestamp retention_horizon = 0;
+  ConfigurationState configuration_state;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.last_id, self.frontier, self.ledger_time, self.retention_horizon,
+                    self.configuration_state);
+  }
+};
+
+struct AccountName {
+  std::string_view name;
+  std::string_view currency;
+
+  static auto tie_fields(auto& self) { return std::tie(self.name, self.currency); }
+};
+
+// The committed changes from the previous snapshot point, or from an empty ledger, to summary.last_id.
+struct LedgerDelta {
+  LedgerSummary summary;
+  Bytes opened_accounts;                        // Encoded AccountNames, in the order of their IDs.
+  std::deque<std::vector<Movement>> movements;  // By frame.
+  std::shared_ptr<const ReferenceTable> references;
+};
+
+}  // namespace lemark

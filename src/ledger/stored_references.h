@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "ledger/reference_record.h"
+#include "receipt/batch.h"
+
+namespace lemark {
+
+// The reference records of a snapshot, on disk. Immutable and thread-safe.
+class StoredReferences {
+ public:
+  virtual ~StoredReferences() = default;
+  // Returns the newest record of each key that has one, in any order, expired or not.
+  // Throws Error(corrupt_data) or Error(io_failure), and never omits a record.
+  virtual std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const = 0;
+};
+using SharedStoredReferences = std::shared_ptr<const StoredReferences>;
+
+// Every stored record that the execution of one batch can need.
+struct BatchLookup {
+  SharedStoredReferences source;
+  std::vector<RecordKey> identity_keys;  // One per transfer.
+  std::vector<ReferenceRecord> records;  // Sorted by key.
+
+  // Returns nullptr if `source` has no such record.
+  const ReferenceRecord* find_record(const RecordKey& key) const;
+};
+
+// Reads the identity record of one reference, for Ledger::find_reference.
+BatchLookup look_up_reference(SharedStoredReferences source, std::string_view member,
+                              std::string_view reference);
+
+// Meant for pool threads, ahead of execution. `source` is Ledger::get_stored_references(), and may be null.
+BatchLookup look_up_batch(SharedStoredReferences source, const SignedBatch& batch);
+std::vector<BatchLookup> look_up_batches(const SharedStoredReferences& source,
+                                         std::span<const SharedBatch> batches);
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_library(snapshot lemark_ledger lemark_consensus lemark_io)

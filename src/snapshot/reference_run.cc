@@ -1,0 +1,132 @@
+#include "snapshot/reference_run.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/codec.h"
+#include "ledger/prefetch.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t bucket_record_count = 16;  // On average.
+constexpr size_t block_record_count = 128;
+constexpr size_t block_bytes = block_record_count * sizeof(ReferenceRecord);
+constexpr size_t child_count = size_t{1} << run_level_bits;
+
+constexpr size_t divide_rounding_up(size_t dividend, size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
+uint16_t get_fingerprint(const RecordKey& key) { return static_cast<uint16_t>(key.low); }
+
+template <typename Elements>
+ByteView get_object_bytes(const Elements& elements) {
+  return {reinterpret_cast<const uint8_t*>(elements.data()), elements.size() * sizeof elements[0]};
+}
+
+template <typename Element>
+void read_elements(ByteReader& reader, std::vector<Element>& elements) {
+  const ByteView bytes = reader.read_raw(elements.size() * sizeof(Element));
+  std::memcpy(elements.data(), bytes.data(), bytes.size());
+}
+
+Digest hash_block(ByteView records, size_t block) {
+  const size_t offset = block * block_bytes;
+  return compute_sha256({records.subspan(offset, std::min(block_bytes, records.size() - offset))});
+}
+
+}  // namespace
+
+ReferenceRun::ReferenceRun(const PieceStore& pieces, const RunDescriptor& descriptor)
+    : pieces_(pieces), descriptor_(descriptor) {
+  allocate_filter();
+  const Bytes filter = pieces.read_piece(descriptor.filter);
+  ByteReader reader(filter);
+  read_elements(reader, bucket_starts_);
+  read_elements(reader, fingerprints_);
+  read_elements(reader, block_digests_);
+  reader.expect_end();
+}
+
+ReferenceRun::ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<const ReferenceRecord> records)
+    : pieces_(pieces), descriptor_{.range = range, .records = pieces.write_piece(get_object_bytes(records))} {
+  allocate_filter();
+  for (size_t position = 0; position < records.size(); ++position) {
+    ++bucket_starts_[get_bucket(records[position].key) + 1];
+    fingerprints_[position] = get_fingerprint(records[position].key);
+    descriptor_.max_created_at = std::max(descriptor_.max_created_at, records[position].created_at);
+  }
+  std::partial_sum(bucket_starts_.begin(), bucket_starts_.end(), bucket_starts_.begin());
+  for (size_t block = 0; block < block_digests_.size(); ++block) {
+    block_digests_[block] = hash_block(get_object_bytes(records), block);
+  }
+
+  Bytes filter;
+  ByteWriter writer(filter);
+  writer.write_raw(get_object_bytes(bucket_starts_));
+  writer.write_raw(get_object_bytes(fingerprints_));
+  writer.write_raw(get_object_bytes(block_digests_));
+  descriptor_.filter = pieces.write_piece(filter);
+}
+
+// The bucket count is a multiple of child_count, so that each child range is a range of buckets.
+void ReferenceRun::allocate_filter() {
+  const size_t record_count = get_record_count();
+  bucket_starts_.resize(divide_rounding_up(record_count, bucket_record_count * child_count) * child_count +
+                        1);
+  fingerprints_.resize(record_count);
+  block_digests_.resize(divide_rounding_up(record_count, block_record_count));
+}
+
+size_t ReferenceRun::get_bucket(const RecordKey& key) const {
+  const uint64_t fraction = (key.high << (run_level_bits * descriptor_.range.level)) >> 32;
+  return (fraction * (bucket_starts_.size() - 1)) >> 32;
+}
+
+void ReferenceRun::prefetch_bucket(const RecordKey& key) const {
+  prefetch_address(&bucket_starts_[get_bucket(key)]);
+}
+
+void ReferenceRun::prefetch_fingerprints(const RecordKey& key) const {
+  const size_t bucket = get_bucket(key);
+  prefetch_address(fingerprints_.data() + bucket_starts_[bucket]);
+  prefetch_address(fingerprints_.data() + bucket_starts_[bucket + 1]);
+}
+
+std::optional<ReferenceRecord> ReferenceRun::find_record(const RecordKey& key) const {
+  const size_t bucket = get_bucket(key);
+  for (size_t position = bucket_starts_[bucket]; position < bucket_starts_[bucket + 1]; ++position) {
+    if (fingerprints_[position] != get_fingerprint(key)) continue;
+    std::vector<ReferenceRecord> candidate;
+    read_records(position, position + 1, candidate);
+    if (candidate.front().key == key) return candidate.front();
+  }
+  return std::nullopt;
+}
+
+void ReferenceRun::read_child_records(KeyRange child_range, std::vector<ReferenceRecord>& output) const {
+  const size_t child_bucket_count = (bucket_starts_.size() - 1) / child_count;
+  const size_t first_bucket = child_range.prefix % child_count * child_bucket_count;
+  read_records(bucket_starts_[first_bucket], bucket_starts_[first_bucket + child_bucket_count], output);
+}
+
+void ReferenceRun::read_records(size_t begin, size_t end, std::vector<ReferenceRecord>& output) const {
+  if (begin == end) return;
+  const size_t first_block = begin / block_record_count;
+  const size_t end_block = divide_rounding_up(end, block_record_count);
+  const uint64_t offset = first_block * block_bytes;
+  const Bytes blocks =
+      pieces_.read_range(descriptor_.records, offset,
+                         std::min<uint64_t>(end_block * block_bytes, descriptor_.records.size) - offset);
+  for (size_t block = first_block; block < end_block; ++block) {
+    if (hash_block(blocks, block - first_block) != block_digests_[block]) {
+      pieces_.reject_piece(descriptor_.records);
+    }
+  }
+  output.resize(output.size() + (end - begin));
+  std::memcpy(&output[output.size() - (end - begin)], &blocks[begin * sizeof(ReferenceRecord) - offset],
+              (end - begin) * sizeof(ReferenceRecord));
+}
+
+}  // namespace lemark

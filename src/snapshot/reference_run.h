@@ -1,0 +1,75 @@
+#pragma once
+
+// A run is an immutable sorted list of reference records, in two pieces:
+//   records  the 40-byte records, sorted by key
+//   filter   u32 start of each bucket and the end of the last, u16 fingerprint of each record, and
+//            SHA-256 of each block of 128 records
+// Only the filter is in memory: 2.5 bytes per record. It locates a record exactly, so a lookup reads one
+// block, and an absent key causes a read once in 4,096 probes.
+
+#include <optional>
+
+#include "ledger/reference_record.h"
+#include "snapshot/piece_store.h"
+
+namespace lemark {
+
+// Each level of the run tree splits the key space by this many bits.
+constexpr unsigned run_level_bits = 3;
+
+// The keys whose first run_level_bits * level bits equal `prefix`.
+struct KeyRange {
+  uint8_t level = 0;
+  uint32_t prefix = 0;
+
+  static KeyRange locate_key(const RecordKey& key, uint8_t level) {
+    return {level, level == 0 ? 0 : static_cast<uint32_t>(key.high >> (64 - run_level_bits * level))};
+  }
+  auto operator<=>(const KeyRange&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.level, self.prefix); }
+};
+
+struct RunDescriptor {
+  KeyRange range;
+  Timestamp max_created_at = 0;
+  PieceId records;
+  PieceId filter;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.range, self.max_created_at, self.records, self.filter);
+  }
+};
+
+// Thread-safe. Every record that it returns, and every absence, is checked against descriptor.filter.
+class ReferenceRun {
+ public:
+  // Loads the filter.
+  ReferenceRun(const PieceStore& pieces, const RunDescriptor& descriptor);
+  // Writes both pieces. `records` is not empty, and has distinct, sorted keys within `range`.
+  ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<const ReferenceRecord> records);
+
+  const RunDescriptor& get_descriptor() const { return descriptor_; }
+
+  // The two cache misses of find_record, to be started in this order.
+  void prefetch_bucket(const RecordKey& key) const;
+  void prefetch_fingerprints(const RecordKey& key) const;
+  // `key` is within the run's range.
+  std::optional<ReferenceRecord> find_record(const RecordKey& key) const;
+  // Appends the records of `child_range`, which is one level below the run's range, to `output`.
+  void read_child_records(KeyRange child_range, std::vector<ReferenceRecord>& output) const;
+
+ private:
+  size_t get_record_count() const { return descriptor_.records.size / sizeof(ReferenceRecord); }
+  size_t get_bucket(const RecordKey& key) const;
+  void allocate_filter();
+  // Appends the verified records [begin, end) to `output`.
+  void read_records(size_t begin, size_t end, std::vector<ReferenceRecord>& output) const;
+
+  PieceStore pieces_;
+  RunDescriptor descriptor_;
+  std::vector<uint32_t> bucket_starts_;
+  std::vector<uint16_t> fingerprints_;
+  std::vector<Digest> block_digests_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,112 @@
+#include "snapshot/snapshot_store.h"
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint8_t certified_file_version = 1;
+constexpr std::string_view certified_file_name = "certified";
+
+SharedStoredReferences share_references(SharedSnapshot snapshot, const RunTree& runs) {
+  const auto owner = std::make_shared<const std::pair<SharedSnapshot, RunTree>>(std::move(snapshot), runs);
+  return {owner, &owner->second};
+}
+
+}  // namespace
+
+SnapshotStore::SnapshotStore(FileSystem& file_system, std::filesystem::path directory)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      pieces_(file_system, directory_ / "pieces") {
+  file_system.create_directories(directory_ / "pieces");
+}
+
+SharedSnapshot SnapshotStore::register_snapshot(const SnapshotId& id, Manifest manifest) {
+  auto snapshot = std::make_shared<const Snapshot>(Snapshot{id, std::move(manifest)});
+  snapshots_.push_back(snapshot);
+  return snapshot;
+}
+
+CertifiedSnapshot SnapshotStore::register_certified(const Configuration& genesis, SnapshotProof proof,
+                                                    ByteView encoded_manifest) {
+  Manifest manifest = verify_manifest(genesis, proof, encoded_manifest);
+  return {register_snapshot(proof.parse_attestation().snapshot, std::move(manifest)), std::move(proof)};
+}
+
+BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& delta) {
+  const LedgerSummary& summary = delta.summary;
+  builder_state_.runs.add_table(pieces_, *delta.references, summary.retention_horizon);
+  Manifest manifest{std::move(log), summary, builder_state_.accounts.apply_delta(pieces_, delta),
+                    builder_state_.runs.get_descriptors()};
+  const SnapshotId id{summary.last_id, summary.configuration_state.configuration.number,
+                      pieces_.write_piece(encode_manifest(manifest))};
+  builder_state_.snapshot = register_snapshot(id, std::move(manifest));
+  return {builder_state_.snapshot, share_references(builder_state_.snapshot, builder_state_.runs)};
+}
+
+CertifiedSnapshot SnapshotStore::add_manifest(const Configuration& genesis, SnapshotProof proof,
+                                              ByteView encoded_manifest) {
+  CertifiedSnapshot certified = register_certified(genesis, std::move(proof), encoded_manifest);
+  pieces_.write_piece(certified.snapshot->id.manifest, encoded_manifest);
+  return certified;
+}
+
+std::vector<PieceId> SnapshotStore::list_missing_pieces(const Snapshot& snapshot) const {
+  std::vector<PieceId> missing_pieces;
+  for (const PieceId& id : snapshot.manifest.list_pieces()) {
+    if (!pieces_.has_piece(id)) missing_pieces.push_back(id);
+  }
+  return missing_pieces;
+}
+
+LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const {
+  const Manifest& manifest = snapshot->manifest;
+  if (const size_t count = list_missing_pieces(*snapshot).size(); count > 0) {
+    throw_error(ErrorCode::not_found, "snapshot at index {} lacks {} pieces", snapshot->id.last_id.index,
+                count);
+  }
+  RunTree runs(pieces_, manifest.runs);
+  Ledger ledger(manifest.summary, share_references(snapshot, runs), hash_seed);
+  AccountImage accounts(pieces_, manifest.account_groups, ledger);
+  ledger.finish_restore();
+  return {std::move(ledger), {snapshot, std::move(accounts), std::move(runs)}};
+}
+
+void SnapshotStore::save_certified(const CertifiedSnapshot& certified) {
+  if (last_saved_ && last_saved_->id.last_id > certified.snapshot->id.last_id) return;
+  pieces_.sync_names();
+  replace_file(file_system_, directory_ / certified_file_name,
+               encode_fields(certified_file_version, certified.proof));
+  last_saved_ = certified.snapshot;
+}
+
+std::optional<CertifiedSnapshot> SnapshotStore::read_certified(const Configuration& genesis) {
+  const std::filesystem::path path = directory_ / certified_file_name;
+  if (!file_system_.has_path(path)) return std::nullopt;
+  const Bytes content = read_file(file_system_, path);
+  ByteReader reader(content);
+  if (const auto version = reader.read_value<uint8_t>(); version != certified_file_version) {
+    throw_error(ErrorCode::corrupt_data, "{} has version {}, expected {}", path.string(), version,
+                certified_file_version);
+  }
+  auto proof = decode_value<SnapshotProof>(reader.get_remaining());
+  const Bytes encoded_manifest = pieces_.read_piece(proof.parse_attestation().snapshot.manifest);
+  CertifiedSnapshot certified = register_certified(genesis, std::move(proof), encoded_manifest);
+  last_saved_ = certified.snapshot;
+  return certified;
+}
+
+void SnapshotStore::remove_unused_pieces() {
+  std::erase_if(snapshots_, [](const auto& snapshot) { return snapshot.expired(); });
+  std::set<PieceId> used_pieces;
+  for (const auto& weak_snapshot : snapshots_) {
+    if (const SharedSnapshot snapshot = weak_snapshot.lock()) {
+      used_pieces.insert(snapshot->id.manifest);
+      used_pieces.merge(snapshot->manifest.list_pieces());
+    }
+  }
+  pieces_.remove_other_pieces(used_pieces);
+}
+
+}  // namespace lemark

@@ -1,0 +1,80 @@
+#pragma once
+
+#include "snapshot/manifest.h"
+#include "snapshot/run_tree.h"
+
+namespace lemark {
+
+// A snapshot's pieces are not deleted while a SharedSnapshot from SnapshotStore points to it.
+struct Snapshot {
+  SnapshotId id;
+  Manifest manifest;
+};
+using SharedSnapshot = std::shared_ptr<const Snapshot>;
+
+struct BuiltSnapshot {
+  SharedSnapshot snapshot;
+  SharedStoredReferences references;  // Keeps the pieces too.
+};
+
+// What the snapshot builder starts from.
+struct BuilderState {
+  SharedSnapshot snapshot;  // Null for an empty ledger.
+  AccountImage accounts;
+  RunTree runs;
+};
+
+struct LoadedSnapshot {
+  Ledger ledger;
+  BuilderState builder_state;
+};
+
+struct CertifiedSnapshot {
+  SharedSnapshot snapshot;
+  SnapshotProof proof;
+};
+
+// The directory of snapshots: pieces/, and the file `certified` with the proof of the latest certified
+// snapshot. Replacing that file is the only step that changes what a restart loads, so a crash at any
+// point leaves a complete snapshot. One thread at a time calls the methods.
+class SnapshotStore {
+ public:
+  // Creates `directory` if it is missing.
+  SnapshotStore(FileSystem& file_system, std::filesystem::path directory);
+
+  // Copies of the result may be read from any thread.
+  const PieceStore& get_pieces() const { return pieces_; }
+
+  // Writes the snapshot that results from `delta`. Deltas come in order, from the builder's state on.
+  BuiltSnapshot build_snapshot(LogSummary log, const LedgerDelta& delta);
+  void reset_builder(BuilderState state) { builder_state_ = std::move(state); }
+
+  // Verifies and stores a manifest, and protects its pieces, present or not, from deletion.
+  CertifiedSnapshot add_manifest(const Configuration& genesis, SnapshotProof proof,
+                                 ByteView encoded_manifest);
+  std::vector<PieceId> list_missing_pieces(const Snapshot& snapshot) const;
+  // Throws an Error if a piece is missing or corrupt. The records of runs are verified on use.
+  LoadedSnapshot load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const;
+
+  // Makes `certified` the snapshot that read_certified returns, durably, unless that is a
+  // later one. Requires all of its pieces.
+  void save_certified(const CertifiedSnapshot& certified);
+  // Returns nullopt if no snapshot was saved. Throws an Error if the saved one does not verify.
+  std::optional<CertifiedSnapshot> read_certified(const Configuration& genesis);
+
+  void remove_unused_pieces();
+
+ private:
+  SharedSnapshot register_snapshot(const SnapshotId& id, Manifest manifest);
+  CertifiedSnapshot register_certified(const Configuration& genesis, SnapshotProof proof,
+                                       ByteView encoded_manifest);
+
+  FileSystem& file_system_;
+  std::filesystem::path directory_;
+  PieceStore pieces_;
+  BuilderState builder_state_;
+  SharedSnapshot last_saved_;
+  std::vector<std::weak_ptr<const Snapshot>> snapshots_;
+};
+
+}  // namespace lemark

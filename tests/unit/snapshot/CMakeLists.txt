@@ -1,0 +1,1 @@
+lemark_add_test(snapshot lemark_snapshot lemark_testing)

@@ -1,0 +1,97 @@
+#include "snapshot/run_tree.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "common/text.h"
+#include "io/simulated_file_system.h"
+#include "testing/error_matchers.h"
+
+namespace lemark {
+namespace {
+
+class RunTreeTest : public testing::Test {
+ protected:
+  RunTreeTest() { file_system_.create_directories("/pieces"); }
+
+  // Adds one table of new and replaced records, all with the same created_at.
+  void add_random_table(size_t record_count, Timestamp created_at, Timestamp retention_horizon) {
+    ReferenceTable table(1);
+    for (size_t count = 0; count < record_count; ++count) {
+      RecordKey key{random_(), random_()};
+      if (const auto old = expected_records_.lower_bound(key);
+          count % 8 == 0 && old != expected_records_.end()) {
+        key = old->first;
+      }
+      expected_records_[key] = {key, random_(), random_(), created_at};
+      table.store_record(table.hash_key(key), expected_records_[key]);
+    }
+    tree_.add_table(pieces_, table, retention_horizon);
+  }
+
+  void expect_retained_records(const RunTree& tree, Timestamp retention_horizon) const {
+    std::vector<RecordKey> keys;
+    std::vector<ReferenceRecord> expected;
+    for (const auto& [key, record] : expected_records_) {
+      if (record.created_at < retention_horizon) continue;
+      // The second key is absent, but has the same bucket and fingerprint.
+      keys.insert(keys.end(), {key, {key.high ^ 1, key.low}});
+      expected.push_back(record);
+    }
+    EXPECT_TRUE(tree.find_records(keys) == expected);
+  }
+
+  static std::filesystem::path get_path(const PieceId& id) { return "/pieces/" + to_hex(id.digest); }
+
+  std::mt19937_64 random_{1};  // NOLINT(cert-msc*): the test is reproducible.
+  SimulatedFileSystem file_system_{1};
+  PieceStore pieces_{file_system_, "/pieces"};
+  RunTree tree_;
+  std::map<RecordKey, ReferenceRecord> expected_records_;
+};
+
+TEST_F(RunTreeTest, FindsTheNewestRecordsAcrossLevelsAndAfterLoading) {
+  for (int table = 0; table < 700; ++table) add_random_table(40, table, 0);
+  std::map<KeyRange, int> run_counts;
+  for (const RunDescriptor& run : tree_.get_descriptors()) EXPECT_LE(++run_counts[run.range], 16);
+  EXPECT_EQ(run_counts.rbegin()->first.level, 3);
+  expect_retained_records(tree_, 0);
+  expect_retained_records(RunTree(pieces_, tree_.get_descriptors()), 0);
+}
+
+TEST_F(RunTreeTest, DiskUseStopsGrowingBeyondTheWindow) {
+  constexpr Timestamp window = 30;
+  constexpr size_t table_record_count = 300;
+  for (Timestamp time = window; time < 10 * window; ++time) {
+    add_random_table(table_record_count, time, time - window);
+    uint64_t byte_count = 0;
+    for (const RunDescriptor& run : tree_.get_descriptors()) byte_count += run.records.size;
+    ASSERT_LE(byte_count, 2 * window * table_record_count * sizeof(ReferenceRecord));
+  }
+  expect_retained_records(tree_, 9 * window - 1);
+}
+
+TEST_F(RunTreeTest, FilterNeedsUnderThreeBytesPerRecord) {
+  add_random_table(10'000, 0, 0);
+  EXPECT_LT(tree_.get_descriptors().at(0).filter.size, 2.6 * static_cast<double>(expected_records_.size()));
+}
+
+TEST_F(RunTreeTest, EditedRecordIsAnErrorAndNeverAnAbsence) {
+  add_random_table(1000, 0, 0);
+  const PieceId records = tree_.get_descriptors().at(0).records;
+  file_system_.corrupt_byte(get_path(records), 0);
+  const std::array keys = {expected_records_.begin()->first};
+  EXPECT_ERROR(tree_.find_records(keys), corrupt_data, "does not match its digest");
+  EXPECT_FALSE(pieces_.has_piece(records));
+  EXPECT_THROW(tree_.find_records(keys), Error);
+}
+
+TEST_F(RunTreeTest, EditedFilterDoesNotLoad) {
+  add_random_table(1000, 0, 0);
+  file_system_.corrupt_byte(get_path(tree_.get_descriptors().at(0).filter), 500);
+  EXPECT_ERROR(RunTree(pieces_, tree_.get_descriptors()), corrupt_data, "does not match its digest");
+}
+
+}  // namespace
+}  // namespace lemark
