@@ -79,6 +79,7 @@ void Consensus::truncate_log(EntryId checkpoint, EntryId certified, const Cause&
 
 void Consensus::install_snapshot(const Checkpoint& checkpoint, TermHistory terms, const Cause& cause) {
   terms_ = std::move(terms);
+  nonce_id_ = {};  // The spec keeps no entry below a snapshot, so a lost signer needs a new nonce entry.
   checkpoints_ = {checkpoint};
   durable_id_ = checkpoint.id;
   record_step(Step::install_snapshot, {checkpoint.id.term, checkpoint.id.index, get_trace_root(&checkpoint)},

@@ -125,8 +125,8 @@ void Ledger::prune_tree_below(uint64_t tree_size) {
 
 std::vector<LedgerDelta> Ledger::take_deltas() { return std::exchange(state_->closed_deltas, {}); }
 
-std::shared_ptr<const ReferenceTable> Ledger::replace_stored_references(SharedStoredReferences references) {
-  return state_->references.replace_stored_references(std::move(references));
+void Ledger::replace_stored_references(SharedStoredReferences references) {
+  state_->references.replace_stored_references(std::move(references));
 }
 
 const SharedStoredReferences& Ledger::get_stored_references() const {

@@ -66,8 +66,7 @@ class Ledger {
   // Returns what changed up to each snapshot point that has committed since the last call.
   std::vector<LedgerDelta> take_deltas();
   // `references` holds the records of every delta through the oldest one that is still in memory.
-  // Returns that delta's table, so that the caller can free it on another thread.
-  std::shared_ptr<const ReferenceTable> replace_stored_references(SharedStoredReferences references);
+  void replace_stored_references(SharedStoredReferences references);
   // Null before the first snapshot.
   const SharedStoredReferences& get_stored_references() const;
 

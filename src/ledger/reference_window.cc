@@ -29,14 +29,11 @@ std::shared_ptr<const ReferenceTable> ReferenceWindow::share_next_table() {
   return tables_[shared_table_count_++];
 }
 
-std::shared_ptr<const ReferenceTable> ReferenceWindow::replace_stored_references(
-    SharedStoredReferences stored) {
+void ReferenceWindow::replace_stored_references(SharedStoredReferences stored) {
   LEMARK_CHECK(shared_table_count_ > 0, "no reference table was handed to the snapshot builder");
   stored_ = std::move(stored);
-  std::shared_ptr<const ReferenceTable> table = std::move(tables_.front());
   tables_.erase(tables_.begin());
   --shared_table_count_;
-  return table;
 }
 
 }  // namespace lemark

@@ -26,8 +26,8 @@ class ReferenceWindow {
   void remove_newest_table();
   // Returns the oldest table that this method has not yet returned. It never changes again.
   std::shared_ptr<const ReferenceTable> share_next_table();
-  // Removes and returns the oldest table, which must be shared, and whose records `stored` includes.
-  std::shared_ptr<const ReferenceTable> replace_stored_references(SharedStoredReferences stored);
+  // Removes the oldest table, which must be shared, and whose records `stored` includes.
+  void replace_stored_references(SharedStoredReferences stored);
   const SharedStoredReferences& get_stored_references() const { return stored_; }
 
  private:

@@ -16,5 +16,8 @@
 #include "replica/receipt_lookup.h"
 #include "replica/replicated_log.h"
 #include "replica/signer_keeper.h"
+#include "replica/snapshot_fetcher.h"
+#include "replica/snapshot_keeper.h"
+#include "replica/snapshot_sender.h"
 #include "replica/submissions.h"
 // IWYU pragma: end_exports

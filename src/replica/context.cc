@@ -13,6 +13,7 @@ Checkpoint get_genesis_checkpoint(const Ledger& ledger) {
 
 // Messages that concern the position in a frame stream travel in order with its frames.
 Channel select_channel(const PeerMessage& message) {
+  if (std::holds_alternative<SnapshotChunk>(message)) return Channel::bulk;
   const bool is_stream_message = std::holds_alternative<FrameDelivery>(message) ||
                                  std::holds_alternative<Divergence>(message) ||
                                  std::holds_alternative<SubscriptionEnd>(message);
@@ -30,6 +31,9 @@ ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& repl
       signer(std::make_unique<SignerKeeper>(*this)),
       log_writer(std::make_unique<LogWriter>(*this)),
       log(std::make_unique<ReplicatedLog>(*this)),
+      snapshot_keeper(std::make_unique<SnapshotKeeper>(*this)),
+      snapshot_sender(std::make_unique<SnapshotSender>(*this)),
+      snapshot_fetcher(std::make_unique<SnapshotFetcher>(*this)),
       certifier(std::make_unique<Certifier>(*this)),
       leader_monitor(std::make_unique<LeaderMonitor>(*this)),
       election(std::make_unique<Election>(*this)),
@@ -48,6 +52,7 @@ ReplicaContext::~ReplicaContext() = default;
 void ReplicaContext::make_progress() const {
   election->make_progress();
   frame_receiver->make_progress();
+  snapshot_keeper->make_progress();
   proposer->make_progress();
   frame_sender->make_progress();
   log_writer->make_progress();

@@ -24,6 +24,9 @@ class ReadBarrier;
 class ReceiptLookup;
 class ReplicatedLog;
 class SignerKeeper;
+class SnapshotFetcher;
+class SnapshotKeeper;
+class SnapshotSender;
 class Submissions;
 
 // The components of one replica, and the services that they share.
@@ -44,6 +47,11 @@ struct ReplicaContext {
   // Traces, counts and logs the refusal of a message of type `message_name`.
   void reject_message(const Cause& cause, std::string_view message_name, const Error& error);
 
+  // False if `lookups` predate the latest snapshot. Execution would then read the disk on this thread.
+  bool are_lookups_current(std::span<const BatchLookup> lookups) const {
+    return lookups.empty() || lookups.front().source == ledger.get_stored_references();
+  }
+
   ReplicaId get_self() const { return options.id; }
   std::string_view get_origin() const { return options.genesis.origin; }
   std::shared_ptr<const Configuration> get_configuration() const;
@@ -59,6 +67,9 @@ struct ReplicaContext {
   std::unique_ptr<SignerKeeper> signer;
   std::unique_ptr<LogWriter> log_writer;
   std::unique_ptr<ReplicatedLog> log;
+  std::unique_ptr<SnapshotKeeper> snapshot_keeper;
+  std::unique_ptr<SnapshotSender> snapshot_sender;
+  std::unique_ptr<SnapshotFetcher> snapshot_fetcher;
   std::unique_ptr<Certifier> certifier;
   std::unique_ptr<LeaderMonitor> leader_monitor;
   std::unique_ptr<Election> election;

@@ -4,6 +4,7 @@
 
 #include "replica/leader_monitor.h"
 #include "replica/replicated_log.h"
+#include "replica/snapshot_fetcher.h"
 
 namespace lemark {
 namespace {
@@ -23,6 +24,7 @@ ReplicaId FrameReceiver::select_source() const {
   const Consensus& consensus = context_.consensus;
   const LeaderMonitor& monitor = *context_.leader_monitor;
   if (consensus.get_role() != Role::follower) return no_replica;
+  if (context_.snapshot_fetcher->get_target_index() != 0) return no_replica;
   if (monitor.get_leader() != no_replica) {
     // Only the leader resolves a divergence, and a log that reaches the current term has none.
     const bool can_use_relay = monitor.get_relay() != no_replica &&

@@ -32,6 +32,7 @@ class FrameReceiver {
     Cause cause;
     bool is_started = false;
     std::optional<Result<std::vector<SharedBatch>>> batches;  // Set once verified on the pool.
+    std::vector<BatchLookup> lookups;
   };
   struct Truncation {
     EntryId checkpoint;

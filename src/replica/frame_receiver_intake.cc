@@ -5,6 +5,7 @@
 #include "replica/leader_monitor.h"
 #include "replica/log_writer.h"
 #include "replica/signer_keeper.h"
+#include "replica/snapshot_keeper.h"
 #include "replication/send_window.h"
 
 namespace lemark {
@@ -94,6 +95,7 @@ void FrameReceiver::start_verifications() {
   for (const auto& [first_index, incoming] : subscription_.frames) {
     if (++frame_count > max_verified_frame_count || verifying_frame_count_ >= max_verified_frame_count)
       return;
+    if (!context_.are_lookups_current(incoming->lookups)) *incoming = {incoming->frame, incoming->cause};
     if (std::exchange(incoming->is_started, true)) continue;
     if (incoming->frame->batches.empty()) {
       incoming->batches.emplace();
@@ -101,11 +103,17 @@ void FrameReceiver::start_verifications() {
     }
     ++verifying_frame_count_;
     context_.submit_job(
-        Lane::pool, [this, incoming = incoming, origin = context_.get_origin()]() -> Completion {
+        Lane::pool,
+        [this, incoming = incoming, origin = context_.get_origin(),
+         stored = context_.ledger.get_stored_references()]() -> Completion {
           auto batches = capture_error([&] { return verify_frame_batches(origin, *incoming->frame); });
-          return [this, incoming, batches = std::move(batches)]() mutable {
+          std::vector<BatchLookup> lookups;
+          if (const auto* valid_batches = std::get_if<0>(&batches))
+            lookups = look_up_batches(stored, *valid_batches);
+          return [this, incoming, batches = std::move(batches), lookups = std::move(lookups)]() mutable {
             --verifying_frame_count_;
             incoming->batches = std::move(batches);
+            incoming->lookups = std::move(lookups);
           };
         });
   }
@@ -128,12 +136,13 @@ bool FrameReceiver::is_time_acceptable(const FrameHeader& header) const {
 bool FrameReceiver::has_capacity_for(const Frame& frame) const {
   const LogWriter& writer = *context_.log_writer;
   return writer.has_capacity() && (frame.batches.empty() || writer.has_space_for_frames()) &&
-         !context_.signer->is_awaiting_sync();
+         !context_.signer->is_awaiting_sync() && context_.snapshot_keeper->has_capacity();
 }
 
 void FrameReceiver::append_frames() {
   while (IncomingFrame* next = find_next_frame()) {
     if (!next->batches || !has_capacity_for(*next->frame) || !is_time_acceptable(next->frame->header)) break;
+    if (!context_.are_lookups_current(next->lookups)) break;
     const auto incoming = std::move(subscription_.frames.begin()->second);
     subscription_.frames.erase(subscription_.frames.begin());
     try {
@@ -164,7 +173,8 @@ void FrameReceiver::append_frame(const IncomingFrame& incoming) {
       (needs_commit || frame.certificate->checkpoint.id > certifier.get_highest_certified_id())) {
     certifier.learn_certificate(*frame.certificate, incoming.cause);
   }
-  log.accept_frame(incoming.frame, std::get<std::vector<SharedBatch>>(*incoming.batches), incoming.cause);
+  log.accept_frame(incoming.frame, std::get<std::vector<SharedBatch>>(*incoming.batches), incoming.lookups,
+                   incoming.cause);
   if (frame.proposal) certifier.apply_certificates();
 
   stall_count_ = 0;

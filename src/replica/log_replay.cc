@@ -6,6 +6,7 @@
 #include "replica/frame_receiver.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
+#include "replica/snapshot_keeper.h"
 
 namespace lemark {
 namespace {
@@ -42,12 +43,19 @@ class LogReplay {
 
  private:
   bool accept_frame(const SharedFrame& frame) {
+    // A failed lookup says nothing about the frame, so its Error must not end the log.
+    const auto batches = capture_error([&] { return decompress_batches(frame->batches); });
+    const auto* parsed_batches = std::get_if<std::vector<SharedBatch>>(&batches);
+    std::vector<BatchLookup> lookups;
+    if (parsed_batches != nullptr)
+      lookups = look_up_batches(context_.ledger.get_stored_references(), *parsed_batches);
     try {
+      if (parsed_batches == nullptr) throw Error(std::get<Error>(batches));
       if (frame->header.get_previous_id() != context_.consensus.get_last_id()) {
         throw_error(ErrorCode::corrupt_data, "it does not follow entry {}",
                     format_transaction_id(context_.consensus.get_last_id()));
       }
-      context_.log->accept_frame(frame, decompress_batches(frame->batches), {});
+      context_.log->accept_frame(frame, *parsed_batches, lookups, {});
     } catch (const Error& error) {
       spdlog::error("the stored frame at index {} is invalid, so the log ends before it: {}",
                     frame->header.first_index, error.what());
@@ -84,9 +92,15 @@ class LogReplay {
 void replay_log(ReplicaContext& context) {
   LogReplay replay(context);
   context.log->set_replaying(true);
-  context.log_writer->get_store().replay_records(
-      context.consensus.get_last_id().index + 1,
-      [&replay](const LogRecord& record) { return replay.accept_record(record); });
+  LogStore& store = context.log_writer->get_store();
+  const LogIndex base_index = context.consensus.get_last_id().index;
+  store.replay_records(base_index + 1,
+                       [&replay](const LogRecord& record) { return replay.accept_record(record); });
+  if (const auto& certified = context.snapshot_keeper->get_certified()) {
+    // A crash may have interrupted the snapshot's installation, and left a divergent tail below it.
+    if (context.consensus.get_last_id().index == base_index) store.restart_at(base_index + 1);
+    context.certifier->learn_certificate(certified->proof.certificate, {});
+  }
   replay.finish_replay();
   context.log->set_replaying(false);
 }

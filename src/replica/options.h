@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "receipt/configuration.h"
+#include "replica/snapshot_options.h"
 #include "storage/log_store.h"
 
 namespace lemark {
@@ -13,6 +14,7 @@ struct ReplicaOptions {
   std::filesystem::path data_directory;
   std::filesystem::path signer_directory;
   LogStoreOptions log;
+  SnapshotOptions snapshots;
 
   Duration heartbeat_interval = std::chrono::milliseconds(40);
   // A follower stands for election after 1 to 1.5 times this long without its leader.

@@ -97,9 +97,21 @@ void Proposer::close_frame() {
   } while (!queue_.empty() && frame->batches.size() < max_frame_batch_count &&
            byte_count + queue_.get_next().batch->encoded.size() <= target_bytes);
   pending_transfer_count_ += frame->transfer_count;
-  context_.submit_job(Lane::pool, [frame]() -> Completion {
-    return [frame, compressed = compress_batches(frame->batches)] { frame->compressed_batches = compressed; };
-  });
+  prepare_frame(frame);
+}
+
+// Compresses the frame unless that is done, and looks up its references.
+void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
+  context_.submit_job(Lane::pool,
+                      [frame, compressed = std::exchange(frame->compressed_batches, std::nullopt),
+                       stored = context_.ledger.get_stored_references()]() -> Completion {
+                        return
+                            [frame, compressed = compressed ? *compressed : compress_batches(frame->batches),
+                             lookups = look_up_batches(stored, frame->batches)]() mutable {
+                              frame->compressed_batches = compressed;
+                              frame->lookups = std::move(lookups);
+                            };
+                      });
 }
 
 void Proposer::append_pending_frame(PendingFrame& frame) {
@@ -108,6 +120,7 @@ void Proposer::append_pending_frame(PendingFrame& frame) {
   const std::vector<TransferResult> results =
       append_draft({.batches = frame.batches,
                     .compressed_batches = std::move(*frame.compressed_batches),
+                    .lookups = std::move(frame.lookups),
                     .ends_with_checkpoint = is_last_ready && is_checkpoint_due()});
   context_.submissions->track_frame(frame.batches, frame.callbacks, results, first_index);
 }
@@ -124,6 +137,9 @@ void Proposer::refuse_waiting_batches() {
 void Proposer::make_progress() {
   const Consensus& consensus = context_.consensus;
   if (!consensus.is_leader()) return refuse_waiting_batches();
+  for (const auto& frame : pending_frames_) {
+    if (frame->compressed_batches && !context_.are_lookups_current(frame->lookups)) prepare_frame(frame);
+  }
   while (!pending_frames_.empty() && pending_frames_.front()->compressed_batches) {
     const auto frame = std::move(pending_frames_.front());
     pending_frames_.pop_front();

@@ -24,7 +24,8 @@ class Proposer {
     std::vector<SharedBatch> batches;
     std::vector<SubmitCallback> callbacks;
     size_t transfer_count = 0;
-    std::optional<SharedBytes> compressed_batches;
+    std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
+    std::vector<BatchLookup> lookups;
   };
 
   std::optional<Error> find_admission_error(const SignedBatch& batch) const;
@@ -32,6 +33,7 @@ class Proposer {
   bool is_checkpoint_due() const;
   bool should_close_frame() const;
   void close_frame();
+  void prepare_frame(const std::shared_ptr<PendingFrame>& frame);
   void append_pending_frame(PendingFrame& frame);
   std::vector<TransferResult> append_draft(FrameDraft draft);
   void schedule_wakeup();

@@ -38,28 +38,43 @@ void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
       });
 }
 
-std::optional<EntryId> Queries::find_entry(const StatusQuery& query) const {
+std::optional<EntryId> Queries::find_entry(const StatusQuery& query, const BatchLookup& lookup) const {
   if (const auto* id = std::get_if<EntryId>(&query.key)) return *id;
   const auto& key = std::get<ReferenceKey>(query.key);
-  const std::optional<LogIndex> index = context_.ledger.find_reference(key.member, key.reference);
+  const std::optional<LogIndex> index = context_.ledger.find_reference(key.member, key.reference, lookup);
   return index ? std::optional(context_.consensus.get_terms().get_entry_id(*index)) : std::nullopt;
 }
 
 void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  const SharedStoredReferences& stored = context_.ledger.get_stored_references();
+  if (stored == nullptr || !std::holds_alternative<ReferenceKey>(query.key)) {
+    return resolve_status(std::move(query), {}, std::move(callback));
+  }
+  context_.submit_job(
+      Lane::history,
+      [this, stored, query = std::move(query), callback = std::move(callback)]() -> Completion {
+        const auto& key = std::get<ReferenceKey>(query.key);
+        return [this, query, callback, lookup = look_up_reference(stored, key.member, key.reference)] {
+          resolve_status(query, lookup, callback);
+        };
+      });
+}
+
+void Queries::resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback) {
   const Consensus& consensus = context_.consensus;
   const LogIndex min_commit_index = query.min_commit_index;
   if (consensus.can_answer() && consensus.get_commit_id().index >= min_commit_index) {
-    const std::optional<EntryId> id = find_entry(query);
+    const std::optional<EntryId> id = find_entry(query, lookup);
     const EntryStatus status = id ? consensus.get_entry_status(*id) : EntryStatus::unknown;
     if (status == EntryStatus::committed || (status == EntryStatus::invalid && query.key.index() == 0)) {
       return answer_entry_status(*id, query.include_receipt, callback);
     }
   }
   context_.read_barrier->wait_for_barrier(
-      min_commit_index,
-      [this, query = std::move(query), callback = std::move(callback)](const std::optional<Error>& error) {
+      min_commit_index, [this, lookup, query = std::move(query),
+                         callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) return callback(*error);
-        if (const auto id = find_entry(query))
+        if (const auto id = find_entry(query, lookup))
           return answer_entry_status(*id, query.include_receipt, callback);
         answer_from_history(query, callback);
       });

@@ -14,7 +14,8 @@ class Queries {
 
  private:
   // Returns the ID that the query names or that its retained reference has.
-  std::optional<EntryId> find_entry(const StatusQuery& query) const;
+  std::optional<EntryId> find_entry(const StatusQuery& query, const BatchLookup& lookup) const;
+  void resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback);
   void answer_entry_status(EntryId id, bool include_receipt, const Callback<StatusAnswer>& callback);
   void answer_from_history(const StatusQuery& query, const Callback<StatusAnswer>& callback);
 

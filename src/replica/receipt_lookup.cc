@@ -58,6 +58,9 @@ ReceiptRange ReceiptLookup::prove_leaves(LogIndex first_index, LeafList leaves) 
   if (!certificate || context_.consensus.is_recovering()) {
     throw_error(ErrorCode::unavailable, "{} is recovering", format_replica_name(context_.get_self()));
   }
+  if (first_index < context_.ledger.get_tree().get_base_size()) {
+    throw_error(ErrorCode::unavailable, "index {} precedes this replica's snapshot", first_index);
+  }
   MerkleProof proof = build_range_proof(context_.ledger.get_tree().get_node_reader(), first_index,
                                         leaves.size(), certificate->checkpoint.get_tree_size());
   context_.consensus.issue_receipts(first_index + leaves.size() - 1);
@@ -91,6 +94,9 @@ void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t count, Callback
 }
 
 void ReceiptLookup::search_history(const ReferenceKey& key, Callback<std::vector<ReceiptRange>> callback) {
+  if (context_.ledger.get_tree().get_base_size() > 1) {
+    return callback(Error(ErrorCode::unavailable, "this replica's history starts at a snapshot"));
+  }
   const Checkpoint checkpoint = context_.consensus.get_checkpoints().front();
   const LogStore& store = context_.log_writer->get_store();
   using Matches = std::vector<std::pair<LogIndex, LeafList>>;

@@ -29,6 +29,9 @@ void schedule_tick(ReplicaContext& context) {
     context.certifier->handle_tick();
     context.signer->handle_tick();
     context.read_barrier->handle_tick();
+    context.snapshot_keeper->handle_tick();
+    context.snapshot_sender->handle_tick();
+    context.snapshot_fetcher->handle_tick();
     schedule_tick(context);
   });
 }
@@ -43,6 +46,9 @@ std::string get_role_name(const Consensus& consensus) {
 // Returns "" for a healthy replica.
 std::string describe_health_problem(const ReplicaContext& context) {
   const Consensus& consensus = context.consensus;
+  if (const LogIndex index = context.snapshot_fetcher->get_target_index(); index != 0) {
+    return fmt::format("fetching the snapshot at index {}", index);
+  }
   if (consensus.is_signer_lost()) {
     return "the signer state is lost; waiting for the other replicas to certify this replica's nonce";
   }
@@ -64,7 +70,8 @@ std::string describe_health_problem(const ReplicaContext& context) {
 
 Replica::Replica(ReplicaOptions options, Environment& environment)
     : context_(std::make_unique<ReplicaContext>(std::move(options), environment)) {
-  context_->consensus.load_configuration(context_->options.genesis.get_voters());
+  context_->snapshot_keeper->restore_snapshot();
+  context_->consensus.load_configuration(context_->get_configuration()->get_voters());
   replay_log(*context_);
   environment.apply_configuration(context_->get_configuration());
   context_->election->postpone_election();
@@ -87,7 +94,8 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
           message_name = body.name;
           dispatch_message(cause, body, *context.leader_monitor, *context.leadership, *context.election,
                            *context.frame_sender, *context.frame_receiver, *context.certifier,
-                           *context.read_barrier, *context.proposer);
+                           *context.read_barrier, *context.proposer, *context.snapshot_keeper,
+                           *context.snapshot_sender, *context.snapshot_fetcher);
         },
         envelope.message);
   } catch (const Error& error) {

@@ -8,6 +8,7 @@
 #include "replica/log_writer.h"
 #include "replica/signature_checks.h"
 #include "replica/signer_keeper.h"
+#include "replica/snapshot_keeper.h"
 
 namespace lemark {
 namespace {
@@ -70,8 +71,9 @@ std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, Shared
   Consensus& consensus = context_.consensus;
   const Timestamp ledger_time = std::max(draft.ledger_time, context_.ledger.get_time());
   const uint64_t configuration_number = context_.get_configuration()->number;
-  FrameOutput output = context_.ledger.execute_frame(
-      {consensus.get_term(), ledger_time, draft.control_entries, draft.batches, draft.ends_with_checkpoint});
+  FrameOutput output =
+      context_.ledger.execute_frame({consensus.get_term(), ledger_time, draft.control_entries, draft.batches,
+                                     draft.ends_with_checkpoint, draft.lookups});
   if (output.leaves.size() == 0) return std::move(output.results);
 
   FrameContent content{.header = {consensus.get_term(), consensus.get_last_id().term, output.first_index,
@@ -124,15 +126,15 @@ SharedElection ReplicatedLog::verify_leadership(const Frame& frame) const {
 }
 
 void ReplicatedLog::accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches,
-                                 const Cause& cause) {
+                                 std::span<const BatchLookup> lookups, const Cause& cause) {
   Consensus& consensus = context_.consensus;
   const FrameHeader& header = frame->header;
   SharedElection election = verify_leadership(*frame);
   if (frame->proposal) verify_proposal(context_, *election, *frame->proposal);
 
   const uint64_t configuration_number = context_.get_configuration()->number;
-  FrameOutput output = context_.ledger.execute_frame(
-      {header.term, header.ledger_time, frame->control_entries, batches, frame->proposal.has_value()});
+  FrameOutput output = context_.ledger.execute_frame({header.term, header.ledger_time, frame->control_entries,
+                                                      batches, frame->proposal.has_value(), lookups});
   const Checkpoint* checkpoint = find_frame_checkpoint(*frame);
   const bool results_match = output.leaves.size() == header.entry_count &&
                              std::ranges::equal(encode_results(output.results), frame->results.get_view());
@@ -180,6 +182,15 @@ void ReplicatedLog::drop_unsigned_tail() {
   }
 }
 
+void ReplicatedLog::reset_to_snapshot(ProposedCheckpoint proposal) {
+  frames_.clear();
+  frame_bytes_ = 0;
+  committed_proposal_ = std::move(proposal);
+  certificate_ = nullptr;
+  commit_signers_ = 0;
+  context_.frame_sender->end_subscriptions();
+}
+
 void ReplicatedLog::discard_frames_after(LogIndex last_index) {
   if (frames_.empty() || frames_.back().frame->header.first_index <= last_index) return;
   context_.environment.increment_counter("log_rolled_back");
@@ -193,12 +204,14 @@ void ReplicatedLog::discard_frames_after(LogIndex last_index) {
 
 void ReplicatedLog::commit_checkpoint(SharedCertificate certificate, ReplicaSet signers, const Cause& cause) {
   const LogIndex commit_index = certificate->checkpoint.id.index;
+  const LogIndex first_index = context_.consensus.get_commit_id().index + 1;
   context_.consensus.advance_commit(certificate->checkpoint, signers, cause);
   context_.ledger.commit_through(commit_index);
   const LogFrame& frame = *find_frame(commit_index);
   committed_proposal_ = {*frame.frame->proposal, frame.election};
   certificate_ = std::move(certificate);
   commit_signers_ = signers;
+  context_.snapshot_keeper->handle_commit(first_index, is_replaying_);
   if (!is_replaying_) context_.log_writer->write_certificate(certificate_);
 }
 

@@ -26,6 +26,7 @@ struct FrameDraft {
   std::vector<ControlEntry> control_entries;
   std::vector<SharedBatch> batches;
   SharedBytes compressed_batches;
+  std::vector<BatchLookup> lookups;
   Timestamp ledger_time = 0;
   bool ends_with_checkpoint = false;
 };
@@ -42,11 +43,14 @@ class ReplicatedLog {
   std::vector<TransferResult> append_frame(FrameDraft draft);
   // Verifies, executes and appends a frame that follows the last entry. The signatures of `batches` are
   // already verified. Throws an Error, and changes nothing, if the frame is invalid.
-  void accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches, const Cause& cause);
+  void accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches,
+                    std::span<const BatchLookup> lookups, const Cause& cause);
 
   // Requires Consensus::can_truncate_log.
   void truncate_log(EntryId checkpoint, const Cause& cause);
   void drop_unsigned_tail();
+  // Forgets every frame. The ledger and the consensus state are already at `proposal`.
+  void reset_to_snapshot(ProposedCheckpoint proposal);
   // Requires Consensus::can_advance_commit.
   void commit_checkpoint(SharedCertificate certificate, ReplicaSet signers, const Cause& cause);
 

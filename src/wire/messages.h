@@ -7,6 +7,7 @@
 #include "receipt/merkle.h"
 #include "trace/event.h"
 #include "wire/election.h"
+#include "wire/snapshot_messages.h"
 
 namespace lemark {
 
@@ -202,7 +203,8 @@ struct NonceRequest {
 using PeerMessage =
     std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
                  Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
-                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest>;
+                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
+                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk>;
 
 struct Envelope {
   Stamp stamp;

@@ -1,0 +1,213 @@
+#include "replica/snapshot_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/codec.h"
+#include "replica/leader_monitor.h"
+#include "replica/leadership.h"
+#include "replica/proposer.h"
+#include "replica/signature_checks.h"
+#include "replica/signer_keeper.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint64_t checkpoint_entry_weight = 20;
+// Each queued build holds a reference table in memory, and each candidate its pieces on disk.
+constexpr size_t max_queued_build_count = 4;
+constexpr size_t max_candidate_count = 8;
+
+}  // namespace
+
+SnapshotKeeper::SnapshotKeeper(ReplicaContext& context)
+    : context_(context),
+      store_(context.environment.get_file_system(), context.options.data_directory / "snapshots") {}
+
+bool SnapshotKeeper::has_capacity() const { return build_queue_.size() < max_queued_build_count; }
+
+void SnapshotKeeper::handle_commit(LogIndex first_index, bool is_replaying) {
+  std::vector<LedgerDelta> deltas = context_.ledger.take_deltas();
+  auto next_delta = deltas.begin();
+  for (LogIndex index = first_index; index <= context_.consensus.get_commit_id().index;) {
+    const LogFrame& entry = *context_.log->find_frame(index);
+    const Frame& frame = *entry.frame;
+    record_attestations(entry);
+    weighted_entry_count_ += frame.header.entry_count + (frame.proposal ? checkpoint_entry_weight : 0);
+    frame_bytes_ += frame.encoded.size();
+    if (next_delta != deltas.end() && next_delta->summary.last_id == frame.header.get_last_id()) {
+      add_candidate(std::move(*next_delta++));
+    }
+    index += frame.header.entry_count;
+  }
+  // No job runs during a replay, which is long if the stored snapshot was unusable.
+  while (is_replaying && !has_capacity()) {
+    finish_build(store_.build_snapshot(build_queue_.front()->log, build_queue_.front()->delta));
+    store_.remove_unused_pieces();
+  }
+}
+
+void SnapshotKeeper::add_candidate(LedgerDelta delta) {
+  const LogIndex index = delta.summary.last_id.index;
+  const LogFrame& entry = *context_.log->find_frame(index);
+  LogSummary log{entry.frame->proposal->checkpoint, *entry.election, context_.consensus.get_terms()};
+  log.terms.truncate_after(index);
+  build_queue_.push_back(std::make_shared<const BuildInput>(BuildInput{std::move(log), std::move(delta)}));
+  candidates_[index].proposal_signature = entry.frame->proposal->signature;
+  if (candidates_.size() > max_candidate_count) candidates_.erase(candidates_.begin());
+  weighted_entry_count_ = 0;
+  frame_bytes_ = 0;
+  marker_term_ = 0;
+}
+
+void SnapshotKeeper::record_attestations(const LogFrame& frame) {
+  const std::vector<ControlEntry>& entries = frame.frame->control_entries;
+  for (size_t offset = 0; offset < entries.size(); ++offset) {
+    if (entries[offset].kind != EntryKind::snapshot) continue;
+    const auto attestation = parse_snapshot_entry(entries[offset].body);
+    if (!attestation) continue;
+    const auto candidate = candidates_.find(attestation->snapshot.last_id.index);
+    const CommitCertificate& certificate = *context_.log->get_certificate();
+    // The snapshot's own configuration history must suffice to verify the certificate.
+    if (candidate == candidates_.end() ||
+        certificate.checkpoint.configuration_number != attestation->snapshot.configuration_number) {
+      continue;
+    }
+    candidate->second.proof = {to_bytes(frame.leaves->get_leaf(offset)),
+                               build_inclusion_proof(context_.ledger.get_tree().get_node_reader(),
+                                                     frame.frame->header.first_index + offset,
+                                                     certificate.checkpoint.get_tree_size()),
+                               certificate, candidate->second.proposal_signature};
+  }
+}
+
+void SnapshotKeeper::start_build() {
+  is_building_ = true;
+  context_.submit_job(Lane::snapshot, [this, input = build_queue_.front()]() -> Completion {
+    return [this, built = store_.build_snapshot(input->log, input->delta)] {
+      is_building_ = false;
+      // An installed snapshot has replaced the ledger that this one belongs to.
+      if (build_queue_.empty() || build_queue_.front()->log.checkpoint.id != built.snapshot->id.last_id)
+        return;
+      std::shared_ptr<const void> finished_input = build_queue_.front();
+      finish_build(built);
+      free_on_snapshot_lane(std::move(finished_input));
+      send_signatures();
+    };
+  });
+}
+
+void SnapshotKeeper::free_on_snapshot_lane(std::shared_ptr<const void> object) {
+  context_.environment.submit_job(Lane::snapshot, [object = std::move(object)]() mutable {
+    object = nullptr;
+    return Completion();
+  });
+}
+
+void SnapshotKeeper::finish_build(const BuiltSnapshot& built) {
+  const SnapshotId& id = built.snapshot->id;
+  build_queue_.pop_front();
+  context_.environment.increment_counter("snapshot_built");
+  if (const auto candidate = candidates_.find(id.last_id.index); candidate != candidates_.end()) {
+    candidate->second.snapshot = built.snapshot;
+    candidate->second.signatures[context_.get_self()] = {
+        id, context_.signer->sign_message(encode_snapshot_statement(context_.get_origin(), id))};
+  }
+  context_.ledger.replace_stored_references(built.references);
+}
+
+void SnapshotKeeper::send_signatures() {
+  const ReplicaId leader = context_.leader_monitor->get_leader();
+  if (leader == no_replica || leader == context_.get_self() || context_.consensus.is_recovering()) return;
+  next_signature_time_ = context_.get_time() + context_.options.election_timeout;
+  for (const auto& [index, candidate] : candidates_) {
+    if (candidate.snapshot && !candidate.proof) {
+      context_.send_message(leader, candidate.signatures.at(context_.get_self()));
+    }
+  }
+}
+
+void SnapshotKeeper::handle_message(const Cause& cause, const SnapshotSignature& message) {
+  const auto candidate = candidates_.find(message.snapshot.last_id.index);
+  if (candidate == candidates_.end() || candidate->second.signatures.contains(cause.sender)) return;
+  verify_replica_signature(context_, cause.sender,
+                           encode_snapshot_statement(context_.get_origin(), message.snapshot),
+                           message.signature);
+  candidate->second.signatures[cause.sender] = message;
+}
+
+bool SnapshotKeeper::can_append_entry() const {
+  return context_.consensus.is_leader() && context_.leadership->get_successor() == no_replica &&
+         !context_.ledger.get_configuration_state()->pending;
+}
+
+void SnapshotKeeper::append_marker() {
+  const SnapshotOptions& options = context_.options.snapshots;
+  const Term term = context_.consensus.get_term();
+  if (marker_term_ == term || !build_queue_.empty() ||
+      (weighted_entry_count_ < options.interval_entry_count && frame_bytes_ < options.interval_bytes)) {
+    return;
+  }
+  marker_term_ = term;
+  context_.proposer->append_control_entry({EntryKind::snapshot, {}});
+}
+
+void SnapshotKeeper::append_attestation(Candidate& candidate) {
+  const Term term = context_.consensus.get_term();
+  if (!candidate.snapshot || candidate.proof || candidate.attested_term == term) return;
+  const auto configuration = context_.get_configuration();
+  SnapshotAttestation attestation{candidate.snapshot->id};
+  if (attestation.snapshot.configuration_number != configuration->number) return;
+  ReplicaSet signers = 0;
+  for (const auto& [replica, message] : candidate.signatures) {
+    if (message.snapshot != attestation.snapshot || configuration->find_replica(replica) == nullptr) continue;
+    attestation.signatures.push_back({replica, message.signature});
+    signers |= to_replica_set(replica);
+  }
+  if (!contains_majority(signers, configuration->get_voters())) return;
+  candidate.attested_term = term;
+  context_.proposer->append_control_entry({EntryKind::snapshot, encode_fields(attestation)});
+}
+
+// It waits for the log to be durable through the proof, so that a restart finds no gap after the snapshot.
+void SnapshotKeeper::save_latest_certified() {
+  const auto latest = std::find_if(candidates_.rbegin(), candidates_.rend(), [&](const auto& entry) {
+    const Candidate& candidate = entry.second;
+    return candidate.snapshot && candidate.proof &&
+           candidate.proof->certificate.checkpoint.id <= context_.consensus.get_durable_id();
+  });
+  if (latest == candidates_.rend()) return;
+  const CertifiedSnapshot certified{latest->second.snapshot, *latest->second.proof};
+  candidates_.erase(candidates_.begin(), latest.base());
+  is_saving_ = true;
+  context_.submit_job(Lane::snapshot, [this, certified]() -> Completion {
+    const SnapshotId& id = certified.snapshot->id;
+    if (id != certified.proof.parse_attestation().snapshot) {
+      throw_error(ErrorCode::corrupt_data,
+                  "this replica's state at index {} differs from the majority's snapshot", id.last_id.index);
+    }
+    store_.save_certified(certified);
+    return [this, certified] {
+      is_saving_ = false;
+      if (certified.snapshot->id.last_id.index > get_certified_index()) certified_ = certified;
+      context_.environment.increment_counter("snapshot_certified");
+      context_.submit_job(Lane::snapshot, [this] {
+        store_.remove_unused_pieces();
+        return Completion();
+      });
+    };
+  });
+}
+
+void SnapshotKeeper::handle_tick() {
+  if (context_.get_time() >= next_signature_time_) send_signatures();
+}
+
+void SnapshotKeeper::make_progress() {
+  if (!is_building_ && !build_queue_.empty()) start_build();
+  if (!is_saving_) save_latest_certified();
+  if (!can_append_entry()) return;
+  for (auto& [index, candidate] : candidates_) append_attestation(candidate);
+  append_marker();
+}
+
+}  // namespace lemark

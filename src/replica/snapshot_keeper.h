@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "replica/context.h"
+#include "snapshot/snapshot_store.h"
+
+namespace lemark {
+
+struct LogFrame;
+
+// Builds, certifies and restores this replica's snapshots.
+//
+// The leader appends a marker. When the next checkpoint commits, every replica builds the snapshot on
+// the snapshot lane and signs its digest. The leader appends a majority's signatures as an attestation,
+// and the commit of that entry certifies the snapshot. No step delays a frame or a co-signature.
+class SnapshotKeeper {
+ public:
+  explicit SnapshotKeeper(ReplicaContext& context);
+
+  // Only jobs of the snapshot lane may call the store's methods, apart from get_pieces.
+  SnapshotStore& get_store() { return store_; }
+  // The latest certified snapshot that is durable. The stored log is needed only after its index.
+  const std::optional<CertifiedSnapshot>& get_certified() const { return certified_; }
+  LogIndex get_certified_index() const { return certified_ ? certified_->snapshot->id.last_id.index : 0; }
+  // False while so many snapshots wait for the disk that no more frames should be executed.
+  bool has_capacity() const;
+
+  // Starts from the stored snapshot if there is a valid one. Call it before the log is replayed.
+  void restore_snapshot();
+  // Replaces the ledger and the log. `certified` is saved, and the log lacks its checkpoint.
+  void install_snapshot(const CertifiedSnapshot& certified, LoadedSnapshot loaded, const Cause& cause);
+  // Call it after the frames from `first_index` on have committed, and before the tree is pruned.
+  void handle_commit(LogIndex first_index, bool is_replaying);
+  void handle_message(const Cause& cause, const SnapshotSignature& message);
+
+  void handle_tick();
+  void make_progress();
+
+ private:
+  // A committed snapshot point that is not yet certified.
+  struct Candidate {
+    Signature proposal_signature{};
+    SharedSnapshot snapshot;  // Set once built.
+    std::map<ReplicaId, SnapshotSignature> signatures;
+    Term attested_term = 0;  // The term in which this replica appended an attestation.
+    std::optional<SnapshotProof> proof;
+  };
+  struct BuildInput {
+    LogSummary log;
+    LedgerDelta delta;
+  };
+
+  void adopt_snapshot(const CertifiedSnapshot& certified, Ledger ledger, const Cause& cause);
+  void add_candidate(LedgerDelta delta);
+  void record_attestations(const LogFrame& frame);
+  void start_build();
+  void finish_build(const BuiltSnapshot& built);
+  // Destroys a large object off the replica thread.
+  void free_on_snapshot_lane(std::shared_ptr<const void> object);
+  void send_signatures();
+  bool can_append_entry() const;
+  void append_marker();
+  void append_attestation(Candidate& candidate);
+  void save_latest_certified();
+
+  ReplicaContext& context_;
+  SnapshotStore store_;
+  std::optional<CertifiedSnapshot> certified_;
+  std::map<LogIndex, Candidate> candidates_;
+  std::deque<std::shared_ptr<const BuildInput>> build_queue_;
+  bool is_building_ = false;
+  bool is_saving_ = false;
+  // Since the last snapshot point, among committed frames.
+  uint64_t weighted_entry_count_ = 0;
+  uint64_t frame_bytes_ = 0;
+  Term marker_term_ = 0;  // Set while a marker from this replica awaits its snapshot point.
+  Duration next_signature_time_{};
+};
+
+}  // namespace lemark

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "replica/context.h"
+#include "snapshot/snapshot_store.h"
+
+namespace lemark {
+
+// Announces this replica's certified snapshot, and serves its pieces to peers that catch up.
+class SnapshotSender {
+ public:
+  explicit SnapshotSender(ReplicaContext& context) : context_(context) {}
+
+  void handle_message(const Cause& cause, const SnapshotRequest& message);
+  void handle_message(const Cause& cause, const ChunkRequest& message);
+  void handle_tick();
+
+ private:
+  // Keeps the pieces of one snapshot on disk while a peer reads them.
+  struct Lease {
+    uint64_t transfer_id = 0;
+    CertifiedSnapshot certified;
+    std::set<PieceId> pieces;
+    Duration last_request_time{};
+  };
+
+  void read_chunk(ReplicaId peer, const ChunkRequest& request, SharedSnapshot snapshot);
+
+  ReplicaContext& context_;
+  std::map<ReplicaId, Lease> leases_;
+  std::array<size_t, max_replica_count> running_read_counts_{};
+  Duration next_announcement_time_{};
+};
+
+}  // namespace lemark
