@@ -57,7 +57,7 @@ def emit_search_header(model: syntax.Model) -> list[str]:
         "inline void check_invariants(const State& state)", emitter.emit_statements(model.invariants)
     )
     lines += emit_block(
-        "inline void visit_enabled_arguments(const State& state, size_t rule_index, Value self_, auto&& visit)",
+        "inline void visit_arguments(const State& state, size_t rule_index, Value self_, auto&& visit)",
         emit_switch([emit_enumeration(emitter, rule) for rule in model.rules]),
     )
     lines += emit_block(

@@ -1,5 +1,6 @@
 """The code that checks traces: the state types in a header, and the functions of src/model/rules.h."""
 
+import hashlib
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -50,6 +51,8 @@ class TraceOutput:
         )
         history_variables = [variable for variable in self.model.variables if variable.name != LOCAL_VARIABLE]
         lines += self.emitter.emit_record("HistoryState", history_variables, "CheckContext")
+        layout_digest = hashlib.sha256("".join(lines).encode()).hexdigest()[:16]
+        lines.append(f'constexpr std::string_view state_layout_digest = "{layout_digest}";')
         lines += [self.emitter.emit_signature(function) + ";" for function in self.exported_functions]
         return [*lines, "}"]
 

@@ -8,7 +8,8 @@ namespace lemark {
 // Replays one replica's events on the local part of the specification.
 class ReplicaChecker {
  public:
-  explicit ReplicaChecker(ReplicaId replica = 0) : replica_(replica) {}
+  ReplicaChecker() = default;
+  explicit ReplicaChecker(ReplicaId replica) : replica_(replica) {}
 
   // Checks the event's stamp, its rule's guard and the state after it. Throws model::ConditionFailure.
   void check_event(const TraceEvent& event);
@@ -25,7 +26,7 @@ class ReplicaChecker {
   void check_stamp(const TraceEvent& event) const;
   void check_summary(const StateSummary& summary) const;
 
-  ReplicaId replica_;
+  ReplicaId replica_ = 0;
   model::LocalState state_;
   bool is_state_known_ = false;
   Stamp stamp_;

@@ -30,6 +30,8 @@ struct Stamp {
 struct Cause {
   ReplicaId sender = no_replica;
   Stamp stamp;
+
+  static auto tie_fields(auto& self) { return std::tie(self.sender, self.stamp); }
 };
 
 struct StateSummary {
@@ -39,6 +41,10 @@ struct StateSummary {
   LogIndex last_index = 0;
   LogIndex durable_index = 0;
   LogIndex commit_index = 0;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.term, self.role, self.vote, self.last_index, self.durable_index, self.commit_index);
+  }
 };
 
 struct TraceEvent {
@@ -50,6 +56,10 @@ struct TraceEvent {
   StateSummary state;
   Stamp stamp;
   Cause cause;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.step, self.argument_count, self.arguments, self.state, self.stamp, self.cause);
+  }
 };
 
 inline uint64_t to_trace_root(const Digest& root) {

@@ -24,6 +24,8 @@ constexpr uint8_t seal_record_type = 129;
 struct TraceRecord {
   TraceEvent event;
   Timestamp wall_time = 0;  // Only for lag and display.
+
+  static auto tie_fields(auto& self) { return std::tie(self.event, self.wall_time); }
 };
 
 enum class SegmentEnd : uint8_t {

@@ -12,11 +12,12 @@ struct TraceChunk {
   Bytes records;
 };
 
+// The base class ignores everything.
 class TraceConsumer {
  public:
   virtual ~TraceConsumer() = default;
-  virtual void consume_header(const SegmentHeader& header) = 0;
-  virtual void consume_record(const TraceRecord& record) = 0;
+  virtual void consume_header(const SegmentHeader& /*header*/) {}
+  virtual void consume_record(const TraceRecord& /*record*/) {}
 };
 
 // Decodes one replica's trace, and checks its checksums, its seals and the chain of its segments.

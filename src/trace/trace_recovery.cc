@@ -20,10 +20,7 @@ std::atomic_ref<uint64_t> get_word(const MappedFile& file) {
   return std::atomic_ref(*reinterpret_cast<uint64_t*>(file.get_bytes().data()));
 }
 
-struct SegmentScan : TraceConsumer {
-  void consume_header(const SegmentHeader&) override {}
-  void consume_record(const TraceRecord&) override {}
-
+struct SegmentScan {
   TraceDecoder decoder;
   bool is_damaged = false;
 };
@@ -35,7 +32,8 @@ SegmentScan scan_segment(const std::filesystem::path& directory, uint64_t segmen
   chunk.records.resize(measure_whole_records(chunk.records));
   SegmentScan scan;
   try {
-    scan.decoder.decode_chunk(chunk, scan);
+    TraceConsumer consumer;
+    scan.decoder.decode_chunk(chunk, consumer);
   } catch (const Error&) {
     // A page that never reached the disk reads as zeros, so a torn record ends with a zero.
     const size_t offset = scan.decoder.get_position().offset;

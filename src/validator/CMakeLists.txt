@@ -1,0 +1,1 @@
+lemark_add_library(validator lemark_model lemark_receipt nlohmann_json::nlohmann_json)

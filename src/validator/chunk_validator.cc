@@ -1,0 +1,122 @@
+#include "validator/chunk_validator.h"
+
+#include "common/text.h"
+#include "io/file_system.h"
+
+namespace lemark {
+namespace {
+
+constexpr std::string_view checkpoint_tag = "lemark validator checkpoint v1";
+
+struct CheckpointFile {
+  std::string_view tag = checkpoint_tag;
+  // The layout of the state follows the specification's variables.
+  std::string_view state_layout = model::state_layout_digest;
+  ByteView state;
+  PublicKey public_key{};
+  Signature signature{};
+
+  Bytes encode_signed_message() const { return encode_fields(tag, state_layout, compute_sha256({state})); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.tag, self.state_layout, self.state, self.public_key, self.signature);
+  }
+};
+
+void verify_checkpoint(const CheckpointFile& file, const std::optional<Configuration>& genesis) {
+  if (file.tag != checkpoint_tag || file.state_layout != model::state_layout_digest) {
+    throw_error(ErrorCode::corrupt_data, "it has the format {}, layout {}; this program reads {}, layout {}",
+                quote_text(file.tag), quote_text(file.state_layout), quote_text(checkpoint_tag),
+                quote_text(model::state_layout_digest));
+  }
+  const bool is_trusted =
+      !genesis || std::ranges::count(genesis->validators, file.public_key, &PartyRecord::public_key) > 0;
+  if (!is_trusted || !is_signature_valid(file.public_key, file.encode_signed_message(), file.signature)) {
+    throw_error(ErrorCode::corrupt_data, "it has no valid signature by a validator of this ledger");
+  }
+}
+
+}  // namespace
+
+class ChunkValidator::Consumer : public TraceConsumer {
+ public:
+  Consumer(ChunkValidator& owner, ReplicaId replica)
+      : owner_(owner),
+        replica_(replica),
+        is_first_segment_(owner.get_decoder(replica).get_position().segment_number == 0) {}
+
+  void consume_header(const SegmentHeader& header) override {
+    const ReplicaRecord* record = owner_.genesis_ ? owner_.genesis_->find_replica(replica_) : nullptr;
+    if (header.replica != replica_) {
+      throw_error(ErrorCode::corrupt_data, "the segment belongs to r{}", header.replica);
+    }
+    if (record != nullptr && record->public_key != header.public_key) {
+      throw_error(ErrorCode::corrupt_data, "the segment's key is not the replica's key in the genesis file");
+    }
+    if (header.previous_end == SegmentEnd::damaged) {
+      throw_error(ErrorCode::corrupt_data,
+                  "the replica found its previous segment damaged when it restarted");
+    }
+    if (is_first_segment_ && header.previous_end != SegmentEnd::none) {
+      throw_error(ErrorCode::corrupt_data,
+                  "segment {} before it is missing, and no validator checkpoint covers it",
+                  header.previous_position.segment_number);
+    }
+    if (header.previous_end == SegmentEnd::lost ||
+        (header.previous_end == SegmentEnd::none && !is_first_segment_)) {
+      owner_.validator_.report_lost_tail(replica_);
+    }
+  }
+
+  void consume_record(const TraceRecord& record) override { owner_.validator_.add_record(replica_, record); }
+
+ private:
+  ChunkValidator& owner_;
+  ReplicaId replica_;
+  bool is_first_segment_;
+};
+
+ChunkValidator::ChunkValidator(std::optional<Configuration> genesis, ValidatorOptions options)
+    : genesis_(std::move(genesis)), validator_(std::move(options)) {}
+
+void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk) {
+  if (validator_.is_rejected(replica)) return;
+  try {
+    Consumer consumer(*this, replica);
+    get_decoder(replica).decode_chunk(chunk, consumer);
+  } catch (const Error& error) {
+    validator_.reject_trace(replica, error.what());
+  }
+}
+
+Bytes ChunkValidator::encode_state() const {
+  Bytes state = encode_fields(validator_.encode_state());
+  for (const auto& [replica, decoder] : decoders_) ByteWriter(state).write_fields(replica, decoder);
+  return state;
+}
+
+void ChunkValidator::save_checkpoint(const std::filesystem::path& path, const Bytes& state,
+                                     const SigningKey& key) {
+  CheckpointFile file{.state = state, .public_key = key.get_public_key()};
+  file.signature = key.sign_message(file.encode_signed_message());
+  replace_file(get_posix_file_system(), path, encode_fields(file));
+}
+
+void ChunkValidator::load_checkpoint(const std::filesystem::path& path) {
+  const Bytes content = read_file(get_posix_file_system(), path);
+  try {
+    const auto file = decode_value<CheckpointFile>(content);
+    verify_checkpoint(file, genesis_);
+    ByteReader reader(file.state);
+    validator_.restore_state(reader.read_value<ByteView>());
+    while (!reader.get_remaining().empty()) {
+      TraceDecoder& decoder = decoders_[reader.read_value<ReplicaId>()];
+      reader.read_fields(decoder);
+      decoder.mark_resumed();
+    }
+  } catch (const Error& error) {
+    throw_error(ErrorCode::corrupt_data, "cannot use the validator checkpoint {}: {}", path.string(),
+                error.what());
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,149 @@
+#include "validator/directory_validation.h"
+
+#include "trace/trace_reader.h"
+#include "validator/chunk_validator.h"
+
+namespace lemark {
+namespace {
+
+// Small enough that the events are still in the cache when they are replayed.
+constexpr size_t chunk_bytes = size_t{8} << 10;
+constexpr uint64_t low_pending_event_count = 64;
+constexpr uint64_t progress_interval_polls = 256;
+
+struct TraceSource {
+  ReplicaId replica = 0;
+  TraceReader reader;
+  bool has_reached_end = false;
+};
+
+bool is_pruned(const std::filesystem::path& directory) {
+  TraceDecoder decoder;
+  TraceConsumer consumer;
+  try {
+    decoder.decode_chunk(TraceReader(directory, {}).read_chunk(max_trace_record_bytes), consumer);
+  } catch (const Error&) {
+    // The validation reports the damage.
+    return false;
+  }
+  return decoder.get_header().previous_end != SegmentEnd::none;
+}
+
+class DirectoryValidator {
+ public:
+  explicit DirectoryValidator(const DirectoryValidationOptions& options)
+      : options_(options), chunks_(options.genesis, {}), validator_(chunks_.get_validator()) {}
+
+  DirectoryValidation run_validation() {
+    open_sources();
+    const uint64_t checkpoint_event_count = validator_.get_report().event_count;
+    while (!is_finished()) {
+      const uint64_t poll = validator_.start_poll();
+      if (!read_sources(poll, false)) read_sources(poll, true);
+      mark_absent_traces_complete(poll);
+      validator_.replay_history();
+      if (options_.report_progress && poll % progress_interval_polls == 0) {
+        options_.report_progress(validator_.get_report().event_count);
+      }
+    }
+    DirectoryValidation result{validator_.get_report(), checkpoint_event_count};
+    for (const TraceSource& source : sources_) {
+      result.unsealed_event_count += chunks_.get_decoder(source.replica).get_context().unsealed_event_count;
+    }
+    return result;
+  }
+
+ private:
+  void open_sources() {
+    const auto directories = find_trace_directories(options_.directory);
+    const auto checkpoint_path = get_checkpoint_path(options_.directory / "validator");
+    if (exists(checkpoint_path) &&
+        std::ranges::any_of(directories, [](const auto& entry) { return is_pruned(entry.second); })) {
+      chunks_.load_checkpoint(checkpoint_path);
+    }
+    for (const auto& [replica, directory] : directories) {
+      sources_.push_back({replica, TraceReader(directory, chunks_.get_decoder(replica).get_position())});
+      present_replicas_ |= to_replica_set(replica);
+      validator_.set_silent(replica, false);
+    }
+    for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+      if (contains_replica(options_.lost_replicas & ~present_replicas_, replica)) {
+        validator_.report_lost_tail(replica);
+      }
+    }
+  }
+
+  bool is_finished() const {
+    return !validator_.get_oldest_pending_time() &&
+           std::ranges::all_of(sources_, &TraceSource::has_reached_end);
+  }
+
+  // Reads the traces that have run out of events, or all if the replay is stalled. Returns whether any had
+  // data.
+  bool read_sources(uint64_t poll, bool is_stalled) {
+    const uint64_t limit = is_stalled ? Validator::max_pending_event_count : low_pending_event_count;
+    bool has_data = false;
+    for (TraceSource& source : sources_) {
+      if ((is_stalled || !source.has_reached_end) && validator_.get_pending_count(source.replica) < limit) {
+        has_data |= read_source(source, poll);
+      }
+    }
+    return has_data;
+  }
+
+  bool read_source(TraceSource& source, uint64_t poll) {
+    const bool is_lost = contains_replica(options_.lost_replicas, source.replica);
+    try {
+      if (!validator_.is_rejected(source.replica)) {
+        const TraceChunk chunk = source.reader.read_chunk(chunk_bytes);
+        chunks_.add_chunk(source.replica, chunk);
+        if (!chunk.records.empty()) return true;
+        if (!source.has_reached_end && !is_lost) source.reader.check_end(chunks_.get_decoder(source.replica));
+      }
+    } catch (const Error& error) {
+      validator_.reject_trace(source.replica, error.what());
+    }
+    if (!source.has_reached_end && is_lost) validator_.report_lost_tail(source.replica);
+    source.has_reached_end = true;
+    validator_.mark_complete(source.replica, poll);
+    return false;
+  }
+
+  void mark_absent_traces_complete(uint64_t poll) {
+    for (ReplicaSet absent = validator_.get_known_replicas() & ~present_replicas_; absent != 0;
+         absent &= absent - 1) {
+      validator_.mark_complete(static_cast<ReplicaId>(std::countr_zero(absent)), poll);
+    }
+  }
+
+  const DirectoryValidationOptions& options_;
+  ChunkValidator chunks_;
+  Validator& validator_;
+  std::vector<TraceSource> sources_;
+  ReplicaSet present_replicas_ = 0;
+};
+
+}  // namespace
+
+std::map<ReplicaId, std::filesystem::path> find_trace_directories(const std::filesystem::path& directory) {
+  std::map<ReplicaId, std::filesystem::path> directories;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    const std::filesystem::path path = directory / format_replica_name(replica);
+    if (is_directory(path)) directories[replica] = path;
+  }
+  if (directories.empty()) {
+    throw_error(ErrorCode::not_found, "{} holds no replica's trace directory, such as r0",
+                directory.string());
+  }
+  return directories;
+}
+
+DirectoryValidation validate_trace_directory(const DirectoryValidationOptions& options) {
+  DirectoryValidation result = DirectoryValidator(options).run_validation();
+  if (result.report.event_count == 0 && result.report.violations.empty()) {
+    throw_error(ErrorCode::not_found, "the traces in {} hold no event", options.directory.string());
+  }
+  return result;
+}
+
+}  // namespace lemark

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+
+#include "receipt/configuration.h"
+#include "validator/report.h"
+
+namespace lemark {
+
+struct DirectoryValidationOptions {
+  std::filesystem::path directory;  // Holds r0, r1 and so on, and optionally the live validator's state.
+  std::optional<Configuration> genesis;
+  // Replicas whose machines were lost, so that their traces are absent or end early.
+  ReplicaSet lost_replicas = 0;
+  std::function<void(uint64_t event_count)> report_progress;
+};
+
+struct DirectoryValidation {
+  ValidationReport report;
+  // Those of report.event_count that the live validator's checkpoint covers. The checkpoint is used only if
+  // segments have been pruned.
+  uint64_t checkpoint_event_count = 0;
+  uint64_t unsealed_event_count = 0;  // At the ends of traces that are still open, and not yet signed.
+};
+
+// The subdirectories of `directory` that are named after a replica. Throws Error(not_found) if there is none.
+std::map<ReplicaId, std::filesystem::path> find_trace_directories(const std::filesystem::path& directory);
+
+// Validates everything that was recorded before the call. The replicas may be running.
+DirectoryValidation validate_trace_directory(const DirectoryValidationOptions& options);
+
+}  // namespace lemark

@@ -1,0 +1,81 @@
+#include "validator/replica_trace.h"
+
+namespace lemark {
+namespace {
+
+// Bounds the memory that a sender of random stamps can take.
+constexpr size_t max_unknown_incarnation_count = 1024;
+
+}  // namespace
+
+void ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_poll) {
+  const Stamp& stamp = record.event.stamp;
+  if (stamp.sequence == 1) {
+    // A citation may have declared the process lost before its events arrived.
+    std::erase_if(incarnations, [&](const Incarnation& other) { return other.id == stamp.incarnation; });
+    incarnations.push_back({.id = stamp.incarnation, .first_event_number = queue.get_received_count()});
+  }
+  ++incarnations.back().event_count;
+  last_order_time = std::max(last_order_time + 1, stamp.lamport_time);
+  QueuedEvent& event = queue.push_event();
+  event.record = record;
+  event.order_time = last_order_time;
+  event.arrival_poll = arrival_poll;
+}
+
+Incarnation* ReplicaTrace::find_incarnation(uint64_t incarnation_id) {
+  const auto found =
+      std::ranges::find(incarnations.rbegin(), incarnations.rend(), incarnation_id, &Incarnation::id);
+  return found == incarnations.rend() ? nullptr : &*found;
+}
+
+CitationStatus ReplicaTrace::match_citation(const Stamp& stamp) {
+  Incarnation* incarnation = find_incarnation(stamp.incarnation);
+  if (incarnation == nullptr || stamp.sequence == 0) return CitationStatus::missing;
+  const bool has_arrived = stamp.sequence <= incarnation->event_count;
+  if (!has_arrived && !incarnation->is_tail_lost) return CitationStatus::missing;
+  const uint64_t end_number =
+      incarnation->first_event_number + std::min(stamp.sequence, incarnation->event_count);
+  if (queue.get_replayed_count() < end_number) return CitationStatus::pending;
+  if (!has_arrived) {
+    incarnation->highest_cited_sequence = std::max(incarnation->highest_cited_sequence, stamp.sequence);
+    return CitationStatus::lost;
+  }
+  const bool is_altered =
+      end_number > queue.get_first_retained_number() &&
+      queue.get_event(end_number - 1).record.event.stamp.lamport_time != stamp.lamport_time;
+  return is_altered ? CitationStatus::altered : CitationStatus::replayed;
+}
+
+bool ReplicaTrace::try_add_lost_incarnation(uint64_t incarnation_id) {
+  const size_t unknown_count = std::ranges::count(incarnations, 0, &Incarnation::event_count);
+  if (!has_lost_tail || find_incarnation(incarnation_id) || unknown_count == max_unknown_incarnation_count) {
+    return false;
+  }
+  incarnations.insert(incarnations.begin(), {.id = incarnation_id, .is_tail_lost = true});
+  return true;
+}
+
+void ReplicaTrace::add_open_citation(ReplicaId receiver, const QueuedEvent& event) {
+  const Stamp& stamp = event.record.event.cause.stamp;
+  for (OpenCitation& citation : open_citations) {
+    const Stamp& other_stamp = citation.event.record.event.cause.stamp;
+    if (other_stamp.incarnation != stamp.incarnation) continue;
+    if (other_stamp.sequence < stamp.sequence) citation = {receiver, event};
+    return;
+  }
+  if (open_citations.size() < max_unknown_incarnation_count) open_citations.push_back({receiver, event});
+}
+
+uint64_t ReplicaTrace::count_awaited_events() const {
+  uint64_t count = 0;
+  for (const OpenCitation& citation : open_citations) {
+    const Stamp& stamp = citation.event.record.event.cause.stamp;
+    const auto incarnation = std::ranges::find(incarnations, stamp.incarnation, &Incarnation::id);
+    const uint64_t arrived_count = incarnation == incarnations.end() ? 0 : incarnation->event_count;
+    count += stamp.sequence - std::min(stamp.sequence, arrived_count);
+  }
+  return count;
+}
+
+}  // namespace lemark

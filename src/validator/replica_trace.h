@@ -1,0 +1,78 @@
+#pragma once
+
+#include "model/replica_checker.h"
+#include "validator/event_queue.h"
+
+namespace lemark {
+
+// The events of one process.
+struct Incarnation {
+  uint64_t id = 0;
+  uint64_t first_event_number = 0;
+  uint64_t event_count = 0;
+  uint64_t highest_cited_sequence = 0;  // Only set beyond event_count.
+  bool is_tail_lost = false;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.id, self.first_event_number, self.event_count, self.highest_cited_sequence,
+                    self.is_tail_lost);
+  }
+};
+
+// An event of another replica that cites an event which had not arrived, because its sender was silent.
+struct OpenCitation {
+  ReplicaId receiver = 0;
+  QueuedEvent event;
+
+  static auto tie_fields(auto& self) { return std::tie(self.receiver, self.event); }
+};
+
+enum class CitationStatus : uint8_t {
+  replayed,  // The cited event has been replayed.
+  pending,   // It, or the events before a lost tail, await replay.
+  lost,      // It is in a lost tail.
+  altered,   // It has another Lamport time.
+  missing,   // It has not arrived.
+};
+
+// What the validator knows of one replica.
+struct ReplicaTrace {
+  // Whether the replica's sends can be absent from the history.
+  bool has_open_gap() const { return is_silent || is_after_lost_tail || is_charged; }
+  // Appends an event that has passed its local check.
+  void enqueue_record(const TraceRecord& record, uint64_t arrival_poll);
+  // Returns nullptr if there is none.
+  Incarnation* find_incarnation(uint64_t incarnation_id);
+  // Also counts the events that a citation shows to be lost.
+  CitationStatus match_citation(const Stamp& stamp);
+  // After a lost tail, takes a citation of an unknown process to mean that all of its events were lost.
+  bool try_add_lost_incarnation(uint64_t incarnation_id);
+  // Keeps the highest citation of each incarnation.
+  void add_open_citation(ReplicaId receiver, const QueuedEvent& event);
+  uint64_t count_awaited_events() const;
+
+  ReplicaId id = 0;
+  ReplicaChecker checker;
+  EventQueue queue;
+  std::vector<Incarnation> incarnations;  // The last is the current one.
+  std::vector<OpenCitation> open_citations;
+  uint64_t event_count = 0;  // Includes those after a violation.
+  uint64_t last_order_time = 0;
+  // Events up to this Lamport time may be replayed after their effects.
+  uint64_t late_lamport_time = 0;
+  // Every event that preceded the start of this poll has arrived.
+  uint64_t complete_poll = 0;
+  bool has_lost_tail = false;
+  bool is_after_lost_tail = false;  // Until the signer state bounds what the tail can have sent.
+  bool is_silent = false;
+  bool is_charged = false;   // A violation is charged to the replica.
+  bool is_rejected = false;  // Its own trace is illegal, and its later events are ignored.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
+                    self.event_count, self.last_order_time, self.late_lamport_time, self.complete_poll,
+                    self.has_lost_tail, self.is_after_lost_tail, self.is_charged, self.is_rejected);
+  }
+};
+
+}  // namespace lemark

@@ -1,0 +1,124 @@
+#include "validator/report.h"
+
+#include <nlohmann/json.hpp>
+
+#include "model/event_text.h"
+#include "receipt/configuration.h"
+
+namespace lemark {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr size_t max_printed_step_count = 8;
+
+std::vector<std::string> format_own_steps(const Violation& violation) {
+  std::vector<std::string> lines;
+  for (const ReplicaStep& step : violation.preceding_steps) {
+    if (step.replica == violation.replica) lines.push_back(format_event(step.record.event));
+  }
+  lines.erase(lines.begin(), lines.end() - std::min(lines.size(), max_printed_step_count));
+  return lines;
+}
+
+Json describe_violation(const Violation& violation) {
+  Json json{{"replica", format_replica_name(violation.replica)},
+            {"charged_replica", format_replica_name(violation.charged_replica)}};
+  if (violation.record) {
+    json["rule"] = format_step_name(violation.record->event.step);
+    json["event"] = format_event(violation.record->event);
+  }
+  json["condition"] = violation.condition;
+  json["values"] = violation.values;
+  json["preceding_steps"] = format_own_steps(violation);
+  return json;
+}
+
+}  // namespace
+
+Bytes Violation::encode_violation() const {
+  std::vector<ByteView> texts{to_byte_view(condition)};
+  for (const std::string& value : values) texts.push_back(to_byte_view(value));
+  return encode_fields(replica, charged_replica, record, texts, preceding_steps);
+}
+
+Violation Violation::decode_violation(const Bytes& bytes) {
+  Violation violation;
+  ByteReader reader(bytes);
+  std::vector<ByteView> texts;
+  reader.read_fields(violation.replica, violation.charged_replica, violation.record, texts,
+                     violation.preceding_steps);
+  violation.condition = to_string_view(texts.at(0));
+  for (const ByteView text : std::span(texts).subspan(1)) violation.values.emplace_back(to_string_view(text));
+  return violation;
+}
+
+std::string_view ValidationReport::get_verdict() const {
+  if (!violations.empty()) return "invalid";
+  return awaited_event_count > 0 ? "incomplete" : "valid";
+}
+
+std::string format_violation(const Violation& violation) {
+  if (!violation.record)
+    return fmt::format("r{}: unusable trace: {}", violation.replica, violation.condition);
+  const TraceEvent& event = violation.record->event;
+  std::string text = fmt::format("r{}: illegal step {}\n  event: {}\n", violation.replica,
+                                 format_step_name(event.step), format_event(event));
+  if (violation.charged_replica != violation.replica) {
+    text += fmt::format("  charged to r{}, whose trace does not explain the message\n",
+                        violation.charged_replica);
+  }
+  text += "  failed condition: " + format_failure({violation.condition, "", violation.values});
+  text += "\n  preceding steps:";
+  for (const std::string& line : format_own_steps(violation)) text += "\n    " + line;
+  return text;
+}
+
+std::string format_report(const ValidationReport& report) {
+  std::string text =
+      fmt::format("{}: {} events, {} lost, certified through {}.{}\n", report.get_verdict(),
+                  report.event_count, report.lost_event_count, report.certified_term, report.certified_index);
+  for (const ReplicaVerdict& verdict : report.replicas) {
+    text += fmt::format("  r{}: {}, {} events{}\n", verdict.replica, verdict.is_valid ? "valid" : "invalid",
+                        verdict.event_count, verdict.is_silent ? ", silent" : "");
+  }
+  for (const LostWindow& window : report.lost_windows) {
+    text += fmt::format("r{}: the tail after event {} may be lost; other replicas cite {} events of it\n",
+                        window.replica, format_stamp({window.incarnation, window.last_sequence}),
+                        window.lost_event_count);
+  }
+  for (const Violation& violation : report.violations) text += format_violation(violation) + "\n";
+  return text;
+}
+
+Json describe_report(const ValidationReport& report) {
+  Json json{{"valid", report.is_valid()},
+            {"verdict", report.get_verdict()},
+            {"event_count", report.event_count},
+            {"lost_event_count", report.lost_event_count},
+            {"awaited_event_count", report.awaited_event_count},
+            {"rebuilt_step_count", report.rebuilt_step_count},
+            {"late_event_count", report.late_event_count},
+            {"certified_term", report.certified_term},
+            {"certified_index", report.certified_index},
+            {"replicas", Json::array()},
+            {"lost_windows", Json::array()},
+            {"violations", Json::array()}};
+  for (const ReplicaVerdict& verdict : report.replicas) {
+    json["replicas"].push_back({{"id", format_replica_name(verdict.replica)},
+                                {"valid", verdict.is_valid},
+                                {"silent", verdict.is_silent},
+                                {"event_count", verdict.event_count},
+                                {"pending_event_count", verdict.pending_event_count}});
+  }
+  for (const LostWindow& window : report.lost_windows) {
+    json["lost_windows"].push_back({{"replica", format_replica_name(window.replica)},
+                                    {"last_event", format_stamp({window.incarnation, window.last_sequence})},
+                                    {"lost_event_count", window.lost_event_count}});
+  }
+  for (const Violation& violation : report.violations)
+    json["violations"].push_back(describe_violation(violation));
+  return json;
+}
+
+}  // namespace lemark

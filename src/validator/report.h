@@ -1,0 +1,71 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "trace/segment_format.h"
+
+namespace lemark {
+
+struct ReplicaStep {
+  ReplicaId replica = 0;
+  TraceRecord record;
+
+  static auto tie_fields(auto& self) { return std::tie(self.replica, self.record); }
+};
+
+struct Violation {
+  ReplicaId replica = 0;              // Whose trace shows the violation.
+  ReplicaId charged_replica = 0;      // The sender, if its trace does not explain a consumed message.
+  std::optional<TraceRecord> record;  // Empty if the trace itself is damaged.
+  std::string condition;
+  std::vector<std::string> values;           // Of the form "name = value".
+  std::vector<ReplicaStep> preceding_steps;  // Of all replicas, each replica's in order.
+
+  // Bytes, because a condition can exceed the 255 bytes of an encoded string.
+  Bytes encode_violation() const;
+  static Violation decode_violation(const Bytes& bytes);
+};
+
+// The end of a process's trace, after which a power loss or a lost disk may have taken events.
+struct LostWindow {
+  ReplicaId replica = 0;
+  uint64_t incarnation = 0;
+  uint64_t last_sequence = 0;
+  uint64_t lost_event_count = 0;  // Up to the last event that another replica cites.
+};
+
+struct ReplicaVerdict {
+  ReplicaId replica = 0;
+  bool is_valid = true;
+  bool is_silent = false;
+  uint64_t event_count = 0;
+  uint64_t pending_event_count = 0;  // Checked locally, but not yet against the history.
+};
+
+struct ValidationReport {
+  // "invalid"; or "incomplete" while events that other replicas cite have not arrived; or "valid".
+  std::string_view get_verdict() const;
+  bool is_valid() const { return get_verdict() == "valid"; }
+
+  uint64_t event_count = 0;
+  uint64_t lost_event_count = 0;
+  uint64_t awaited_event_count = 0;  // Cited, and still to come from a silent replica.
+  uint64_t rebuilt_step_count = 0;   // Steps whose message was rebuilt from the receiver's record.
+  uint64_t late_event_count = 0;     // Replayed after their effects, so that only local checks applied.
+  Term certified_term = 0;
+  LogIndex certified_index = 0;
+  std::vector<ReplicaVerdict> replicas;
+  std::vector<LostWindow> lost_windows;
+  std::vector<Violation> violations;  // In the order found. At most one is charged to each replica.
+};
+
+// Names the replica, the event, the rule, the failed condition with its values, and the steps before it.
+std::string format_violation(const Violation& violation);
+// The verdict and counts, each replica's verdict, the lost windows and the violations.
+std::string format_report(const ValidationReport& report);
+nlohmann::ordered_json describe_report(const ValidationReport& report);
+
+}  // namespace lemark

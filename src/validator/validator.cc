@@ -1,0 +1,219 @@
+#include "validator/validator.h"
+
+namespace lemark {
+
+void Validator::add_event(ReplicaId replica, const TraceEvent& event) {
+  add_record(replica, {event});
+  replay_history();
+}
+
+void Validator::report_lost_tail(ReplicaId replica) {
+  ReplicaTrace& trace = get_trace(replica);
+  if (!trace.incarnations.empty()) trace.incarnations.back().is_tail_lost = true;
+  trace.has_lost_tail = true;
+  trace.is_after_lost_tail = true;
+  trace.checker.forget_state();
+}
+
+void Validator::finish() {
+  // Replay can discover a cited replica that has no trace.
+  size_t complete_count = 0;
+  while (complete_count < traces_.size()) {
+    const uint64_t poll = start_poll();
+    for (complete_count = 0; complete_count < traces_.size(); ++complete_count) {
+      mark_complete(traces_[complete_count]->id, poll);
+    }
+    replay_history();
+  }
+}
+
+void Validator::add_record(ReplicaId replica, const TraceRecord& record) {
+  ReplicaTrace& trace = get_trace(replica);
+  ++trace.event_count;
+  if (trace.is_rejected) return;
+  try {
+    check_locally(trace, record.event);
+    trace.enqueue_record(record, latest_poll_);
+  } catch (const model::ConditionFailure& failure) {
+    trace.is_rejected = true;
+    add_violation(replica, replica, record, failure);
+  }
+}
+
+void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
+  trace.checker.check_event(event);
+  const model::ReplicaState& state = trace.checker.get_state();
+  if (event.stamp.sequence == 1) {
+    const Incarnation* incarnation = trace.find_incarnation(event.stamp.incarnation);
+    if (incarnation != nullptr && incarnation->event_count > 0) {
+      throw model::ConditionFailure("a process starts only once", "", {});
+    }
+    // A trace that starts with a used signer has lost its beginning, with the disk.
+    if (trace.event_count == 1 && (state.signer.term > 0 || state.is_signer_lost)) {
+      trace.has_lost_tail = true;
+      trace.is_after_lost_tail = true;
+    }
+  }
+  if (trace.is_after_lost_tail && !state.is_signer_lost) {
+    trace.is_after_lost_tail = false;
+    model::end_gap(history_, trace.id, state.signer.term, state.signer.signed_term,
+                   state.signer.signed_index);
+  }
+}
+
+void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
+  ReplicaTrace& trace = get_trace(replica);
+  trace.complete_poll = std::max(trace.complete_poll, poll);
+  std::erase_if(trace.open_citations, [&](const OpenCitation& citation) {
+    const Stamp& stamp = citation.event.record.event.cause.stamp;
+    if (citation.event.arrival_poll >= poll) return false;
+    trace.try_add_lost_incarnation(stamp.incarnation);
+    const CitationStatus status = trace.match_citation(stamp);
+    if (status == CitationStatus::missing || status == CitationStatus::altered) {
+      charge_citation(citation.receiver, citation.event.record);
+    }
+    return status != CitationStatus::pending;
+  });
+}
+
+void Validator::reject_trace(ReplicaId replica, std::string reason) {
+  get_trace(replica).is_rejected = true;
+  add_violation(replica, replica, std::nullopt, {reason, "", {}});
+}
+
+void Validator::replay_history() {
+  bool has_progress = true;
+  while (has_progress) {
+    has_progress = false;
+    // By index, because replay can add a trace.
+    for (size_t index = 0; index < traces_.size(); ++index)
+      has_progress |= replay_ready_events(*traces_[index]);
+    has_progress = has_progress || resolve_stall();
+  }
+}
+
+bool Validator::replay_ready_events(ReplicaTrace& trace) {
+  const uint64_t initial_count = trace.queue.get_replayed_count();
+  while (trace.queue.get_pending_count() > 0) {
+    const TraceEvent& event = trace.queue.get_next_event().record.event;
+    const CitationStatus status = match_cause(event);
+    if (status != CitationStatus::replayed && status != CitationStatus::lost) break;
+    if (!is_history_guard_true(trace, event)) break;
+    replay_next_event(trace);
+  }
+  return trace.queue.get_replayed_count() != initial_count;
+}
+
+CitationStatus Validator::match_cause(const TraceEvent& event) {
+  if (event.cause.sender == no_replica) return CitationStatus::replayed;
+  if (!traces_by_id_[event.cause.sender]) set_silent(event.cause.sender, options_.is_live);
+  ReplicaTrace& sender = *traces_by_id_[event.cause.sender];
+  const CitationStatus status = sender.match_citation(event.cause.stamp);
+  return sender.is_charged && status != CitationStatus::pending ? CitationStatus::lost : status;
+}
+
+bool Validator::is_history_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const {
+  try {
+    return model::evaluate_history_guard(history_, event.step, trace.id, event.arguments.data());
+  } catch (const model::ConditionFailure&) {
+    return false;
+  }
+}
+
+void Validator::replay_next_event(ReplicaTrace& trace) {
+  const TraceRecord& record = trace.queue.get_next_event().record;
+  const TraceEvent& event = record.event;
+  const bool is_late = event.stamp.lamport_time <= trace.late_lamport_time && trace.late_lamport_time > 0;
+  // After a violation the history is no longer the specification's, so its assertions would blame others.
+  history_.is_ignoring_assertions = is_late || has_violation();
+  try {
+    model::apply_history_effect(history_, event.step, trace.id, event.arguments.data());
+  } catch (const model::ConditionFailure& failure) {
+    add_violation(trace.id, trace.id, record, failure);
+  }
+  if (is_late) {
+    model::mark_late_step(history_, trace.id);
+    ++late_event_count_;
+  }
+  if (options_.observe_replay) options_.observe_replay(record.wall_time);
+  trace.queue.pop_event();
+  pruning_.count_step(history_, history_.history.certified_index, options_.pruning_period_steps);
+  if (trace.is_rejected && trace.queue.get_pending_count() == 0) {
+    // The other traces have now been read up to the illegal step.
+    for (Violation& violation : violations_) {
+      if (violation.replica == trace.id) collect_preceding_steps(violation);
+    }
+  }
+}
+
+ReplicaTrace& Validator::get_trace(ReplicaId replica) {
+  LEMARK_CHECK(replica < max_replica_count, "replica {} is out of range", replica);
+  std::unique_ptr<ReplicaTrace>& trace = traces_by_id_[replica];
+  if (!trace) {
+    trace = std::make_unique<ReplicaTrace>(ReplicaTrace{.id = replica, .checker = ReplicaChecker(replica)});
+    traces_.push_back(trace.get());
+  }
+  return *trace;
+}
+
+ReplicaSet Validator::get_known_replicas() const {
+  ReplicaSet replicas = 0;
+  for (const ReplicaTrace* trace : traces_) replicas |= to_replica_set(trace->id);
+  return replicas;
+}
+
+std::optional<Timestamp> Validator::get_oldest_pending_time() const {
+  std::optional<Timestamp> oldest_time;
+  for (const ReplicaTrace* trace : traces_) {
+    if (trace->queue.get_pending_count() == 0) continue;
+    const Timestamp time = trace->queue.get_next_event().record.wall_time;
+    oldest_time = std::min(oldest_time.value_or(time), time);
+  }
+  return oldest_time;
+}
+
+ValidationReport Validator::get_report() const {
+  ValidationReport report{.rebuilt_step_count = rebuilt_step_count_,
+                          .late_event_count = late_event_count_,
+                          .certified_term = history_.history.certified_term,
+                          .certified_index = history_.history.certified_index,
+                          .violations = violations_};
+  for (const auto& trace : traces_by_id_) {
+    if (!trace) continue;
+    report.event_count += trace->event_count;
+    report.awaited_event_count += trace->count_awaited_events();
+    report.replicas.push_back({trace->id, !trace->is_charged, trace->is_silent, trace->event_count,
+                               trace->queue.get_pending_count()});
+    for (const Incarnation& incarnation : trace->incarnations) {
+      if (!incarnation.is_tail_lost) continue;
+      const uint64_t count =
+          std::max(incarnation.highest_cited_sequence, incarnation.event_count) - incarnation.event_count;
+      report.lost_windows.push_back({trace->id, incarnation.id, incarnation.event_count, count});
+      report.lost_event_count += count;
+    }
+  }
+  return report;
+}
+
+Bytes Validator::encode_state() const {
+  std::vector<Bytes> violations;
+  for (const Violation& violation : violations_) violations.push_back(violation.encode_violation());
+  Bytes state =
+      encode_fields(history_, pruning_, violations, latest_poll_, rebuilt_step_count_, late_event_count_);
+  for (const ReplicaTrace* trace : traces_) ByteWriter(state).write_fields(*trace);
+  return state;
+}
+
+void Validator::restore_state(ByteView state) {
+  ByteReader reader(state);
+  std::vector<Bytes> violations;
+  reader.read_fields(history_, pruning_, violations, latest_poll_, rebuilt_step_count_, late_event_count_);
+  for (const Bytes& violation : violations) violations_.push_back(Violation::decode_violation(violation));
+  while (!reader.get_remaining().empty()) {
+    auto trace = reader.read_value<ReplicaTrace>();
+    ReplicaTrace& target = get_trace(trace.id);
+    target = std::move(trace);
+  }
+}
+
+}  // namespace lemark

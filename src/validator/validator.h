@@ -1,0 +1,101 @@
+#pragma once
+
+// Replays the replicas' events on the specification. It uses no files, threads or clocks.
+//
+// An event is checked in two parts. Its local part is checked on arrival. Its history part is replayed once
+// the event that it cites has been replayed and its was_* guards hold; each such order is a behaviour of the
+// specification. An event that still waits when all its causes must have arrived is either explained by a
+// gap in a trace (spec/gaps.m) or a violation.
+
+#include <functional>
+#include <memory>
+
+#include "validator/replica_trace.h"
+#include "validator/report.h"
+
+namespace lemark {
+
+struct ValidatorOptions {
+  // A cited replica without a trace is silent. Otherwise it is charged.
+  bool is_live = false;
+  // The history keeps the checkpoints of at least this many steps.
+  uint64_t pruning_period_steps = uint64_t{1} << 20;
+  // Called with the wall time of each event whose check is complete.
+  std::function<void(Timestamp)> observe_replay;
+};
+
+class Validator {
+ public:
+  // A caller stops reading a replica's trace while this many of its events await replay.
+  static constexpr uint64_t max_pending_event_count = 250'000;
+
+  explicit Validator(ValidatorOptions options = {}) : options_(std::move(options)) {}
+
+  // Each replica's events arrive in their order. The interleaving of replicas is free.
+  void add_event(ReplicaId replica, const TraceEvent& event);
+  // Declares that events may be missing after the replica's last one. Its next is a process start.
+  void report_lost_tail(ReplicaId replica);
+  // Declares that every event so far has arrived, and judges those that wait. More may be added later.
+  void finish();
+
+  bool has_violation() const { return !violations_.empty(); }
+  const std::vector<Violation>& get_violations() const { return violations_; }
+  ValidationReport get_report() const;
+
+  // The parts of add_event and finish, for callers that read traces in chunks.
+  void add_record(ReplicaId replica, const TraceRecord& record);
+  void replay_history();
+  // Returns the number of a new poll. Call it before reading a trace.
+  uint64_t start_poll() { return ++latest_poll_; }
+  // Declares that a read which began after start_poll returned `poll` has reached the end of the trace.
+  void mark_complete(ReplicaId replica, uint64_t poll);
+  // The others do not wait for a silent replica. Its messages are rebuilt from their records.
+  void set_silent(ReplicaId replica, bool is_silent) { get_trace(replica).is_silent = is_silent; }
+  // Records that the replica's trace cannot be read or is not authentic.
+  void reject_trace(ReplicaId replica, std::string reason);
+
+  bool is_rejected(ReplicaId replica) { return get_trace(replica).is_rejected; }
+  uint64_t get_pending_count(ReplicaId replica) { return get_trace(replica).queue.get_pending_count(); }
+  // The replicas that have a trace, or are cited.
+  ReplicaSet get_known_replicas() const;
+  // The wall time of the oldest event that awaits replay.
+  std::optional<Timestamp> get_oldest_pending_time() const;
+
+  Bytes encode_state() const;
+  // The validator must be new.
+  void restore_state(ByteView state);
+
+ private:
+  ReplicaTrace& get_trace(ReplicaId replica);
+  void check_locally(ReplicaTrace& trace, const TraceEvent& event);
+
+  bool replay_ready_events(ReplicaTrace& trace);
+  CitationStatus match_cause(const TraceEvent& event);
+  bool is_history_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const;
+  void replay_next_event(ReplicaTrace& trace);
+
+  // These are in stalls.cc, and return whether the replay can go on.
+  bool resolve_stall();
+  bool try_rebuild(ReplicaTrace& trace);
+  bool try_excuse_cause(ReplicaTrace& trace);
+  void reject_next_event(ReplicaTrace& trace);
+  ReplicaId find_sender_to_charge(const ReplicaTrace& trace) const;
+  ReplicaSet get_open_gaps() const;
+
+  void charge_citation(ReplicaId receiver, const TraceRecord& record);
+  void add_violation(ReplicaId replica, ReplicaId charged_replica, std::optional<TraceRecord> record,
+                     const model::ConditionFailure& failure);
+  void collect_preceding_steps(Violation& violation);
+
+  ValidatorOptions options_;
+  std::array<std::unique_ptr<ReplicaTrace>, max_replica_count> traces_by_id_;
+  std::vector<ReplicaTrace*> traces_;
+  model::HistoryState history_;
+  model::PruningSchedule pruning_;
+  std::vector<Violation> violations_;
+  uint64_t latest_poll_ = 0;
+  uint64_t rebuilt_step_count_ = 0;
+  uint64_t late_event_count_ = 0;
+};
+
+}  // namespace lemark
