@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "tools/bench/commands.h"
+#include "tools/cluster/commands.h"
 #include "tools/gateway/commands.h"
 #include "tools/governance/commands.h"
 #include "tools/submit/commands.h"
@@ -15,6 +16,7 @@ int run_command(int argument_count, char** arguments) {
   CLI::App app("Lemark: a replicated, tamper-evident settlement ledger", "lemark");
   app.set_version_flag("--version", LEMARK_VERSION);
   app.require_subcommand(1);
+  lemark::register_cluster_commands(app);
   lemark::register_transfer_commands(app);
   lemark::register_governance_commands(app);
   lemark::register_bench_commands(app);

@@ -1,0 +1,2 @@
+add_executable(lemarkd main.cc)
+target_link_libraries(lemarkd PRIVATE lemark_server CLI11::CLI11)

@@ -1,0 +1,43 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "server/certificate_source.h"
+#include "server/daemon.h"
+
+namespace lemark {
+namespace {
+
+void check_config(const ServerConfig& config) {
+  const SigningKey key = load_replica_key(config);
+  const CertificateSource certificate(config, key);
+  fmt::print("The config of {} is valid.\n", format_replica_name(config.replica.id));
+}
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App app("One replica of a Lemark ledger. Without a subcommand, it runs until SIGTERM.", "lemarkd");
+  app.set_version_flag("--version", LEMARK_VERSION);
+  app.require_subcommand(0, 1)->fallthrough();
+  std::filesystem::path config_path = "/etc/lemark/lemarkd.toml";
+  app.add_option("--config", config_path, "TOML config file")->capture_default_str();
+  const CLI::App* check_command =
+      app.add_subcommand("check", "Check the config, the key and the certificate");
+  CLI11_PARSE(app, argument_count, arguments);
+
+  const ServerConfig config = load_server_config(config_path);
+  if (!check_command->parsed()) run_daemon(config);
+  check_config(config);
+  return 0;
+}
+
+}  // namespace
+}  // namespace lemark
+
+int main(int argument_count, char** arguments) {
+  try {
+    return lemark::run_command(argument_count, arguments);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "lemarkd: error: {}\n", error.what());
+    return 1;
+  }
+}

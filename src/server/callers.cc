@@ -1,0 +1,118 @@
+#include "server/callers.h"
+
+#include "common/text.h"
+
+namespace lemark {
+namespace {
+
+constexpr auto burst_duration = std::chrono::milliseconds(100);
+
+std::string_view get_role_name(CallerRole role) {
+  constexpr std::array<std::string_view, 6> names = {"member",   "auditor",   "operator",
+                                                     "governor", "validator", "replica"};
+  return names.at(static_cast<size_t>(role));
+}
+
+[[noreturn]] void deny_access(const Caller& caller, std::string_view action) {
+  throw_error(ErrorCode::permission_denied, "{} {} may not {}", get_role_name(caller.role),
+              quote_text(caller.name), action);
+}
+
+bool can_read_leaf(const Caller& caller, ByteView encoded_leaf) {
+  const Leaf leaf = parse_leaf(encoded_leaf);
+  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+  return transfer == nullptr || caller.can_read_member(transfer->fields.member) ||
+         caller.can_read_member(get_account_owner(transfer->fields.debtor_account)) ||
+         caller.can_read_member(get_account_owner(transfer->fields.creditor_account));
+}
+
+}  // namespace
+
+RateLimiter::RateLimiter(uint64_t events_per_second)
+    : event_interval_(std::chrono::nanoseconds(std::chrono::seconds(1)) / events_per_second) {}
+
+Duration RateLimiter::reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now) {
+  const std::scoped_lock lock(mutex_);
+  const auto start_time = std::max(booked_until_, now - burst_duration);
+  booked_until_ = start_time + event_interval_ * static_cast<int64_t>(event_count);
+  return std::max(Duration::zero(), std::chrono::duration_cast<Duration>(start_time - now));
+}
+
+void Caller::require_role(CallerRole expected_role) const {
+  if (role != expected_role) {
+    deny_access(*this, fmt::format("make a call that needs the role {}", get_role_name(expected_role)));
+  }
+}
+
+void Caller::require_active_member() const {
+  require_role(CallerRole::member);
+  if (is_suspended) deny_access(*this, "submit transfers while it is suspended");
+}
+
+bool Caller::can_read_member(std::string_view member_name) const {
+  return role == CallerRole::auditor || (role == CallerRole::member && name == member_name);
+}
+
+void Caller::require_account_access(std::string_view account_name) const {
+  if (!can_read_member(get_account_owner(account_name))) {
+    deny_access(*this, fmt::format("read account {}", quote_text(account_name)));
+  }
+}
+
+void Caller::require_status_access(const StatusQuery& query) const {
+  if (std::holds_alternative<ReferenceKey>(query.key) && role != CallerRole::member &&
+      role != CallerRole::auditor) {
+    deny_access(*this, "read transfers");
+  }
+}
+
+void Caller::require_answer_access(const StatusQuery& query, const StatusAnswer& answer) const {
+  const auto* key = std::get_if<ReferenceKey>(&query.key);
+  // The refusal is the same whether or not another member's reference exists.
+  const bool is_allowed = answer.receipt ? can_read_leaf(*this, answer.receipt->leaves.get_leaf(0))
+                                         : key == nullptr || can_read_member(key->member);
+  if (!is_allowed) deny_access(*this, "read a transfer that it is not party to");
+}
+
+void CallerRegistry::apply_configuration(const Configuration& configuration) {
+  const std::scoped_lock lock(mutex_);
+  configuration_number_ = configuration.number;
+  callers_.clear();
+  for (const MemberRecord& member : configuration.members) {
+    add_caller({member.name, CallerRole::member, member.public_key, member.is_suspended});
+  }
+  for (const ReplicaRecord& replica : configuration.replicas) {
+    add_caller({format_replica_name(replica.id), CallerRole::replica, replica.public_key});
+  }
+  for (const auto& [parties, role] : {std::pair(&configuration.auditors, CallerRole::auditor),
+                                      std::pair(&configuration.operators, CallerRole::operator_role),
+                                      std::pair(&configuration.governors, CallerRole::governor),
+                                      std::pair(&configuration.validators, CallerRole::validator)}) {
+    for (const PartyRecord& party : *parties) add_caller({party.name, role, party.public_key});
+  }
+}
+
+void CallerRegistry::add_caller(Caller caller) {
+  std::shared_ptr<CallerUsage>& usage = usages_[{caller.role, caller.name}];
+  if (!usage) {
+    usage = std::make_shared<CallerUsage>(caller.role == CallerRole::auditor
+                                              ? limits_.max_auditor_calls_per_second
+                                              : limits_.max_calls_per_second);
+  }
+  caller.usage = usage;
+  const PublicKey key = caller.public_key;
+  callers_.emplace(key, std::make_shared<Caller>(std::move(caller)));
+}
+
+SharedCaller CallerRegistry::get_caller(const std::optional<PublicKey>& key) const {
+  if (!key) throw_error(ErrorCode::permission_denied, "the client certificate has no Ed25519 key");
+  const std::scoped_lock lock(mutex_);
+  const auto found = callers_.find(*key);
+  if (found == callers_.end()) {
+    throw_error(ErrorCode::permission_denied, "key {} belongs to no party of configuration {}", to_hex(*key),
+                configuration_number_);
+  }
+  return found->second;
+}
+
+}  // namespace lemark

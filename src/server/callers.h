@@ -1,0 +1,81 @@
+#pragma once
+
+// Who a client is, what it may read, and how much of the replica it may use.
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "api/requests.h"
+#include "server/server_config.h"
+#include "server/worker_pool.h"
+
+namespace lemark {
+
+enum class CallerRole : uint8_t { member, auditor, operator_role, governor, validator, replica };
+
+// Spaces events at a fixed rate, with a burst of 100 ms' worth. Thread-safe.
+class RateLimiter {
+ public:
+  explicit RateLimiter(uint64_t events_per_second);
+
+  // Books `event_count` events, and returns how long the caller must wait before them.
+  Duration reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now);
+
+ private:
+  const std::chrono::nanoseconds event_interval_;
+  std::mutex mutex_;
+  std::chrono::steady_clock::time_point booked_until_;
+};
+
+// One party's use of this replica, over all of its connections and keys.
+struct CallerUsage {
+  explicit CallerUsage(uint64_t calls_per_second) : rate_limiter(calls_per_second) {}
+
+  std::atomic<size_t> submit_bytes = 0;
+  std::atomic<size_t> stream_count = 0;
+  std::atomic<size_t> active_call_count = 0;
+  RateLimiter rate_limiter;
+  WorkerPool::FairShare worker_share;
+};
+
+struct Caller {
+  std::string name;
+  CallerRole role = CallerRole::member;
+  PublicKey public_key{};
+  bool is_suspended = false;
+  std::shared_ptr<CallerUsage> usage;
+
+  // Each throws Error(permission_denied) unless the caller is allowed.
+  void require_role(CallerRole expected_role) const;
+  void require_active_member() const;
+  void require_account_access(std::string_view account_name) const;
+  void require_status_access(const StatusQuery& query) const;
+  // An answer about a transfer reaches only an auditor, the submitter and the owners of its accounts.
+  void require_answer_access(const StatusQuery& query, const StatusAnswer& answer) const;
+  // True for an auditor, and for the member `member_name`.
+  bool can_read_member(std::string_view member_name) const;
+};
+using SharedCaller = std::shared_ptr<const Caller>;
+
+// The parties of the current configuration, by key. Thread-safe.
+class CallerRegistry {
+ public:
+  explicit CallerRegistry(const CallerLimits& limits) : limits_(limits) {}
+
+  void apply_configuration(const Configuration& configuration);
+  // Throws Error(permission_denied) if no party has `key`.
+  SharedCaller get_caller(const std::optional<PublicKey>& key) const;
+
+ private:
+  void add_caller(Caller caller);
+
+  const CallerLimits limits_;
+  mutable std::mutex mutex_;
+  uint64_t configuration_number_ = 0;
+  std::map<PublicKey, SharedCaller> callers_;
+  std::map<std::pair<CallerRole, std::string>, std::shared_ptr<CallerUsage>> usages_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,164 @@
+#include "server/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "crypto/key_file.h"
+#include "model/checked_trace_sink.h"
+#include "server/certificate_source.h"
+#include "server/monitor.h"
+#include "server/process.h"
+#include "server/services.h"
+
+namespace lemark {
+namespace {
+
+using SteadyClock = std::chrono::steady_clock;
+
+constexpr auto sample_interval = std::chrono::milliseconds(50);
+constexpr auto certificate_check_interval = std::chrono::seconds(1);
+constexpr auto shutdown_timeout = std::chrono::seconds(2);
+constexpr auto shutdown_poll_interval = std::chrono::milliseconds(2);
+// A draining replica that leads again this soon was probably chosen by another draining replica.
+constexpr auto repeated_handover_interval = std::chrono::seconds(5);
+
+class Daemon {
+ public:
+  Daemon(const ServerConfig& config, const SigningKey& key)
+      : config_(config),
+        certificate_(config, key),
+        trace_recorder_({config.trace_directory, config.replica.id, config.check_steps}, key),
+        callers_(config.limits),
+        host_(config, key, trace_recorder_, callers_, metrics_),
+        workers_("worker", config.worker_thread_count),
+        monitor_(context_),
+        rpc_server_(context_, certificate_.get_identity()) {}
+
+  void start_serving() {
+    host_.start_replica();
+    add_all_services(rpc_server_);
+    rpc_server_.start_server();
+    spdlog::info("lemarkd {} serves clients on {} and peers on {}", LEMARK_VERSION,
+                 config_.client_listen_address, config_.transport.listen_address);
+  }
+
+  void serve_until_signal() {
+    do {
+      monitor_.request_sample();
+      rpc_server_.set_ready(monitor_.get_unready_reason().empty());
+      if (context_.is_draining && monitor_.get_status().role == "leader") start_handover();
+      refresh_certificate();
+    } while (!wait_for_stop_signal(sample_interval));
+  }
+
+  void shut_down() {
+    spdlog::info("draining before the stop");
+    context_.is_draining = true;
+    rpc_server_.set_ready(false);
+    start_handover();
+    const auto deadline = SteadyClock::now() + shutdown_timeout;
+    while ((is_handing_over_ || context_.active_request_count > 0) && SteadyClock::now() < deadline) {
+      std::this_thread::sleep_for(shutdown_poll_interval);
+    }
+    host_.stop_replica();
+    trace_recorder_.sync_events();
+    spdlog::info("stopped");
+  }
+
+ private:
+  void start_handover() {
+    if (is_handing_over_.exchange(true)) return;
+    const auto now = SteadyClock::now();
+    const bool is_repeated = now < std::exchange(last_handover_time_, now) + repeated_handover_interval;
+    host_.post_request([this, target = is_repeated ? draw_connected_voter() : no_replica](Replica& replica) {
+      replica.transfer_leadership(target, [this](const Result<ReplicaId>& result) {
+        if (const auto* error = std::get_if<Error>(&result)) spdlog::info("no handover: {}", error->what());
+        is_handing_over_ = false;
+      });
+    });
+  }
+
+  ReplicaId draw_connected_voter() const {
+    const ReplicaSet voters =
+        host_.get_configuration()->get_voters() & host_.get_transport().get_connected_peers();
+    if (voters == 0) return no_replica;
+    for (std::random_device random_device;;) {
+      const auto replica = static_cast<ReplicaId>(random_device() % max_replica_count);
+      if (contains_replica(voters, replica)) return replica;
+    }
+  }
+
+  void refresh_certificate() {
+    if (SteadyClock::now() < next_certificate_check_time_) return;
+    next_certificate_check_time_ = SteadyClock::now() + certificate_check_interval;
+    if (certificate_.refresh_identity()) {
+      rpc_server_.replace_identity(certificate_.get_identity());
+      spdlog::info("loaded a new TLS certificate");
+    }
+    metrics_.set_gauge("tls_certificate_expiry_time_seconds",
+                       "Unix time at which the client-facing certificate expires.",
+                       static_cast<double>(certificate_.get_expiry_time().time_since_epoch().count()));
+  }
+
+  const ServerConfig& config_;
+  CertificateSource certificate_;
+  TraceRecorder trace_recorder_;
+  Metrics metrics_;
+  CallerRegistry callers_;
+  ReplicaHost host_;
+  WorkerPool workers_;
+  ServiceContext context_{config_, host_, callers_, metrics_, workers_};
+  Monitor monitor_;
+  RpcServer rpc_server_;
+
+  std::atomic<bool> is_handing_over_ = false;
+  SteadyClock::time_point last_handover_time_;
+  SteadyClock::time_point next_certificate_check_time_;
+};
+
+void lock_directories(const ServerConfig& config) {
+  lock_directory(config.replica.signer_directory);
+  for (const auto& directory : {config.replica.data_directory, config.trace_directory}) {
+    get_posix_file_system().create_directories(directory);
+    lock_directory(directory);
+  }
+}
+
+}  // namespace
+
+SigningKey load_replica_key(const ServerConfig& config) {
+  if (!std::filesystem::exists(config.get_key_path())) {
+    throw_error(ErrorCode::not_found,
+                "signer_directory: {} does not exist; `lemark keygen replica` creates it",
+                config.get_key_path().string());
+  }
+  SigningKey key = load_signing_key(config.get_key_path());
+  const ReplicaRecord* record = config.replica.genesis.find_replica(config.replica.id);
+  if (record != nullptr && record->public_key != key.get_public_key()) {
+    throw_error(ErrorCode::invalid_argument, "signer_directory: {} is not the key of r{} in {}",
+                config.get_key_path().string(), config.replica.id, config.genesis_path.string());
+  }
+  return key;
+}
+
+void run_daemon(const ServerConfig& config) {
+  block_signals();
+  configure_logging(config);
+  raise_file_limit();
+  run_or_exit([&] {
+    const SigningKey key = load_replica_key(config);
+    lock_directories(config);
+    Daemon daemon(config, key);
+    // Threads use the daemon from here on, so the process must end without unwinding.
+    run_or_exit([&] {
+      daemon.start_serving();
+      daemon.serve_until_signal();
+      daemon.shut_down();
+    });
+    exit_process(0);
+  });
+  exit_process(1);
+}
+
+}  // namespace lemark

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "common/error.h"
+#include "common/types.h"
+
+namespace lemark {
+
+// The Prometheus metrics of one replica process. docs/operations.md lists them. Thread-safe.
+class Metrics {
+ public:
+  Metrics();
+
+  // Counts in lemark_events_total{event=`name`}.
+  void count_event(std::string_view name);
+  void count_request_error(ErrorCode code);
+  void record_receipts(size_t transfer_count, Duration latency);
+  void record_call(Duration latency);
+  void record_job(std::string_view lane_name, Duration duration);
+  // Both name the metric lemark_`name`. A `total` never decreases.
+  void set_gauge(std::string_view name, std::string_view help, double value,
+                 const prometheus::Labels& labels = {});
+  void set_counter(std::string_view name, std::string_view help, double total);
+
+  uint64_t get_receipted_transfer_count() const {
+    return static_cast<uint64_t>(receipted_transfers_.Value());
+  }
+  std::vector<prometheus::ClientMetric::Bucket> get_submit_latency() const;
+  std::string format_text() const;
+
+ private:
+  prometheus::Registry registry_;
+  prometheus::Family<prometheus::Counter>& events_;
+  prometheus::Family<prometheus::Counter>& request_errors_;
+  prometheus::Family<prometheus::Histogram>& job_durations_;
+  prometheus::Counter& receipted_transfers_;
+  prometheus::Histogram& submit_latency_;
+  prometheus::Histogram& call_latency_;
+
+  // A lookup by labels allocates, which is too slow for the replica thread and the lanes.
+  std::mutex mutex_;
+  std::map<std::string, prometheus::Counter*, std::less<>> counters_by_event_;
+  std::map<std::string, prometheus::Histogram*, std::less<>> histograms_by_lane_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,99 @@
+#include "server/process.h"
+
+#include <fcntl.h>
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+class JsonMessageFormatter : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& record, const std::tm& /*time*/,
+              spdlog::memory_buf_t& output) override {
+    const nlohmann::json message = std::string(record.payload.data(), record.payload.size());
+    output.append(message.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<JsonMessageFormatter>();
+  }
+};
+
+sigset_t get_stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+}  // namespace
+
+void configure_logging(const ServerConfig& config) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<JsonMessageFormatter>('*').set_pattern(
+      config.use_json_log
+          ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l","replica":"%n","thread":%t,"message":%*})"
+          : "%Y-%m-%dT%T.%fZ %n %l: %v");
+  const auto logger = spdlog::stderr_logger_mt(format_replica_name(config.replica.id));
+  logger->set_formatter(std::move(formatter));
+  logger->set_level(spdlog::level::from_str(config.log_level));
+  spdlog::set_default_logger(logger);
+}
+
+void exit_process(int exit_status) {
+  spdlog::default_logger()->flush();
+  _exit(exit_status);
+}
+
+void run_or_exit(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const std::exception& error) {
+    spdlog::critical("stopping: {}", error.what());
+    exit_process(1);
+  }
+}
+
+void lock_directory(const std::filesystem::path& directory) {
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor >= 0 && flock(descriptor, LOCK_EX | LOCK_NB) == 0) return;
+  if (errno == EWOULDBLOCK) {
+    throw_error(ErrorCode::unavailable, "another process is using {}", directory.string());
+  }
+  throw_error(ErrorCode::io_failure, "cannot lock {}: {}", directory.string(),
+              std::generic_category().message(errno));
+}
+
+void raise_file_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void block_signals() {
+  sigset_t signals = get_stop_signals();
+  sigaddset(&signals, SIGPIPE);
+  // Operators send SIGHUP to reload certificates, which lemarkd does without it.
+  sigaddset(&signals, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+bool wait_for_stop_signal(Duration timeout) {
+  const sigset_t signals = get_stop_signals();
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
+  const timespec interval{seconds.count(), std::chrono::nanoseconds(timeout - seconds).count()};
+  return sigtimedwait(&signals, nullptr, &interval) > 0;
+}
+
+}  // namespace lemark

@@ -1,0 +1,30 @@
+#pragma once
+
+// Process-wide concerns of lemarkd.
+
+#include <filesystem>
+#include <functional>
+
+#include "server/server_config.h"
+
+namespace lemark {
+
+// Logs to standard error. In JSON, each line has `time`, `level`, `replica`, `thread` and `message`.
+void configure_logging(const ServerConfig& config);
+
+// Flushes the log and ends the process without unwinding, which to the disks equals a kill.
+[[noreturn]] void exit_process(int exit_status);
+// Runs `function`. An exception, such as a failed sync, is logged and ends the process with status 1.
+void run_or_exit(const std::function<void()>& function);
+
+// Locks `directory` until the process ends. Throws Error(unavailable) if another process has locked it.
+void lock_directory(const std::filesystem::path& directory);
+// Raises the soft limit on open files to the hard limit.
+void raise_file_limit();
+
+// Call before any thread starts. It leaves SIGTERM and SIGINT to wait_for_stop_signal.
+void block_signals();
+// Returns false after `timeout` without a signal.
+bool wait_for_stop_signal(Duration timeout);
+
+}  // namespace lemark

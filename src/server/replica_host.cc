@@ -1,0 +1,113 @@
+#include "server/replica_host.h"
+
+#include "common/named_thread.h"
+#include "server/process.h"
+
+namespace lemark {
+namespace {
+
+// In the order of Lane.
+constexpr std::array<std::string_view, 7> lane_names = {"log",      "signer",      "pool",   "history",
+                                                        "snapshot", "maintenance", "archive"};
+// History jobs mostly wait for a disk or an archive.
+constexpr size_t history_thread_count = 16;
+
+size_t get_thread_count(Lane lane, const ServerConfig& config) {
+  if (lane == Lane::pool) return config.worker_thread_count;
+  return lane == Lane::history ? history_thread_count : 1;
+}
+
+}  // namespace
+
+ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, TraceSink& trace_sink,
+                         CallerRegistry& callers, Metrics& metrics)
+    : config_(config),
+      trace_sink_(trace_sink),
+      callers_(callers),
+      metrics_(metrics),
+      configuration_(std::make_shared<Configuration>(config.replica.genesis)),
+      transport_(config.transport, config.replica.id, key, create_transport_handlers()) {
+  for (const std::string_view name : lane_names) {
+    lanes_.emplace_back(name, get_thread_count(static_cast<Lane>(lanes_.size()), config));
+  }
+}
+
+TransportHandlers ReplicaHost::create_transport_handlers() {
+  const auto handle_message = [this](ReplicaId sender, Channel channel, SharedBytes message,
+                                     std::shared_ptr<void> credit) {
+    auto task = [this, sender, message = std::move(message), credit = std::move(credit)] {
+      replica_->handle_message(sender, message);
+    };
+    if (channel == Channel::control) return loop_.post_urgent_task(std::move(task));
+    loop_.post_task(std::move(task));
+  };
+  const auto handle_disconnect = [this](ReplicaId peer) {
+    loop_.post_urgent_task([this, peer] { replica_->handle_disconnect(peer); });
+  };
+  return {handle_message, handle_disconnect};
+}
+
+void ReplicaHost::start_replica() {
+  replica_ = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
+  replica_thread_ = start_named_thread("replica", [this] { run_or_exit([this] { loop_.run_loop(); }); });
+}
+
+void ReplicaHost::stop_replica() {
+  loop_.stop_loop();
+  replica_thread_.join();
+}
+
+void ReplicaHost::post_request(Request request) {
+  loop_.post_task([this, request = std::move(request)] { request(*replica_); });
+}
+
+std::shared_ptr<const Configuration> ReplicaHost::get_configuration() const {
+  const std::scoped_lock lock(configuration_mutex_);
+  return configuration_;
+}
+
+void ReplicaHost::submit_job(Lane lane, Job job) {
+  const auto lane_index = static_cast<size_t>(lane);
+  lanes_.at(lane_index).submit_task([this, lane_index, job = std::move(job)] {
+    const Duration start_time = get_monotonic_time();
+    run_or_exit([&] {
+      if (Completion completion = job()) loop_.post_task(std::move(completion));
+    });
+    metrics_.record_job(lane_names[lane_index], get_monotonic_time() - start_time);
+  });
+}
+
+void ReplicaHost::schedule_callback(Duration delay, Completion callback) {
+  loop_.schedule_task(delay, std::move(callback));
+}
+
+void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+  transport_.send_message(peer, channel, std::move(head), std::move(tail));
+}
+
+void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
+  transport_.apply_configuration(configuration);
+  callers_.apply_configuration(*configuration);
+  const std::scoped_lock lock(configuration_mutex_);
+  configuration_ = std::move(configuration);
+}
+
+Duration ReplicaHost::get_monotonic_time() {
+  return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+Timestamp ReplicaHost::get_wall_time() {
+  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+uint64_t ReplicaHost::draw_random_number() {
+  uint64_t number = 0;
+  fill_random_bytes({reinterpret_cast<uint8_t*>(&number), sizeof number});
+  return number;
+}
+
+void ReplicaHost::set_gauge(std::string_view name, std::string_view help, double value) {
+  metrics_.set_gauge(name, help, value);
+}
+
+}  // namespace lemark

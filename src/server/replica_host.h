@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+
+#include "replica/replica.h"
+#include "server/callers.h"
+#include "server/metrics.h"
+#include "server/task_loop.h"
+
+namespace lemark {
+
+// Runs a Replica on real threads, sockets and clocks. The arguments must outlive it. It is never
+// destroyed once started, because lemarkd ends through exit_process.
+class ReplicaHost : private Environment {
+ public:
+  using Request = std::function<void(Replica&)>;
+
+  // Listens for peers.
+  ReplicaHost(const ServerConfig& config, const SigningKey& key, TraceSink& trace_sink,
+              CallerRegistry& callers, Metrics& metrics);
+
+  // Replays the log on the calling thread, and then starts the replica thread.
+  void start_replica();
+  // The replica takes no step after this returns.
+  void stop_replica();
+
+  // Runs `request` on the replica thread. This and the getters are thread-safe.
+  void post_request(Request request);
+  std::shared_ptr<const Configuration> get_configuration() const;
+  const PeerTransport& get_transport() const { return transport_; }
+
+ private:
+  void submit_job(Lane lane, Job job) override;
+  void schedule_callback(Duration delay, Completion callback) override;
+  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
+  void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
+  Duration get_monotonic_time() override;
+  Timestamp get_wall_time() override;
+  uint64_t draw_random_number() override;
+  FileSystem& get_file_system() override { return get_posix_file_system(); }
+  TraceSink& get_trace_sink() override { return trace_sink_; }
+  void increment_counter(std::string_view name) override { metrics_.count_event(name); }
+  void set_gauge(std::string_view name, std::string_view help, double value) override;
+
+  TransportHandlers create_transport_handlers();
+
+  const ServerConfig& config_;
+  TraceSink& trace_sink_;
+  CallerRegistry& callers_;
+  Metrics& metrics_;
+  mutable std::mutex configuration_mutex_;
+  std::shared_ptr<const Configuration> configuration_;
+  TaskLoop loop_;
+  std::deque<WorkerPool> lanes_;
+  PeerTransport transport_;
+  std::unique_ptr<Replica> replica_;
+  std::jthread replica_thread_;
+};
+
+}  // namespace lemark

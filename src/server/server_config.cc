@@ -1,0 +1,155 @@
+#include "server/server_config.h"
+
+#include <thread>
+
+#include "common/text.h"
+#include "common/toml_reader.h"
+#include "transport/socket_address.h"
+#include "wire/frame.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint64_t max_duration_ms = 3'600'000;
+constexpr uint64_t max_size = uint64_t{1} << 50;
+constexpr uint64_t max_thread_count = 256;
+
+// Each of these keeps the default in `value` if the file lacks `key`.
+void read_integer(TomlReader& file, std::string_view key, uint64_t min_value, uint64_t max_value,
+                  uint64_t& value) {
+  value = file.get_integer(key, min_value, max_value, value);
+}
+
+void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_value, Duration& value) {
+  if (file.has_key(key)) value = std::chrono::milliseconds(file.get_integer(key, min_value, max_duration_ms));
+}
+
+void read_address(TomlReader& file, std::string_view key, std::string& value) {
+  if (!file.has_key(key)) return;
+  file.parse_string(key, parse_socket_address);
+  value = file.get_string(key);
+}
+
+std::filesystem::path read_path(TomlReader& file, std::string_view key, const std::filesystem::path& base) {
+  const std::string text = file.get_string(key);
+  if (text.empty()) file.throw_key_error(key, "the path is empty");
+  return std::filesystem::weakly_canonical(base / text);
+}
+
+std::string read_choice(TomlReader& file, std::string_view key,
+                        const std::vector<std::string_view>& choices) {
+  std::string value = file.get_string(key, choices.front());
+  if (std::ranges::find(choices, value) == choices.end()) {
+    file.throw_key_error(key,
+                         fmt::format("{} is not one of {}", quote_text(value), fmt::join(choices, ", ")));
+  }
+  return value;
+}
+
+bool is_inside(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  return (path / "").string().starts_with((directory / "").string());
+}
+
+void read_paths(TomlReader& file, const std::filesystem::path& base, ServerConfig& config) {
+  config.genesis_path = read_path(file, "genesis", base);
+  config.replica.genesis =
+      file.parse_string("genesis", [&](auto&) { return load_genesis(config.genesis_path); });
+  config.replica.data_directory = read_path(file, "data_directory", base);
+  config.replica.signer_directory = read_path(file, "signer_directory", base);
+  config.trace_directory = read_path(file, "trace_directory", base);
+  if (is_inside(config.replica.signer_directory, config.replica.data_directory)) {
+    file.throw_key_error("signer_directory",
+                         "must be outside data_directory, which may be restored from a copy");
+  }
+  if (is_inside(config.trace_directory, config.replica.data_directory) ||
+      config.trace_directory == config.replica.signer_directory) {
+    file.throw_key_error("trace_directory",
+                         "must be outside data_directory and differ from signer_directory");
+  }
+  if (file.has_key("tls_certificate") || file.has_key("tls_key")) {
+    config.tls_certificate_path = base / file.get_string("tls_certificate");
+    config.tls_key_path = base / file.get_string("tls_key");
+  }
+}
+
+void read_addresses(TomlReader& file, ServerConfig& config) {
+  if (const ReplicaRecord* record = config.replica.genesis.find_replica(config.replica.id)) {
+    config.transport.listen_address = record->peer_address;
+    config.client_listen_address = record->client_address;
+  }
+  for (auto [key, address] : {std::pair("peer_listen_address", &config.transport.listen_address),
+                              std::pair("client_listen_address", &config.client_listen_address)}) {
+    read_address(file, key, *address);
+    if (address->empty()) {
+      file.throw_key_error(key, fmt::format("is required, because genesis has no r{}", config.replica.id));
+    }
+  }
+  read_address(file, "monitoring_listen_address", config.monitoring_listen_address);
+  read_address(file, "validator_address", config.validator_address);
+
+  TomlReader overrides = file.get_table("peer_addresses");
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    const std::string name = format_replica_name(peer);
+    if (overrides.has_key(name)) read_address(overrides, name, config.transport.peer_addresses[peer]);
+  }
+  overrides.reject_unknown_keys();
+}
+
+void read_replica_options(TomlReader& file, ReplicaOptions& options) {
+  read_milliseconds(file, "heartbeat_interval_ms", 1, options.heartbeat_interval);
+  read_milliseconds(file, "election_timeout_ms", 1, options.election_timeout);
+  if (options.election_timeout < 3 * options.heartbeat_interval) {
+    file.throw_key_error("election_timeout_ms", "must be at least 3 times heartbeat_interval_ms");
+  }
+  read_milliseconds(file, "checkpoint_interval_ms", 0, options.checkpoint_interval);
+  read_milliseconds(file, "read_timeout_ms", 1, options.read_timeout);
+  read_integer(file, "segment_bytes", 4096, uint64_t{1} << 30, options.log.segment_bytes);
+  read_integer(file, "frame_target_bytes", 1, max_frame_batch_bytes - max_batch_bytes,
+               options.frame_target_bytes);
+  read_integer(file, "frame_cache_bytes", 0, max_size, options.frame_cache_bytes);
+  read_integer(file, "max_uncommitted_entry_count", 1, max_size, options.max_uncommitted_entry_count);
+  read_integer(file, "max_member_queue_bytes", max_batch_bytes, max_size, options.max_member_queue_bytes);
+  read_integer(file, "min_available_disk_bytes", 0, INT64_MAX, options.min_available_disk_bytes);
+  options.relay_within_site = file.get_boolean("relay_within_site", options.relay_within_site);
+}
+
+void read_limits(TomlReader& file, CallerLimits& limits) {
+  read_integer(file, "max_member_submit_bytes", 1, max_size, limits.max_submit_bytes);
+  read_integer(file, "max_member_stream_count", 1, max_size, limits.max_stream_count);
+  read_integer(file, "max_party_active_call_count", 1, max_size, limits.max_active_call_count);
+  read_integer(file, "max_party_calls_per_second", 1, 1'000'000'000, limits.max_calls_per_second);
+  read_integer(file, "max_auditor_calls_per_second", 1, 1'000'000'000, limits.max_auditor_calls_per_second);
+}
+
+void read_process_options(TomlReader& file, ServerConfig& config) {
+  const uint64_t core_count = std::thread::hardware_concurrency();
+  config.rpc_thread_count =
+      file.get_integer("rpc_thread_count", 1, max_thread_count, std::clamp<uint64_t>(core_count / 2, 1, 4));
+  config.worker_thread_count =
+      file.get_integer("worker_thread_count", 1, max_thread_count, std::clamp<uint64_t>(core_count, 2, 8));
+  read_integer(file, "transport_thread_count", 1, max_thread_count, config.transport.thread_count);
+  read_milliseconds(file, "peer_timeout_ms", 80, config.transport.peer_timeout);
+  config.check_steps = file.get_boolean("check_steps", config.check_steps);
+  config.log_level = read_choice(file, "log_level", {"info", "debug", "warning", "error"});
+  config.use_json_log = read_choice(file, "log_format", {"json", "text"}) == "json";
+}
+
+}  // namespace
+
+ServerConfig load_server_config(const std::filesystem::path& path) {
+  return parse_server_config(TomlReader::load_file(path), std::filesystem::absolute(path).parent_path());
+}
+
+ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& base_directory) {
+  ServerConfig config;
+  config.replica.id = file.parse_string("replica", parse_replica_name);
+  read_paths(file, base_directory, config);
+  read_addresses(file, config);
+  read_replica_options(file, config.replica);
+  read_limits(file, config.limits);
+  read_process_options(file, config);
+  file.reject_unknown_keys();
+  return config;
+}
+
+}  // namespace lemark

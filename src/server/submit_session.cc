@@ -1,0 +1,240 @@
+#include "server/submit_session.h"
+
+#include "common/text.h"
+#include "rpc/conversions.h"
+#include "rpc/credentials.h"
+
+namespace lemark {
+namespace {
+
+// Charged per request on top of its size, so that the number of small requests is bounded too.
+constexpr size_t request_overhead_bytes = 2048;
+// One Ed25519 verification takes as long as parsing and hashing about this many bytes.
+constexpr uint64_t signature_cost_bytes = 40'000;
+// A refused request counts against its member's call rate: once, and once more per this many bytes.
+constexpr size_t refused_bytes_per_call = 16'384;
+
+// The client's fault, as opposed to a change of leader or an overload.
+bool is_invalid_request(ErrorCode code) {
+  return code == ErrorCode::invalid_argument || code == ErrorCode::bad_signature ||
+         code == ErrorCode::permission_denied;
+}
+
+SharedBatch parse_own_batch(std::string_view origin, const Caller& caller, const SharedBytes& encoded) {
+  SharedBatch batch = parse_batch(encoded);
+  if (batch->member != caller.name || batch->public_key != caller.public_key) {
+    throw_error(ErrorCode::permission_denied, "member {} may not submit a batch of member {} with key {}",
+                quote_text(caller.name), quote_text(batch->member), to_hex(batch->public_key));
+  }
+  verify_batch_signature(origin, *batch);
+  return batch;
+}
+
+}  // namespace
+
+void SubmitSession::accept_stream(ServiceContext& context, v1::Ledger::AsyncService& service,
+                                  grpc::ServerCompletionQueue& queue) {
+  const auto session = std::make_shared<SubmitSession>(context, queue);
+  service.RequestSubmit(&session->server_context_, &session->stream_, &queue, &queue,
+                        create_completion_tag([session, &context, &service, &queue](bool is_ok) {
+                          accept_stream(context, service, queue);
+                          if (is_ok) session->start_session();
+                        }));
+}
+
+SubmitSession::~SubmitSession() {
+  if (usage_) --usage_->stream_count;
+}
+
+void* SubmitSession::create_tag(void (SubmitSession::*method)(bool)) {
+  return create_completion_tag([self = shared_from_this(), method](bool is_ok) { (*self.*method)(is_ok); });
+}
+
+void SubmitSession::start_session() {
+  try {
+    caller_key_ = get_caller_key(server_context_);
+    const SharedCaller caller = context_.callers.get_caller(caller_key_);
+    caller->require_role(CallerRole::member);
+    usage_ = caller->usage;
+    const size_t max_stream_count = context_.config.limits.max_stream_count;
+    if (++usage_->stream_count > max_stream_count) {
+      throw_error(ErrorCode::overloaded, "{} has {} Submit streams, its limit", caller->name,
+                  max_stream_count);
+    }
+  } catch (const Error& error) {
+    context_.metrics.count_request_error(error.get_code());
+    stream_.Finish(to_grpc_status(error), create_completion_tag([self = shared_from_this()](bool) {}));
+    return;
+  }
+  // A new stream counts as a call, or reopening the stream would avoid the delay after a refusal.
+  read_delay_ = usage_->rate_limiter.reserve_events(1, std::chrono::steady_clock::now());
+  advance_stream();
+}
+
+void SubmitSession::advance_stream() {
+  std::unique_lock lock(mutex_);
+  if (is_reading_ || has_finished_) return;
+  if (has_input_ended_) {
+    if (ticket_count_ > 0) return;
+    has_finished_ = true;
+    lock.unlock();
+    return stream_.Finish(grpc::Status::OK, create_completion_tag([self = shared_from_this()](bool) {}));
+  }
+  // An idle stream always reads, so a stream waits only for its own responses, never for another stream.
+  if (ticket_count_ > 0 && usage_->submit_bytes >= context_.config.limits.max_submit_bytes) return;
+  is_reading_ = true;
+  const Duration delay = std::exchange(read_delay_, {});
+  lock.unlock();
+  if (delay == Duration::zero()) return stream_.Read(&request_, create_tag(&SubmitSession::handle_read));
+  schedule_on_queue(queue_, delay, [self = shared_from_this()] {
+    self->stream_.Read(&self->request_, self->create_tag(&SubmitSession::handle_read));
+  });
+}
+
+void SubmitSession::handle_read(bool is_ok) {
+  if (is_ok) {
+    const Ticket ticket{request_.request_id(), request_.batch().size() + request_overhead_bytes,
+                        std::chrono::steady_clock::now()};
+    usage_->submit_bytes += ticket.charged_bytes;
+    ++context_.active_request_count;
+    {
+      const std::scoped_lock lock(mutex_);
+      ++ticket_count_;
+    }
+    try {
+      admit_request(ticket, SharedBytes(std::move(*request_.mutable_batch())));
+    } catch (const Error& error) {
+      refuse_request(ticket, error);
+    }
+  }
+  {
+    const std::scoped_lock lock(mutex_);
+    is_reading_ = false;
+    has_input_ended_ = !is_ok;
+  }
+  advance_stream();
+}
+
+void SubmitSession::admit_request(const Ticket& ticket, SharedBytes encoded) {
+  // Governance may have rotated the key or suspended the member since the stream opened.
+  SharedCaller caller = context_.callers.get_caller(caller_key_);
+  caller->require_active_member();
+  if (encoded.empty()) return answer_probe(ticket);
+  Verification* verification = nullptr;
+  {
+    const std::scoped_lock lock(mutex_);
+    verification = &verifications_.emplace_back(Verification{ticket});
+  }
+  const uint64_t cost = signature_cost_bytes + encoded.size();
+  context_.workers.submit_fair_task(
+      usage_->worker_share, cost,
+      [self = shared_from_this(), verification, caller = std::move(caller), encoded = std::move(encoded)] {
+        self->verify_batch(*verification, *caller, encoded);
+      });
+}
+
+void SubmitSession::answer_probe(const Ticket& ticket) {
+  context_.host.post_request([self = shared_from_this(), ticket](Replica& replica) {
+    const ReplicaStatus status = replica.get_status();
+    SubmitUpdate update{.leader_hint = status.leader, .is_final = true};
+    if (status.role != "leader") {
+      update.error = Error(ErrorCode::not_leader, fmt::format("r{} is not the leader", status.id));
+    }
+    self->queue_response(ticket, std::move(update));
+  });
+}
+
+void SubmitSession::verify_batch(Verification& verification, const Caller& caller,
+                                 const SharedBytes& encoded) {
+  SharedBatch batch;
+  try {
+    batch = parse_own_batch(context_.config.replica.genesis.origin, caller, encoded);
+  } catch (const Error& error) {
+    refuse_request(verification.ticket, error);
+  }
+  const std::scoped_lock lock(mutex_);
+  verification.batch = std::move(batch);
+  verification.is_done = true;
+  submit_verified_batches();
+}
+
+// Requires the lock, which keeps the batches in order.
+void SubmitSession::submit_verified_batches() {
+  for (; !verifications_.empty() && verifications_.front().is_done; verifications_.pop_front()) {
+    Verification& next = verifications_.front();
+    if (!next.batch) continue;
+    SubmitCallback callback = [self = shared_from_this(), ticket = next.ticket](SubmitUpdate update) {
+      self->queue_response(ticket, std::move(update));
+    };
+    context_.host.post_request(
+        [batch = std::move(next.batch), callback = std::move(callback)](Replica& replica) mutable {
+          replica.submit_batch(std::move(batch), std::move(callback));
+        });
+  }
+}
+
+void SubmitSession::refuse_request(const Ticket& ticket, const Error& error) {
+  if (is_invalid_request(error.get_code())) {
+    const Duration delay = usage_->rate_limiter.reserve_events(
+        1 + ticket.charged_bytes / refused_bytes_per_call, std::chrono::steady_clock::now());
+    const std::scoped_lock lock(mutex_);
+    read_delay_ = delay;
+  }
+  queue_response(ticket, {.error = error, .is_final = true});
+}
+
+void SubmitSession::queue_response(const Ticket& ticket, SubmitUpdate update) {
+  {
+    const std::scoped_lock lock(mutex_);
+    responses_.push_back({ticket, std::move(update)});
+    if (std::exchange(is_writing_, true)) return;
+  }
+  context_.workers.submit_task([self = shared_from_this()] { self->write_next_response(); });
+}
+
+void SubmitSession::write_next_response() {
+  std::unique_lock lock(mutex_);
+  const Response response = std::move(responses_.front());
+  responses_.pop_front();
+  grpc::WriteOptions options;
+  // gRPC never completes a buffered write that also carries the initial metadata.
+  if (std::exchange(has_sent_metadata_, true) && !responses_.empty()) options.set_buffer_hint();
+  lock.unlock();
+
+  record_response(response);
+  auto handle_completion = [self = shared_from_this(), ticket = response.ticket,
+                            is_final = response.update.is_final](bool is_ok) {
+    self->handle_write(ticket, is_final, is_ok);
+  };
+  if (has_write_failed_) return context_.workers.submit_task([=] { handle_completion(false); });
+  v1::SubmitResponse message = to_proto(response.update);
+  message.set_request_id(response.ticket.request_id);
+  stream_.Write(message, options, create_completion_tag(std::move(handle_completion)));
+}
+
+void SubmitSession::handle_write(const Ticket& ticket, bool is_final, bool is_ok) {
+  has_write_failed_ = !is_ok;
+  bool has_next_response = false;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (is_final) --ticket_count_;
+    has_next_response = is_writing_ = !responses_.empty();
+  }
+  if (has_next_response) write_next_response();
+  if (!is_final) return;
+  usage_->submit_bytes -= ticket.charged_bytes;
+  --context_.active_request_count;
+  advance_stream();
+}
+
+void SubmitSession::record_response(const Response& response) {
+  if (response.update.error) context_.metrics.count_request_error(response.update.error->get_code());
+  size_t receipt_count = 0;
+  for (const ReceiptRun& run : response.update.receipts) receipt_count += run.receipts.leaves.size();
+  if (receipt_count == 0) return;
+  context_.metrics.record_receipts(
+      receipt_count,
+      std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - response.ticket.arrival_time));
+}
+
+}  // namespace lemark

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+
+#include "lemark/v1/ledger.grpc.pb.h"
+#include "server/service_context.h"
+
+namespace lemark {
+
+// One Submit stream. An RPC thread reads batches, workers verify them in parallel, the replica gets
+// them in the order of arrival, and workers write the responses.
+class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
+ public:
+  // Accepts one stream on `queue`, and then the next.
+  static void accept_stream(ServiceContext& context, v1::Ledger::AsyncService& service,
+                            grpc::ServerCompletionQueue& queue);
+
+  SubmitSession(ServiceContext& context, grpc::CompletionQueue& queue) : context_(context), queue_(queue) {}
+  ~SubmitSession();
+
+ private:
+  // A request from its arrival until its final response is written.
+  struct Ticket {
+    uint64_t request_id = 0;
+    size_t charged_bytes = 0;
+    std::chrono::steady_clock::time_point arrival_time;
+  };
+  struct Verification {
+    Ticket ticket;
+    bool is_done = false;
+    SharedBatch batch;  // Null if the batch was refused.
+  };
+  struct Response {
+    Ticket ticket;
+    SubmitUpdate update;
+  };
+
+  void start_session();
+  void handle_read(bool is_ok);
+  void admit_request(const Ticket& ticket, SharedBytes encoded);
+  void answer_probe(const Ticket& ticket);
+  void verify_batch(Verification& verification, const Caller& caller, const SharedBytes& encoded);
+  void submit_verified_batches();
+  void refuse_request(const Ticket& ticket, const Error& error);
+  void queue_response(const Ticket& ticket, SubmitUpdate update);
+  void write_next_response();
+  void handle_write(const Ticket& ticket, bool is_final, bool is_ok);
+  void record_response(const Response& response);
+  // Starts the next read, or ends the stream, if either is due.
+  void advance_stream();
+  void* create_tag(void (SubmitSession::*method)(bool));
+
+  ServiceContext& context_;
+  grpc::CompletionQueue& queue_;
+  grpc::ServerContext server_context_;
+  grpc::ServerAsyncReaderWriter<v1::SubmitResponse, v1::SubmitRequest> stream_{&server_context_};
+  std::optional<PublicKey> caller_key_;
+  std::shared_ptr<CallerUsage> usage_;
+  v1::SubmitRequest request_;
+
+  std::mutex mutex_;
+  std::deque<Verification> verifications_;
+  std::deque<Response> responses_;
+  size_t ticket_count_ = 0;
+  Duration read_delay_{};
+  bool is_reading_ = false;
+  bool is_writing_ = false;
+  bool has_sent_metadata_ = false;
+  bool has_input_ended_ = false;
+  bool has_finished_ = false;
+  std::atomic<bool> has_write_failed_ = false;
+};
+
+}  // namespace lemark

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+namespace lemark {
+
+// Threads that run tasks. With one thread, tasks without a share run in order. Thread-safe.
+class WorkerPool {
+ public:
+  using Task = std::function<void()>;
+  // One caller's position in the start-time fair queue. Use it with one pool only.
+  class FairShare {
+    friend class WorkerPool;
+    uint64_t finish_time_ = 0;
+  };
+
+  WorkerPool(std::string_view name, size_t thread_count);
+  // Waits for the running tasks, and drops the rest.
+  ~WorkerPool();
+
+  void submit_task(Task task);
+  // Backlogged shares get equal totals of `cost`, however many tasks each has queued.
+  void submit_fair_task(FairShare& share, uint64_t cost, Task task);
+
+ private:
+  void run_tasks();
+
+  std::mutex mutex_;
+  std::condition_variable task_condition_;
+  std::multimap<uint64_t, Task> tasks_by_start_time_;
+  uint64_t virtual_time_ = 0;
+  bool is_stopping_ = false;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace lemark

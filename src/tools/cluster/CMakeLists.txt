@@ -1,0 +1,1 @@
+lemark_add_commands(cluster lemark_server lemark_signer lemark_tools_governance)
