@@ -67,11 +67,11 @@ struct Reader::Read {
 };
 
 void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback) {
-  admit_read(std::make_shared<BalanceRead>(std::move(query), StatusOptions{replica}, std::move(callback)));
+  admit_read(std::make_shared<BalanceRead>(BalanceRead{std::move(query), {replica}, std::move(callback)}));
 }
 
 void Reader::read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback) {
-  admit_read(std::make_shared<StatusRead>(std::move(query), options, std::move(callback)));
+  admit_read(std::make_shared<StatusRead>(StatusRead{std::move(query), options, std::move(callback)}));
 }
 
 template <typename ReadType>

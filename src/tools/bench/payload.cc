@@ -114,6 +114,7 @@ std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, 
   const std::string_view creation_time = format_creation_time(transfer.created_at);
   std::string message;
   message.reserve(byte_count_ + max_remittance_line_bytes);
+  // NOLINTBEGIN(bugprone-suspicious-missing-comma)
   // clang-format off
   append_parts(message, {
       R"(<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>)"
@@ -133,6 +134,7 @@ std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, 
       "<Cdtr><Nm>", creditor.name, "</Nm></Cdtr>"
       "<CdtrAcct><Id><IBAN>", creditor.iban, "</IBAN></Id></CdtrAcct><RmtInf>"});
   // clang-format on
+  // NOLINTEND(bugprone-suspicious-missing-comma)
   constexpr std::string_view suffix = "</RmtInf></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";
   append_remittance(message, byte_count_ - suffix.size(), generator);
   message += suffix;

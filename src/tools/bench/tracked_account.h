@@ -11,9 +11,12 @@ namespace lemark {
 
 // The state that a run's receipts imply for one account. Thread-safe.
 struct TrackedAccount {
+  TrackedAccount(std::string name, std::string currency, size_t member_index)
+      : name(std::move(name)), currency(std::move(currency)), member_index(member_index) {}
+
   std::string name;
   std::string currency;
-  size_t member_index = 0;
+  size_t member_index;
   std::atomic<int64_t> balance_minor = 0;
   std::atomic<uint64_t> settled_count = 0;
   std::atomic<uint64_t> highest_sequence = 0;

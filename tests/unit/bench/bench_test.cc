@@ -59,7 +59,7 @@ TEST(HistogramTest, QuantileIsAnUpperBoundWithinOnePercent) {
 }
 
 TEST(TrackedAccountTest, OnlyTimedOutTransfersWidenTheExpectedBalance) {
-  TrackedAccount account{"bank01/a", "EUR"};
+  TrackedAccount account("bank01/a", "EUR", 0);
   account.apply_settlement(100, 1);
   EXPECT_FALSE(account.find_mismatch({.balance_minor = 100, .sequence = 1}));
   EXPECT_TRUE(account.find_mismatch({.balance_minor = 100, .sequence = 3}));
