@@ -38,4 +38,22 @@ class Receipt {
   size_t offset_;
 };
 
+// Expands many receipts to tlog-proof files. It expands a whole range at once, and keeps the last one.
+class ReceiptFormatter {
+ public:
+  // The result is valid until the next call.
+  const std::string& format_receipt(const Receipt& receipt) {
+    const VerifiedRange& range = receipt.get_range();
+    if (!cached_receipt_ || &cached_receipt_->get_range() != &range) {
+      texts_ = format_receipts(*range.configuration, range.receipts);
+      cached_receipt_ = receipt;
+    }
+    return texts_[receipt.get_index() - range.receipts.first_index];
+  }
+
+ private:
+  std::optional<Receipt> cached_receipt_;
+  std::vector<std::string> texts_;
+};
+
 }  // namespace lemark

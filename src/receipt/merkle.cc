@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <optional>
 
 #include "common/error.h"
 #include "common/text.h"
@@ -95,21 +94,22 @@ void check_root(const Digest& computed_root, const Digest& expected_root) {
   }
 }
 
-// Recomputes a root from a range and its proof, and collects the inclusion proof of one leaf on the way.
+// Recomputes a root from a range and its proof, and collects the inclusion proofs of `traced_range`.
 class RangeEvaluator {
  public:
   RangeEvaluator(std::span<const Digest> leaf_hashes, LogIndex first_index, uint64_t tree_size,
-                 const MerkleProof& proof, std::optional<LogIndex> traced_index)
+                 const MerkleProof& proof, LeafRange traced_range)
       : leaf_hashes_(leaf_hashes),
         range_(make_checked_range(ErrorCode::bad_signature, first_index, leaf_hashes.size(), tree_size)),
         proof_(proof),
-        traced_index_(traced_index) {
+        traced_range_(traced_range),
+        inclusion_proofs_(traced_range.get_size()) {
     root_ = evaluate_subtree({0, tree_size});
     check_proof_size(proof.size(), used_hash_count_);
   }
 
   const Digest& get_root() const { return root_; }
-  MerkleProof take_inclusion_proof() { return std::move(inclusion_proof_); }
+  std::vector<MerkleProof> take_inclusion_proofs() { return std::move(inclusion_proofs_); }
 
  private:
   Digest evaluate_subtree(LeafRange subtree) {
@@ -121,8 +121,10 @@ class RangeEvaluator {
     if (subtree.get_size() == 1) return leaf_hashes_[subtree.begin - range_.begin];
     const Digest left = evaluate_subtree(subtree.get_left_child());
     const Digest right = evaluate_subtree(subtree.get_right_child());
-    if (traced_index_ && subtree.contains_index(*traced_index_)) {
-      inclusion_proof_.push_back(subtree.get_left_child().contains_index(*traced_index_) ? right : left);
+    const uint64_t traced_end = std::min(subtree.end, traced_range_.end);
+    for (uint64_t index = std::max(subtree.begin, traced_range_.begin); index < traced_end; ++index) {
+      const bool is_left = subtree.get_left_child().contains_index(index);
+      inclusion_proofs_[index - traced_range_.begin].push_back(is_left ? right : left);
     }
     return hash_node(left, right);
   }
@@ -130,9 +132,9 @@ class RangeEvaluator {
   std::span<const Digest> leaf_hashes_;
   LeafRange range_;
   const MerkleProof& proof_;
-  std::optional<LogIndex> traced_index_;
+  LeafRange traced_range_;
   size_t used_hash_count_ = 0;
-  MerkleProof inclusion_proof_;
+  std::vector<MerkleProof> inclusion_proofs_;
   Digest root_{};
 };
 
@@ -231,7 +233,7 @@ void verify_consistency(uint64_t old_size, const Digest& old_root, uint64_t new_
 
 void verify_range(std::span<const Digest> leaf_hashes, LogIndex first_index, uint64_t tree_size,
                   const MerkleProof& proof, const Digest& root) {
-  check_root(RangeEvaluator(leaf_hashes, first_index, tree_size, proof, std::nullopt).get_root(), root);
+  check_root(RangeEvaluator(leaf_hashes, first_index, tree_size, proof, {}).get_root(), root);
 }
 
 MerkleProof expand_inclusion_proof(std::span<const Digest> leaf_hashes, LogIndex first_index,
@@ -240,7 +242,16 @@ MerkleProof expand_inclusion_proof(std::span<const Digest> leaf_hashes, LogIndex
     throw_error(ErrorCode::invalid_argument, "index {} is outside the {} leaves from index {}", index,
                 leaf_hashes.size(), first_index);
   }
-  return RangeEvaluator(leaf_hashes, first_index, tree_size, range_proof, index).take_inclusion_proof();
+  return RangeEvaluator(leaf_hashes, first_index, tree_size, range_proof, {index, index + 1})
+      .take_inclusion_proofs()
+      .front();
+}
+
+std::vector<MerkleProof> expand_inclusion_proofs(std::span<const Digest> leaf_hashes, LogIndex first_index,
+                                                 uint64_t tree_size, const MerkleProof& range_proof) {
+  return RangeEvaluator(leaf_hashes, first_index, tree_size, range_proof,
+                        {first_index, first_index + leaf_hashes.size()})
+      .take_inclusion_proofs();
 }
 
 }  // namespace lemark

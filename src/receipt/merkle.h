@@ -47,6 +47,9 @@ void verify_range(std::span<const Digest> leaf_hashes, LogIndex first_index, uin
 // Derives the inclusion proof of leaf `index` from a range and its proof.
 MerkleProof expand_inclusion_proof(std::span<const Digest> leaf_hashes, LogIndex first_index,
                                    uint64_t tree_size, const MerkleProof& range_proof, LogIndex index);
+// Derives the inclusion proof of every leaf of the range, and hashes the range once.
+std::vector<MerkleProof> expand_inclusion_proofs(std::span<const Digest> leaf_hashes, LogIndex first_index,
+                                                 uint64_t tree_size, const MerkleProof& range_proof);
 
 // An appendable tree that holds the frontier at its base size and every node completed after it.
 // That suffices for roots and proofs that involve only sizes and indexes from the base size on.

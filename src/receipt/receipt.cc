@@ -13,6 +13,14 @@ std::vector<Digest> hash_leaves(const LeafList& leaves) {
   return leaf_hashes;
 }
 
+// The part of a receipt before its signed note.
+std::string format_proof(const ReceiptRange& range, LogIndex index, const MerkleProof& proof) {
+  std::string text = fmt::format("{}\nextra {}\nindex {}\n", receipt_header,
+                                 to_base64(range.leaves.get_leaf(index - range.first_index)), index);
+  for (const Digest& hash : proof) text += to_base64(hash) + "\n";
+  return text + "\n";
+}
+
 }  // namespace
 
 std::vector<Digest> verify_receipt_range(const ReceiptRange& range) {
@@ -28,10 +36,18 @@ std::string format_receipt(const Configuration& configuration, const ReceiptRang
   const MerkleProof proof =
       expand_inclusion_proof(hash_leaves(range.leaves), range.first_index,
                              range.certificate->checkpoint.get_tree_size(), range.range_proof, index);
-  std::string text = fmt::format("{}\nextra {}\nindex {}\n", receipt_header,
-                                 to_base64(range.leaves.get_leaf(index - range.first_index)), index);
-  for (const Digest& hash : proof) text += to_base64(hash) + "\n";
-  return text + "\n" + format_signed_note(configuration, *range.certificate);
+  return format_proof(range, index, proof) + format_signed_note(configuration, *range.certificate);
+}
+
+std::vector<std::string> format_receipts(const Configuration& configuration, const ReceiptRange& range) {
+  const std::string note = format_signed_note(configuration, *range.certificate);
+  std::vector<std::string> texts;
+  for (const MerkleProof& proof :
+       expand_inclusion_proofs(hash_leaves(range.leaves), range.first_index,
+                               range.certificate->checkpoint.get_tree_size(), range.range_proof)) {
+    texts.push_back(format_proof(range, range.first_index + texts.size(), proof) + note);
+  }
+  return texts;
 }
 
 CommitCertificate verify_signed_note(const ConfigurationHistory& history, std::string_view note) {

@@ -23,6 +23,8 @@ std::vector<Digest> verify_receipt_range(const ReceiptRange& range);
 
 // The C2SP tlog-proof file of entry `index`. `configuration` is the one that the certificate names.
 std::string format_receipt(const Configuration& configuration, const ReceiptRange& range, LogIndex index);
+// The files of all entries of `range`, in order, at a constant cost per entry.
+std::vector<std::string> format_receipts(const Configuration& configuration, const ReceiptRange& range);
 
 struct VerifiedReceipt {
   Bytes leaf;  // Decode with parse_leaf.

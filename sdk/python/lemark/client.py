@@ -51,13 +51,13 @@ class Client:
     def from_directory(
         cls, directory: str | Path, name: str, timeout: float = DEFAULT_TIMEOUT_SECONDS
     ) -> "Client":
-        """Connects as the party `name` to the cluster that `lemark cluster up` created in `directory`."""
+        """Connects as the party `name` to the local cluster in `directory`."""
         verifier = _load_verifier(Path(directory, "genesis.toml"), None)
         return cls(verifier, name, load_signing_key(Path(directory, "keys", f"{name}.pem")), timeout)
 
     @classmethod
     def from_config(cls, path: str | Path, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> "Client":
-        """Reads a TOML file with `genesis`, `key`, `name` and optionally `history`. Paths are relative to it."""
+        """Reads a TOML file with `name`, and the relative paths `genesis`, `key` and optionally `history`."""
         fields = tomllib.loads(Path(path).read_text("utf-8-sig"))
         if missing_names := {"genesis", "key", "name"} - fields.keys():
             raise InvalidArgumentError(f"{path} has no key {', '.join(sorted(missing_names))}")
@@ -88,7 +88,7 @@ class Client:
         return self.submit_transfers([transfer])[0]
 
     def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
-        """Blocks only to look up a missing created_at, or while the queue is full. Callbacks must not block."""
+        """Blocks to look up a missing created_at, and while the queue is full. Callbacks must not block."""
         future: Future[Answer] = Future()
         future.set_running_or_notify_cancel()
 
@@ -144,7 +144,7 @@ class Client:
     def get_status(
         self, reference: str, created_at: datetime | None = None, member: str | None = None
     ) -> Answer:
-        """Looks up a transfer of `member`, by default this one. `created_at` narrows the search and permits EXPIRED."""
+        """`member` defaults to this client. `created_at` narrows the search and permits EXPIRED."""
         key = ledger_pb2.GetStatusRequest.Reference(
             member=member or self.name,
             reference=reference,

@@ -80,7 +80,8 @@ class Configuration:
         match = fullmatch(r"([0-9]{1,18})(?:\.([0-9]+))?", text) if isinstance(text, str) else None
         if not match or len(fraction := (match[2] or "").rstrip("0")) > minor_digits:
             raise InvalidArgumentError(
-                f"amount {amount!r} must be a str or Decimal, unsigned, with at most {minor_digits} decimal places"
+                f"amount {amount!r} must be an unsigned str or Decimal "
+                f"with at most {minor_digits} decimal places"
             )
         return int(match[1] + fraction.ljust(minor_digits, "0"))
 

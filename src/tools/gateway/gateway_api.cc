@@ -41,11 +41,11 @@ HttpResponse make_json_response(const Json& body) {
   return {HttpStatus::ok, "application/json", body.dump() + "\n"};
 }
 
-Json describe_answer(const TransferAnswer& answer, bool include_receipt) {
+Json describe_answer(const TransferAnswer& answer, bool include_receipt, ReceiptFormatter& formatter) {
   Json output = Json::object();
   if (answer.receipt) {
     output = describe_leaf(*answer.receipt->get_range().configuration, answer.receipt->get_leaf());
-    if (include_receipt) output["receipt"] = answer.receipt->format_text();
+    if (include_receipt) output["receipt"] = formatter.format_receipt(*answer.receipt);
   } else if (answer.id) {
     output["transaction_id"] = format_transaction_id(*answer.id);
   }
@@ -196,8 +196,10 @@ void GatewayApi::post_json_transfers(const Call& call) const {
   auto format_response = [references = std::move(references), is_array = input.is_array,
                           include_receipt = call.get_flag("receipt")](const Answers& answers) {
     Json output = Json::array();
+    ReceiptFormatter formatter;
     for (size_t index = 0; index < answers.size(); ++index) {
-      output.emplace_back(describe_answer(answers[index], include_receipt))["reference"] = references[index];
+      output.emplace_back(describe_answer(answers[index], include_receipt, formatter))["reference"] =
+          references[index];
     }
     return make_json_response(is_array ? output : output.front());
   };
@@ -243,7 +245,8 @@ ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
 void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const {
   query.include_receipt = true;
   const auto format_response = [include_receipt = call.get_flag("receipt")](const TransferAnswer& answer) {
-    return make_json_response(describe_answer(answer, include_receipt));
+    ReceiptFormatter formatter;
+    return make_json_response(describe_answer(answer, include_receipt, formatter));
   };
   client_.get_status_async(std::move(query),
                            make_response_callback<TransferAnswer>(call.respond, format_response));

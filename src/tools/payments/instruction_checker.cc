@@ -111,7 +111,7 @@ void InstructionChecker::add_instruction(uint64_t line_number,
   }
   const XXH128_hash_t hash =
       XXH3_128bits(instruction->transfer.reference.data(), instruction->transfer.reference.size());
-  references_.push_back({std::bit_cast<std::array<uint32_t, 4>>(hash), static_cast<uint32_t>(line_number)});
+  references_.emplace_back(std::bit_cast<std::array<uint32_t, 4>>(hash), static_cast<uint32_t>(line_number));
   if (errors_.empty()) handler_(*instruction);
 }
 
@@ -137,9 +137,9 @@ void InstructionChecker::record_warning(uint64_t line_number, std::string_view m
 std::vector<std::string> InstructionChecker::finish_file() {
   std::ranges::sort(references_);
   for (size_t index = 1; index < references_.size(); ++index) {
-    if (references_[index].hash == references_[index - 1].hash) {
-      record_error(references_[index].line_number, fmt::format("the reference is already used on line {}",
-                                                               references_[index - 1].line_number));
+    if (references_[index].first == references_[index - 1].first) {
+      record_error(references_[index].second,
+                   fmt::format("the reference is already used on line {}", references_[index - 1].second));
     }
   }
   if (!errors_.empty()) throw_recorded_errors();

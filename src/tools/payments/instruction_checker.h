@@ -37,12 +37,8 @@ class InstructionChecker {
 
  private:
   using MemberMap = std::unordered_map<std::string, const MemberRecord*>;
-  struct ReferenceRecord {
-    std::array<uint32_t, 4> hash;
-    uint32_t line_number;
-
-    auto operator<=>(const ReferenceRecord&) const = default;
-  };
+  // The 128-bit hash of a reference, and its line number.
+  using ReferenceRecord = std::pair<std::array<uint32_t, 4>, uint32_t>;
 
   void check_instruction(const PaymentInstruction& instruction) const;
   [[noreturn]] void throw_recorded_errors() const;

@@ -49,7 +49,7 @@ class ResultWriter {
     count_outcome(instruction.transfer.reference, leaf);
     if (receipt != nullptr && !summary_.receipt_directory.empty()) {
       BufferedFile file(summary_.receipt_directory / format_receipt_file_name(receipt->get_transfer()), "we");
-      file.write_bytes(to_byte_view(receipt->format_text()));
+      file.write_bytes(to_byte_view(receipt_formatter_.format_receipt(*receipt)));
       file.flush_buffer();
     }
     if (++result_count_ % transfers_per_progress_update == 0) {
@@ -86,6 +86,7 @@ class ResultWriter {
   }
 
   StatusReportWriter report_writer_;
+  ReceiptFormatter receipt_formatter_;
   SubmissionSummary& summary_;
   std::filesystem::path partial_report_path_;
   BufferedFile report_file_;

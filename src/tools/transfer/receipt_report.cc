@@ -10,6 +10,8 @@ std::string get_text(const Json& report, const char* key) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
+}  // namespace
+
 std::string format_headline(const Json& report) {
   if (!report.contains("outcome")) return fmt::format("COMMITTED: {} entry", get_text(report, "kind"));
   const std::string outcome =
@@ -26,8 +28,6 @@ std::string format_headline(const Json& report) {
   return fmt::format("{}: {} {} from {} to {}", outcome, amount, currency, debtor_account,
                      get_text(report, "creditor_account"));
 }
-
-}  // namespace
 
 Json describe_receipt(const Configuration& configuration, const Leaf& leaf,
                       const CommitCertificate& certificate) {

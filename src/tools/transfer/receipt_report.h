@@ -12,6 +12,8 @@ Json describe_receipt(const Configuration& configuration, const Leaf& leaf,
                       const CommitCertificate& certificate);
 // Also saves the receipt to `output_path`, unless that is empty.
 Json save_and_describe_receipt(const Receipt& receipt, const std::filesystem::path& output_path);
+// One line for a result of describe_leaf, such as "SETTLED: 12.50 EUR from bank01 to bank02".
+std::string format_headline(const Json& report);
 // Prints the result of either function. The text form starts with SETTLED or REJECTED.
 void print_receipt_report(const Json& report, bool use_json);
 

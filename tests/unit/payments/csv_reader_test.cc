@@ -37,9 +37,10 @@ TEST_F(CsvReader, ReadsSpreadsheetVariantsAsTheCleanFile) {
       edit_file({{"bank02", "BBBBFRPPXXX"}}),
       "Payments of 5\" January, final\n\nsep=,\n" + clean_file,
       header + first_row + header + second_row.substr(0, second_row.size() - 1),
-      "note,currency,amount,creditor_account,debtor_account,created_at,reference\n"
-      "\"two\nlines\",EUR,1234.5,bank02,bank01,2027-01-05 09:30,a1\n,JPY,7,bank03,bank01/Ops,05.01.2027 "
-      "09:31,a2\n",
+      R"(note,currency,amount,creditor_account,debtor_account,created_at,reference
+"two
+lines",EUR,1234.5,bank02,bank01,2027-01-05 09:30,a1
+,JPY,7,bank03,bank01/Ops,05.01.2027 09:31,a2)",
   };
   for (const std::string& text : variants) EXPECT_EQ(describe_transfers(text), expected_transfers) << text;
 }
@@ -64,7 +65,7 @@ TEST_F(CsvReader, NamesTheLineAndTheCause) {
       {"PK\x03\x04", "save it as CSV"},
       {header + "\"" + std::string(1 << 20, 'x'), "line 2: the row has an unclosed quote or exceeds"},
   };
-  for (const auto& [text, message] : cases) EXPECT_ERROR(read_instructions(text), invalid_argument, message);
+  expect_refusals(cases);
 }
 
 TEST_F(CsvReader, RefusesAnUnquotedDecimalCommaThatSpillsIntoAnOptionalColumn) {

@@ -130,7 +130,7 @@ TEST_F(Iso20022Reader, NamesTheLineAndTheCause) {
       {edit_message({{"E2", std::string(max_payload_bytes, 'x')}}),
        "line 11: the element exceeds the payload limit"},
   };
-  for (const auto& [text, cause] : cases) EXPECT_ERROR(read_instructions(text), invalid_argument, cause);
+  expect_refusals(cases);
 }
 
 TEST_F(Iso20022Reader, NeverExpandsEntities) {

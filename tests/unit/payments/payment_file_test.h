@@ -39,6 +39,12 @@ class PaymentFileTest : public testing::Test {
     return description;
   }
 
+  // Each case is a file and a part of its expected error message.
+  void expect_refusals(const std::vector<std::pair<std::string, std::string>>& cases) {
+    for (const auto& test_case : cases)
+      EXPECT_ERROR(read_instructions(test_case.first), invalid_argument, test_case.second);
+  }
+
   // Requires ASCII text.
   static std::string encode_utf16(std::string_view text) {
     std::string encoded = "\xff\xfe";

@@ -89,6 +89,7 @@ void assert_proofs_match_reference(const TestTree& test_tree) {
   const MerkleProof range_proof = build_range_proof(read_node, first_index, range.size(), size);
   verify_range(range, first_index, size, range_proof, root);
   RC_ASSERT(expand_inclusion_proof(range, first_index, size, range_proof, index) == path);
+  RC_ASSERT(expand_inclusion_proofs(range, first_index, size, range_proof)[index - first_index] == path);
 }
 
 RC_GTEST_PROP(MerkleTest, ProofsMatchReferenceAcrossTruncationAndPruning, ()) {
