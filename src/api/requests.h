@@ -66,6 +66,7 @@ struct ReferenceKey {
   std::string member;
   std::string reference;
   std::optional<Timestamp> created_at;  // Narrows the search of history, and permits `expired`.
+  std::optional<uint16_t> created_day;  // UTC days since the Unix epoch. Only narrows the search.
 };
 
 struct StatusQuery {
@@ -81,6 +82,16 @@ struct StatusAnswer {
   LogIndex commit_index = 0;
 };
 
+struct HistoryStatus {
+  uint64_t sealed_segment_count = 0;
+  uint64_t unarchived_segment_count = 0;  // Not yet verified in the archives.
+  uint64_t evicted_segment_count = 0;     // Only in the archives.
+  uint64_t damaged_segment_count = 0;
+  uint64_t missing_entry_count = 0;  // Still to be backfilled.
+  uint64_t local_bytes = 0;          // Of the sealed segments on the local disk.
+  std::string archive_error;         // The latest failure, until a step succeeds.
+};
+
 struct ReplicaStatus {
   ReplicaId id = 0;
   std::string role;  // leader, follower, candidate, learner or recovering.
@@ -94,6 +105,7 @@ struct ReplicaStatus {
   uint64_t trace_event_count = 0;  // Since the process started.
   bool is_healthy = false;
   std::string health_detail;  // Why the replica is not healthy.
+  HistoryStatus history;
 };
 
 }  // namespace lemark

@@ -53,6 +53,17 @@ auto capture_error(Function&& function) -> Result<decltype(function())> {
   }
 }
 
+// Calls `function`, and returns the message of the Error that it throws, or "" if it succeeds.
+template <typename Function>
+std::string describe_failure(Function&& function) {
+  try {
+    function();
+    return "";
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+
 [[noreturn]] void abort_on_failed_check(std::string_view condition, std::string_view file, int line,
                                         std::string_view message);
 

@@ -14,6 +14,7 @@ Checkpoint get_genesis_checkpoint(const Ledger& ledger) {
 // Messages that concern the position in a frame stream travel in order with its frames.
 Channel select_channel(const PeerMessage& message) {
   if (std::holds_alternative<SnapshotChunk>(message)) return Channel::bulk;
+  if (std::holds_alternative<HistoryReply>(message)) return Channel::bulk;
   const bool is_stream_message = std::holds_alternative<FrameDelivery>(message) ||
                                  std::holds_alternative<Divergence>(message) ||
                                  std::holds_alternative<SubscriptionEnd>(message);
@@ -42,6 +43,10 @@ ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& repl
       frame_sender(std::make_unique<FrameSender>(*this)),
       frame_receiver(std::make_unique<FrameReceiver>(*this)),
       read_barrier(std::make_unique<ReadBarrier>(*this)),
+      history(std::make_unique<HistoryKeeper>(*this)),
+      history_queries(std::make_unique<HistoryQueries>(*this)),
+      history_exchange(std::make_unique<HistoryExchange>(*this)),
+      history_backfill(std::make_unique<HistoryBackfill>(*this)),
       receipt_lookup(std::make_unique<ReceiptLookup>(*this)),
       queries(std::make_unique<Queries>(*this)),
       submissions(std::make_unique<Submissions>(*this)) {}
@@ -60,6 +65,7 @@ void ReplicaContext::make_progress() const {
   signer->make_progress();
   submissions->make_progress();
   read_barrier->make_progress();
+  history_queries->make_progress();
   leadership->make_progress();
 }
 

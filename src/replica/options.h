@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "history/options.h"
 #include "receipt/configuration.h"
 #include "replica/snapshot_options.h"
 #include "storage/log_store.h"
@@ -15,6 +16,7 @@ struct ReplicaOptions {
   std::filesystem::path signer_directory;
   LogStoreOptions log;
   SnapshotOptions snapshots;
+  HistoryOptions history;
 
   Duration heartbeat_interval = std::chrono::milliseconds(40);
   // A follower stands for election after 1 to 1.5 times this long without its leader.

@@ -6,6 +6,8 @@
 namespace lemark {
 namespace {
 
+constexpr uint64_t microseconds_per_day = Duration(std::chrono::days(1)).count();
+
 TransferStatus to_transfer_status(EntryStatus status) {
   switch (status) {
     case EntryStatus::pending:
@@ -17,6 +19,13 @@ TransferStatus to_transfer_status(EntryStatus status) {
     default:
       return TransferStatus::unknown;
   }
+}
+
+TimeRange get_created_at_range(const ReferenceKey& key) {
+  if (key.created_at) return {*key.created_at, *key.created_at};
+  return key.created_day ? TimeRange{*key.created_day * microseconds_per_day,
+                                     (*key.created_day + uint64_t{1}) * microseconds_per_day - 1}
+                         : all_times;
 }
 
 }  // namespace
@@ -41,6 +50,11 @@ void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
 std::optional<EntryId> Queries::find_entry(const StatusQuery& query, const BatchLookup& lookup) const {
   if (const auto* id = std::get_if<EntryId>(&query.key)) return *id;
   const auto& key = std::get<ReferenceKey>(query.key);
+  // A reference may have been reused since a day that precedes the duplicate window.
+  if (key.created_day &&
+      get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon()) {
+    return std::nullopt;
+  }
   const std::optional<LogIndex> index = context_.ledger.find_reference(key.member, key.reference, lookup);
   return index ? std::optional(context_.consensus.get_terms().get_entry_id(*index)) : std::nullopt;
 }
@@ -99,21 +113,29 @@ void Queries::answer_from_history(const StatusQuery& query, const Callback<Statu
   const auto& key = std::get<ReferenceKey>(query.key);
   StatusAnswer answer{.commit_index = context_.consensus.get_commit_id().index};
   // A transfer inside the duplicate window is retained, so its absence needs no search.
-  if (key.created_at && *key.created_at >= context_.ledger.get_committed_retention_horizon()) {
-    return callback(std::move(answer));
-  }
+  const Timestamp horizon = context_.ledger.get_committed_retention_horizon();
+  TimeRange created_at = get_created_at_range(key);
+  if (created_at.min_time >= horizon) return callback(std::move(answer));
+  created_at.max_time = std::min(created_at.max_time, horizon - 1);
   if (key.created_at) answer.status = TransferStatus::expired;
-  context_.receipt_lookup->search_history(key, [answer, callback, include_receipt = query.include_receipt](
-                                                   Result<std::vector<ReceiptRange>> result) mutable {
-    if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-    auto& receipts = std::get<std::vector<ReceiptRange>>(result);
-    if (!receipts.empty()) {
-      answer.status = TransferStatus::committed;
-      answer.id = parse_leaf(receipts.front().leaves.get_leaf(0)).id;
-      if (include_receipt) answer.receipt = std::move(receipts.front());
-    }
-    callback(std::move(answer));
-  });
+  context_.receipt_lookup->search_history(
+      {key.member, key.reference, created_at},
+      [this, answer, callback,
+       include_receipt = query.include_receipt](Result<std::optional<ReceiptRange>> result) mutable {
+        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+        auto& receipt = std::get<std::optional<ReceiptRange>>(result);
+        if (!receipt) return callback(std::move(answer));
+        const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
+        // As inside the window, the status of a reference is that of its original.
+        const ExecutionResult& execution = std::get<TransferBody>(leaf.body).result;
+        if (execution.outcome == Outcome::duplicate) {
+          return answer_entry_status(context_.consensus.get_terms().get_entry_id(execution.detail),
+                                     include_receipt, callback);
+        }
+        answer = {TransferStatus::committed, leaf.id, {}, context_.consensus.get_commit_id().index};
+        if (include_receipt) answer.receipt = std::move(receipt);
+        callback(std::move(answer));
+      });
 }
 
 }  // namespace lemark

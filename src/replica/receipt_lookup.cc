@@ -1,135 +1,69 @@
 #include "replica/receipt_lookup.h"
 
-#include "replica/log_writer.h"
+#include "replica/history_queries.h"
 #include "replica/replicated_log.h"
 
 namespace lemark {
-namespace {
 
-constexpr size_t scan_read_bytes = size_t{1} << 20;
-
-using LeafVisitor = std::function<void(LogIndex, ByteView)>;
-
-// The leaves [first_index, last_index], with the frames that were in memory when the scan was planned.
-struct LeafScan {
-  LogIndex first_index = 0;
-  LogIndex last_index = 0;
-  std::vector<LogFrame> recent_frames;  // Newest first.
-
-  LeafScan(const ReplicatedLog& log, LogIndex first, LogIndex last) : first_index(first), last_index(last) {
-    for (const LogFrame* frame = log.find_frame(last); frame != nullptr;) {
-      recent_frames.push_back(*frame);
-      const LogIndex frame_index = frame->frame->header.first_index;
-      frame = frame_index > first ? log.find_frame(frame_index - 1) : nullptr;
-    }
-  }
-
-  LogIndex get_first_recent_index() const {
-    return recent_frames.empty() ? last_index + 1 : recent_frames.back().frame->header.first_index;
-  }
-
-  void visit_leaves(const LogStore& store, const LeafVisitor& visit_leaf) const {
-    LogIndex index = first_index;
-    const auto visit_frame = [&](const FrameHeader& header, const LeafList& leaves) {
-      for (; index <= std::min(last_index, header.get_last_id().index); ++index) {
-        visit_leaf(index, leaves.get_leaf(index - header.first_index));
-      }
-    };
-    while (index < get_first_recent_index()) {
-      for (const SharedFrame& frame :
-           store.read_frames(index, std::min(scan_read_bytes, last_index - index + 1))) {
-        if (index < get_first_recent_index()) visit_frame(frame->header, build_frame_leaves(*frame));
-      }
-    }
-    for (auto frame = recent_frames.rbegin(); frame != recent_frames.rend(); ++frame) {
-      visit_frame(frame->frame->header, *frame->leaves);
-    }
-  }
-};
-
-Error to_unavailable(const Error& error) {
-  return {ErrorCode::unavailable, fmt::format("cannot read the ledger's history: {}", error.what())};
-}
-
-}  // namespace
-
-ReceiptRange ReceiptLookup::prove_leaves(LogIndex first_index, LeafList leaves) {
-  const SharedCertificate& certificate = context_.log->get_certificate();
-  if (!certificate || context_.consensus.is_recovering()) {
+void ReceiptLookup::record_receipts(const ReceiptRange& receipts) {
+  const LogIndex last_index = receipts.first_index + receipts.leaves.size() - 1;
+  // After a restart, the history can be ahead of the commit index.
+  if (context_.consensus.is_recovering() || last_index > context_.consensus.get_commit_id().index) {
     throw_error(ErrorCode::unavailable, "{} is recovering", format_replica_name(context_.get_self()));
   }
-  if (first_index < context_.ledger.get_tree().get_base_size()) {
-    throw_error(ErrorCode::unavailable, "index {} precedes this replica's snapshot", first_index);
-  }
-  MerkleProof proof = build_range_proof(context_.ledger.get_tree().get_node_reader(), first_index,
-                                        leaves.size(), certificate->checkpoint.get_tree_size());
-  context_.consensus.issue_receipts(first_index + leaves.size() - 1);
-  return {first_index, std::move(leaves), std::move(proof), certificate};
+  context_.consensus.issue_receipts(last_index);
 }
 
-void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t count, Callback<ReceiptRange> callback) {
-  if (first_index == 0) return callback(Error(ErrorCode::not_found, "the genesis entry has no receipt"));
-  const LogStore& store = context_.log_writer->get_store();
-  LeafScan scan(*context_.log, first_index, first_index + count - 1);
-  const bool is_in_memory = scan.get_first_recent_index() <= first_index;
-  const auto read_leaves = [&store, scan = std::move(scan)] {
-    LeafList leaves;
-    scan.visit_leaves(store, [&](LogIndex, ByteView leaf) { leaves.append_encoded(leaf); });
-    return leaves;
-  };
-  if (is_in_memory) return callback(capture_error([&] { return prove_leaves(first_index, read_leaves()); }));
-
-  context_.submit_job(Lane::history, [=, this]() -> Completion {
-    return [=, this, leaves = capture_error(read_leaves)] {
-      auto receipts = capture_error([&] {
-        if (const auto* error = std::get_if<Error>(&leaves)) throw *error;
-        ReceiptRange range = prove_leaves(first_index, std::get<LeafList>(leaves));
-        verify_receipt_range(range);
-        return range;
-      });
-      if (const auto* error = std::get_if<Error>(&receipts)) return callback(to_unavailable(*error));
-      callback(std::move(receipts));
-    };
-  });
-}
-
-void ReceiptLookup::search_history(const ReferenceKey& key, Callback<std::vector<ReceiptRange>> callback) {
-  if (context_.ledger.get_tree().get_base_size() > 1) {
-    return callback(Error(ErrorCode::unavailable, "this replica's history starts at a snapshot"));
+std::optional<LeafList> ReceiptLookup::copy_recent_leaves(IndexRange range) const {
+  if (!context_.log->get_certificate() || range.first_index < context_.ledger.get_tree().get_base_size()) {
+    return std::nullopt;
   }
-  const Checkpoint checkpoint = context_.consensus.get_checkpoints().front();
-  const LogStore& store = context_.log_writer->get_store();
-  using Matches = std::vector<std::pair<LogIndex, LeafList>>;
-  // The scan recomputes the root, so an edit of the log cannot hide a reference.
-  const auto find_matches = [&store, key, checkpoint, scan = LeafScan(*context_.log, 1, checkpoint.id.index),
-                             genesis = build_frontier(context_.ledger.get_tree().get_node_reader(), 1)] {
-    Matches matches;
-    MerkleTree tree(genesis);
-    scan.visit_leaves(store, [&](LogIndex index, ByteView encoded) {
-      tree.append_leaf_hash(hash_leaf(encoded));
-      if (index % 4096 == 0) tree.prune_below(tree.get_size());
-      const Leaf leaf = parse_leaf(encoded);
-      const auto* body = std::get_if<TransferBody>(&leaf.body);
-      if (body != nullptr && body->fields.reference == key.reference && body->fields.member == key.member) {
-        matches.emplace_back(index, LeafList()).second.append_encoded(encoded);
-      }
-    });
-    if (compute_root(tree.get_node_reader(), tree.get_size()) != checkpoint.root) {
-      throw_error(ErrorCode::corrupt_data, "the stored log does not hash to the committed root");
+  LeafList leaves;
+  for (LogIndex index = range.first_index; index <= range.last_index;) {
+    const LogFrame* frame = context_.log->find_frame(index);
+    if (frame == nullptr) return std::nullopt;
+    const FrameHeader& header = frame->frame->header;
+    for (; index <= std::min(range.last_index, header.get_last_id().index); ++index) {
+      leaves.append_encoded(frame->leaves->get_leaf(index - header.first_index));
     }
-    return matches;
+  }
+  return leaves;
+}
+
+void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback) {
+  if (first_index == 0) return callback(Error(ErrorCode::not_found, "the genesis entry has no receipt"));
+  auto issue_receipts = [this, callback = std::move(callback)](Result<ReceiptRange> result) {
+    if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+    callback(capture_error([&] {
+      record_receipts(std::get<ReceiptRange>(result));
+      return std::get<ReceiptRange>(std::move(result));
+    }));
   };
-  context_.submit_job(Lane::history, [this, find_matches, callback = std::move(callback)]() -> Completion {
-    return [this, callback, matches = capture_error(find_matches)] {
-      if (const auto* error = std::get_if<Error>(&matches)) return callback(to_unavailable(*error));
-      callback(capture_error([&] {
-        std::vector<ReceiptRange> receipts;
-        for (const auto& [index, leaves] : std::get<Matches>(matches))
-          receipts.push_back(prove_leaves(index, leaves));
-        return receipts;
-      }));
-    };
-  });
+  const LogIndex last_index = first_index + max_count - 1;
+  if (auto leaves = copy_recent_leaves({first_index, last_index})) {
+    const SharedCertificate& certificate = context_.log->get_certificate();
+    MerkleProof proof = build_range_proof(context_.ledger.get_tree().get_node_reader(), first_index,
+                                          max_count, certificate->checkpoint.get_tree_size());
+    return issue_receipts(ReceiptRange{first_index, std::move(*leaves), std::move(proof), certificate});
+  }
+  context_.history_queries->run_query<ReceiptRange>(
+      last_index, [=](const History& history) { return history.read_receipts(first_index, max_count); },
+      std::move(issue_receipts));
+}
+
+void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
+  using Receipt = std::optional<ReceiptRange>;
+  context_.history_queries->run_query<Receipt>(
+      context_.consensus.get_commit_id().index,
+      [search = std::move(search)](const History& history) { return history.find_reference(search); },
+      [this, callback = std::move(callback)](Result<Receipt> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+        callback(capture_error([&] {
+          auto& receipt = std::get<Receipt>(result);
+          if (receipt) record_receipts(*receipt);
+          return std::move(receipt);
+        }));
+      });
 }
 
 }  // namespace lemark

@@ -1,22 +1,26 @@
 #pragma once
 
+#include "history/history.h"
 #include "replica/context.h"
 
 namespace lemark {
 
-// Builds receipts for committed entries, from memory or from the stored log.
+// Builds receipts for committed entries, from the frames in memory or from the history.
 // A callback may run synchronously. Unreadable or edited data is Error(unavailable).
 class ReceiptLookup {
  public:
   explicit ReceiptLookup(ReplicaContext& context) : context_(context) {}
 
-  // Requires first_index + count - 1 <= the commit index.
-  void read_receipts(LogIndex first_index, uint64_t count, Callback<ReceiptRange> callback);
-  // Finds the receipt of every committed entry with this member and reference, in ledger order.
-  void search_history(const ReferenceKey& key, Callback<std::vector<ReceiptRange>> callback);
+  // Returns the receipts of the first entries of the range: at least one, and all of them unless the
+  // range is old and spans segments. Requires first_index + max_count - 1 <= the commit index.
+  void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
+  // Searches every committed entry, as History::find_reference does.
+  void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
 
  private:
-  ReceiptRange prove_leaves(LogIndex first_index, LeafList leaves);
+  std::optional<LeafList> copy_recent_leaves(IndexRange range) const;
+  // Takes the issue_receipts step. Throws Error(unavailable) if the replica may not.
+  void record_receipts(const ReceiptRange& receipts);
 
   ReplicaContext& context_;
 };

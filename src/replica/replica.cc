@@ -32,6 +32,10 @@ void schedule_tick(ReplicaContext& context) {
     context.snapshot_keeper->handle_tick();
     context.snapshot_sender->handle_tick();
     context.snapshot_fetcher->handle_tick();
+    context.history->handle_tick();
+    context.history_queries->handle_tick();
+    context.history_exchange->handle_tick();
+    context.history_backfill->handle_tick();
     schedule_tick(context);
   });
 }
@@ -63,7 +67,7 @@ std::string describe_health_problem(const ReplicaContext& context) {
     return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());
   }
   if (!context.log_writer->has_space_for_writes()) return "the data directory's disk is nearly full";
-  return "";
+  return context.history->describe_health_problem();
 }
 
 }  // namespace
@@ -95,7 +99,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
           dispatch_message(cause, body, *context.leader_monitor, *context.leadership, *context.election,
                            *context.frame_sender, *context.frame_receiver, *context.certifier,
                            *context.read_barrier, *context.proposer, *context.snapshot_keeper,
-                           *context.snapshot_sender, *context.snapshot_fetcher);
+                           *context.snapshot_sender, *context.snapshot_fetcher, *context.history_exchange);
         },
         envelope.message);
   } catch (const Error& error) {
@@ -144,7 +148,8 @@ ReplicaStatus Replica::get_status() const {
           .configuration_number = context_->get_configuration()->number,
           .trace_event_count = consensus.get_stamp().sequence,
           .is_healthy = health_detail.empty(),
-          .health_detail = health_detail};
+          .health_detail = health_detail,
+          .history = context_->history->get_status()};
 }
 
 }  // namespace lemark

@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "replica/certifier.h"
 #include "replica/frame_sender.h"
+#include "replica/history_keeper.h"
 #include "replica/log_writer.h"
 #include "replica/signature_checks.h"
 #include "replica/signer_keeper.h"
@@ -13,17 +14,17 @@
 namespace lemark {
 namespace {
 
-size_t estimate_memory_bytes(const LogFrame& frame) {
-  constexpr size_t frame_overhead_bytes = 512;
-  constexpr size_t typical_leaf_bytes = 256;
-  return frame_overhead_bytes + frame.frame->encoded.size() + frame.leaves->size() * typical_leaf_bytes;
-}
-
 const Checkpoint* find_frame_checkpoint(const Frame& frame) {
   return frame.proposal ? &frame.proposal->checkpoint : nullptr;
 }
 
 }  // namespace
+
+size_t estimate_memory_bytes(const LogFrame& frame) {
+  constexpr size_t frame_overhead_bytes = 512;
+  constexpr size_t typical_leaf_bytes = 256;
+  return frame_overhead_bytes + frame.frame->encoded.size() + frame.leaves->size() * typical_leaf_bytes;
+}
 
 ReplicatedLog::ReplicatedLog(ReplicaContext& context)
     : context_(context), committed_proposal_{{context.consensus.get_last_checkpoint()}} {}
@@ -213,6 +214,8 @@ void ReplicatedLog::commit_checkpoint(SharedCertificate certificate, ReplicaSet 
   commit_signers_ = signers;
   context_.snapshot_keeper->handle_commit(first_index, is_replaying_);
   if (!is_replaying_) context_.log_writer->write_certificate(certificate_);
+  context_.history->handle_commit(first_index);
+  context_.ledger.prune_tree_below(frames_.front().frame->header.first_index);
 }
 
 }  // namespace lemark

@@ -15,6 +15,8 @@ struct LogFrame {
   SharedElection election;  // Of the frame's term.
 };
 
+size_t estimate_memory_bytes(const LogFrame& frame);
+
 // A checkpoint with the proof that its term's leader proposed it. Genesis has no election.
 struct ProposedCheckpoint {
   CheckpointProposal proposal;

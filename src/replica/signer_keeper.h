@@ -13,6 +13,7 @@ class SignerKeeper {
   explicit SignerKeeper(ReplicaContext& context);
 
   Signature sign_message(ByteView message) const { return signer_.get_key().sign_message(message); }
+  const SigningKey& get_key() const { return signer_.get_key(); }
   bool is_saving() const { return is_saving_; }
 
   // Treats the state as lost if the verified `certificate` shows that it is stale.

@@ -21,10 +21,6 @@ void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id) {
   runs.push_back({offset, 1, id});
 }
 
-bool is_receipt_for(const ReceiptRange& receipt, const TransferFields& fields) {
-  return std::get<TransferBody>(parse_leaf(receipt.leaves.get_leaf(0)).body).fields == fields;
-}
-
 }  // namespace
 
 void Submissions::redirect_submission(const SubmitCallback& callback) const {
@@ -109,43 +105,50 @@ void Submissions::make_progress() {
 
 void Submissions::answer_batch(const SharedTrackedBatch& tracked) {
   tracked->lookup_count = tracked->runs.size() + tracked->old_offsets.size() + 1;
-  for (const PendingRun& run : tracked->runs) {
-    context_.receipt_lookup->read_receipts(
-        run.first_id.index, run.count, [tracked, offset = run.first_offset](Result<ReceiptRange> result) {
-          if (auto* receipts = std::get_if<ReceiptRange>(&result)) {
-            tracked->final_update.receipts.push_back({offset, std::move(*receipts)});
-          } else {
-            tracked->final_update.error = std::get<Error>(result);
-          }
-          finish_lookup(*tracked);
-        });
-  }
+  for (const PendingRun& run : tracked->runs) resolve_run(tracked, run);
   for (const uint32_t offset : tracked->old_offsets) resolve_old_transfer(tracked, offset);
   finish_lookup(*tracked);
+}
+
+void Submissions::resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run) {
+  context_.receipt_lookup->read_receipts(
+      run.first_id.index, run.count, [this, tracked, run](Result<ReceiptRange> result) {
+        auto* receipts = std::get_if<ReceiptRange>(&result);
+        if (receipts == nullptr) {
+          tracked->final_update.error = std::get<Error>(result);
+          return finish_lookup(*tracked);
+        }
+        const auto count = static_cast<uint32_t>(receipts->leaves.size());
+        tracked->final_update.receipts.push_back({run.first_offset, std::move(*receipts)});
+        if (count == run.count) return finish_lookup(*tracked);
+        resolve_run(
+            tracked,
+            {run.first_offset + count, run.count - count, {run.first_id.term, run.first_id.index + count}});
+      });
 }
 
 // A transfer from before the duplicate window gets its receipt from history, or `expired`.
 void Submissions::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset) {
   const TransferFields& fields = tracked->batch->items[offset].fields;
-  const ReferenceKey key{std::string(fields.member), std::string(fields.reference), fields.created_at};
   if (fields.created_at >= context_.ledger.get_committed_retention_horizon()) {
-    tracked->final_update.error = Error(
-        ErrorCode::unavailable, fmt::format("committed time has not passed the window of {}", key.reference));
+    tracked->final_update.error =
+        Error(ErrorCode::unavailable,
+              fmt::format("committed time has not passed the window of {}", fields.reference));
     return finish_lookup(*tracked);
   }
   context_.receipt_lookup->search_history(
-      key, [tracked, offset, &fields](Result<std::vector<ReceiptRange>> result) {
+      {std::string(fields.member),
+       std::string(fields.reference),
+       {fields.created_at, fields.created_at},
+       tracked->batch->items[offset].transfer_digest},
+      [tracked, offset](Result<std::optional<ReceiptRange>> result) {
         SubmitUpdate& update = tracked->final_update;
-        if (auto* receipts = std::get_if<std::vector<ReceiptRange>>(&result)) {
-          const auto receipt = std::ranges::find_if(
-              *receipts, [&](const ReceiptRange& found) { return is_receipt_for(found, fields); });
-          if (receipt == receipts->end()) {
-            update.expired_offsets.push_back(offset);
-          } else {
-            update.receipts.push_back({offset, std::move(*receipt)});
-          }
+        if (const auto* error = std::get_if<Error>(&result)) {
+          update.error = *error;
+        } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
+          update.receipts.push_back({offset, std::move(*receipt)});
         } else {
-          update.error = std::get<Error>(result);
+          update.expired_offsets.push_back(offset);
         }
         finish_lookup(*tracked);
       });

@@ -36,6 +36,7 @@ class Submissions {
   void track_batch(const SharedBatch& batch, SubmitCallback callback, std::span<const TransferResult> results,
                    LogIndex& next_index);
   void answer_batch(const SharedTrackedBatch& tracked);
+  void resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run);
   void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);
   static void finish_lookup(TrackedBatch& tracked);
 

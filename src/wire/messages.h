@@ -199,12 +199,34 @@ struct NonceRequest {
   static auto tie_fields(auto& self) { return std::tie(self.nonce); }
 };
 
+// Asks for committed frames from `index` on. With min_start_index, it asks instead for the tree frontier
+// at the start of the segment that holds `index`, or at min_start_index if that is later.
+struct HistoryRequest {
+  static constexpr std::string_view name = "history_request";
+  uint64_t request_id = 0;
+  LogIndex index = 0;
+  std::optional<LogIndex> min_start_index;
+
+  static auto tie_fields(auto& self) { return std::tie(self.request_id, self.index, self.min_start_index); }
+};
+
+// Both `start` and `tail` are empty if the sender cannot answer.
+struct HistoryReply {
+  static constexpr std::string_view name = "history_reply";
+  uint64_t request_id = 0;
+  std::optional<MerkleFrontier> start;
+  SharedBytes tail;  // Frames, each with a u32 length.
+
+  static auto tie_fields(auto& self) { return std::tie(self.request_id, self.start, self.tail); }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last.
 using PeerMessage =
     std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
                  Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
-                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk>;
+                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
+                 HistoryRequest, HistoryReply>;
 
 struct Envelope {
   Stamp stamp;

@@ -1,0 +1,3 @@
+find_package(CURL REQUIRED)
+find_package(pugixml REQUIRED)
+lemark_add_library(archive lemark_io lemark_crypto CURL::libcurl pugixml::pugixml)

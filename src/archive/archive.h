@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/file_system.h"
+
+namespace lemark {
+
+// An untrusted store of named objects, which replicas may share. A name is "<directory>/<file>", of
+// letters, digits, '-' and '.'. Methods are thread-safe and may block. They throw Error(not_found) if
+// the object is absent, and another Error if the archive cannot be reached or refuses the call.
+class Archive {
+ public:
+  virtual ~Archive() = default;
+
+  // The URL or path, without credentials.
+  virtual std::string get_location() const = 0;
+  // Creates or replaces the object, atomically and durably.
+  virtual void write_object(const std::string& name, ByteView content) = 0;
+  // Returns fewer than `max_bytes` only if the object ends before offset + max_bytes.
+  virtual Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) = 0;
+  // Like read_range from offset 0, but returns only durable bytes, and bypasses caches where it can.
+  virtual Bytes read_back_object(const std::string& name, size_t max_bytes) = 0;
+  // Returns the names of the objects in `directory`.
+  virtual std::vector<std::string> list_objects(const std::string& directory) = 0;
+};
+
+// `root` must exist when an object is written, so that an unmounted volume counts as unreachable.
+// `writer_name` is unique among the processes that share `root`.
+std::shared_ptr<Archive> make_directory_archive(FileSystem& file_system, std::filesystem::path root,
+                                                std::string writer_name);
+
+struct S3Options {
+  std::string url;  // Path style: http(s)://host[:port]/bucket[/prefix].
+  std::string region = "us-east-1";
+  std::string access_key_id;
+  std::string secret_access_key;
+  // A request fails if it cannot connect, or transfers under 1 KiB/s, for this long.
+  unsigned timeout_seconds = 10;
+};
+
+// Throws Error(invalid_argument) if options.url is malformed. Sends no request.
+std::shared_ptr<Archive> make_s3_archive(S3Options options);
+
+}  // namespace lemark

@@ -1,0 +1,208 @@
+#include <curl/curl.h>
+
+#include <algorithm>
+#include <mutex>
+#include <pugixml.hpp>
+
+#include "archive/archive.h"
+#include "common/text.h"
+#include "crypto/hash.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_listing_bytes = size_t{4} << 20;
+constexpr size_t max_listed_object_count = 1'000'000;
+constexpr size_t max_error_body_bytes = 4096;
+constexpr long min_bytes_per_second = 1024;
+constexpr long max_request_seconds = 600;
+
+using CurlHandle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
+using CurlHeaders = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
+using CurlText = std::unique_ptr<char, decltype(&curl_free)>;
+
+struct HttpRequest {
+  std::string url;
+  std::string range;  // "first-last", or empty.
+  ByteView content;   // The request is a PUT unless this is empty.
+  size_t max_response_bytes = 0;
+};
+
+struct HttpResponse {
+  long status = 0;
+  Bytes body;
+  size_t max_body_bytes = 0;
+};
+
+size_t append_response_bytes(char* data, size_t /*element_size*/, size_t size, void* context) {
+  auto& response = *static_cast<HttpResponse*>(context);
+  if (response.body.size() + size > response.max_body_bytes) return 0;
+  response.body.insert(response.body.end(), data, data + size);
+  return size;
+}
+
+size_t copy_request_bytes(char* output, size_t element_size, size_t element_count, void* context) {
+  auto& remaining = *static_cast<ByteView*>(context);
+  const size_t size = std::min(remaining.size(), element_size * element_count);
+  std::copy_n(remaining.begin(), size, output);
+  remaining = remaining.subspan(size);
+  return size;
+}
+
+std::string escape_url_text(const std::string& text) {
+  return CurlText(curl_easy_escape(nullptr, text.data(), static_cast<int>(text.size())), curl_free).get();
+}
+
+// Returns the bucket's URL, and the key prefix, which is empty or ends with '/'.
+std::pair<std::string, std::string> split_bucket_url(std::string url) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  while (url.ends_with('/')) url.pop_back();
+  char* path_text = nullptr;
+  if ((url.starts_with("http://") || url.starts_with("https://")) &&
+      curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_DISALLOW_USER) == CURLUE_OK) {
+    curl_url_get(parsed.get(), CURLUPART_PATH, &path_text, 0);
+  }
+  const std::string path = path_text != nullptr ? CurlText(path_text, curl_free).get() : "";
+  const auto is_unreserved = [](unsigned char character) {
+    return std::isalnum(character) != 0 || std::string_view("/-_.").find(static_cast<char>(character)) < 4;
+  };
+  if (path.size() < 2 || !url.ends_with(path) || !std::ranges::all_of(path, is_unreserved)) {
+    throw_error(ErrorCode::invalid_argument,
+                "expected an S3 URL of the form https://host/bucket/prefix, without credentials or a query, "
+                "and with only letters, digits and \"/-_.\" in its path");
+  }
+  const size_t bucket_end = std::min(path.find('/', 1), path.size());
+  const std::string prefix = (path + "/").substr(bucket_end + 1);
+  return {url.substr(0, url.size() - path.size() + bucket_end), prefix};
+}
+
+class S3Archive final : public Archive {
+ public:
+  explicit S3Archive(S3Options options) : options_(std::move(options)) {
+    static std::once_flag is_initialized;
+    std::call_once(is_initialized, [] { curl_global_init(CURL_GLOBAL_DEFAULT); });
+    std::tie(bucket_url_, key_prefix_) = split_bucket_url(options_.url);
+  }
+
+  std::string get_location() const override { return fmt::format("{}/{}", bucket_url_, key_prefix_); }
+
+  void write_object(const std::string& name, ByteView content) override {
+    LEMARK_CHECK(!content.empty(), "object {} is empty", name);
+    const HttpRequest request{.url = get_location() + name, .content = content};
+    require_success(request, send_request(request));
+  }
+
+  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
+    const HttpRequest request{.url = get_location() + name,
+                              .range = fmt::format("{}-{}", offset, offset + max_bytes - 1),
+                              .max_response_bytes = max_bytes};
+    HttpResponse response = send_request(request);
+    if (response.status == 416) return {};  // The object ends at or before `offset`.
+    require_success(request, response);
+    return std::move(response.body);
+  }
+
+  Bytes read_back_object(const std::string& name, size_t max_bytes) override {
+    return read_range(name, 0, max_bytes);
+  }
+
+  std::vector<std::string> list_objects(const std::string& directory) override {
+    std::vector<std::string> names;
+    const std::string prefix = fmt::format("{}{}/", key_prefix_, directory);
+    for (bool is_truncated = true; is_truncated && names.size() < max_listed_object_count;) {
+      // libcurl signs the query as written, so its parameters must be sorted and escaped.
+      HttpRequest request{
+          .url = fmt::format("{}?list-type=2&prefix={}", bucket_url_, escape_url_text(prefix)),
+          .max_response_bytes = max_listing_bytes};
+      if (!names.empty()) request.url += "&start-after=" + escape_url_text(key_prefix_ + names.back());
+      const HttpResponse response = send_request(request);
+      require_success(request, response);
+      pugi::xml_document document;
+      document.load_buffer(response.body.data(), response.body.size());
+      const auto listing = document.child("ListBucketResult");
+      if (!listing) throw_error(ErrorCode::unavailable, "{} did not return an S3 listing", request.url);
+      const size_t previous_count = names.size();
+      for (const auto object : listing.children("Contents")) {
+        const std::string_view key = object.child_value("Key");
+        if (key.starts_with(prefix)) names.emplace_back(key.substr(key_prefix_.size()));
+      }
+      is_truncated = listing.child("IsTruncated").text().as_bool() && names.size() > previous_count;
+    }
+    return names;
+  }
+
+ private:
+  static void require_success(const HttpRequest& request, const HttpResponse& response) {
+    if (response.status / 100 == 2) return;
+    pugi::xml_document document;
+    document.load_buffer(response.body.data(), response.body.size());
+    const std::string_view code = document.child("Error").child_value("Code");
+    throw_error(code == "NoSuchKey" ? ErrorCode::not_found : ErrorCode::unavailable,
+                "{} returned HTTP status {} with error code {}", request.url, response.status,
+                quote_text(code));
+  }
+
+  // An idle handle keeps its connection open.
+  CurlHandle take_handle() {
+    const std::lock_guard lock(mutex_);
+    if (idle_handles_.empty()) return {curl_easy_init(), curl_easy_cleanup};
+    CurlHandle handle = std::move(idle_handles_.back());
+    idle_handles_.pop_back();
+    return handle;
+  }
+
+  void set_common_options(CURL* handle) const {
+    const auto timeout_seconds = static_cast<long>(options_.timeout_seconds);
+    curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options_.region).c_str());
+    curl_easy_setopt(handle, CURLOPT_USERNAME, options_.access_key_id.c_str());
+    curl_easy_setopt(handle, CURLOPT_PASSWORD, options_.secret_access_key.c_str());
+    curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, timeout_seconds);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, min_bytes_per_second);
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT, max_request_seconds);
+    curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response_bytes);
+    curl_easy_setopt(handle, CURLOPT_READFUNCTION, copy_request_bytes);
+  }
+
+  HttpResponse send_request(const HttpRequest& request) {
+    CurlHandle handle = take_handle();
+    set_common_options(handle.get());
+    const std::string digest_header = "x-amz-content-sha256: " + to_hex(compute_sha256({request.content}));
+    const CurlHeaders headers(curl_slist_append(nullptr, digest_header.c_str()), curl_slist_free_all);
+    HttpResponse response{.max_body_bytes = std::max(request.max_response_bytes, max_error_body_bytes)};
+    ByteView remaining_content = request.content;
+    curl_easy_setopt(handle.get(), CURLOPT_URL, request.url.c_str());
+    curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
+    curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &response);
+    if (!request.range.empty()) curl_easy_setopt(handle.get(), CURLOPT_RANGE, request.range.c_str());
+    if (!request.content.empty()) {
+      curl_easy_setopt(handle.get(), CURLOPT_UPLOAD, 1L);
+      curl_easy_setopt(handle.get(), CURLOPT_READDATA, &remaining_content);
+      curl_easy_setopt(handle.get(), CURLOPT_INFILESIZE_LARGE,
+                       static_cast<curl_off_t>(request.content.size()));
+    }
+    if (const CURLcode code = curl_easy_perform(handle.get()); code != CURLE_OK) {
+      throw_error(ErrorCode::unavailable, "request to {} failed: {}", request.url, curl_easy_strerror(code));
+    }
+    curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
+    curl_easy_reset(handle.get());
+    const std::lock_guard lock(mutex_);
+    idle_handles_.push_back(std::move(handle));
+    return response;
+  }
+
+  const S3Options options_;
+  std::string bucket_url_;
+  std::string key_prefix_;
+  std::mutex mutex_;
+  std::vector<CurlHandle> idle_handles_;
+};
+
+}  // namespace
+
+std::shared_ptr<Archive> make_s3_archive(S3Options options) {
+  return std::make_shared<S3Archive>(std::move(options));
+}
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_library(history lemark_storage lemark_archive PkgConfig::Sodium)

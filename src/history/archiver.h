@@ -1,0 +1,38 @@
+#pragma once
+
+#include "history/segment_store.h"
+
+namespace lemark {
+
+struct ArchiverStep {
+  bool has_progressed = false;  // If so, call run_step again at once.
+  std::string error;            // Why a copy could not be verified or repaired, or empty.
+  uint64_t repaired_copy_count = 0;
+};
+
+// Uploads, verifies, repairs and evicts sealed segments. Every step can be interrupted and repeated.
+// One thread at a time calls it, and its methods block on the archives.
+class Archiver {
+ public:
+  // Scrubbing starts at the segment that holds `scrub_index`.
+  Archiver(SegmentStore& store, uint64_t local_retention_bytes, LogIndex scrub_index)
+      : store_(store), local_retention_bytes_(local_retention_bytes), scrub_index_(scrub_index) {}
+
+  // Handles one segment, if any is suspect, due for eviction or not yet archived.
+  ArchiverStep run_step(bool is_disk_low);
+  // Checks and repairs all copies of the next segment.
+  ArchiverStep scrub_segment();
+  // No sealed segment needs the log's frames before this index.
+  LogIndex get_first_resident_index() const;
+
+ private:
+  std::optional<SegmentRecord> find_undamaged_record(LogIndex index, SegmentState state) const;
+  ArchiverStep process_segment(const SegmentRecord& record, bool should_evict);
+
+  SegmentStore& store_;
+  const uint64_t local_retention_bytes_;
+  LogIndex scrub_index_;
+  LogIndex upload_index_ = 0;
+};
+
+}  // namespace lemark

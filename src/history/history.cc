@@ -1,0 +1,239 @@
+#include "history/history.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_searched_segment_count = 65'536;
+
+Digest derive_catalog_key(const Digest& genesis_leaf_hash, const SigningKey& replica_key) {
+  return compute_sha256({to_byte_view("lemark/catalog-key/v1"), genesis_leaf_hash, replica_key.get_seed()});
+}
+
+template <typename Element>
+std::vector<Element> reverse_order(std::vector<Element> elements) {
+  std::ranges::reverse(elements);
+  return elements;
+}
+
+IndexRange clip_range(const SegmentReader& segment, LogIndex first_index, uint64_t max_count) {
+  const uint64_t remaining_count = segment.get_range().last_index + 1 - first_index;
+  return {first_index, first_index + std::clamp<uint64_t>(max_count, 1, remaining_count) - 1};
+}
+
+// Searches segments from the newest to the oldest.
+class ReferenceFinder {
+ public:
+  explicit ReferenceFinder(const ReferenceSearch& search)
+      : search_(search), key_(compute_reference_key(search.member, search.reference)) {}
+
+  // Returns true if the result is final.
+  bool search_segment(SegmentReader& segment) {
+    for (const IndexRange range : reverse_order(segment.find_key_ranges(key_))) {
+      for (LogIndex index = range.last_index; index >= range.first_index; --index) {
+        const Leaf leaf = parse_leaf(segment.read_leaf(index));
+        const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+        if (transfer == nullptr || !is_match(transfer->fields)) continue;
+        const bool is_final = search_.transfer_digest || transfer->result.outcome != Outcome::duplicate;
+        if (is_final || !result_) result_ = segment.read_receipts({index, index});
+        if (is_final) return true;
+      }
+    }
+    return false;
+  }
+
+  std::optional<ReceiptRange> take_result() { return std::move(result_); }
+
+ private:
+  bool is_match(const TransferFields& fields) const {
+    return fields.reference == search_.reference && fields.member == search_.member &&
+           search_.created_at.overlaps_range({fields.created_at, fields.created_at}) &&
+           (!search_.transfer_digest || compute_transfer_digest(fields) == search_.transfer_digest);
+  }
+
+  const ReferenceSearch& search_;
+  SearchKey key_;
+  std::optional<ReceiptRange> result_;
+};
+
+}  // namespace
+
+History::History(FileSystem& file_system, const std::filesystem::path& directory,
+                 const HistoryOptions& options, const Configuration& genesis, const SigningKey& replica_key,
+                 const LogStore& log)
+    : options_(options),
+      genesis_frontier_{1, {hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis)))}},
+      log_(log),
+      store_(file_system, directory, derive_catalog_key(genesis_frontier_.nodes[0], replica_key),
+             options.archives, log) {}
+
+History::UnsealedSegments History::get_unsealed_segments() const {
+  const std::lock_guard lock(mutex_);
+  return unsealed_;
+}
+
+LogIndex History::get_last_index() const {
+  std::unique_lock lock(mutex_);
+  if (unsealed_.certificate) return unsealed_.certificate->checkpoint.id.index;
+  lock.unlock();
+  return store_.get_catalog().get_gaps().back().first_index - 1;
+}
+
+// A segment enters the catalog before it leaves `unsealed_`, so readers look in the opposite order.
+std::unique_ptr<SegmentReader> History::open_segment(LogIndex index) const {
+  const UnsealedSegments unsealed = get_unsealed_segments();
+  for (const auto& builder : reverse_order(unsealed.builders)) {
+    if (builder->get_first_index() > index) continue;
+    auto segment = builder->open_reader(unsealed.certificate, log_);
+    if (segment->get_range().contains_index(index)) return segment;
+  }
+  const auto record = store_.get_catalog().find_record_from(index);
+  if (record && record->range.contains_index(index)) return store_.open_reader(*record);
+  throw_error(ErrorCode::unavailable, "entry {} is not in this replica's history yet", index);
+}
+
+std::unique_ptr<SegmentReader> History::open_successor(LogIndex last_index) const {
+  const UnsealedSegments unsealed = get_unsealed_segments();
+  if (!unsealed.builders.empty() && unsealed.builders.back()->get_first_index() == last_index + 1) {
+    return unsealed.builders.back()->open_reader(unsealed.certificate, log_);
+  }
+  return open_segment(last_index + 1);
+}
+
+LeafList History::read_leaves(LogIndex first_index, uint64_t max_count) const {
+  const auto segment = open_segment(first_index);
+  return segment->read_leaves(clip_range(*segment, first_index, max_count));
+}
+
+ReceiptRange History::read_receipts(LogIndex first_index, uint64_t max_count) const {
+  const auto segment = open_segment(first_index);
+  return segment->read_receipts(clip_range(*segment, first_index, max_count));
+}
+
+std::vector<SharedFrame> History::read_frames(LogIndex index) const {
+  return open_segment(index)->read_frames(index);
+}
+
+StoredTransfer History::read_transfer(LogIndex index) const {
+  const SharedFrame frame = read_frames(index).front();
+  const std::vector<TransferResult> results = decode_results(frame->results.get_view());
+  auto result = results.begin();
+  LogIndex next_index = frame->header.first_index + frame->control_entries.size();
+  for (const SharedBatch& batch : decompress_batches(frame->batches)) {
+    for (size_t offset = 0; offset < batch->items.size() && result != results.end(); ++offset, ++result) {
+      if (result->disposition == Disposition::appended && next_index++ == index) return {batch, offset};
+    }
+  }
+  throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
+}
+
+std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search) const {
+  ReferenceFinder finder(search);
+  const UnsealedSegments unsealed = get_unsealed_segments();
+  // Read before the records, so that a range that is filled meanwhile is either searched or reported.
+  const std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
+  for (const auto& builder : reverse_order(unsealed.builders)) {
+    if (!builder->get_created_at_range().overlaps_range(search.created_at)) continue;
+    if (finder.search_segment(*builder->open_reader(unsealed.certificate, log_))) return finder.take_result();
+  }
+  const auto records =
+      store_.get_catalog().find_records_created_in(search.created_at, max_searched_segment_count);
+  for (const SegmentRecord& record : records) {
+    if (finder.search_segment(*store_.open_reader(record))) return finder.take_result();
+  }
+  if (records.size() == max_searched_segment_count) {
+    throw_error(ErrorCode::invalid_argument,
+                "the reference is not in the newest {} segments; give its creation time or date",
+                max_searched_segment_count);
+  }
+  if (!missing_ranges.empty()) {
+    throw_error(ErrorCode::unavailable, "entries {} to {} are not in this replica's history yet",
+                missing_ranges.back().first_index, missing_ranges.back().last_index);
+  }
+  return finder.take_result();
+}
+
+AccountEntries History::find_account_entries(std::string_view account, std::string_view currency,
+                                             LogIndex first_index, size_t max_count) const {
+  const auto segment = open_segment(first_index);
+  AccountEntries entries{{first_index, segment->get_range().last_index}};
+  for (const IndexRange range : segment->find_key_ranges(compute_account_key(account, currency))) {
+    for (LogIndex index = std::max(first_index, range.first_index); index <= range.last_index; ++index) {
+      const Leaf leaf = parse_leaf(segment->read_leaf(index));
+      const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+      if (transfer == nullptr || transfer->fields.currency != currency) continue;
+      if (transfer->fields.debtor_account != account && transfer->fields.creditor_account != account)
+        continue;
+      entries.indexes.push_back(index);
+      if (entries.indexes.size() < max_count) continue;
+      entries.scanned_range.last_index = index;
+      return entries;
+    }
+  }
+  return entries;
+}
+
+NodeReader History::open_node_reader() const {
+  return [this, segment = std::shared_ptr<SegmentReader>()](unsigned level, uint64_t position) mutable {
+    const LogIndex last_index = ((position + 1) << level) - 1;
+    if (last_index == 0) return genesis_frontier_.nodes[0];
+    if (!segment || !segment->get_range().contains_index(last_index)) segment = open_segment(last_index);
+    return segment->get_node_reader()(level, position);
+  };
+}
+
+void History::append_commit(const std::optional<MerkleFrontier>& start,
+                            std::span<const CommittedFrame> frames,
+                            std::shared_ptr<const CommitCertificate> certificate) {
+  std::vector builders{start ? std::make_shared<SegmentBuilder>(*start)
+                             : get_unsealed_segments().builders.back()};
+  for (const auto& [frame, leaves] : frames) {
+    builders.back()->append_frame(*frame, *leaves);
+    if (is_segment_end(options_, *frame, builders.back()->get_frame_bytes())) {
+      builders.push_back(std::make_shared<SegmentBuilder>(builders.back()->get_end_frontier()));
+    }
+  }
+  const Checkpoint& checkpoint = certificate->checkpoint;
+  const MerkleTree tree(builders.back()->get_end_frontier());
+  LEMARK_CHECK(tree.get_size() == checkpoint.get_tree_size() &&
+                   compute_root(tree.get_node_reader(), tree.get_size()) == checkpoint.root,
+               "history of {} entries does not hash to checkpoint {}", tree.get_size(), checkpoint.id.index);
+  for (size_t position = builders.size() - 1; position > 0; --position) {
+    builders[position - 1]->close_before(*builders[position]->open_reader(certificate, log_));
+  }
+  const std::lock_guard lock(mutex_);
+  if (start) unsealed_.builders = {builders.front()};
+  unsealed_.builders.insert(unsealed_.builders.end(), builders.begin() + 1, builders.end());
+  unsealed_.certificate = std::move(certificate);
+}
+
+size_t History::get_closed_segment_count() const {
+  const std::lock_guard lock(mutex_);
+  return std::max<size_t>(unsealed_.builders.size(), 1) - 1;
+}
+
+void History::seal_segment() {
+  const auto builders = get_unsealed_segments().builders;
+  if (builders.size() < 2) return;
+  store_.add_segment(builders.front()->encode_segment(), {});
+  const std::lock_guard lock(mutex_);
+  std::erase(unsealed_.builders, builders.front());
+}
+
+std::vector<IndexRange> History::get_missing_ranges() const {
+  return find_missing_ranges(get_unsealed_segments());
+}
+
+std::vector<IndexRange> History::find_missing_ranges(const UnsealedSegments& unsealed) const {
+  std::vector<IndexRange> gaps = store_.get_catalog().get_gaps();
+  const LogIndex end_index =
+      unsealed.builders.empty() ? gaps.back().first_index : unsealed.builders.front()->get_first_index();
+  std::erase_if(gaps, [&](IndexRange gap) { return gap.first_index >= end_index; });
+  if (!gaps.empty()) gaps.back().last_index = std::min(gaps.back().last_index, end_index - 1);
+  return gaps;
+}
+
+}  // namespace lemark

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "history/segment_store.h"
+
+namespace lemark {
+
+struct CommittedFrame {
+  SharedFrame frame;
+  std::shared_ptr<const LeafList> leaves;
+};
+
+struct ReferenceSearch {
+  std::string member;
+  std::string reference;
+  TimeRange created_at = all_times;
+  // If set, only a transfer with this compute_transfer_digest matches.
+  std::optional<Digest> transfer_digest;
+};
+
+// The entries of one account within `scanned_range`, in increasing order.
+struct AccountEntries {
+  IndexRange scanned_range;
+  std::vector<LogIndex> indexes;
+};
+
+// A transfer as its member signed it: batch->items[offset] has the payload.
+struct StoredTransfer {
+  SharedBatch batch;
+  size_t offset = 0;
+};
+
+// The committed ledger from index 1 on, wherever it is stored: in memory, in sealed segments on the local
+// disk, or in archives. Everything that it returns has been checked against a certified root.
+//
+// Const methods are thread-safe and may block on a disk or an archive, so they belong on Lane::history.
+// They throw Error(unavailable) if an entry that they need is missing, unreadable or after get_last_index.
+// A method that takes `max_count` returns at least one entry, and stops early at the end of a segment.
+class History {
+ public:
+  // Reads the catalog in `directory`. `replica_key` authenticates it, and `log` must outlive the history.
+  History(FileSystem& file_system, const std::filesystem::path& directory, const HistoryOptions& options,
+          const Configuration& genesis, const SigningKey& replica_key, const LogStore& log);
+
+  LogIndex get_last_index() const;
+  LeafList read_leaves(LogIndex first_index, uint64_t max_count) const;
+  ReceiptRange read_receipts(LogIndex first_index, uint64_t max_count) const;
+  // Returns about 256 KiB of consecutive frames, from the one that holds `index`.
+  std::vector<SharedFrame> read_frames(LogIndex index) const;
+  // Throws Error(not_found) if entry `index` is not a transfer.
+  StoredTransfer read_transfer(LogIndex index) const;
+
+  // Returns the receipt of the newest match that is not a rejected duplicate, or else of the newest one.
+  // Returns nothing only if no entry through get_last_index matches.
+  std::optional<ReceiptRange> find_reference(const ReferenceSearch& search) const;
+  // Finds up to `max_count` transfers, settled or not, that name the account as debtor or creditor. It
+  // scans from `first_index` to at most the end of that segment, and may find none.
+  AccountEntries find_account_entries(std::string_view account, std::string_view currency,
+                                      LogIndex first_index, size_t max_count) const;
+
+  // Yields every node of the tree through get_last_index, for roots and consistency proofs. The reader
+  // itself is not thread-safe.
+  NodeReader open_node_reader() const;
+  // Opens the segment, sealed or not, that holds `index`.
+  std::unique_ptr<SegmentReader> open_segment(LogIndex index) const;
+  // Opens the segment after the one that ends at `last_index`. It may have no entry yet.
+  std::unique_ptr<SegmentReader> open_successor(LogIndex last_index) const;
+
+  // Adds the frames through the checkpoint of `certificate`. With `start`, they begin at start->tree_size,
+  // and the unsealed entries are dropped and become missing. Calls must not overlap.
+  void append_commit(const std::optional<MerkleFrontier>& start, std::span<const CommittedFrame> frames,
+                     std::shared_ptr<const CommitCertificate> certificate);
+  // The number of segments that are complete, but still only in memory.
+  size_t get_closed_segment_count() const;
+  // Writes the oldest of them to the disk. Calls must not overlap.
+  void seal_segment();
+  // The ranges before the unsealed entries that no segment holds, in index order.
+  std::vector<IndexRange> get_missing_ranges() const;
+
+  SegmentStore& get_store() const { return store_; }
+  const MerkleFrontier& get_genesis_frontier() const { return genesis_frontier_; }
+
+ private:
+  struct UnsealedSegments {
+    std::vector<std::shared_ptr<SegmentBuilder>> builders;  // In index order. All but the last are closed.
+    std::shared_ptr<const CommitCertificate> certificate;   // Null if `builders` is empty.
+  };
+
+  UnsealedSegments get_unsealed_segments() const;
+  std::vector<IndexRange> find_missing_ranges(const UnsealedSegments& unsealed) const;
+
+  const HistoryOptions options_;
+  const MerkleFrontier genesis_frontier_;
+  const LogStore& log_;
+  mutable SegmentStore store_;
+
+  mutable std::mutex mutex_;
+  UnsealedSegments unsealed_;
+};
+
+}  // namespace lemark

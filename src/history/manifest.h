@@ -1,0 +1,131 @@
+#pragma once
+
+// The format of a sealed segment: a manifest, an index and the frames. The manifest's digest
+// authenticates the other two through the digests of their extents. docs/history.md has the layout.
+
+#include <string>
+
+#include "receipt/merkle.h"
+#include "wire/frame.h"
+
+namespace lemark {
+
+// A block is an aligned run of 64 leaves, and a page an aligned run of 64 blocks. A segment holds only
+// part of its first and last ones.
+constexpr unsigned block_level = 6;
+constexpr unsigned page_level = 12;
+constexpr size_t max_segment_manifest_bytes = size_t{4} << 20;
+
+// The entries from first_index to last_index, inclusive.
+struct IndexRange {
+  LogIndex first_index = 0;
+  LogIndex last_index = 0;
+
+  bool operator==(const IndexRange&) const = default;
+  bool contains_index(LogIndex index) const { return first_index <= index && index <= last_index; }
+  uint64_t get_entry_count() const { return last_index + 1 - first_index; }
+  static auto tie_fields(auto& self) { return std::tie(self.first_index, self.last_index); }
+};
+
+// Inclusive. The default is empty.
+struct TimeRange {
+  Timestamp min_time = UINT64_MAX;
+  Timestamp max_time = 0;
+
+  bool overlaps_range(TimeRange other) const {
+    return std::max(min_time, other.min_time) <= std::min(max_time, other.max_time);
+  }
+  void add_time(Timestamp time) { *this = {std::min(min_time, time), std::max(max_time, time)}; }
+  static auto tie_fields(auto& self) { return std::tie(self.min_time, self.max_time); }
+};
+constexpr TimeRange all_times{0, UINT64_MAX};
+
+// A byte range of an object.
+struct Extent {
+  uint32_t offset = 0;
+  uint32_t size = 0;
+  Digest digest{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.offset, self.size, self.digest); }
+};
+
+// Consecutive frames, each stored with a u32 length. extent.digest is chained over them.
+struct FrameChunk {
+  IndexRange range;
+  Extent extent;
+
+  void add_frame(const Frame& frame);
+  static auto tie_fields(auto& self) { return std::tie(self.range, self.extent); }
+};
+
+struct TreeNode {
+  uint8_t level = 0;
+  uint64_t position = 0;
+  Digest hash{};
+
+  auto operator<=>(const TreeNode&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.level, self.position, self.hash); }
+};
+
+struct BlockRecord {
+  Extent extent;  // The compressed leaves.
+  Digest root{};  // Zero if the segment holds only part of the block.
+
+  static auto tie_fields(auto& self) { return std::tie(self.extent, self.root); }
+};
+
+struct SegmentManifest {
+  IndexRange range;
+  TimeRange created_at;  // Of its transfers.
+  // A certificate at or after range.last_index. `nodes` links the segment to its root.
+  CommitCertificate certificate;
+  // Sorted: the maximal subtrees before, inside and after the segment, and all inside from page_level up.
+  std::vector<TreeNode> nodes;
+  std::vector<Extent> pages;    // Each holds the BlockRecords of one page.
+  std::vector<Extent> buckets;  // The key table. Their number is a power of two.
+  std::vector<FrameChunk> chunks;
+  Extent index_object;   // The whole object.
+  Extent frames_object;  // The whole object. The digest is that of the encoded `chunks`.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.range, self.created_at, self.certificate, self.nodes, self.pages, self.buckets,
+                    self.chunks, self.index_object, self.frames_object);
+  }
+};
+
+Bytes encode_segment_manifest(const SegmentManifest& manifest);
+// Throws Error(invalid_argument) if `encoded` is malformed or inconsistent.
+SegmentManifest parse_segment_manifest(ByteView encoded);
+
+// Parses frames that each have a u32 length. Throws Error(invalid_argument).
+std::vector<SharedFrame> parse_frames(const SharedBytes& encoded);
+// Throws an Error unless `encoded` holds exactly the frames of `chunk`.
+std::vector<SharedFrame> parse_chunk(const FrameChunk& chunk, const SharedBytes& encoded);
+// Requires a chunk that holds `index`.
+const FrameChunk& find_chunk(const std::vector<FrameChunk>& chunks, LogIndex index);
+
+// Appends the maximal complete subtrees over the leaves [begin, end).
+void append_covering_nodes(const NodeReader& read_node, uint64_t begin, uint64_t end,
+                           std::vector<TreeNode>& nodes);
+// Searches the sorted `nodes`. Returns nullptr if there is no such node.
+const Digest* find_tree_node(const std::vector<TreeNode>& nodes, unsigned level, uint64_t position);
+
+// A key of the key table has 48 bits. Its low 16 bits are zero, and hold a block number in an entry.
+using SearchKey = uint64_t;
+constexpr uint64_t block_number_mask = 0xffff;
+SearchKey compute_reference_key(std::string_view member, std::string_view reference);
+SearchKey compute_account_key(std::string_view account, std::string_view currency);
+constexpr size_t get_bucket_index(SearchKey key, size_t bucket_count) {
+  return (key >> 48) * bucket_count >> 16;
+}
+
+enum class ObjectKind : uint8_t { manifest, index, frames };
+std::string_view get_object_extension(ObjectKind kind);
+// Archived objects are named by their content, so replicas share equal ones and never overwrite others.
+std::string format_object_name(IndexRange range, ObjectKind kind, const Digest& digest);
+// Returns nothing unless `name` is that of a manifest.
+std::optional<IndexRange> parse_manifest_name(std::string_view name);
+constexpr LogIndex archive_directory_entry_count = 10'000'000;
+std::string format_archive_directory(LogIndex first_index);
+
+}  // namespace lemark

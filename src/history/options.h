@@ -1,0 +1,25 @@
+#pragma once
+
+#include "archive/archive.h"
+#include "common/types.h"
+
+namespace lemark {
+
+constexpr uint64_t max_segment_entry_count = uint64_t{1} << 20;
+constexpr uint64_t max_segment_frame_bytes = uint64_t{256} << 20;
+
+struct HistoryOptions {
+  // A segment ends with the frame that reaches a multiple of segment_entry_count, or that brings its
+  // frames to segment_bytes. Replicas with equal values seal equal segments, and share archived objects.
+  uint64_t segment_entry_count = uint64_t{1} << 17;
+  uint64_t segment_bytes = uint64_t{64} << 20;
+
+  // With fewer than two, nothing local is ever deleted.
+  std::vector<std::shared_ptr<Archive>> archives;
+  // The newest sealed segments stay on the local disk up to this size, unless the disk is nearly full.
+  uint64_t local_retention_bytes = uint64_t{16} << 30;
+  // One sealed segment is checked, with all its copies, per interval.
+  Duration scrub_interval = std::chrono::seconds(10);
+};
+
+}  // namespace lemark

@@ -1,0 +1,189 @@
+#include "history/rebuild.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t log_read_bytes = size_t{1} << 20;
+// The limits of HistoryOptions, plus the frame that crosses them.
+constexpr uint64_t max_rebuilt_entry_count = 2 * max_segment_entry_count;
+constexpr uint64_t max_rebuilt_bytes = max_segment_frame_bytes + max_frame_bytes;
+
+class OwnHistorySource final : public HistorySource {
+ public:
+  explicit OwnHistorySource(const History& history) : history_(history) {}
+
+  MerkleFrontier find_segment_start(IndexRange candidates) override {
+    const auto segment = history_.open_segment(candidates.last_index);
+    return build_frontier(segment->get_node_reader(),
+                          std::max(candidates.first_index, segment->get_range().first_index));
+  }
+  std::vector<SharedFrame> read_frames(LogIndex index) override { return history_.read_frames(index); }
+
+ private:
+  const History& history_;
+};
+
+// The log stores no frontiers, so this source computes them forwards from candidates.first_index.
+class LogSource final : public HistorySource {
+ public:
+  LogSource(const History& history, const LogStore& log, HistoryOptions options)
+      : history_(history), log_(log), options_(std::move(options)) {}
+
+  MerkleFrontier find_segment_start(IndexRange candidates) override {
+    const std::lock_guard lock(mutex_);
+    if (!starts_.contains(candidates.first_index)) {
+      log_.read_frames(candidates.last_index, 1);  // Fails before the scan if the log lacks the range.
+      compute_starts(candidates);
+    }
+    return std::prev(starts_.upper_bound(candidates.last_index))->second;
+  }
+  std::vector<SharedFrame> read_frames(LogIndex index) override {
+    return log_.read_frames(index, log_read_bytes);
+  }
+
+ private:
+  void compute_starts(IndexRange candidates) {
+    MerkleTree tree(build_frontier(history_.open_node_reader(), candidates.first_index));
+    std::map<LogIndex, MerkleFrontier> starts;
+    while (true) {
+      starts[tree.get_size()] = build_frontier(tree.get_node_reader(), tree.get_size());
+      const std::vector<SharedFrame> frames = read_segment_frames(tree.get_size(), candidates.last_index);
+      if (frames.back()->header.get_last_id().index >= candidates.last_index) break;
+      for (const SharedFrame& frame : frames) {
+        const LeafList leaves = build_frame_leaves(*frame);
+        for (size_t offset = 0; offset < leaves.size(); ++offset) {
+          tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
+        }
+      }
+      tree.prune_below(tree.get_size());
+    }
+    starts_.merge(starts);
+  }
+
+  std::vector<SharedFrame> read_segment_frames(LogIndex index, LogIndex last_index) {
+    std::vector<SharedFrame> frames;
+    for (uint64_t frame_bytes = 0;;) {
+      for (const SharedFrame& frame : read_frames(index)) {
+        frames.push_back(frame);
+        frame_bytes += frame->encoded.size();
+        index = frame->header.get_last_id().index + 1;
+        if (index > last_index || is_segment_end(options_, *frame, frame_bytes)) return frames;
+      }
+    }
+  }
+
+  const History& history_;
+  const LogStore& log_;
+  const HistoryOptions options_;
+  std::mutex mutex_;
+  std::map<LogIndex, MerkleFrontier> starts_;
+};
+
+class ArchiveSource final : public HistorySource {
+ public:
+  ArchiveSource(SegmentStore& store, Archive& archive, uint64_t seed)
+      : store_(store), archive_(archive), seed_(seed) {}
+
+  MerkleFrontier find_segment_start(IndexRange candidates) override {
+    const auto segment = store_.open_reader(find_record(candidates.last_index));
+    return build_frontier(segment->get_node_reader(),
+                          std::max(candidates.first_index, segment->get_range().first_index));
+  }
+
+  std::vector<SharedFrame> read_frames(LogIndex index) override {
+    return store_.open_reader(find_record(index))->read_frames(index);
+  }
+
+ private:
+  static constexpr size_t max_recent_record_count = 16;
+
+  SegmentRecord find_record(LogIndex index) {
+    const std::lock_guard lock(mutex_);
+    for (const SegmentRecord& record : recent_records_) {
+      if (record.range.contains_index(index)) return record;
+    }
+    // A segment that starts in the previous directory may reach into this one.
+    std::vector<std::string> names = list_manifests(index, index);
+    if (names.empty() && index >= archive_directory_entry_count) {
+      names = list_manifests(index - archive_directory_entry_count, index);
+    }
+    if (names.empty()) {
+      throw_error(ErrorCode::not_found, "{} has no segment with entry {}", archive_.get_location(), index);
+    }
+    const std::string& name = names[seed_ % names.size()];
+    const Bytes encoded = archive_.read_range(name, 0, max_segment_manifest_bytes);
+    const SegmentRecord record{
+        .range = parse_segment_manifest(encoded).range,
+        .manifest = {0, static_cast<uint32_t>(encoded.size()), compute_sha256({encoded})},
+        .state = SegmentState::evicted};
+    if (!record.range.contains_index(index)) {
+      throw_error(ErrorCode::corrupt_data, "{} does not hold entry {}", name, index);
+    }
+    if (recent_records_.size() == max_recent_record_count) recent_records_.pop_front();
+    return recent_records_.emplace_back(record);
+  }
+
+  std::vector<std::string> list_manifests(LogIndex directory_index, LogIndex index) {
+    std::vector<std::string> names = archive_.list_objects(format_archive_directory(directory_index));
+    std::erase_if(names, [&](const std::string& name) {
+      const auto range = parse_manifest_name(name);
+      return !range || !range->contains_index(index);
+    });
+    return names;
+  }
+
+  SegmentStore& store_;
+  Archive& archive_;
+  const uint64_t seed_;
+  std::mutex mutex_;
+  std::deque<SegmentRecord> recent_records_;
+};
+
+}  // namespace
+
+std::shared_ptr<HistorySource> make_history_source(const History& history) {
+  return std::make_shared<OwnHistorySource>(history);
+}
+
+std::shared_ptr<HistorySource> make_log_source(const History& history, const LogStore& log,
+                                               const HistoryOptions& options) {
+  return std::make_shared<LogSource>(history, log, options);
+}
+
+std::shared_ptr<HistorySource> make_archive_source(SegmentStore& store, Archive& archive, uint64_t seed) {
+  return std::make_shared<ArchiveSource>(store, archive, seed);
+}
+
+SegmentRebuild::SegmentRebuild(const MerkleFrontier& start, LogIndex last_index, bool is_in_log)
+    : builder_(std::make_shared<SegmentBuilder>(start)), last_index_(last_index), is_in_log_(is_in_log) {
+  if (start.tree_size == 0 || last_index - start.tree_size >= max_rebuilt_entry_count) {
+    throw_error(ErrorCode::invalid_argument, "entries {} to {} cannot be one segment", start.tree_size,
+                last_index);
+  }
+}
+
+void SegmentRebuild::add_frames(std::span<const SharedFrame> frames) {
+  if (frames.empty()) throw_error(ErrorCode::invalid_argument, "no frame at index {}", get_next_index());
+  for (const SharedFrame& frame : frames) {
+    if (is_complete()) return;
+    const FrameHeader& header = frame->header;
+    if (header.first_index != get_next_index() || header.get_last_id().index > last_index_ ||
+        builder_->get_frame_bytes() + frame->encoded.size() > max_rebuilt_bytes) {
+      throw_error(ErrorCode::invalid_argument, "frame at index {} does not fit entries {} to {}",
+                  header.first_index, get_next_index(), last_index_);
+    }
+    builder_->append_frame(*frame, build_frame_leaves(*frame));
+    if (!is_in_log_) ByteWriter(frames_object_).write_fields(frame->encoded);
+  }
+}
+
+void SegmentRebuild::install_segment(const History& history) {
+  builder_->close_before(*history.open_successor(last_index_));
+  history.get_store().add_segment(builder_->encode_segment(), frames_object_);
+}
+
+}  // namespace lemark

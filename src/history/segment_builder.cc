@@ -1,0 +1,242 @@
+#include "history/segment_builder.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+#include "history/leaf_block.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t chunk_target_bytes = size_t{256} << 10;
+constexpr size_t bucket_target_entry_count = 1024;
+
+Extent append_extent(ByteView content, Bytes& object) {
+  const Extent extent{static_cast<uint32_t>(object.size()), static_cast<uint32_t>(content.size()),
+                      compute_sha256({content})};
+  ByteWriter(object).write_raw(content);
+  return extent;
+}
+
+}  // namespace
+
+bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t frame_bytes) {
+  const LogIndex end_index = frame.header.first_index + frame.header.entry_count;
+  return frame_bytes >= options.segment_bytes ||
+         end_index / options.segment_entry_count != frame.header.first_index / options.segment_entry_count;
+}
+
+std::vector<SharedFrame> read_chunk_from_log(const LogStore& log, const FrameChunk& chunk) {
+  std::vector<SharedFrame> frames;
+  FrameChunk actual{.range = {0, chunk.range.first_index - 1}};
+  while (actual.range.last_index < chunk.range.last_index) {
+    // Each frame adds a u32 length to the extent, so this limit rarely reads a frame too many.
+    const size_t remaining_bytes = chunk.extent.size - std::min(chunk.extent.size, actual.extent.size);
+    for (SharedFrame& frame : log.read_frames(actual.range.last_index + 1, remaining_bytes / 2)) {
+      if (frame->header.first_index > chunk.range.last_index) break;
+      actual.add_frame(*frames.emplace_back(std::move(frame)));
+    }
+  }
+  if (actual.extent.digest != chunk.extent.digest) {
+    throw_error(ErrorCode::corrupt_data, "log frames from index {} do not match their digest",
+                chunk.range.first_index);
+  }
+  return frames;
+}
+
+class SegmentBuilder::Reader final : public SegmentReader {
+ public:
+  Reader(IndexRange range, std::shared_ptr<const CommitCertificate> certificate,
+         std::shared_ptr<const SegmentBuilder> builder, const LogStore& log)
+      : SegmentReader(range, std::move(certificate)), builder_(std::move(builder)), log_(log) {}
+
+ private:
+  std::vector<SharedFrame> read_chunk(LogIndex index) override {
+    std::unique_lock lock(builder_->mutex_);
+    const FrameChunk chunk = find_chunk(builder_->chunks_, index);
+    lock.unlock();
+    try {
+      return read_chunk_from_log(log_, chunk);
+    } catch (const Error& error) {
+      // Entries can commit before this replica has synced them.
+      throw Error(ErrorCode::unavailable, error.what());
+    }
+  }
+
+  std::optional<Digest> find_stored_node(unsigned level, uint64_t position) override {
+    const std::lock_guard lock(builder_->mutex_);
+    if (builder_->tree_.has_node(level, position)) return builder_->tree_.get_node(level, position);
+    const Digest* node = find_tree_node(builder_->closing_nodes_, level, position);
+    return node != nullptr ? std::optional(*node) : std::nullopt;
+  }
+
+  LeafList read_block(uint64_t block) override {
+    std::unique_lock lock(builder_->mutex_);
+    const uint64_t offset = block - (builder_->first_index_ >> block_level);
+    if (offset == builder_->blocks_.size()) return builder_->partial_block_;
+    const SharedBytes compressed = builder_->blocks_[offset];
+    lock.unlock();
+    return decompress_leaves(compressed.get_view());
+  }
+
+  std::vector<uint16_t> find_key_blocks(SearchKey key) override {
+    const std::lock_guard lock(builder_->mutex_);
+    std::vector<uint16_t> blocks;
+    for (const uint64_t entry : builder_->key_entries_) {
+      if ((entry & ~block_number_mask) == key) blocks.push_back(entry & block_number_mask);
+    }
+    return blocks;
+  }
+
+  std::shared_ptr<const SegmentBuilder> builder_;
+  const LogStore& log_;
+};
+
+SegmentBuilder::SegmentBuilder(const MerkleFrontier& start) : first_index_(start.tree_size), tree_(start) {}
+
+void SegmentBuilder::append_frame(const Frame& frame, const LeafList& leaves) {
+  const std::lock_guard lock(mutex_);
+  LEMARK_CHECK(frame.header.first_index == tree_.get_size() && leaves.size() == frame.header.entry_count,
+               "frame at index {} with {} leaves does not continue a tree of size {}",
+               frame.header.first_index, leaves.size(), tree_.get_size());
+  for (size_t offset = 0; offset < leaves.size(); ++offset) {
+    index_leaf(frame.header.first_index + offset, leaves.get_leaf(offset));
+  }
+  if (chunks_.empty() || chunks_.back().extent.size >= chunk_target_bytes) {
+    const Extent previous = chunks_.empty() ? Extent{} : chunks_.back().extent;
+    chunks_.push_back({.extent = {.offset = previous.offset + previous.size}});
+  }
+  chunks_.back().add_frame(frame);
+  frame_bytes_ += frame.encoded.size();
+}
+
+void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
+  tree_.append_leaf_hash(hash_leaf(encoded_leaf));
+  const Leaf leaf = parse_leaf(encoded_leaf);
+  if (const auto* transfer = std::get_if<TransferBody>(&leaf.body)) {
+    const TransferFields& fields = transfer->fields;
+    const uint64_t block = blocks_.size();
+    created_at_.add_time(fields.created_at);
+    key_entries_.push_back(compute_reference_key(fields.member, fields.reference) | block);
+    key_entries_.push_back(compute_account_key(fields.debtor_account, fields.currency) | block);
+    key_entries_.push_back(compute_account_key(fields.creditor_account, fields.currency) | block);
+  }
+  partial_block_.append_encoded(encoded_leaf);
+  if ((index + 1) >> block_level == index >> block_level) return;
+  blocks_.push_back(compress_leaves(partial_block_));
+  partial_block_.clear();
+}
+
+void SegmentBuilder::close_before(SegmentReader& successor) {
+  const MerkleFrontier frontier = get_end_frontier();
+  const NodeReader read_node = successor.get_node_reader();
+  if (successor.get_range().first_index != frontier.tree_size ||
+      build_frontier(read_node, frontier.tree_size).nodes != frontier.nodes) {
+    throw_error(ErrorCode::bad_signature, "entries {} to {} do not hash to the certified tree", first_index_,
+                frontier.tree_size - 1);
+  }
+  std::vector<TreeNode> nodes;
+  append_covering_nodes(read_node, frontier.tree_size,
+                        successor.get_certificate()->checkpoint.get_tree_size(), nodes);
+  std::ranges::sort(nodes);
+  const std::lock_guard lock(mutex_);
+  closing_nodes_ = std::move(nodes);
+  closing_certificate_ = successor.get_certificate();
+}
+
+// A closed segment no longer changes, so encoding takes no lock.
+EncodedSegment SegmentBuilder::encode_segment() const {
+  LEMARK_CHECK(closing_certificate_ != nullptr, "segment {} is not closed", first_index_);
+  EncodedSegment segment{{.range = get_range(),
+                          .created_at = created_at_,
+                          .certificate = *closing_certificate_,
+                          .nodes = collect_nodes(),
+                          .chunks = chunks_}};
+  size_t block_bytes = 0;
+  for (const SharedBytes& block : blocks_) block_bytes += block.size() + sizeof(BlockRecord);
+  segment.index_object.reserve(block_bytes + key_entries_.size() * sizeof(uint64_t));
+  encode_blocks(segment);
+  encode_key_table(segment);
+  segment.manifest.index_object = {0, static_cast<uint32_t>(segment.index_object.size()),
+                                   compute_sha256({segment.index_object})};
+  segment.manifest.frames_object = {0, chunks_.back().extent.offset + chunks_.back().extent.size,
+                                    compute_sha256({encode_fields(chunks_)})};
+  return segment;
+}
+
+void SegmentBuilder::encode_blocks(EncodedSegment& segment) const {
+  const uint64_t first_block = first_index_ >> block_level;
+  const uint64_t last_block = segment.manifest.range.last_index >> block_level;
+  std::vector<BlockRecord> page;
+  for (uint64_t block = first_block; block <= last_block; ++block) {
+    const bool is_partial = block - first_block == blocks_.size();
+    const SharedBytes compressed =
+        is_partial ? compress_leaves(partial_block_) : blocks_[block - first_block];
+    const bool has_root = !is_partial && block << block_level >= first_index_;
+    page.push_back({append_extent(compressed.get_view(), segment.index_object),
+                    has_root ? tree_.get_node(block_level, block) : Digest{}});
+    if (block == last_block || (block + 1) % (1U << (page_level - block_level)) == 0) {
+      segment.manifest.pages.push_back(append_extent(encode_fields(page), segment.index_object));
+      page.clear();
+    }
+  }
+}
+
+void SegmentBuilder::encode_key_table(EncodedSegment& segment) const {
+  const size_t bucket_count = std::bit_ceil(key_entries_.size() / bucket_target_entry_count + 1);
+  std::vector<Bytes> buckets(bucket_count);
+  // Entries are in block order, so a repeat of a busy account's entry is usually still in this table.
+  std::vector<uint64_t> recent_entries(1024);
+  for (const uint64_t entry : key_entries_) {
+    if (std::exchange(recent_entries[(entry >> 16) % recent_entries.size()], entry) == entry) continue;
+    ByteWriter(buckets[get_bucket_index(entry, bucket_count)])
+        .write_fields(static_cast<uint16_t>(entry), static_cast<uint32_t>(entry >> 16));
+  }
+  for (const Bytes& bucket : buckets) {
+    segment.manifest.buckets.push_back(append_extent(bucket, segment.index_object));
+  }
+}
+
+std::vector<TreeNode> SegmentBuilder::collect_nodes() const {
+  std::vector<TreeNode> nodes = closing_nodes_;
+  append_covering_nodes(tree_.get_node_reader(), 0, first_index_, nodes);
+  append_covering_nodes(tree_.get_node_reader(), first_index_, tree_.get_size(), nodes);
+  for (uint8_t level = page_level; tree_.get_size() >> level > 0; ++level) {
+    for (uint64_t position = first_index_ >> level; position < tree_.get_size() >> level; ++position) {
+      nodes.push_back({level, position, tree_.get_node(level, position)});
+    }
+  }
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  return nodes;
+}
+
+IndexRange SegmentBuilder::get_range() const {
+  const std::lock_guard lock(mutex_);
+  return {first_index_, tree_.get_size() - 1};
+}
+
+TimeRange SegmentBuilder::get_created_at_range() const {
+  const std::lock_guard lock(mutex_);
+  return created_at_;
+}
+
+uint64_t SegmentBuilder::get_frame_bytes() const {
+  const std::lock_guard lock(mutex_);
+  return frame_bytes_;
+}
+
+MerkleFrontier SegmentBuilder::get_end_frontier() const {
+  const std::lock_guard lock(mutex_);
+  return build_frontier(tree_.get_node_reader(), tree_.get_size());
+}
+
+std::unique_ptr<SegmentReader> SegmentBuilder::open_reader(
+    std::shared_ptr<const CommitCertificate> certificate, const LogStore& log) const {
+  const std::lock_guard lock(mutex_);
+  if (closing_certificate_) certificate = closing_certificate_;
+  const IndexRange range{first_index_, std::min(tree_.get_size() - 1, certificate->checkpoint.id.index)};
+  return std::make_unique<Reader>(range, std::move(certificate), shared_from_this(), log);
+}
+
+}  // namespace lemark

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <mutex>
+
+#include "history/options.h"
+#include "history/segment_reader.h"
+#include "storage/log_store.h"
+
+namespace lemark {
+
+struct EncodedSegment {
+  SegmentManifest manifest;
+  Bytes index_object;
+};
+
+// True if a segment ends with `frame`. `frame_bytes` is the size of its frames, including `frame`.
+bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t frame_bytes);
+
+// Reads the frames of `chunk` from `log`, and checks them against its digest.
+std::vector<SharedFrame> read_chunk_from_log(const LogStore& log, const FrameChunk& chunk);
+
+// A segment in memory, without its frames. One thread appends, and any thread reads.
+class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
+ public:
+  // The segment starts at index start.tree_size.
+  explicit SegmentBuilder(const MerkleFrontier& start);
+
+  // `frame` follows the last one, and `leaves` are its leaves.
+  void append_frame(const Frame& frame, const LeafList& leaves);
+  // Ends the segment, and adopts the certificate of `successor`, which starts after its last entry.
+  // Throws Error(bad_signature) if the segment's tree is not the one that `successor` continues.
+  void close_before(SegmentReader& successor);
+  // Requires close_before.
+  EncodedSegment encode_segment() const;
+
+  LogIndex get_first_index() const { return first_index_; }
+  IndexRange get_range() const;
+  TimeRange get_created_at_range() const;
+  uint64_t get_frame_bytes() const;
+  MerkleFrontier get_end_frontier() const;
+  // `certificate` bounds the reader of an unclosed segment, and must be for one of its tree sizes.
+  // The reader takes frames from `log`.
+  std::unique_ptr<SegmentReader> open_reader(std::shared_ptr<const CommitCertificate> certificate,
+                                             const LogStore& log) const;
+
+ private:
+  class Reader;
+
+  void index_leaf(LogIndex index, ByteView encoded_leaf);
+  void encode_blocks(EncodedSegment& segment) const;
+  void encode_key_table(EncodedSegment& segment) const;
+  std::vector<TreeNode> collect_nodes() const;
+
+  const LogIndex first_index_;
+  mutable std::mutex mutex_;
+  MerkleTree tree_;
+  std::vector<SharedBytes> blocks_;
+  LeafList partial_block_;
+  std::vector<uint64_t> key_entries_;
+  std::vector<FrameChunk> chunks_;
+  uint64_t frame_bytes_ = 0;
+  TimeRange created_at_;
+  std::shared_ptr<const CommitCertificate> closing_certificate_;
+  std::vector<TreeNode> closing_nodes_;  // Sorted. They cover the certified leaves after the segment.
+};
+
+}  // namespace lemark

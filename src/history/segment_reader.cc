@@ -1,0 +1,75 @@
+#include "history/segment_reader.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace lemark {
+
+NodeReader SegmentReader::get_node_reader() {
+  return [this](unsigned level, uint64_t position) { return read_node(level, position); };
+}
+
+Digest SegmentReader::read_node(unsigned level, uint64_t position) {
+  if (const auto node = find_stored_node(level, position)) return *node;
+  if (position < range_.first_index >> level || position > range_.last_index >> level) {
+    throw_error(ErrorCode::corrupt_data, "segment {} has no tree node at level {}, position {}",
+                range_.first_index, level, position);
+  }
+  if (level == 0) return hash_leaf(read_leaf(position));
+  const Digest left = read_node(level - 1, 2 * position);
+  return hash_node(left, read_node(level - 1, 2 * position + 1));
+}
+
+ByteView SegmentReader::read_leaf(LogIndex index) {
+  LEMARK_CHECK(range_.contains_index(index), "index {} is outside segment {}", index, range_.first_index);
+  const uint64_t block = index >> block_level;
+  if (cached_block_ != block) {
+    cached_leaves_ = read_block(block);
+    cached_block_ = block;
+  }
+  const uint64_t offset = index - std::max(range_.first_index, block << block_level);
+  if (offset >= cached_leaves_.size()) throw_error(ErrorCode::corrupt_data, "leaf {} is missing", index);
+  return cached_leaves_.get_leaf(offset);
+}
+
+LeafList SegmentReader::read_leaves(IndexRange range) {
+  LeafList leaves;
+  for (LogIndex index = range.first_index; index <= range.last_index; ++index) {
+    leaves.append_encoded(read_leaf(index));
+  }
+  return leaves;
+}
+
+ReceiptRange SegmentReader::read_receipts(IndexRange range) {
+  ReceiptRange receipts{range.first_index, read_leaves(range),
+                        build_range_proof(get_node_reader(), range.first_index, range.get_entry_count(),
+                                          certificate_->checkpoint.get_tree_size()),
+                        certificate_};
+  verify_receipt_range(receipts);
+  return receipts;
+}
+
+std::vector<SharedFrame> SegmentReader::read_frames(LogIndex index) {
+  std::vector<SharedFrame> frames = read_chunk(index);
+  std::erase_if(frames, [&](const SharedFrame& frame) {
+    return frame->header.get_last_id().index < index || frame->header.first_index > range_.last_index;
+  });
+  return frames;
+}
+
+std::vector<IndexRange> SegmentReader::find_key_ranges(SearchKey key) {
+  std::vector<uint16_t> blocks = find_key_blocks(key);
+  std::ranges::sort(blocks);
+  blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
+  std::vector<IndexRange> ranges;
+  for (const uint16_t block : blocks) {
+    const LogIndex begin = ((range_.first_index >> block_level) + block) << block_level;
+    if (begin > range_.last_index) break;
+    ranges.push_back({std::max(begin, range_.first_index),
+                      std::min(begin + (LogIndex{1} << block_level) - 1, range_.last_index)});
+  }
+  return ranges;
+}
+
+}  // namespace lemark

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "history/manifest.h"
+#include "receipt/receipt.h"
+
+namespace lemark {
+
+// Reads one segment, sealed or not, for one request. It is not thread-safe. All that it returns is
+// authentic; if no copy is, it throws an Error.
+class SegmentReader {
+ public:
+  SegmentReader(IndexRange range, std::shared_ptr<const CommitCertificate> certificate)
+      : range_(range), certificate_(std::move(certificate)) {}
+  virtual ~SegmentReader() = default;
+
+  IndexRange get_range() const { return range_; }
+  const std::shared_ptr<const CommitCertificate>& get_certificate() const { return certificate_; }
+
+  // Yields the nodes that overlap the segment, and the maximal subtrees before and after it.
+  NodeReader get_node_reader();
+  // The view is valid until the next call on this reader.
+  ByteView read_leaf(LogIndex index);
+  LeafList read_leaves(IndexRange range);
+  ReceiptRange read_receipts(IndexRange range);
+  // Returns, in increasing order, the blocks that may hold a leaf with `key`.
+  std::vector<IndexRange> find_key_ranges(SearchKey key);
+  // Returns the frames from the one that holds `index` to the end of its chunk.
+  std::vector<SharedFrame> read_frames(LogIndex index);
+
+ protected:
+  virtual std::vector<SharedFrame> read_chunk(LogIndex index) = 0;
+  // Returns nothing if the node has to be computed.
+  virtual std::optional<Digest> find_stored_node(unsigned level, uint64_t position) = 0;
+  // Returns the segment's part of the block that holds the leaves from `block << block_level` on.
+  virtual LeafList read_block(uint64_t block) = 0;
+  // Returns block numbers relative to the segment's first block.
+  virtual std::vector<uint16_t> find_key_blocks(SearchKey key) = 0;
+
+ private:
+  Digest read_node(unsigned level, uint64_t position);
+
+  IndexRange range_;
+  std::shared_ptr<const CommitCertificate> certificate_;
+  std::optional<uint64_t> cached_block_;
+  LeafList cached_leaves_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,263 @@
+#include "history/segment_store.h"
+
+#include "common/codec.h"
+#include "history/leaf_block.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_cached_manifest_count = 1024;
+constexpr size_t max_suspect_count = 1024;
+constexpr std::array all_object_kinds{ObjectKind::manifest, ObjectKind::index, ObjectKind::frames};
+
+class SealedSegmentReader final : public SegmentReader {
+ public:
+  SealedSegmentReader(SegmentStore& store, const SegmentRecord& record,
+                      const std::shared_ptr<const SegmentManifest>& manifest)
+      : SegmentReader(manifest->range, {manifest, &manifest->certificate}),
+        store_(store),
+        record_(record),
+        manifest_(manifest) {}
+
+ private:
+  std::vector<SharedFrame> read_chunk(LogIndex index) override {
+    return store_.read_chunk(record_, *manifest_, find_chunk(manifest_->chunks, index));
+  }
+
+  std::optional<Digest> find_stored_node(unsigned level, uint64_t position) override {
+    if (const Digest* node = find_tree_node(manifest_->nodes, level, position)) return *node;
+    const bool is_whole_block = level == block_level && get_range().contains_index(position << level) &&
+                                get_range().contains_index(((position + 1) << level) - 1);
+    return is_whole_block ? std::optional(read_block_record(position).root) : std::nullopt;
+  }
+
+  LeafList read_block(uint64_t block) override {
+    return decompress_leaves(store_.read_index_extent(record_, *manifest_, read_block_record(block).extent));
+  }
+
+  std::vector<uint16_t> find_key_blocks(SearchKey key) override {
+    const Extent& extent = manifest_->buckets[get_bucket_index(key, manifest_->buckets.size())];
+    std::vector<uint16_t> blocks;
+    if (extent.size == 0) return blocks;
+    const Bytes bucket = store_.read_index_extent(record_, *manifest_, extent);
+    for (ByteReader reader(bucket); !reader.get_remaining().empty();) {
+      const auto block = reader.read_value<uint16_t>();
+      if (reader.read_value<uint32_t>() == static_cast<uint32_t>(key >> 16)) blocks.push_back(block);
+    }
+    return blocks;
+  }
+
+  const BlockRecord& read_block_record(uint64_t block) {
+    const LogIndex first_index = get_range().first_index;
+    const uint64_t page = block >> (page_level - block_level);
+    if (cached_page_ != page) {
+      const Extent& extent = manifest_->pages[page - (first_index >> page_level)];
+      block_records_ =
+          decode_value<std::vector<BlockRecord>>(store_.read_index_extent(record_, *manifest_, extent));
+      cached_page_ = page;
+    }
+    const uint64_t offset = block - (std::max(first_index, page << page_level) >> block_level);
+    if (offset >= block_records_.size()) throw_error(ErrorCode::corrupt_data, "block {} is missing", block);
+    return block_records_[offset];
+  }
+
+  SegmentStore& store_;
+  SegmentRecord record_;
+  std::shared_ptr<const SegmentManifest> manifest_;
+  std::optional<uint64_t> cached_page_;
+  std::vector<BlockRecord> block_records_;
+};
+
+}  // namespace
+
+void verify_extent(ByteView content, const Extent& extent) {
+  if (content.size() != extent.size || compute_sha256({content}) != extent.digest) {
+    throw_error(ErrorCode::corrupt_data, "{} bytes at offset {} do not match their digest", extent.size,
+                extent.offset);
+  }
+}
+
+SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
+                           std::vector<std::shared_ptr<Archive>> archives, const LogStore& log)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      archives_(std::move(archives)),
+      log_(log),
+      catalog_(file_system, directory_ / "catalog", mac_key) {}
+
+std::filesystem::path SegmentStore::get_local_path(IndexRange range, ObjectKind kind) const {
+  return directory_ / fmt::format("{:020}{}", range.first_index, get_object_extension(kind));
+}
+
+bool SegmentStore::is_current(const SegmentRecord& record) const {
+  const auto current = catalog_.find_record_from(record.range.first_index);
+  return current && current->manifest.digest == record.manifest.digest;
+}
+
+void SegmentStore::add_segment(const EncodedSegment& segment, ByteView frames_object) {
+  const SegmentManifest& manifest = segment.manifest;
+  const Bytes encoded = encode_segment_manifest(manifest);
+  const std::lock_guard write_lock(write_mutex_);
+  if (!catalog_.can_put_range(manifest.range)) return;
+  file_system_.create_directories(directory_);
+  const auto frames_path = get_local_path(manifest.range, ObjectKind::frames);
+  if (!frames_object.empty()) {
+    replace_file(file_system_, frames_path, frames_object);
+  } else if (file_system_.has_path(frames_path)) {
+    file_system_.remove_file(frames_path);
+  }
+  replace_file(file_system_, get_local_path(manifest.range, ObjectKind::index), segment.index_object);
+  replace_file(file_system_, get_local_path(manifest.range, ObjectKind::manifest), encoded);
+  catalog_.put_record({manifest.range,
+                       manifest.created_at,
+                       {0, static_cast<uint32_t>(encoded.size()), compute_sha256({encoded})},
+                       encoded.size() + manifest.index_object.size + manifest.frames_object.size});
+  const std::lock_guard lock(mutex_);
+  damaged_ranges_.erase(manifest.range.first_index);
+}
+
+void SegmentStore::set_state(SegmentRecord record, SegmentState state) {
+  const std::lock_guard write_lock(write_mutex_);
+  if (record.state == state || !is_current(record)) return;
+  if (state == SegmentState::evicted) {
+    // A crash before the record is written leaves a segment that is restored and evicted again.
+    for (const ObjectKind kind : all_object_kinds) {
+      const auto path = get_local_path(record.range, kind);
+      if (file_system_.has_path(path)) file_system_.remove_file(path);
+    }
+    file_system_.sync_directory(directory_);
+  }
+  record.state = state;
+  catalog_.put_record(record);
+}
+
+std::unique_ptr<SegmentReader> SegmentStore::open_reader(const SegmentRecord& record) {
+  return std::make_unique<SealedSegmentReader>(*this, record, load_manifest(record));
+}
+
+std::shared_ptr<const SegmentManifest> SegmentStore::load_manifest(const SegmentRecord& record) {
+  const Digest& digest = record.manifest.digest;
+  std::unique_lock lock(mutex_);
+  if (const auto position = cache_positions_.find(digest); position != cache_positions_.end()) {
+    cached_manifests_.splice(cached_manifests_.begin(), cached_manifests_, position->second);
+    return position->second->second;
+  }
+  lock.unlock();
+  auto manifest = std::make_shared<const SegmentManifest>(
+      parse_segment_manifest(read_verified_extent(record, ObjectKind::manifest, digest, record.manifest)));
+  lock.lock();
+  if (cache_positions_.contains(digest)) return manifest;
+  cache_positions_[digest] = cached_manifests_.emplace(cached_manifests_.begin(), digest, manifest);
+  if (cached_manifests_.size() > max_cached_manifest_count) {
+    cache_positions_.erase(cached_manifests_.back().first);
+    cached_manifests_.pop_back();
+  }
+  return manifest;
+}
+
+Bytes SegmentStore::read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest,
+                                      const Extent& extent) {
+  return read_verified_extent(record, ObjectKind::index, manifest.index_object.digest, extent);
+}
+
+Bytes SegmentStore::read_verified_extent(const SegmentRecord& record, ObjectKind kind,
+                                         const Digest& object_digest, const Extent& extent) {
+  Bytes result;
+  read_any_copy(record, kind, object_digest, extent, [&](Bytes content) {
+    verify_extent(content, extent);
+    result = std::move(content);
+  });
+  return result;
+}
+
+std::vector<SharedFrame> SegmentStore::read_chunk(const SegmentRecord& record,
+                                                  const SegmentManifest& manifest, const FrameChunk& chunk) {
+  if (record.state != SegmentState::evicted) {
+    auto frames = capture_error([&] { return read_chunk_from_log(log_, chunk); });
+    if (frames.index() == 0) return std::get<0>(std::move(frames));
+  }
+  std::vector<SharedFrame> frames;
+  read_any_copy(record, ObjectKind::frames, manifest.frames_object.digest, chunk.extent,
+                [&](Bytes content) { frames = parse_chunk(chunk, SharedBytes(std::move(content))); });
+  return frames;
+}
+
+void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, const Digest& object_digest,
+                                 const Extent& extent, const ExtentConsumer& consume_bytes) {
+  std::string causes;
+  const auto try_copy = [&](Archive* archive) {
+    try {
+      consume_bytes(archive != nullptr
+                        ? archive->read_range(format_object_name(record.range, kind, object_digest),
+                                              extent.offset, extent.size)
+                        : read_file_range(*file_system_.open_file(get_local_path(record.range, kind),
+                                                                  OpenMode::read_only),
+                                          extent.offset, extent.size));
+      return true;
+    } catch (const Error& error) {
+      causes += fmt::format("; {}: {}", archive != nullptr ? archive->get_location() : "local", error.what());
+      const std::lock_guard lock(mutex_);
+      if (error.get_code() != ErrorCode::unavailable && suspect_indexes_.size() < max_suspect_count) {
+        suspect_indexes_.insert(record.range.first_index);
+      }
+      return false;
+    }
+  };
+  if (record.state != SegmentState::evicted && try_copy(nullptr)) return;
+  const size_t first_position = preferred_archive_;
+  for (size_t attempt = 0; attempt < archives_.size(); ++attempt) {
+    const size_t position = (first_position + attempt) % archives_.size();
+    if (!try_copy(archives_[position].get())) continue;
+    if (attempt > 0) preferred_archive_ = position;
+    return;
+  }
+  throw_error(ErrorCode::unavailable, "no copy of {} is readable{}",
+              get_local_path(record.range, kind).filename().string(), causes);
+}
+
+Bytes SegmentStore::read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,
+                                      ObjectKind kind) {
+  const auto path = get_local_path(record.range, kind);
+  if (kind != ObjectKind::frames || file_system_.has_path(path)) {
+    const auto file = file_system_.open_file(path, OpenMode::read_only);
+    return read_file_range(*file, 0, std::min(file->get_size(), record.stored_bytes));
+  }
+  Bytes content;
+  content.reserve(manifest->frames_object.size);
+  for (const FrameChunk& chunk : manifest->chunks) {
+    for (const SharedFrame& frame : read_chunk_from_log(log_, chunk)) {
+      ByteWriter(content).write_fields(frame->encoded);
+    }
+  }
+  return content;
+}
+
+void SegmentStore::write_local_object(const SegmentRecord& record, ObjectKind kind, ByteView content) {
+  const std::lock_guard write_lock(write_mutex_);
+  if (is_current(record)) replace_file(file_system_, get_local_path(record.range, kind), content);
+}
+
+std::optional<SegmentRecord> SegmentStore::take_suspect_segment() {
+  const std::lock_guard lock(mutex_);
+  while (!suspect_indexes_.empty()) {
+    const LogIndex first_index = suspect_indexes_.extract(suspect_indexes_.begin()).value();
+    const auto record = catalog_.find_record_from(first_index);
+    if (record && record->range.first_index == first_index) return record;
+  }
+  return std::nullopt;
+}
+
+void SegmentStore::mark_damaged(const SegmentRecord& record) {
+  const std::lock_guard lock(mutex_);
+  if (is_current(record)) damaged_ranges_[record.range.first_index] = record.range;
+}
+
+std::vector<IndexRange> SegmentStore::get_damaged_ranges() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<IndexRange> ranges;
+  ranges.reserve(damaged_ranges_.size());
+  for (const auto& [first_index, range] : damaged_ranges_) ranges.push_back(range);
+  return ranges;
+}
+
+}  // namespace lemark

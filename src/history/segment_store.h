@@ -1,0 +1,78 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+
+#include "history/catalog.h"
+#include "history/segment_builder.h"
+
+namespace lemark {
+
+// The sealed segments: their catalog, and their copies on the local disk and in the archives. A segment
+// that this replica sealed from its log has no local frames file, because the log holds its frames.
+// Thread-safe.
+class SegmentStore {
+ public:
+  SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
+               std::vector<std::shared_ptr<Archive>> archives, const LogStore& log);
+
+  const Catalog& get_catalog() const { return catalog_; }
+  const std::vector<std::shared_ptr<Archive>>& get_archives() const { return archives_; }
+
+  // Durably adds a segment, or replaces the one with the same range. `frames_object` is empty if the log
+  // holds the frames. Does nothing if the segment overlaps a different one.
+  void add_segment(const EncodedSegment& segment, ByteView frames_object);
+  // Durably changes the state of `record`, unless the segment has been replaced. For `evicted`, first
+  // deletes the local files.
+  void set_state(SegmentRecord record, SegmentState state);
+
+  // Each read takes the first authentic copy. It marks the segment suspect if a copy is bad, and throws
+  // Error(unavailable) if all are.
+  std::unique_ptr<SegmentReader> open_reader(const SegmentRecord& record);
+  std::shared_ptr<const SegmentManifest> load_manifest(const SegmentRecord& record);
+  Bytes read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest, const Extent& extent);
+  std::vector<SharedFrame> read_chunk(const SegmentRecord& record, const SegmentManifest& manifest,
+                                      const FrameChunk& chunk);
+
+  // The result is not verified. `manifest` may be null unless `kind` is `frames`.
+  Bytes read_local_object(const SegmentRecord& record, const SegmentManifest* manifest, ObjectKind kind);
+  void write_local_object(const SegmentRecord& record, ObjectKind kind, ByteView content);
+
+  // A suspect segment has a bad copy. A damaged one has an object with no good copy.
+  std::optional<SegmentRecord> take_suspect_segment();
+  void mark_damaged(const SegmentRecord& record);
+  // In index order.
+  std::vector<IndexRange> get_damaged_ranges() const;
+
+ private:
+  using ExtentConsumer = std::function<void(Bytes)>;
+
+  std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
+  bool is_current(const SegmentRecord& record) const;
+  // `consume_bytes` throws if the bytes are not authentic.
+  void read_any_copy(const SegmentRecord& record, ObjectKind kind, const Digest& object_digest,
+                     const Extent& extent, const ExtentConsumer& consume_bytes);
+  Bytes read_verified_extent(const SegmentRecord& record, ObjectKind kind, const Digest& object_digest,
+                             const Extent& extent);
+
+  FileSystem& file_system_;
+  const std::filesystem::path directory_;
+  const std::vector<std::shared_ptr<Archive>> archives_;
+  const LogStore& log_;
+  Catalog catalog_;
+  std::atomic<size_t> preferred_archive_{0};  // The last one that answered.
+
+  std::mutex write_mutex_;  // Serializes changes of the directory and the catalog.
+
+  mutable std::mutex mutex_;  // Guards the rest.
+  using CacheEntry = std::pair<Digest, std::shared_ptr<const SegmentManifest>>;
+  std::list<CacheEntry> cached_manifests_;  // Most recently used first.
+  std::map<Digest, std::list<CacheEntry>::iterator> cache_positions_;
+  std::set<LogIndex> suspect_indexes_;
+  std::map<LogIndex, IndexRange> damaged_ranges_;
+};
+
+// Throws Error(corrupt_data) unless `content` has the size and the digest of `extent`.
+void verify_extent(ByteView content, const Extent& extent);
+
+}  // namespace lemark

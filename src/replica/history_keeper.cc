@@ -1,0 +1,163 @@
+#include "replica/history_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "replica/log_writer.h"
+#include "replica/replicated_log.h"
+#include "replica/signer_keeper.h"
+#include "replica/snapshot_keeper.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_queued_bytes = size_t{256} << 20;
+// About 170 MB of segments that cannot be written.
+constexpr uint64_t max_closed_entry_count = uint64_t{1} << 20;
+constexpr Duration retry_interval = std::chrono::milliseconds(500);
+constexpr Duration max_archive_backoff = std::chrono::seconds(8);
+
+LogIndex draw_scrub_index(const History& history, Environment& environment) {
+  return environment.draw_random_number() % (history.get_last_index() + 1);
+}
+
+}  // namespace
+
+HistoryKeeper::HistoryKeeper(ReplicaContext& context)
+    : context_(context),
+      history_(context.environment.get_file_system(), context.options.data_directory / "history",
+               context.options.history, context.options.genesis, context.signer->get_key(),
+               context.log_writer->get_store()),
+      archiver_(history_.get_store(), context.options.history.local_retention_bytes,
+                draw_scrub_index(history_, context.environment)),
+      indexed_index_(history_.get_last_index()),
+      next_scrub_time_(context.get_time() + context.options.history.scrub_interval) {}
+
+void HistoryKeeper::handle_commit(LogIndex first_index) {
+  const SharedCertificate& certificate = context_.log->get_certificate();
+  const LogIndex commit_index = certificate->checkpoint.id.index;
+  // After a restart, the sealed segments can be ahead of the commit index.
+  first_index = std::max(first_index, indexed_index_ + 1);
+  if (first_index > commit_index + 1 || queued_bytes_ > max_queued_bytes) return;
+
+  std::optional<MerkleFrontier> start;
+  if (first_index != next_index_ ||
+      (!seal_error_.empty() &&
+       history_.get_closed_segment_count() * context_.options.history.segment_entry_count >
+           max_closed_entry_count)) {
+    start = build_frontier(context_.ledger.get_tree().get_node_reader(), first_index);
+    start_index_ = first_index;
+  }
+  std::vector<CommittedFrame> frames;
+  size_t frame_bytes = 0;
+  for (next_index_ = first_index; next_index_ <= commit_index;) {
+    const LogFrame& frame = *context_.log->find_frame(next_index_);
+    frames.push_back({frame.frame, frame.leaves});
+    frame_bytes += estimate_memory_bytes(frame);
+    next_index_ += frame.leaves->size();
+  }
+  ++queued_job_count_;
+  queued_bytes_ += frame_bytes;
+  context_.submit_job(Lane::maintenance, [=, this, frames = std::move(frames)]() -> Completion {
+    history_.append_commit(start, frames, certificate);
+    return [=, this] {
+      --queued_job_count_;
+      queued_bytes_ -= frame_bytes;
+      indexed_index_ = commit_index;
+    };
+  });
+}
+
+void HistoryKeeper::handle_tick() {
+  const Duration now = context_.get_time();
+  if (!is_sealing_ && now >= next_seal_time_ && history_.get_closed_segment_count() > 0) seal_segment();
+  if (!is_archiving_ && now >= next_archive_time_) run_archiver();
+}
+
+void HistoryKeeper::seal_segment() {
+  is_sealing_ = true;
+  context_.submit_job(Lane::history, [this]() -> Completion {
+    std::string error = describe_failure([&] { history_.seal_segment(); });
+    return [this, error = std::move(error)] {
+      is_sealing_ = false;
+      if (!error.empty() && seal_error_.empty()) spdlog::error("cannot seal a segment: {}", error);
+      seal_error_ = error;
+      context_.environment.increment_counter(error.empty() ? "segment_sealed" : "segment_seal_failed");
+      if (!error.empty()) next_seal_time_ = context_.get_time() + retry_interval;
+    };
+  });
+}
+
+void HistoryKeeper::run_archiver() {
+  is_archiving_ = true;
+  // Another step runs between two scrubs, however short their interval is.
+  const bool is_scrub = context_.get_time() >= next_scrub_time_ && !was_scrub_;
+  was_scrub_ = is_scrub;
+  FileSystem& file_system = context_.environment.get_file_system();
+  // A restart replays the log from the certified snapshot.
+  const LogIndex limit = context_.snapshot_keeper->get_certified_index() + 1;
+  LogStore& log = context_.log_writer->get_store();
+  context_.submit_job(Lane::archive, [=, this, &file_system, &log]() -> Completion {
+    const ReplicaOptions& options = context_.options;
+    const bool is_disk_low =
+        file_system.get_available_bytes(options.data_directory) / 2 < options.min_available_disk_bytes;
+    ArchiverStep step = is_scrub ? archiver_.scrub_segment() : archiver_.run_step(is_disk_low);
+    const std::string removal_error = describe_failure(
+        [&] { log.remove_segments_below(std::min(limit, archiver_.get_first_resident_index())); });
+    if (!removal_error.empty()) step.error = removal_error;
+    return [=, this] {
+      is_disk_low_ = is_disk_low;
+      finish_archiver_step(step, is_scrub);
+    };
+  });
+}
+
+void HistoryKeeper::finish_archiver_step(const ArchiverStep& step, bool is_scrub) {
+  is_archiving_ = false;
+  const Duration now = context_.get_time();
+  if (step.repaired_copy_count > 0) context_.environment.increment_counter("segment_copy_repaired");
+  if (!step.error.empty()) {
+    context_.environment.increment_counter("archive_step_failed");
+    if (archive_error_.empty()) spdlog::warn("{}; local copies are kept", step.error);
+  }
+  if (!step.error.empty() || step.has_progressed) archive_error_ = step.error;
+  if (is_scrub) {
+    if (step.has_progressed) context_.environment.increment_counter("segment_scrubbed");
+    next_scrub_time_ = now + context_.options.history.scrub_interval;
+    return;
+  }
+  const bool has_failed = !step.has_progressed && !step.error.empty();
+  archive_backoff_ =
+      has_failed ? std::clamp(2 * archive_backoff_, retry_interval, max_archive_backoff) : retry_interval;
+  next_archive_time_ = step.has_progressed ? now : now + archive_backoff_;
+}
+
+HistoryStatus HistoryKeeper::get_status() const {
+  const CatalogTotals totals = history_.get_store().get_catalog().get_totals();
+  HistoryStatus status{.sealed_segment_count = totals.segment_count,
+                       .unarchived_segment_count = totals.unarchived_count,
+                       .evicted_segment_count = totals.evicted_count,
+                       .damaged_segment_count = history_.get_store().get_damaged_ranges().size(),
+                       .local_bytes = totals.resident_bytes,
+                       .archive_error = archive_error_};
+  for (const IndexRange range : history_.get_missing_ranges()) {
+    status.missing_entry_count += range.get_entry_count();
+  }
+  // The history has not reached its new start yet, or has skipped the latest commits.
+  const LogIndex commit_index = context_.consensus.get_commit_id().index;
+  const LogIndex known_index = next_index_ > commit_index ? start_index_ - 1 : commit_index;
+  status.missing_entry_count += known_index - std::min(known_index, indexed_index_);
+  return status;
+}
+
+std::string HistoryKeeper::describe_health_problem() const {
+  const HistoryStatus status = get_status();
+  if (status.missing_entry_count > 0) {
+    return fmt::format("backfilling {} entries of history", status.missing_entry_count);
+  }
+  if (status.damaged_segment_count > 0) {
+    return fmt::format("repairing {} damaged segments of history", status.damaged_segment_count);
+  }
+  return seal_error_.empty() ? "" : "cannot seal a segment: " + seal_error_;
+}
+
+}  // namespace lemark

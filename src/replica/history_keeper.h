@@ -1,0 +1,58 @@
+#pragma once
+
+#include "history/archiver.h"
+#include "history/history.h"
+#include "replica/context.h"
+
+namespace lemark {
+
+// Feeds commits to the History, and schedules its sealing, archiving, scrubbing and log removal.
+// None of this delays consensus: if indexing falls far behind, it skips ahead and leaves a missing range.
+class HistoryKeeper {
+ public:
+  explicit HistoryKeeper(ReplicaContext& context);
+
+  // Jobs may call its const methods. Clients' reads go through HistoryQueries.
+  const History& get_history() const { return history_; }
+
+  // The entries from `first_index` through the committed checkpoint have just committed.
+  void handle_commit(LogIndex first_index);
+
+  // True if a queued job will raise the history's last index, which is still below `index`.
+  bool is_awaiting_index(LogIndex index) const { return queued_job_count_ > 0 && indexed_index_ < index; }
+  bool is_disk_low() const { return is_disk_low_; }
+  HistoryStatus get_status() const;
+  // Returns "" if the history is complete.
+  std::string describe_health_problem() const;
+
+  void handle_tick();
+
+ private:
+  void seal_segment();
+  void run_archiver();
+  void finish_archiver_step(const ArchiverStep& step, bool is_scrub);
+
+  ReplicaContext& context_;
+  History history_;
+  Archiver archiver_;
+
+  LogIndex indexed_index_;
+  LogIndex next_index_ = 0;   // After the last queued frame, or 0 before the first.
+  LogIndex start_index_ = 0;  // Where the unsealed entries last started afresh.
+  size_t queued_job_count_ = 0;
+  size_t queued_bytes_ = 0;
+
+  bool is_sealing_ = false;
+  Duration next_seal_time_{};
+  std::string seal_error_;
+
+  bool is_archiving_ = false;
+  bool was_scrub_ = false;
+  bool is_disk_low_ = false;
+  Duration next_archive_time_{};
+  Duration next_scrub_time_;
+  Duration archive_backoff_{};
+  std::string archive_error_;
+};
+
+}  // namespace lemark

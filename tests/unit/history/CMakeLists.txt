@@ -1,0 +1,1 @@
+lemark_add_test(history lemark_history lemark_ledger lemark_testing)

@@ -1,0 +1,175 @@
+#include "storage/log_segment.h"
+#include "testing/error_matchers.h"
+#include "testing/fault_sweep.h"
+#include "unit/history/history_fixture.h"
+
+namespace lemark {
+namespace {
+
+const TestChain& get_chain() {
+  static const TestChain chain(15, 16);
+  return chain;
+}
+
+// Acknowledges writes, but stores other bytes.
+class CorruptingArchive final : public Archive {
+ public:
+  explicit CorruptingArchive(std::shared_ptr<Archive> archive) : archive_(std::move(archive)) {}
+
+  std::string get_location() const override { return "corrupting"; }
+  void write_object(const std::string& name, ByteView content) override {
+    Bytes edited = to_bytes(content);
+    if (name.ends_with(".frames")) edited.back() ^= 1;
+    archive_->write_object(name, edited);
+  }
+  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
+    return archive_->read_range(name, offset, max_bytes);
+  }
+  Bytes read_back_object(const std::string& name, size_t max_bytes) override {
+    return archive_->read_back_object(name, max_bytes);
+  }
+  std::vector<std::string> list_objects(const std::string& directory) override {
+    return archive_->list_objects(directory);
+  }
+
+ private:
+  std::shared_ptr<Archive> archive_;
+};
+
+class ArchiverTest : public testing::Test {
+ protected:
+  ArchiverTest() {
+    replica_.commit_from(1);
+    replica_.seal_segments();
+  }
+
+  void restart_replica() {
+    replica_.restart();
+    replica_.commit_from(1);
+  }
+  bool has_first_log_segment() const { return file_system_.has_path(first_log_path_); }
+
+  SimulatedFileSystem file_system_{1};
+  TestReplica replica_{file_system_, get_chain(), 32, 2};
+  const std::string first_log_path_ = "/data/log/" + format_log_segment_name(1);
+};
+
+TEST_F(ArchiverTest, KeepsLocalCopiesUpToTheRetentionLimitUnlessTheDiskIsLow) {
+  EXPECT_EQ(replica_.archive_segments(replica_.get_totals().resident_bytes - 1), "");
+  EXPECT_EQ(replica_.get_totals().evicted_count, 1);
+  EXPECT_EQ(replica_.get_totals().unarchived_count, 0);
+  replica_.archive_segments(UINT64_MAX, true);
+  EXPECT_EQ(replica_.get_totals().resident_bytes, 0);
+  EXPECT_THAT(file_system_.list_directory("/data/history"), testing::ElementsAre("catalog"));
+  EXPECT_FALSE(has_first_log_segment());
+  restart_replica();
+  replica_.expect_complete_history();
+}
+
+TEST_F(ArchiverTest, DeletesNothingWithOneArchive) {
+  replica_.options.archives.pop_back();
+  restart_replica();
+  EXPECT_EQ(replica_.archive_segments(0, true), "");
+  EXPECT_EQ(replica_.get_totals().unarchived_count, 0);
+  EXPECT_EQ(replica_.get_totals().evicted_count, 0);
+  EXPECT_TRUE(has_first_log_segment());
+}
+
+TEST_F(ArchiverTest, DeletesNothingWhileAnArchiveIsDownAndThenResumes) {
+  file_system_.remove_directory("/archive1");
+  EXPECT_THAT(replica_.archive_segments(0, true), testing::HasSubstr("/archive1 does not exist"));
+  EXPECT_EQ(replica_.get_totals().evicted_count, 0);
+  EXPECT_TRUE(has_first_log_segment());
+  file_system_.create_directories("/archive1");
+  EXPECT_EQ(replica_.archive_segments(0), "");
+  EXPECT_EQ(replica_.get_totals().resident_bytes, 0);
+}
+
+TEST_F(ArchiverTest, DeletesNothingIfAnArchiveStoresWrongBytes) {
+  replica_.options.archives[1] = std::make_shared<CorruptingArchive>(replica_.options.archives[1]);
+  restart_replica();
+  EXPECT_THAT(replica_.archive_segments(0), testing::HasSubstr("archive corrupting"));
+  EXPECT_EQ(replica_.get_totals().evicted_count, 0);
+}
+
+TEST_F(ArchiverTest, VerifiesAgainBeforeItEvicts) {
+  replica_.archive_segments(UINT64_MAX);
+  for (const char* root : {"/archive0", "/archive1"}) file_system_.restore_directory(root, {});
+  replica_.archive_segments(0);
+  file_system_.remove_directory("/archive0");
+  replica_.expect_complete_history();
+}
+
+TEST_F(ArchiverTest, ReadsAroundBadArchiveCopiesAndRepairsThem) {
+  replica_.archive_segments(0);
+  const auto paths = replica_.list_files("/archive0", "");
+  for (const auto& path : paths) file_system_.corrupt_byte(path, 20);
+  restart_replica();
+  replica_.expect_complete_history();
+  EXPECT_EQ(replica_.scrub_all_segments(), paths.size());
+  file_system_.remove_directory("/archive1");
+  restart_replica();
+  replica_.expect_complete_history();
+}
+
+TEST_F(ArchiverTest, RepairsLocalCopiesFromAnArchive) {
+  replica_.archive_segments(UINT64_MAX);
+  file_system_.corrupt_byte(first_log_path_, 200);
+  file_system_.remove_file(replica_.list_files("/data/history", ".index").back());
+  replica_.expect_complete_history();
+  replica_.archive_segments(UINT64_MAX);  // The failed reads have marked both segments as suspect.
+  for (const char* root : {"/archive0", "/archive1"}) file_system_.remove_directory(root);
+  replica_.expect_complete_history();
+}
+
+TEST_F(ArchiverTest, UnreachableArchivesMakeHistoryUnavailableButNotDamaged) {
+  replica_.archive_segments(0);
+  for (const char* root : {"/archive0", "/archive1"}) file_system_.remove_directory(root);
+  EXPECT_ERROR(replica_.history->find_reference({"bank01", "absent"}), unavailable, "/archive1");
+  replica_.scrub_all_segments();
+  EXPECT_THAT(replica_.history->get_store().get_damaged_ranges(), testing::IsEmpty());
+}
+
+TEST_F(ArchiverTest, ReplicasShareArchivedFramesAndIndexes) {
+  replica_.archive_segments(0);
+  const size_t object_count = replica_.list_files("/archive0", "").size();
+  TestReplica other(file_system_, get_chain(), 32, 2, "/other");
+  other.commit_from(1);
+  other.seal_segments();
+  other.archive_segments(0);
+  EXPECT_EQ(replica_.list_files("/archive0", "").size(), object_count);
+}
+
+// Seal, upload, read back, delete and repair, with a fault at any call.
+struct LifecycleScenario {
+  explicit LifecycleScenario(SimulatedFileSystem& disk) : replica(disk, get_chain(), 64, 2) {
+    replica.commit_from(1);
+  }
+  void run() {
+    replica.seal_segments();
+    replica.archive_segments(0);
+  }
+  void check() {
+    replica.restart();
+    replica.commit_from(1);
+    replica.expect_complete_history(17);
+    run();
+    ASSERT_EQ(replica.get_totals().evicted_count, 2);
+    replica.file_system.lose_power();
+    for (const char* root : {"/archive0", "/archive1"}) {
+      const DirectoryImage image = replica.file_system.copy_directory(root);
+      replica.file_system.remove_directory(root);
+      replica.restart();
+      replica.commit_from(1);
+      replica.expect_complete_history(17);
+      replica.file_system.restore_directory(root, image);
+    }
+  }
+
+  TestReplica replica;
+};
+
+TEST(ArchiverFaultTest, LosesNothingUnderEveryFault) { run_fault_sweep<LifecycleScenario>(2); }
+
+}  // namespace
+}  // namespace lemark
