@@ -16,11 +16,11 @@ class ReceiptLookup {
   void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
   // Searches every committed entry, as History::find_reference does.
   void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
+  // Takes the issue_receipts step. Throws Error(unavailable) if the replica may not.
+  void record_receipts(const ReceiptRange& receipts);
 
  private:
   std::optional<LeafList> copy_recent_leaves(IndexRange range) const;
-  // Takes the issue_receipts step. Throws Error(unavailable) if the replica may not.
-  void record_receipts(const ReceiptRange& receipts);
 
   ReplicaContext& context_;
 };
