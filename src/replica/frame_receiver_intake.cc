@@ -43,7 +43,9 @@ void FrameReceiver::handle_message(const Cause& cause, const Divergence& message
   if (!is_current(cause, message.subscription_id) || subscription_.appended_index != 0) return;
   Consensus& consensus = context_.consensus;
   if (message.certificate) context_.certifier->learn_certificate(*message.certificate, cause);
-  const bool is_from_leader = cause.sender == context_.leader_monitor->get_leader();
+  // A leader that has restarted may have lost the entries of its term.
+  const bool is_from_leader = cause.sender == context_.leader_monitor->get_leader() &&
+                              message.source_checkpoint.term == consensus.get_term();
   if (!is_from_leader &&
       (!consensus.is_recovering() || message.source_checkpoint <= consensus.get_last_checkpoint().id)) {
     return abandon_source();

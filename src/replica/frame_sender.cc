@@ -39,9 +39,11 @@ void FrameSender::handle_message(const Cause& cause, const Subscribe& message) {
 Divergence FrameSender::describe_divergence(uint64_t subscription_id, EntryId common_id) const {
   Divergence divergence{subscription_id, common_id, context_.consensus.get_last_checkpoint().id,
                         context_.log->copy_certificate()};
-  if (!context_.consensus.is_leader()) return divergence;
+  // A former leader adds the proof too, because the subscriber may not know that it has stepped down.
+  const SharedElection election = context_.log->get_last_proposal().election;
+  if (!election) return divergence;
   // Below the commit index the certificate releases the subscriber from its mark, without a proof.
-  const Checkpoint elected_checkpoint = context_.log->get_last_proposal().election->ballot.checkpoint;
+  const Checkpoint elected_checkpoint = election->ballot.checkpoint;
   const LogIndex next_index = common_id.index + 1;
   if (next_index > context_.consensus.get_commit_id().index && next_index <= elected_checkpoint.id.index) {
     const MerkleTree& tree = context_.ledger.get_tree();

@@ -50,11 +50,9 @@ void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
 std::optional<EntryId> Queries::find_entry(const StatusQuery& query, const BatchLookup& lookup) const {
   if (const auto* id = std::get_if<EntryId>(&query.key)) return *id;
   const auto& key = std::get<ReferenceKey>(query.key);
-  // A reference may have been reused since a day that precedes the duplicate window.
-  if (key.created_day &&
-      get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon()) {
+  // A reference may have been reused since a time that precedes the duplicate window.
+  if (get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon())
     return std::nullopt;
-  }
   const std::optional<LogIndex> index = context_.ledger.find_reference(key.member, key.reference, lookup);
   return index ? std::optional(context_.consensus.get_terms().get_entry_id(*index)) : std::nullopt;
 }
