@@ -25,7 +25,8 @@ class RocksDbWindow final : public StoredReferences {
     options_.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options));
     options_.create_if_missing = true;
     options_.compression = rocksdb::kNoCompression;
-    options_.level_compaction_dynamic_level_bytes = true;
+    options_.compaction_style = rocksdb::kCompactionStyleUniversal;
+    options_.level0_file_num_compaction_trigger = 12;
     reopen_window();
   }
 
