@@ -6,6 +6,7 @@
 #include "common/toml_reader.h"
 #include "transport/socket_address.h"
 #include "wire/frame.h"
+#include "wire/snapshot_messages.h"
 
 namespace lemark {
 namespace {
@@ -113,6 +114,13 @@ void read_replica_options(TomlReader& file, ReplicaOptions& options) {
   options.relay_within_site = file.get_boolean("relay_within_site", options.relay_within_site);
 }
 
+void read_snapshot_options(TomlReader& file, SnapshotOptions& options) {
+  read_integer(file, "snapshot_interval_entry_count", 50, 100'000'000, options.interval_entry_count);
+  read_integer(file, "snapshot_interval_bytes", 4096, max_size, options.interval_bytes);
+  read_integer(file, "snapshot_catch_up_entry_count", 1, max_size, options.catch_up_entry_count);
+  read_integer(file, "snapshot_chunk_bytes", 256, max_chunk_bytes, options.chunk_bytes);
+}
+
 void read_limits(TomlReader& file, CallerLimits& limits) {
   read_integer(file, "max_member_submit_bytes", 1, max_size, limits.max_submit_bytes);
   read_integer(file, "max_member_stream_count", 1, max_size, limits.max_stream_count);
@@ -146,6 +154,7 @@ ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& b
   read_paths(file, base_directory, config);
   read_addresses(file, config);
   read_replica_options(file, config.replica);
+  read_snapshot_options(file, config.replica.snapshots);
   read_limits(file, config.limits);
   read_process_options(file, config);
   file.reject_unknown_keys();
