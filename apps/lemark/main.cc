@@ -9,6 +9,7 @@
 #include "tools/governance/commands.h"
 #include "tools/submit/commands.h"
 #include "tools/transfer/commands.h"
+#include "tools/watch/commands.h"
 
 namespace {
 
@@ -22,6 +23,7 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_bench_commands(app);
   lemark::register_submit_commands(app);
   lemark::register_gateway_commands(app);
+  lemark::register_watch_commands(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -102,6 +102,24 @@ TransferAnswer Client::get_status(StatusQuery query, ReplicaId replica) {
       [&](auto callback) { get_status_async(std::move(query), std::move(callback), replica); });
 }
 
+void Client::read_transfers_async(WatchQuery query, Callback<TransferPage> callback) {
+  reader_->read_transfers(std::move(query), std::move(callback));
+}
+
+TransferPage Client::read_transfers(WatchQuery query) {
+  return wait_for_result<TransferPage>(
+      [&](auto callback) { read_transfers_async(std::move(query), std::move(callback)); });
+}
+
+void Client::get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback) {
+  reader_->read_signed_transfer(index, std::move(callback));
+}
+
+SignedTransfer Client::get_signed_transfer(LogIndex index) {
+  return wait_for_result<SignedTransfer>(
+      [&](auto callback) { get_signed_transfer_async(index, std::move(callback)); });
+}
+
 void Client::resolve_created_at_async(std::string reference, Callback<Timestamp> callback) {
   reader_->read_status(
       {.key = ReferenceKey{get_name(), std::move(reference)}, .include_receipt = true},

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/context.h"
+#include "client/transfer_page.h"
 #include "client/types.h"
 #include "common/clock.h"
 
@@ -48,6 +49,12 @@ class Client {
   // A second replica confirms `invalid` and `expired`.
   void get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica = no_replica);
   TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
+  // Reads one page of a member's feed. Repeating it with the page's next_cursor gives no gap and no repeat.
+  void read_transfers_async(WatchQuery query, Callback<TransferPage> callback);
+  TransferPage read_transfers(WatchQuery query);
+  // Reads the payload and the member's signature of the committed transfer at `index`.
+  void get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback);
+  SignedTransfer get_signed_transfer(LogIndex index);
 
   // The created_at for a transfer whose caller has only a reference: that of this member's transfer
   // with the same reference (waiting while it is pending), or the current time if there is none.

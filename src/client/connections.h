@@ -10,6 +10,7 @@
 #include "client/types.h"
 #include "lemark/v1/ledger.grpc.pb.h"
 #include "rpc/conversions.h"
+#include "rpc/member_conversions.h"
 
 namespace lemark {
 

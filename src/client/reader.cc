@@ -25,6 +25,16 @@ struct ReadCall<StatusQuery> {
   using Answer = StatusAnswer;
   static constexpr auto method = &Connections::Stub::AsyncGetStatus;
 };
+template <>
+struct ReadCall<WatchQuery> {
+  using Answer = WatchAnswer;
+  static constexpr auto method = &Connections::Stub::AsyncWatch;
+};
+template <>
+struct ReadCall<SignedTransferQuery> {
+  using Answer = SignedTransferAnswer;
+  static constexpr auto method = &Connections::Stub::AsyncGetSignedTransfer;
+};
 
 void check_leaf_matches_key(const Leaf& leaf, const StatusQuery& query) {
   bool is_match = false;
@@ -72,6 +82,18 @@ void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<Balanc
 
 void Reader::read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback) {
   admit_read(std::make_shared<StatusRead>(StatusRead{std::move(query), options, std::move(callback)}));
+}
+
+void Reader::read_transfers(WatchQuery query, Callback<TransferPage> callback) {
+  query.wait = std::min({query.wait, max_watch_wait, connections_.get_options().timeout / 2});
+  auto read = std::make_shared<FeedRead>(std::move(query), StatusOptions{}, std::move(callback));
+  read->attempt_timeout += read->query.wait;
+  admit_read(std::move(read));
+}
+
+void Reader::read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback) {
+  admit_read(
+      std::make_shared<SignedTransferRead>(SignedTransferQuery{index}, StatusOptions{}, std::move(callback)));
 }
 
 template <typename ReadType>
@@ -158,6 +180,16 @@ void Reader::accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId re
   } else {
     finish_read(*read, std::move(verified));
   }
+}
+
+void Reader::accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId /*replica*/, WatchAnswer answer) {
+  finish_read(*read, verify_watch_answer(connections_.get_context(), read->query, std::move(answer)));
+}
+
+void Reader::accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId /*replica*/,
+                           SignedTransferAnswer answer) {
+  finish_read(*read,
+              verify_signed_transfer(connections_.get_context(), read->query.index, std::move(answer)));
 }
 
 }  // namespace lemark

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/connections.h"
+#include "client/transfer_page.h"
 
 namespace lemark {
 
@@ -18,12 +19,16 @@ class Reader {
 
   void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
+  void read_transfers(WatchQuery query, Callback<TransferPage> callback);
+  void read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback);
 
  private:
   template <typename Query, typename Answer>
   struct Read;
   using BalanceRead = Read<BalanceQuery, BalanceAnswer>;
   using StatusRead = Read<StatusQuery, TransferAnswer>;
+  using FeedRead = Read<WatchQuery, TransferPage>;
+  using SignedTransferRead = Read<SignedTransferQuery, SignedTransfer>;
 
   template <typename ReadType>
   void admit_read(std::shared_ptr<ReadType> read);
@@ -34,10 +39,13 @@ class Reader {
   template <typename ReadType, typename Value>
   void finish_read(ReadType& read, Value result);
 
-  // Both throw an Error if `answer` is wrong.
+  // Each throws an Error if `answer` is wrong.
   void accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
                      const BalanceAnswer& answer);
   void accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer);
+  void accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId replica, WatchAnswer answer);
+  void accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId replica,
+                     SignedTransferAnswer answer);
 
   Connections& connections_;
   std::atomic<size_t> read_count_ = 0;

@@ -14,6 +14,7 @@
 #include "replica/leader_monitor.h"
 #include "replica/leadership.h"
 #include "replica/log_writer.h"
+#include "replica/member_reads.h"
 #include "replica/proposer.h"
 #include "replica/queries.h"
 #include "replica/read_barrier.h"

@@ -49,6 +49,7 @@ ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& repl
       history_backfill(std::make_unique<HistoryBackfill>(*this)),
       receipt_lookup(std::make_unique<ReceiptLookup>(*this)),
       queries(std::make_unique<Queries>(*this)),
+      member_reads(std::make_unique<MemberReads>(*this)),
       submissions(std::make_unique<Submissions>(*this)) {}
 
 ReplicaContext::~ReplicaContext() = default;

@@ -22,6 +22,7 @@ class HistoryQueries;
 class LeaderMonitor;
 class Leadership;
 class LogWriter;
+class MemberReads;
 class Proposer;
 class Queries;
 class ReadBarrier;
@@ -88,6 +89,7 @@ struct ReplicaContext {
   std::unique_ptr<HistoryBackfill> history_backfill;
   std::unique_ptr<ReceiptLookup> receipt_lookup;
   std::unique_ptr<Queries> queries;
+  std::unique_ptr<MemberReads> member_reads;
   std::unique_ptr<Submissions> submissions;
 
  private:

@@ -34,6 +34,7 @@ void schedule_tick(ReplicaContext& context) {
     context.snapshot_fetcher->handle_tick();
     context.history->handle_tick();
     context.history_queries->handle_tick();
+    context.member_reads->handle_tick();
     context.history_exchange->handle_tick();
     context.history_backfill->handle_tick();
     schedule_tick(context);
@@ -126,6 +127,16 @@ void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
 
 void Replica::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
   context_->queries->read_status(std::move(query), std::move(callback));
+  context_->make_progress();
+}
+
+void Replica::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
+  context_->member_reads->read_feed(std::move(query), std::move(callback));
+  context_->make_progress();
+}
+
+void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
+  context_->member_reads->read_signed_transfer(query.index, std::move(callback));
   context_->make_progress();
 }
 

@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include "api/signed_transfer.h"
+#include "api/watch.h"
 #include "replica/environment.h"
 #include "replica/options.h"
 #include "replica/requests.h"
@@ -28,6 +30,8 @@ class Replica {
   // Reads are linearizable. The caller checks who may read what.
   void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
+  void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
+  void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
 
   // Hands leadership to `target`, or to the most advanced follower if it is no_replica. The callback
   // gets the new leader, at once if this replica does not lead.

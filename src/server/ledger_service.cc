@@ -1,3 +1,4 @@
+#include "server/member_reads.h"
 #include "server/services.h"
 #include "server/submit_session.h"
 
@@ -55,6 +56,7 @@ void add_ledger_service(RpcServer& server) {
   });
   server.add_unary_method(service, &Service::RequestGetBalance, handle_get_balance);
   server.add_unary_method(service, &Service::RequestGetStatus, handle_get_status);
+  add_member_read_methods(server, service);
   server.add_unary_method(service, &Service::RequestGetReplicaStatus, handle_get_replica_status);
 }
 

@@ -153,6 +153,11 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
       {"GET", {"v1", "transactions", "*"}, {"receipt"}, &GatewayApi::get_transaction},
       {"GET", {"v1", "receipts", "*"}, {"created_at"}, &GatewayApi::get_receipt},
       {"GET", {"v1", "balances", "*"}, {"account"}, &GatewayApi::get_balance},
+      {"GET", {"v1", "transactions", "*", "payload"}, {}, &GatewayApi::get_payload},
+      {"GET",
+       {"v1", "incoming-payments"},
+       {"cursor", "limit", "wait", "receipt"},
+       &GatewayApi::get_incoming_payments},
   };
   RequestTarget target = parse_request_target(request.target);
   const auto route = std::ranges::find_if(routes, [&target](const Route& candidate) {
@@ -289,6 +294,46 @@ void GatewayApi::get_balance(const Call& call) const {
                                {"commit_index", answer.commit_index}});
   };
   client_.get_balance_async(query, make_response_callback<BalanceAnswer>(call.respond, format_response));
+}
+
+void GatewayApi::get_payload(const Call& call) const {
+  const EntryId id = parse_transaction_id(call.get_identifier());
+  const auto format_response = [id](const SignedTransfer& transfer) {
+    if (transfer.receipt.get_leaf().id != id) {
+      throw_error(ErrorCode::not_found, "transaction {} is invalid", format_transaction_id(id));
+    }
+    return HttpResponse{HttpStatus::ok, "application/octet-stream",
+                        std::string(to_string_view(transfer.payload))};
+  };
+  client_.get_signed_transfer_async(id.index,
+                                    make_response_callback<SignedTransfer>(call.respond, format_response));
+}
+
+void GatewayApi::get_incoming_payments(const Call& call) const {
+  const std::string cursor = call.find_parameter("cursor").value_or("0");
+  const uint64_t limit = parse_decimal("limit", call.find_parameter("limit").value_or("1000"));
+  if (limit == 0 || limit > max_page_transfer_count) {
+    throw_error(ErrorCode::invalid_argument, "limit is {}, expected 1 to {}", limit, max_page_transfer_count);
+  }
+  const WatchQuery query{
+      .member = client_.get_name(),
+      .cursor = cursor == "now" ? std::nullopt : std::optional(parse_decimal("cursor", cursor)),
+      .max_count = static_cast<uint32_t>(limit),
+      .wait = call.get_flag("wait") ? max_watch_wait : Duration()};
+  const auto format_response = [member = query.member,
+                                include_receipt = call.get_flag("receipt")](const TransferPage& page) {
+    Json payments = Json::array();
+    ReceiptFormatter formatter;
+    for (const Receipt& receipt : page.receipts) {
+      if (!is_incoming_payment(member, receipt.get_leaf())) continue;
+      payments.push_back(
+          describe_answer({TransferStatus::committed, std::nullopt, receipt}, include_receipt, formatter));
+    }
+    return make_json_response({{"payments", std::move(payments)},
+                               {"next_cursor", page.next_cursor},
+                               {"is_at_end", page.is_at_end}});
+  };
+  client_.read_transfers_async(query, make_response_callback<TransferPage>(call.respond, format_response));
 }
 
 }  // namespace lemark

@@ -24,6 +24,8 @@ class GatewayApi {
   void get_transaction(const Call& call) const;
   void get_receipt(const Call& call) const;
   void get_balance(const Call& call) const;
+  void get_payload(const Call& call) const;
+  void get_incoming_payments(const Call& call) const;
 
   ReferenceKey parse_reference_key(const Call& call) const;
   void answer_status_query(const Call& call, StatusQuery query) const;

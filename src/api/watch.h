@@ -1,0 +1,49 @@
+#pragma once
+
+// A member's feed: the committed entries that it submitted, and the settled transfers that credit it.
+
+#include "api/requests.h"
+
+namespace lemark {
+
+constexpr uint32_t max_page_transfer_count = 2048;
+constexpr Duration max_watch_wait = std::chrono::seconds(1);
+
+struct WatchQuery {
+  std::string member;
+  // The page starts after this ledger index. Without it, the page starts after the latest commit.
+  std::optional<LogIndex> cursor = 0;
+  // If set, an account of the member, which restricts the feed to its entries.
+  std::string account;
+  std::string currency;
+  uint32_t max_count = max_page_transfer_count;
+  // How long the replica holds the query while it has no transfer, up to max_watch_wait.
+  Duration wait{};
+  LogIndex min_commit_index = 0;
+};
+
+// Holds every entry of the feed after the query's cursor and through next_cursor, in ledger order.
+struct WatchAnswer {
+  std::vector<ReceiptRange> ranges;
+  LogIndex next_cursor = 0;
+  LogIndex commit_index = 0;
+};
+
+// True for a settled transfer from another member to an account of `member`.
+inline bool is_incoming_payment(std::string_view member, const Leaf& leaf) {
+  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+  return transfer != nullptr && transfer->result.outcome == Outcome::settled &&
+         get_account_owner(transfer->fields.creditor_account) == member && transfer->fields.member != member;
+}
+
+inline bool is_in_feed(const WatchQuery& query, const Leaf& leaf) {
+  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+  if (transfer == nullptr) return false;
+  const TransferFields& fields = transfer->fields;
+  if (fields.member != query.member && !is_incoming_payment(query.member, leaf)) return false;
+  return query.account.empty() ||
+         (fields.currency == query.currency &&
+          (fields.debtor_account == query.account || fields.creditor_account == query.account));
+}
+
+}  // namespace lemark

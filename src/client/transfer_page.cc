@@ -1,0 +1,55 @@
+#include "client/transfer_page.h"
+
+namespace lemark {
+
+TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer) {
+  TransferPage page{.next_cursor = answer.next_cursor,
+                    .is_at_end = answer.next_cursor == answer.commit_index};
+  LogIndex previous_index = query.cursor.value_or(0);
+  for (ReceiptRange& unverified : answer.ranges) {
+    const auto range = context.verify_receipts(std::move(unverified));
+    for (size_t offset = 0; offset < range->receipts.leaves.size(); ++offset) {
+      const Receipt& receipt = page.receipts.emplace_back(range, offset);
+      if (receipt.get_index() <= previous_index || !is_in_feed(query, receipt.get_leaf())) {
+        throw_error(ErrorCode::invalid_argument, "entry {} is out of order, or is not in the feed of {}",
+                    receipt.get_index(), query.member);
+      }
+      previous_index = receipt.get_index();
+    }
+  }
+  if (answer.next_cursor < previous_index || answer.next_cursor > answer.commit_index) {
+    throw_error(ErrorCode::invalid_argument, "next_cursor {} is outside {} to {}", answer.next_cursor,
+                previous_index, answer.commit_index);
+  }
+  return page;
+}
+
+SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, SignedTransferAnswer answer) {
+  const Receipt receipt(context.verify_receipts(std::move(answer.receipt)), 0);
+  if (receipt.get_index() != index || receipt.get_leaf().kind != EntryKind::transfer) {
+    throw_error(ErrorCode::bad_signature, "the receipt is not that of a transfer at index {}", index);
+  }
+  verify_authorization(*context.get_history(), receipt.get_transfer(), answer.payload, answer.authorization);
+  return {receipt, std::move(answer.payload), std::move(answer.authorization)};
+}
+
+void SequenceChecker::check_entry(const Leaf& leaf) {
+  const auto& [fields, commitment, result] = std::get<TransferBody>(leaf.body);
+  if (fields.operation != Operation::transfer || result.outcome != Outcome::settled) return;
+  check_account(fields.debtor_account, fields.currency, {result.debtor_sequence, leaf.id.index});
+  check_account(fields.creditor_account, fields.currency, {result.creditor_sequence, leaf.id.index});
+}
+
+void SequenceChecker::check_account(std::string_view account, std::string_view currency, Position position) {
+  if (query_.account.empty() ? get_account_owner(account) != query_.member : account != query_.account)
+    return;
+  Position& previous = positions_[{std::string(account), std::string(currency)}];
+  if (previous.sequence != 0 && position.sequence != previous.sequence + 1) {
+    throw_error(ErrorCode::corrupt_data,
+                "a replica omitted a transfer of {} in {}: sequence {} follows {}; read again from cursor {}",
+                account, currency, position.sequence, previous.sequence, previous.index);
+  }
+  previous = position;
+}
+
+}  // namespace lemark

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+
+#include "api/signed_transfer.h"
+#include "api/watch.h"
+#include "client/context.h"
+
+namespace lemark {
+
+// The verified entries of a member's feed after the query's cursor and through next_cursor.
+struct TransferPage {
+  std::vector<Receipt> receipts;  // The index of each is a valid cursor too.
+  LogIndex next_cursor = 0;
+  bool is_at_end = false;  // No later entry had committed when the query started.
+};
+
+// Checks every receipt, and that the entries belong to the feed and are in order. Throws an Error.
+TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer);
+
+// A committed transfer with its verified payload and member signature.
+struct SignedTransfer {
+  Receipt receipt;
+  Bytes payload;
+  Authorization authorization;
+};
+
+// Throws an Error unless `answer` proves the transfer at `index`.
+SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, SignedTransferAnswer answer);
+
+// Detects an entry that a replica has omitted from a feed, by the gapless sequence numbers of the
+// member's accounts. It can do so between any two entries of one account.
+class SequenceChecker {
+ public:
+  explicit SequenceChecker(WatchQuery query) : query_(std::move(query)) {}
+
+  // Takes the feed's entries in order. Throws Error(corrupt_data) at a gap.
+  void check_entry(const Leaf& leaf);
+
+ private:
+  struct Position {
+    uint64_t sequence = 0;
+    LogIndex index = 0;
+  };
+
+  void check_account(std::string_view account, std::string_view currency, Position position);
+
+  WatchQuery query_;
+  std::map<std::pair<std::string, std::string>, Position> positions_;  // By account and currency.
+};
+
+}  // namespace lemark

@@ -1,0 +1,56 @@
+#include "receipt/authorization.h"
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+// A receipt's certificate can be from a later configuration than its transfer, after a key rotation.
+bool has_member_had_key(const ConfigurationHistory& history, std::string_view name, const PublicKey& key) {
+  for (uint64_t number = 0; number <= history.get_latest().number; ++number) {
+    const MemberRecord* member = history.find_configuration(number)->find_member(name);
+    if (member != nullptr && member->public_key == key) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Authorization build_authorization(const SignedBatch& batch, size_t offset) {
+  MerkleTree tree;
+  for (const BatchItem& item : batch.items) tree.append_leaf_hash(item.transfer_digest);
+  return {batch.public_key,
+          batch.signature,
+          static_cast<uint32_t>(batch.items.size()),
+          static_cast<uint32_t>(offset),
+          batch.root,
+          build_inclusion_proof(tree.get_node_reader(), offset, tree.get_size())};
+}
+
+void verify_authorization(const ConfigurationHistory& history, const TransferBody& transfer, ByteView payload,
+                          const Authorization& authorization) {
+  const auto& [public_key, signature, transfer_count, offset, batch_root, proof] = authorization;
+  const std::string_view member = transfer.fields.member;
+  if (compute_sha256({payload}) != transfer.fields.payload_digest) {
+    throw_error(ErrorCode::bad_signature, "the payload does not match the digest in the ledger entry");
+  }
+  if (!has_member_had_key(history, member, public_key)) {
+    throw_error(ErrorCode::bad_signature, "the signing key is not a key of {}", member);
+  }
+  const Bytes statement =
+      encode_batch_statement(history.get_latest().origin, member, transfer_count, batch_root);
+  if (!is_signature_valid(public_key, statement, signature)) {
+    throw_error(ErrorCode::bad_signature, "the signature of {} does not verify", member);
+  }
+  if (compute_signature_commitment(public_key, transfer_count, batch_root, signature) !=
+      transfer.signature_commitment) {
+    throw_error(ErrorCode::bad_signature, "the signature of {} is not the one in the ledger entry", member);
+  }
+  try {
+    verify_inclusion(compute_transfer_digest(transfer.fields), offset, transfer_count, proof, batch_root);
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "the transfer is not in the signed batch: {}", error.what());
+  }
+}
+
+}  // namespace lemark

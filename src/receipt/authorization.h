@@ -1,0 +1,26 @@
+#pragma once
+
+#include "receipt/history.h"
+#include "receipt/leaf.h"
+#include "receipt/merkle.h"
+
+namespace lemark {
+
+// Proves that a member signed one transfer, without the other transfers of its batch.
+struct Authorization {
+  PublicKey public_key{};
+  Signature signature{};
+  uint32_t transfer_count = 0;
+  uint32_t offset = 0;
+  Digest batch_root{};
+  MerkleProof proof;  // Of the transfer's digest in the batch's tree.
+};
+
+Authorization build_authorization(const SignedBatch& batch, size_t offset);
+
+// Throws Error(bad_signature) unless `payload` is that of `transfer`, and `authorization` is the signature
+// that the leaf commits to, under a key that the member had in some configuration of `history`.
+void verify_authorization(const ConfigurationHistory& history, const TransferBody& transfer, ByteView payload,
+                          const Authorization& authorization);
+
+}  // namespace lemark

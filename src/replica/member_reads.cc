@@ -1,0 +1,134 @@
+#include "replica/member_reads.h"
+
+#include "replica/history_queries.h"
+#include "replica/read_barrier.h"
+#include "replica/receipt_lookup.h"
+
+namespace lemark {
+namespace {
+
+// These bound the time for which one page holds a history thread, and the size of the response.
+constexpr uint64_t max_scanned_entry_count = 65'536;
+constexpr size_t max_page_range_count = 512;
+
+// Returns the parts of `segment` that may hold entries of the feed, in increasing order.
+std::vector<IndexRange> find_candidate_ranges(SegmentReader& segment, const WatchQuery& query) {
+  if (query.account.empty()) return {segment.get_range()};
+  return segment.find_key_ranges(compute_account_key(query.account, query.currency));
+}
+
+// Appends the feed's entries within `scope` to `matches`. Returns the last index that the scan covers.
+LogIndex find_feed_entries(SegmentReader& segment, const WatchQuery& query, IndexRange scope,
+                           std::vector<IndexRange>& matches) {
+  uint64_t scanned_count = 0;
+  uint32_t match_count = 0;
+  for (const IndexRange candidates : find_candidate_ranges(segment, query)) {
+    const LogIndex last_index = std::min(scope.last_index, candidates.last_index);
+    for (LogIndex index = std::max(scope.first_index, candidates.first_index); index <= last_index; ++index) {
+      if (++scanned_count > max_scanned_entry_count) return index - 1;
+      if (!is_in_feed(query, parse_leaf(segment.read_leaf(index)))) continue;
+      if (matches.empty() || matches.back().last_index + 1 != index) {
+        if (matches.size() == max_page_range_count) return index - 1;
+        matches.push_back({index, index});
+      }
+      matches.back().last_index = index;
+      if (++match_count == query.max_count) return index;
+    }
+  }
+  return scope.last_index;
+}
+
+// Scans from the query's cursor to at most `commit_index`, within one segment.
+WatchAnswer scan_feed(const History& history, const WatchQuery& query, LogIndex commit_index) {
+  const auto segment = history.open_segment(*query.cursor + 1);
+  const IndexRange scope{*query.cursor + 1, std::min(commit_index, segment->get_range().last_index)};
+  std::vector<IndexRange> matches;
+  WatchAnswer answer{.next_cursor = find_feed_entries(*segment, query, scope, matches),
+                     .commit_index = commit_index};
+  for (const IndexRange& range : matches) answer.ranges.push_back(segment->read_receipts(range));
+  return answer;
+}
+
+}  // namespace
+
+// The barrier makes an isolated replica fail the query, so that its client moves to another one.
+void MemberReads::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
+  const LogIndex min_commit_index = query.min_commit_index;
+  const Duration deadline = context_.get_time() + query.wait;
+  context_.read_barrier->wait_for_barrier(
+      min_commit_index, [this, watch = Watch{std::move(query), deadline, std::move(callback)}](
+                            const std::optional<Error>& error) mutable {
+        if (error) return watch.callback(*error);
+        context_.consensus.answer_read();
+        const LogIndex commit_index = context_.consensus.get_commit_id().index;
+        watch.query.cursor = watch.query.cursor.value_or(commit_index);
+        if (*watch.query.cursor > commit_index) {
+          return watch.callback(Error(ErrorCode::invalid_argument,
+                                      fmt::format("cursor {} is beyond the ledger's commit index {}",
+                                                  *watch.query.cursor, commit_index)));
+        }
+        advance_watch(std::move(watch));
+      });
+}
+
+void MemberReads::read_signed_transfer(LogIndex index, Callback<SignedTransferAnswer> callback) {
+  context_.read_barrier->wait_for_barrier(
+      0, [this, index, callback = std::move(callback)](const std::optional<Error>& error) {
+        if (error) return callback(*error);
+        context_.consensus.answer_read();
+        const LogIndex commit_index = context_.consensus.get_commit_id().index;
+        if (index == 0 || index > commit_index) {
+          return callback(
+              Error(ErrorCode::not_found, fmt::format("no transfer has committed at index {}", index)));
+        }
+        const auto read_transfer = [index, commit_index](const History& history) {
+          const auto [batch, offset] = history.read_transfer(index);
+          return SignedTransferAnswer{history.read_receipts(index, 1), to_bytes(batch->items[offset].payload),
+                                      build_authorization(*batch, offset), commit_index};
+        };
+        context_.history_queries->run_query<SignedTransferAnswer>(
+            index, read_transfer, [this, callback](Result<SignedTransferAnswer> result) {
+              if (const auto* read_error = std::get_if<Error>(&result)) return callback(*read_error);
+              callback(capture_error([&] {
+                context_.receipt_lookup->record_receipts(std::get<SignedTransferAnswer>(result).receipt);
+                return std::get<SignedTransferAnswer>(std::move(result));
+              }));
+            });
+      });
+}
+
+void MemberReads::handle_tick() {
+  for (Watch& watch : std::exchange(waiting_watches_, {})) advance_watch(std::move(watch));
+}
+
+void MemberReads::advance_watch(Watch watch) {
+  const LogIndex commit_index = context_.consensus.get_commit_id().index;
+  if (*watch.query.cursor >= commit_index) {
+    const LogIndex cursor = *watch.query.cursor;
+    return finish_scan(std::move(watch), {.next_cursor = cursor, .commit_index = cursor});
+  }
+  context_.history_queries->run_query<WatchAnswer>(
+      commit_index,
+      [query = watch.query, commit_index](const History& history) {
+        return scan_feed(history, query, commit_index);
+      },
+      [this, watch](Result<WatchAnswer> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return watch.callback(*error);
+        finish_scan(watch, std::get<WatchAnswer>(std::move(result)));
+      });
+}
+
+void MemberReads::finish_scan(Watch watch, WatchAnswer answer) {
+  if (answer.ranges.empty() && answer.next_cursor == answer.commit_index &&
+      context_.get_time() < watch.deadline) {
+    watch.query.cursor = answer.next_cursor;
+    waiting_watches_.push_back(std::move(watch));
+    return;
+  }
+  watch.callback(capture_error([&] {
+    if (!answer.ranges.empty()) context_.receipt_lookup->record_receipts(answer.ranges.back());
+    return std::move(answer);
+  }));
+}
+
+}  // namespace lemark

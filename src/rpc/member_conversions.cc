@@ -1,0 +1,89 @@
+#include "rpc/member_conversions.h"
+
+#include "common/text.h"
+
+namespace lemark {
+
+v1::WatchRequest to_proto(const WatchQuery& query) {
+  v1::WatchRequest message;
+  message.set_member(query.member);
+  message.set_cursor(query.cursor.value_or(0));
+  message.set_start_at_end(!query.cursor);
+  message.set_account(query.account);
+  message.set_currency(query.currency);
+  message.set_max_count(query.max_count);
+  message.set_wait_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(std::min(query.wait, max_watch_wait)).count());
+  message.set_min_commit_index(query.min_commit_index);
+  return message;
+}
+
+WatchQuery from_proto(const v1::WatchRequest& message) {
+  validate_party_name("member", message.member());
+  if (!message.account().empty() || !message.currency().empty()) {
+    validate_currency_code(message.currency());
+    if (get_account_owner(message.account()) != message.member()) {
+      throw_error(ErrorCode::invalid_argument, "account {} does not belong to {}",
+                  quote_text(message.account()), message.member());
+    }
+  }
+  return {.member = message.member(),
+          .cursor = message.start_at_end() ? std::nullopt : std::optional(message.cursor()),
+          .account = message.account(),
+          .currency = message.currency(),
+          .max_count = message.max_count() == 0 ? max_page_transfer_count
+                                                : std::min(message.max_count(), max_page_transfer_count),
+          .wait = std::min<Duration>(std::chrono::milliseconds(message.wait_ms()), max_watch_wait),
+          .min_commit_index = message.min_commit_index()};
+}
+
+v1::WatchResponse to_proto(const WatchAnswer& answer) {
+  v1::WatchResponse message;
+  for (const ReceiptRange& range : answer.ranges) *message.add_receipts() = to_proto(range);
+  message.set_next_cursor(answer.next_cursor);
+  message.set_commit_index(answer.commit_index);
+  return message;
+}
+
+WatchAnswer from_proto(const v1::WatchResponse& message) {
+  WatchAnswer answer{.next_cursor = message.next_cursor(), .commit_index = message.commit_index()};
+  for (const v1::ReceiptRange& range : message.receipts()) answer.ranges.push_back(from_proto(range));
+  return answer;
+}
+
+v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query) {
+  v1::GetSignedTransferRequest message;
+  message.set_index(query.index);
+  return message;
+}
+
+SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message) { return {message.index()}; }
+
+v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer) {
+  const auto to_string = [](ByteView bytes) { return std::string(to_string_view(bytes)); };
+  const Authorization& authorization = answer.authorization;
+  v1::GetSignedTransferResponse message;
+  *message.mutable_receipt() = to_proto(answer.receipt);
+  message.set_payload(to_string(answer.payload));
+  message.set_public_key(to_string(authorization.public_key));
+  message.set_signature(to_string(authorization.signature));
+  message.set_transfer_count(authorization.transfer_count);
+  message.set_batch_root(to_string(authorization.batch_root));
+  message.set_offset(authorization.offset);
+  for (const Digest& hash : authorization.proof) message.add_proof(to_string(hash));
+  message.set_commit_index(answer.commit_index);
+  return message;
+}
+
+SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message) {
+  Authorization authorization{to_byte_array<PublicKey>("public_key", to_byte_view(message.public_key())),
+                              to_byte_array<Signature>("signature", to_byte_view(message.signature())),
+                              message.transfer_count(), message.offset(),
+                              to_byte_array<Digest>("batch_root", to_byte_view(message.batch_root()))};
+  for (const std::string& hash : message.proof())
+    authorization.proof.push_back(to_byte_array<Digest>("proof hash", to_byte_view(hash)));
+  return {from_proto(message.receipt()), to_bytes(to_byte_view(message.payload())), std::move(authorization),
+          message.commit_index()};
+}
+
+}  // namespace lemark

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "api/signed_transfer.h"
+#include "api/watch.h"
+#include "rpc/conversions.h"
+
+namespace lemark {
+
+v1::WatchRequest to_proto(const WatchQuery& query);
+// Clamps max_count and wait to their limits.
+WatchQuery from_proto(const v1::WatchRequest& message);
+v1::WatchResponse to_proto(const WatchAnswer& answer);
+WatchAnswer from_proto(const v1::WatchResponse& message);
+
+v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query);
+SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message);
+v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer);
+SignedTransferAnswer from_proto(const v1::GetSignedTransferResponse& message);
+
+}  // namespace lemark

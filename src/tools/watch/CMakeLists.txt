@@ -1,0 +1,1 @@
+lemark_add_commands(watch lemark_tools_transfer)

@@ -1,0 +1,110 @@
+#include "tools/watch/commands.h"
+
+#include <absl/strings/ascii.h>
+
+#include <CLI/CLI.hpp>
+
+#include "common/file.h"
+#include "tools/common/connect.h"
+#include "tools/transfer/receipt_report.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_cursor_file_bytes = 64;
+
+struct WatchOptions {
+  ConnectionOptions connection;
+  std::string member;
+  std::string account;
+  std::string currency;
+  LogIndex cursor = 0;
+  std::filesystem::path cursor_path;
+  bool starts_at_end = false;
+  bool stops_at_end = false;
+  bool is_incoming_only = false;
+  uint64_t max_count = UINT64_MAX;
+  bool use_json = false;
+};
+
+std::optional<LogIndex> load_cursor(const WatchOptions& options) {
+  if (!options.cursor_path.empty() && std::filesystem::exists(options.cursor_path)) {
+    std::string text = read_text_file(options.cursor_path, max_cursor_file_bytes);
+    absl::StripAsciiWhitespace(&text);
+    return parse_decimal("the cursor in " + options.cursor_path.string(), text);
+  }
+  return options.starts_at_end ? std::nullopt : std::optional(options.cursor);
+}
+
+void print_entry(const Receipt& receipt, const Leaf& leaf, ReceiptFormatter& formatter, bool use_json) {
+  Json report = describe_leaf(*receipt.get_range().configuration, leaf);
+  if (!use_json) {
+    fmt::print("{}  {}  {}  reference {}\n", leaf.id.index, format_timestamp(leaf.ledger_time),
+               format_headline(report), quote_text(std::get<TransferBody>(leaf.body).fields.reference));
+    return;
+  }
+  report["cursor"] = leaf.id.index;
+  report["receipt"] = formatter.format_receipt(receipt);
+  fmt::print("{}\n", report.dump());
+}
+
+// The cursor is saved only after the output that it covers, so a crash never causes a gap.
+void save_cursor(const WatchOptions& options, LogIndex cursor) {
+  if (std::fflush(stdout) != 0) throw_error(ErrorCode::io_failure, "cannot write to standard output");
+  if (!options.cursor_path.empty()) replace_file(options.cursor_path, fmt::format("{}\n", cursor));
+}
+
+void run_watch(const WatchOptions& options) {
+  const auto client = connect_client(options.connection, options.member);
+  WatchQuery query{.member = options.member,
+                   .cursor = load_cursor(options),
+                   .account = options.account,
+                   .currency = options.currency};
+  SequenceChecker sequence_checker(query);
+  ReceiptFormatter formatter;
+  for (uint64_t printed_count = 0;;) {
+    // A page without a cursor returns at once, so that its cursor is saved and a retry cannot move it.
+    query.wait = query.cursor && !options.stops_at_end ? max_watch_wait : Duration();
+    const TransferPage page = client->read_transfers(query);
+    for (const Receipt& receipt : page.receipts) {
+      const Leaf leaf = receipt.get_leaf();
+      sequence_checker.check_entry(leaf);
+      if (options.is_incoming_only && !is_incoming_payment(query.member, leaf)) continue;
+      print_entry(receipt, leaf, formatter, options.use_json);
+      if (++printed_count == options.max_count) return save_cursor(options, leaf.id.index);
+    }
+    if (query.cursor != page.next_cursor) save_cursor(options, page.next_cursor);
+    if (options.stops_at_end && page.is_at_end) return;
+    query.cursor = page.next_cursor;
+  }
+}
+
+}  // namespace
+
+void register_watch_commands(CLI::App& app) {
+  const auto options = std::make_shared<WatchOptions>();
+  CLI::App& command =
+      *app.add_subcommand("watch", "Print a member's transfers in ledger order, as they commit");
+  add_connection_options(command, options->connection);
+  command.add_option("--member", options->member, "Member whose transfers to print")->required();
+  CLI::Option* account =
+      command.add_option("--account", options->account, "Print only the entries of this account");
+  CLI::Option* currency =
+      command.add_option("--currency", options->currency, "Currency of --account")->needs(account);
+  account->needs(currency);
+  command.add_flag("--incoming", options->is_incoming_only, "Print only settled payments from other members");
+  CLI::Option* cursor = command.add_option("--cursor", options->cursor,
+                                           "Start after this cursor (default: the ledger's start)");
+  command.add_flag("--from-now", options->starts_at_end, "Start after the latest committed entry")
+      ->excludes(cursor);
+  command.add_option("--cursor-file", options->cursor_path,
+                     "Saves the cursor after each page. If the file exists, the watch resumes from it");
+  command.add_flag("--no-follow", options->stops_at_end, "Exit after the latest committed entry");
+  command.add_option("--count", options->max_count, "Exit after this many transfers")
+      ->check(CLI::PositiveNumber);
+  command.add_flag("--json", options->use_json,
+                   "Print one JSON object per line, with its cursor and its receipt");
+  command.callback([options] { run_watch(*options); });
+}
+
+}  // namespace lemark
