@@ -1,12 +1,12 @@
 #include "client/event_loop.h"
 
-#include <pthread.h>
-
 #include <memory>
+
+#include "common/named_thread.h"
 
 namespace lemark {
 
-EventLoop::EventLoop() : thread_([this] { run_loop(); }) {}
+EventLoop::EventLoop() : thread_(start_named_thread("lemark-client", [this] { run_loop(); })) {}
 
 EventLoop::~EventLoop() {
   post_task([this] { queue_.Shutdown(); });
@@ -24,7 +24,6 @@ void EventLoop::schedule_task(TimePoint time, Task task) { timers_.emplace(time,
 void* EventLoop::create_tag(Completion completion) { return new Completion(std::move(completion)); }
 
 void EventLoop::run_loop() {
-  pthread_setname_np(pthread_self(), "lemark-client");
   for (;;) {
     void* tag = nullptr;
     bool is_ok = false;

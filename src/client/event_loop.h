@@ -45,7 +45,7 @@ class EventLoop {
   std::mutex mutex_;
   std::vector<Task> posted_tasks_;  // Not empty exactly while alarm_ is set.
   grpc::Alarm alarm_;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 // One client's access to an event loop. It counts the client's unfinished work, which may therefore

@@ -8,9 +8,8 @@ using namespace std::chrono_literals;
 constexpr size_t max_in_flight_batch_count = 4096;
 // How often deadlines, retries and the leader's silence are checked while transfers wait.
 constexpr Duration check_interval = 5ms;
-constexpr Duration max_pacing_interval = 10ms;
-// Keeps one failover from slowing the batches that follow it.
-constexpr Duration max_latency_sample = 100ms;
+// Bounds the pacing interval, and the effect of one slow batch on those that follow it.
+constexpr Duration max_latency_sample = 400ms;
 
 Transfer to_transfer(const BatchItem& item) {
   const TransferFields& fields = item.fields;
@@ -129,7 +128,7 @@ void Submitter::check_deadlines(TimePoint now) {
 TimePoint Submitter::get_next_partial_time() const {
   if (batches_.empty()) return {};
   const auto depth = static_cast<Duration::rep>(options_.pipeline_depth);
-  return last_batch_time_ + std::min(smoothed_latency_ / depth, max_pacing_interval);
+  return last_batch_time_ + smoothed_latency_ / depth;
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
@@ -188,7 +187,9 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
 
   if (std::ranges::none_of(batch.callbacks, [](const auto& callback) { return callback != nullptr; })) {
     const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
-    smoothed_latency_ += (std::min(latency, max_latency_sample) - smoothed_latency_) / 8;
+    // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
+    const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
+    smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
     erase_batch(position);
   } else if (!update.error) {
     throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");

@@ -1,8 +1,11 @@
 #include "tools/bench/bench.h"
 
+#include <sys/prctl.h>
+
 #include <thread>
 
 #include "common/file.h"
+#include "common/named_thread.h"
 #include "tools/bench/latency_plot.h"
 #include "tools/bench/report.h"
 #include "tools/bench/workload.h"
@@ -12,16 +15,19 @@ namespace lemark {
 namespace {
 
 constexpr Duration progress_interval = std::chrono::milliseconds(20);
+// A sending thread may wake this much later, and then sends several requests. It counts as latency.
+constexpr uint64_t timer_slack_nanoseconds = 250'000;
+constexpr Duration recent_interval_age = std::chrono::milliseconds(100);
 
 std::string format_progress(Measurements& measurements, Duration offset) {
-  // The latest interval whose transfers are mostly answered.
-  const Duration interval_length = measurements.duration / Measurements::interval_count;
-  const Histogram& recent = measurements.get_interval(
-      std::max(offset - interval_length - std::chrono::milliseconds(100), Duration::zero()));
+  // The percentiles are those of the latest interval that has an answer and is at least 100 ms old.
+  const Histogram* recent =
+      &measurements.get_interval(std::max(offset - recent_interval_age, Duration::zero()));
+  while (recent != measurements.intervals.data() && recent->get_count() == 0) --recent;
   return fmt::format("{:.1f} s: {} offered, {} receipted, {} missed, p50 {:.1f} ms, p99 {:.1f} ms",
                      std::chrono::duration<double>(offset).count(), measurements.offered_count.load(),
                      measurements.receipted_count.load(), measurements.missed_transfers.get_count(),
-                     recent.get_quantile_ms(0.5), recent.get_quantile_ms(0.99));
+                     recent->get_quantile_ms(0.5), recent->get_quantile_ms(0.99));
 }
 
 void run_schedule(Workload& workload, LoadRunner& runner, Measurements& measurements) {
@@ -29,11 +35,11 @@ void run_schedule(Workload& workload, LoadRunner& runner, Measurements& measurem
   std::vector<std::jthread> threads;
   runner.start_clock();
   for (size_t index = 0; index < workload.get_thread_count(); ++index) {
-    threads.emplace_back([&, index] {
-      pthread_setname_np(pthread_self(), "lemark-load");
+    threads.push_back(start_named_thread("load", [&, index] {
+      prctl(PR_SET_TIMERSLACK, timer_slack_nanoseconds);
       workload.send_requests(runner, index);
       --running_count;
-    });
+    }));
   }
   ProgressLine progress;
   while (running_count > 0 || runner.has_unanswered_requests()) {

@@ -12,7 +12,8 @@ size_t select_thread_count(const BenchOptions& options) {
   if (options.thread_count != 0) return options.thread_count;
   const double call_rate = options.rate / static_cast<double>(options.transfers_per_signature) +
                            options.get_request_rate() * options.read_fraction;
-  const auto count = static_cast<size_t>(2 + options.rate / 100'000 + call_rate / 4000);
+  const auto count = static_cast<size_t>(2 + std::min(options.rate / 10'000, 3.0) + options.rate / 100'000 +
+                                         call_rate / 4000);
   return std::min<size_t>(count, std::max(1U, std::thread::hardware_concurrency() / 2));
 }
 
