@@ -1,0 +1,40 @@
+"""The pytest fixtures of tests that start real processes."""
+
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from support.cluster import Cluster
+
+
+@contextmanager
+def create_cluster_factory(tmp_path_factory):
+    with ExitStack() as stack:
+
+        def start_cluster(*options, replicas=3, members=4, settings=None):
+            """`options` are further arguments of `cluster up`. `settings` maps config keys to values."""
+            cluster = Cluster(tmp_path_factory.mktemp("cluster"))
+            stack.callback(cluster.tear_down)
+            cluster.start_all("--replicas", replicas, "--members", members, *options, settings=settings)
+            return cluster
+
+        yield start_cluster
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    with create_cluster_factory(tmp_path_factory) as factory:
+        yield factory
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Three replicas and four members, for one test."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """The same, for those tests of a module that stop nothing and assume no balances."""
+    with create_cluster_factory(tmp_path_factory) as factory:
+        yield factory()
