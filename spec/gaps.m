@@ -113,6 +113,14 @@ begin
   return true;
 end;
 
+function assume_quorum_proposed(replica: Replica; term: Term; index: Index; is_checkpoint: boolean): boolean;
+begin
+  if has_leader_gap(term) & history.proposals[term][index].quorum.voters = 0 then
+    record_proposed_quorum(replica, term, index, is_checkpoint);
+  end;
+  return was_quorum_proposed(replica, term, index, is_checkpoint);
+end;
+
 function assume_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
 begin
   for signer: Replica do
@@ -127,7 +135,9 @@ end;
 
 function assume_certified(term: Term; index: Index): boolean;
 begin
-  return assume_cosigned(term, index, history.voters) | was_certified(term, index)
+  return (assume_cosigned(term, index, history.proposals[term][index].quorum.voters) & was_certified(term, index))
+    | (assume_cosigned(term, index, history.proposals[term][index].quorum.next_voters) & was_certified(term, index))
+    | was_certified(term, index)
     | (!history.proposals[term][index].is_proposed & has_leader_gap(term));
 end;
 

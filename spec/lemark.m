@@ -10,6 +10,10 @@
 -- An entry is identified by (term, index), and entries compare in that order. Entry (0, 0) is the
 -- genesis checkpoint. The data directory is untrusted, so a restart empties the log, and reading the
 -- log back takes the same steps as receiving it from a peer.
+--
+-- Each checkpoint has a quorum: a majority of `voters` and a majority of `next_voters`. The two sets are
+-- equal except during a change of the voters. A replica uses the quorum of its last checkpoint, committed
+-- or not.
 
 const
   REPLICA_COUNT: 3;
@@ -25,6 +29,8 @@ const
 
   NO_REPLICA: REPLICA_COUNT;
   ALL_REPLICAS: (1 << REPLICA_COUNT) - 1;
+  GENESIS_VOTERS: ALL_REPLICAS;
+  TARGET_VOTERS: GENESIS_VOTERS;  -- The search explores the change to these voters.
 
 type
   Replica: 0 .. REPLICA_COUNT - 1;
@@ -48,6 +54,11 @@ type
     signed_index: Index;
   end;
 
+  Quorum: record
+    voters: ReplicaSet;
+    next_voters: ReplicaSet;
+  end;
+
   -- The entries of one term in a log. last_index is 0 if the log has none.
   TermRun: record
     first_index: Index;
@@ -57,7 +68,9 @@ type
 
   ReplicaState: record
     role: Role;
-    voters: ReplicaSet;
+    genesis_voters: ReplicaSet;
+    quorum: Quorum;             -- Of the last checkpoint.
+    staged_quorum: Quorum;      -- Of the next checkpoint that enters the log.
     signer: SignerState;        -- In memory.
     saved_signer: SignerState;  -- On disk.
     is_signer_lost: boolean;
@@ -67,7 +80,7 @@ type
 
     base_index: Index;          -- The log starts at this snapshot.
     runs: array [Term] of TermRun;
-    checkpoints: array [Index] of record term: Term; root: Root; end;
+    checkpoints: array [Index] of record term: Term; root: Root; quorum: Quorum; end;
     last_term: Term;
     last_index: Index;
     checkpoint_term: Term;      -- The last checkpoint entry.
@@ -83,7 +96,8 @@ type
   end;
 
   History: record
-    voters: ReplicaSet;
+    genesis_voters: ReplicaSet;
+    staged_quorums: array [Replica] of Quorum;
     -- Signed votes by term, candidate and the index of the candidate's last checkpoint.
     ballots: array [Term] of array [Replica] of array [Index] of record
       checkpoint_term: Term;
@@ -100,6 +114,7 @@ type
     proposals: array [Term] of array [Index] of record
       is_proposed: boolean;
       root: Root;
+      quorum: Quorum;
       signers: ReplicaSet;
     end;
     nonce_entries: array [Term] of array [Index] of record
@@ -168,6 +183,22 @@ begin
   return 2 * count_replicas(intersect_sets(members, voters)) > count_replicas(voters);
 end;
 
+function contains_quorum(members: ReplicaSet; quorum: Quorum): boolean;
+begin
+  return contains_majority(members, quorum.voters)
+    & (quorum.next_voters = quorum.voters | contains_majority(members, quorum.next_voters));
+end;
+
+function is_voter(replica: Replica; quorum: Quorum): boolean;
+begin
+  return contains_replica(quorum.voters, replica) | contains_replica(quorum.next_voters, replica);
+end;
+
+function is_same_quorum(left: Quorum; right: Quorum): boolean;
+begin
+  return left.voters = right.voters & left.next_voters = right.next_voters;
+end;
+
 ----------------------------------------------------------------------------------------------------
 -- The state of one replica
 ----------------------------------------------------------------------------------------------------
@@ -207,6 +238,34 @@ begin
   return holds_entry(self, term, index) ? PENDING : UNKNOWN;
 end;
 
+-- A change of the voters begins with a joint quorum, and ends only once a joint checkpoint has committed.
+function can_change_quorum(self: Replica; voters: ReplicaSet; next_voters: ReplicaSet): boolean;
+begin
+  if replicas[self].quorum.voters = replicas[self].quorum.next_voters then
+    return voters = replicas[self].quorum.voters;
+  end;
+  return voters = replicas[self].quorum.next_voters & next_voters = voters
+    & is_same_quorum(replicas[self].checkpoints[replicas[self].commit_index].quorum, replicas[self].quorum);
+end;
+
+-- A learner's answer from before its promotion proves nothing, so a change of quorum voids the barrier.
+procedure adopt_quorum(self: Replica; index: Index);
+begin
+  if replicas[self].barrier_phase = WAITING
+    & !is_same_quorum(replicas[self].quorum, replicas[self].checkpoints[index].quorum) then
+    replicas[self].barrier_phase := IDLE;
+    replicas[self].barrier_responders := 0;
+  end;
+  replicas[self].quorum := replicas[self].checkpoints[index].quorum;
+end;
+
+procedure adopt_genesis_quorum(self: Replica);
+begin
+  replicas[self].checkpoints[0].quorum.voters := replicas[self].genesis_voters;
+  replicas[self].checkpoints[0].quorum.next_voters := replicas[self].genesis_voters;
+  adopt_quorum(self, 0);
+end;
+
 procedure extend_log(self: Replica; term: Term; last_index: Index; is_checkpoint: boolean; root: Root);
 begin
   if term != replicas[self].last_term then
@@ -221,6 +280,8 @@ begin
     replicas[self].checkpoints[last_index].root := root;
     replicas[self].checkpoint_term := term;
     replicas[self].checkpoint_index := last_index;
+    replicas[self].checkpoints[last_index].quorum := replicas[self].staged_quorum;
+    adopt_quorum(self, last_index);
   end;
 end;
 
@@ -238,6 +299,7 @@ begin
   replicas[self].last_index := index;
   replicas[self].checkpoint_term := term;
   replicas[self].checkpoint_index := index;
+  adopt_quorum(self, index);
   if replicas[self].durable_index > index then
     replicas[self].durable_term := term;
     replicas[self].durable_index := index;
@@ -253,6 +315,9 @@ begin
   replicas[self].runs[term].first_index := index;
   replicas[self].last_term := term;
   extend_log(self, term, index, true, root);
+  if index = 0 then
+    adopt_genesis_quorum(self);
+  end;
   replicas[self].durable_term := term;
   replicas[self].durable_index := index;
   replicas[self].commit_term := term;
@@ -329,6 +394,12 @@ begin
     & (is_checkpoint ? was_proposed(term, last_index, root) : !history.proposals[term][last_index].is_proposed);
 end;
 
+-- Whether the leader gave the checkpoint the quorum that `replica` has staged.
+function was_quorum_proposed(replica: Replica; term: Term; index: Index; is_checkpoint: boolean): boolean;
+begin
+  return !is_checkpoint | is_same_quorum(history.proposals[term][index].quorum, history.staged_quorums[replica]);
+end;
+
 function was_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
 begin
   return intersect_sets(history.proposals[term][index].signers, signers) = signers;
@@ -336,7 +407,8 @@ end;
 
 function was_certified(term: Term; index: Index): boolean;
 begin
-  return (term = 0 & index = 0) | contains_majority(history.proposals[term][index].signers, history.voters);
+  return (term = 0 & index = 0)
+    | contains_quorum(history.proposals[term][index].signers, history.proposals[term][index].quorum);
 end;
 
 -- Whether the leader of leader_term was elected with a log that lacks the entry (term, index).
@@ -365,10 +437,24 @@ end;
 -- History: recording, with the promises in incremental form
 ----------------------------------------------------------------------------------------------------
 
-procedure record_configuration(voters: ReplicaSet);
+procedure record_staged_quorum(replica: Replica; voters: ReplicaSet; next_voters: ReplicaSet);
 begin
-  assert history.voters = 0 | history.voters = voters "all replicas start from one configuration";
-  history.voters := voters;
+  history.staged_quorums[replica].voters := voters;
+  history.staged_quorums[replica].next_voters := next_voters;
+end;
+
+procedure record_configuration(replica: Replica; voters: ReplicaSet);
+begin
+  assert history.genesis_voters = 0 | history.genesis_voters = voters "all replicas start from one configuration";
+  history.genesis_voters := voters;
+  record_staged_quorum(replica, voters, voters);
+end;
+
+procedure record_proposed_quorum(replica: Replica; term: Term; index: Index; is_checkpoint: boolean);
+begin
+  if is_checkpoint then
+    history.proposals[term][index].quorum := history.staged_quorums[replica];
+  end;
 end;
 
 procedure record_restart();
@@ -499,6 +585,27 @@ begin
   return first_index = last_index & (is_checkpoint | ENABLE_UNSIGNED_TAILS);
 end;
 
+-- A leader moves toward TARGET_VOTERS. Any replica stages the quorum of a checkpoint that it can take next.
+function is_explored_quorum(self: Replica; voters: ReplicaSet; next_voters: ReplicaSet): boolean;
+var
+  quorum: Quorum;
+begin
+  if TARGET_VOTERS = GENESIS_VOTERS then
+    return false;
+  end;
+  quorum.voters := voters;
+  quorum.next_voters := next_voters;
+  if replicas[self].role = LEADER then
+    return is_same_quorum(quorum, replicas[self].quorum)
+      | (next_voters = TARGET_VOTERS & can_change_quorum(self, voters, next_voters));
+  end;
+  return exists term: Term do exists index: Index do
+    (index = replicas[self].last_index + 1 | (ENABLE_SNAPSHOTS & index > replicas[self].commit_index))
+    & history.proposals[term][index].is_proposed
+    & is_same_quorum(quorum, history.proposals[term][index].quorum)
+  end end;
+end;
+
 -- Nonces are random in the code. Here they count up, so that each is fresh.
 function is_explored_nonce(nonce: Nonce; previous_nonce: Nonce): boolean;
 begin
@@ -522,9 +629,11 @@ end;
 startstate begin
   clear replicas;
   clear history;
-  history.voters := ALL_REPLICAS;
   for replica: Replica do
-    replicas[replica].voters := ALL_REPLICAS;
+    replicas[replica].genesis_voters := GENESIS_VOTERS;
+    adopt_genesis_quorum(replica);
+    replicas[replica].staged_quorum := replicas[replica].quorum;
+    record_configuration(replica, GENESIS_VOTERS);
     replicas[replica].signer.vote := NO_REPLICA;
     replicas[replica].saved_signer.vote := NO_REPLICA;
   end;
@@ -592,12 +701,28 @@ end;
 -- The replica reads its voters from the genesis configuration.
 ruleset self: Replica; voters: ReplicaSet do
   rule "load_configuration"
-    is_explored_feature(voters = ALL_REPLICAS)
+    is_explored_feature(voters = GENESIS_VOTERS)
     & voters != 0
     & replicas[self].last_index = 0
   ==> begin
-    replicas[self].voters := voters;
-    record_configuration(voters);
+    replicas[self].genesis_voters := voters;
+    adopt_genesis_quorum(self);
+    replicas[self].staged_quorum := replicas[self].quorum;
+    record_configuration(self, voters);
+  end;
+end;
+
+-- The replica has executed a frame or loaded a snapshot whose checkpoint has another quorum than the staged one.
+ruleset self: Replica; voters: ReplicaSet; next_voters: ReplicaSet do
+  rule "stage_quorum"
+    is_explored_quorum(self, voters, next_voters)
+    & voters != 0
+    & next_voters != 0
+    & (voters != replicas[self].staged_quorum.voters | next_voters != replicas[self].staged_quorum.next_voters)
+  ==> begin
+    replicas[self].staged_quorum.voters := voters;
+    replicas[self].staged_quorum.next_voters := next_voters;
+    record_staged_quorum(self, voters, next_voters);
   end;
 end;
 
@@ -646,7 +771,7 @@ ruleset self: Replica; term: Term; index: Index; signers: ReplicaSet do
     & holds_entry(self, replicas[self].nonce_term, replicas[self].nonce_index)
     & holds_checkpoint(self, term, index)
     & index <= replicas[self].durable_index
-    & contains_majority(signers, replicas[self].voters)
+    & contains_quorum(signers, replicas[self].checkpoints[index].quorum)
     & !contains_replica(signers, self)
     & was_cosigned(term, index, signers)
   ==> begin
@@ -681,13 +806,14 @@ ruleset self: Replica do
   end;
 end;
 
--- The replica stands in the next term.
+-- The replica stands in the next term. An old voter may still have to finish the change that demotes it.
 ruleset self: Replica; term: Term do
   rule "start_election"
     term = replicas[self].signer.term + 1
     & replicas[self].role != LEADER
     & !is_recovering(self)
-    & contains_replica(replicas[self].voters, self)
+    & (is_voter(self, replicas[self].quorum)
+       | is_voter(self, replicas[self].checkpoints[replicas[self].commit_index].quorum))
   ==> begin
     replicas[self].role := CANDIDATE;
     replicas[self].signer.term := term;
@@ -736,7 +862,7 @@ ruleset self: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Inde
     & checkpoint_term = replicas[self].checkpoint_term
     & checkpoint_index = replicas[self].checkpoint_index
     & contains_replica(voters, self)
-    & contains_majority(voters, replicas[self].voters)
+    & contains_quorum(voters, replicas[self].quorum)
     & was_voted(term, self, checkpoint_term, checkpoint_index, voters)
   ==> begin
     replicas[self].role := LEADER;
@@ -759,9 +885,12 @@ ruleset self: Replica; term: Term; first_index: Index; last_index: Index; is_che
     & first_index = replicas[self].last_index + 1
     & last_index >= first_index
     & (is_checkpoint | (root = 0 & replicas[self].last_term = term))
+    & (!is_checkpoint | is_same_quorum(replicas[self].staged_quorum, replicas[self].quorum)
+       | can_change_quorum(self, replicas[self].staged_quorum.voters, replicas[self].staged_quorum.next_voters))
   ==> begin
     extend_log(self, term, last_index, is_checkpoint, root);
     record_frame(term, last_index, is_checkpoint, root);
+    record_proposed_quorum(self, term, last_index, is_checkpoint);
   end;
 end;
 
@@ -780,6 +909,7 @@ ruleset self: Replica; term: Term; previous_term: Term; first_index: Index; last
     & (term = previous_term
        | (term > previous_term & is_checkpoint & replicas[self].last_index = replicas[self].checkpoint_index))
     & was_appended(term, previous_term, first_index, last_index, is_checkpoint, root)
+    & was_quorum_proposed(self, term, last_index, is_checkpoint)
   ==> begin
     extend_log(self, term, last_index, is_checkpoint, root);
   end;
@@ -844,6 +974,7 @@ ruleset self: Replica; term: Term; index: Index; root: Root do
     & index > replicas[self].commit_index
     & !holds_entry(self, term, index)
     & was_proposed(term, index, root)
+    & was_quorum_proposed(self, term, index, true)
     & was_committed(term, index)
   ==> begin
     reset_log(self, term, index, root);
@@ -889,7 +1020,7 @@ ruleset self: Replica; term: Term; index: Index; root: Root; signers: ReplicaSet
     index > replicas[self].commit_index
     & holds_checkpoint(self, term, index)
     & root = replicas[self].checkpoints[index].root
-    & contains_majority(signers, replicas[self].voters)
+    & contains_quorum(signers, replicas[self].checkpoints[index].quorum)
     & was_proposed(term, index, root)
     & was_cosigned(term, index, signers)
   ==> begin
@@ -950,7 +1081,7 @@ ruleset self: Replica; commit_index: Index do
   rule "finish_barrier"
     replicas[self].barrier_phase = WAITING
     & commit_index = replicas[self].commit_index
-    & contains_majority(replicas[self].barrier_responders, replicas[self].voters)
+    & contains_quorum(replicas[self].barrier_responders, replicas[self].quorum)
   ==> begin
     replicas[self].barrier_phase := FINISHED;
     replicas[self].barrier_responders := 0;

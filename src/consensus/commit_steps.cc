@@ -28,7 +28,7 @@ void Consensus::cosign_checkpoint(const Checkpoint& checkpoint) {
 bool Consensus::can_advance_commit(const Checkpoint& checkpoint, ReplicaSet signers) const {
   const Checkpoint* own_checkpoint = find_checkpoint(checkpoint.id);
   return checkpoint.id.index > get_commit_id().index && own_checkpoint != nullptr &&
-         *own_checkpoint == checkpoint && has_quorum(signers);
+         *own_checkpoint == checkpoint && get_quorum_at(checkpoint.id.index).is_met_by(signers);
 }
 
 void Consensus::advance_commit(const Checkpoint& checkpoint, ReplicaSet signers, const Cause& cause) {

@@ -62,7 +62,8 @@ void Consensus::lose_signer(uint64_t nonce, bool is_restart, const Cause& cause)
 }
 
 void Consensus::load_configuration(ReplicaSet voters) {
-  voters_ = voters;
+  staged_quorum_ = {voters, voters};
+  quorums_ = {{0, staged_quorum_}};
   record_step(Step::load_configuration, {voters});
 }
 

@@ -2,7 +2,9 @@
 
 #include <deque>
 #include <initializer_list>
+#include <map>
 
+#include "consensus/quorum.h"
 #include "consensus/term_history.h"
 #include "receipt/checkpoint.h"
 #include "signer/signer.h"
@@ -48,8 +50,16 @@ class Consensus {
   const Checkpoint* find_checkpoint(EntryId id) const;
   EntryStatus get_entry_status(EntryId id) const;
 
-  bool is_voter(ReplicaId replica) const { return contains_replica(voters_, replica); }
-  bool has_quorum(ReplicaSet replicas) const { return contains_majority(replicas, voters_); }
+  // The quorum of the checkpoint at `index`, which is at or above the commit index.
+  const Quorum& get_quorum_at(LogIndex index) const { return std::prev(quorums_.upper_bound(index))->second; }
+  // These three use the last checkpoint, committed or not.
+  const Quorum& get_quorum() const { return quorums_.rbegin()->second; }
+  bool is_voter(ReplicaId replica) const { return get_quorum().has_voter(replica); }
+  bool has_quorum(ReplicaSet replicas) const { return get_quorum().is_met_by(replicas); }
+  // A demoted voter counts until its demotion commits, because it may have the only log that can win.
+  bool is_eligible_to_lead() const {
+    return is_voter(self_) || get_quorum_at(get_commit_id().index).has_voter(self_);
+  }
 
   // The stamp for outgoing messages, and the Lamport clock update for incoming ones.
   const Stamp& get_stamp() const { return stamp_; }
@@ -68,7 +78,7 @@ class Consensus {
   // Elections.
   void observe_term(Term term, const Cause& cause);
   void step_down();
-  bool can_start_election() const { return !is_leader() && !is_recovering() && is_voter(self_); }
+  bool can_start_election() const { return !is_leader() && !is_recovering() && is_eligible_to_lead(); }
   void start_election();
   // Whether a candidate with this last checkpoint may have this replica's vote, if it is unspent.
   bool can_support_candidate(EntryId checkpoint) const;
@@ -79,6 +89,8 @@ class Consensus {
   void become_leader(ReplicaSet voters, const Cause& cause);
 
   // The log. `checkpoint` is nullptr unless the frame ends with one.
+  // stage_quorum precedes each step that adds a checkpoint. It records an event only if `quorum` is new.
+  void stage_quorum(const Quorum& quorum);
   void append_frame(LogIndex last_index, const Checkpoint* checkpoint);
   void accept_frame(EntryId previous_id, EntryId last_id, const Checkpoint* checkpoint, const Cause& cause);
   void sync_log(EntryId id);
@@ -101,6 +113,8 @@ class Consensus {
   // Reads and answers.
   bool can_answer() const { return !is_recovering() && !is_signer_unused(); }
   void start_barrier(uint64_t nonce);
+  // True if the quorum has changed since start_barrier. The barrier must then start again.
+  bool is_barrier_void() const { return is_barrier_void_; }
   // Returns the highest checkpoint that this replica may have co-signed.
   EntryId answer_barrier(ReplicaId requester, uint64_t nonce, const Cause& cause);
   bool can_confirm_barrier(ReplicaId responder, EntryId highest_signed) const;
@@ -117,6 +131,7 @@ class Consensus {
   void set_mark(EntryId checkpoint);
   void extend_log(EntryId last_id, const Checkpoint* checkpoint);
   void cut_log(EntryId checkpoint);
+  void adopt_staged_quorum(LogIndex index);
   void record_step(Step step, std::initializer_list<uint64_t> arguments, const Cause& cause = {});
 
   ReplicaId self_;
@@ -124,7 +139,8 @@ class Consensus {
   Stamp stamp_;
 
   Role role_ = Role::follower;
-  ReplicaSet voters_ = 0;
+  std::map<LogIndex, Quorum> quorums_ = {{0, {}}};  // By the index of the first checkpoint that has each.
+  Quorum staged_quorum_;
   SignerState signer_;
   SignerState saved_signer_;
   bool is_signer_lost_ = false;
@@ -137,6 +153,7 @@ class Consensus {
 
   uint64_t barrier_nonce_ = 0;
   ReplicaSet barrier_responders_ = 0;
+  bool is_barrier_void_ = false;
 };
 
 }  // namespace lemark

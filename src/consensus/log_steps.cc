@@ -18,13 +18,29 @@ const Checkpoint* Consensus::find_checkpoint(EntryId id) const {
 
 void Consensus::extend_log(EntryId last_id, const Checkpoint* checkpoint) {
   terms_.extend_to(last_id);
-  if (checkpoint != nullptr) checkpoints_.push_back(*checkpoint);
+  if (checkpoint == nullptr) return;
+  checkpoints_.push_back(*checkpoint);
+  adopt_staged_quorum(last_id.index);
+}
+
+void Consensus::adopt_staged_quorum(LogIndex index) {
+  if (staged_quorum_ == get_quorum()) return;
+  quorums_[index] = staged_quorum_;
+  is_barrier_void_ = true;
+}
+
+void Consensus::stage_quorum(const Quorum& quorum) {
+  if (std::exchange(staged_quorum_, quorum) != quorum)
+    record_step(Step::stage_quorum, {quorum.voters, quorum.next_voters});
 }
 
 void Consensus::cut_log(EntryId checkpoint) {
   terms_.truncate_after(checkpoint.index);
   while (checkpoints_.size() > 1 && checkpoints_.back().id.index > checkpoint.index) checkpoints_.pop_back();
   if (durable_id_.index > checkpoint.index) durable_id_ = checkpoint;
+  const Quorum previous_quorum = get_quorum();
+  quorums_.erase(quorums_.upper_bound(checkpoint.index), quorums_.end());
+  is_barrier_void_ |= get_quorum() != previous_quorum;
 }
 
 void Consensus::append_frame(LogIndex last_index, const Checkpoint* checkpoint) {
@@ -81,6 +97,8 @@ void Consensus::install_snapshot(const Checkpoint& checkpoint, TermHistory terms
   terms_ = std::move(terms);
   nonce_id_ = {};  // The spec keeps no entry below a snapshot, so a lost signer needs a new nonce entry.
   checkpoints_ = {checkpoint};
+  is_barrier_void_ |= staged_quorum_ != get_quorum();
+  quorums_ = {{0, staged_quorum_}};
   durable_id_ = checkpoint.id;
   record_step(Step::install_snapshot, {checkpoint.id.term, checkpoint.id.index, get_trace_root(&checkpoint)},
               cause);

@@ -4,6 +4,7 @@ namespace lemark {
 
 void Consensus::start_barrier(uint64_t nonce) {
   barrier_nonce_ = nonce;
+  is_barrier_void_ = false;
   barrier_responders_ = 0;
   record_step(Step::start_barrier, {nonce});
 }

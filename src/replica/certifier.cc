@@ -18,7 +18,9 @@ void Certifier::handle_message(const Cause& cause, const CoSignature& message) {
   const Checkpoint* checkpoint = context_.consensus.find_checkpoint(message.checkpoint);
   if (checkpoint == nullptr || message.checkpoint <= context_.consensus.get_commit_id()) return;
   if (contains_replica(cosignatures_[message.checkpoint].signers, cause.sender)) return;
-  verify_replica_signature(context_, cause.sender, encode_checkpoint(*checkpoint), message.signature);
+  if (!context_.consensus.get_quorum_at(message.checkpoint.index).has_voter(cause.sender)) return;
+  verify_replica_signature(context_, *checkpoint, cause.sender, encode_checkpoint(*checkpoint),
+                           message.signature);
   add_cosignature(*checkpoint, {cause.sender, message.signature}, cause);
 }
 
@@ -83,7 +85,8 @@ void Certifier::cosign_checkpoints() {
   Consensus& consensus = context_.consensus;
   std::vector<Checkpoint> checkpoints;
   for (const Checkpoint& checkpoint : consensus.get_checkpoints()) {
-    if (checkpoint.id > last_cosignature_.checkpoint && consensus.can_cosign_checkpoint(checkpoint.id)) {
+    if (checkpoint.id > last_cosignature_.checkpoint && consensus.can_cosign_checkpoint(checkpoint.id) &&
+        consensus.get_quorum_at(checkpoint.id.index).has_voter(context_.get_self())) {
       checkpoints.push_back(checkpoint);
     }
   }

@@ -4,9 +4,11 @@
 
 // IWYU pragma: begin_exports
 #include "replica/certifier.h"
+#include "replica/configuration_keeper.h"
 #include "replica/election.h"
 #include "replica/frame_receiver.h"
 #include "replica/frame_sender.h"
+#include "replica/governance.h"
 #include "replica/history_backfill.h"
 #include "replica/history_exchange.h"
 #include "replica/history_keeper.h"

@@ -29,6 +29,7 @@ ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& repl
       ledger(options.genesis, environment.draw_random_number()),
       consensus(options.id, get_genesis_checkpoint(ledger), environment.draw_random_number(),
                 environment.get_trace_sink()),
+      configuration_keeper(std::make_unique<ConfigurationKeeper>(*this)),
       signer(std::make_unique<SignerKeeper>(*this)),
       log_writer(std::make_unique<LogWriter>(*this)),
       log(std::make_unique<ReplicatedLog>(*this)),
@@ -39,6 +40,7 @@ ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& repl
       leader_monitor(std::make_unique<LeaderMonitor>(*this)),
       election(std::make_unique<Election>(*this)),
       leadership(std::make_unique<Leadership>(*this)),
+      governance(std::make_unique<Governance>(*this)),
       proposer(std::make_unique<Proposer>(*this)),
       frame_sender(std::make_unique<FrameSender>(*this)),
       frame_receiver(std::make_unique<FrameReceiver>(*this)),
@@ -59,6 +61,8 @@ void ReplicaContext::make_progress() const {
   election->make_progress();
   frame_receiver->make_progress();
   snapshot_keeper->make_progress();
+  governance->make_progress();
+  configuration_keeper->make_progress();
   proposer->make_progress();
   frame_sender->make_progress();
   log_writer->make_progress();
@@ -98,6 +102,9 @@ void ReplicaContext::broadcast_message(const PeerMessage& message) {
 }
 
 void ReplicaContext::reject_message(const Cause& cause, std::string_view message_name, const Error& error) {
+  // The message names a configuration that this replica lacks, which is no fault of the sender.
+  if (error.get_code() == ErrorCode::not_found && cause.sender != no_replica)
+    return configuration_keeper->request_history(cause.sender);
   consensus.reject_message(cause);
   const std::string_view reason = error.get_code() == ErrorCode::bad_signature       ? "bad_signature"
                                   : error.get_code() == ErrorCode::permission_denied ? "wrong_sender"
@@ -109,7 +116,7 @@ void ReplicaContext::reject_message(const Cause& cause, std::string_view message
 }
 
 std::shared_ptr<const Configuration> ReplicaContext::get_configuration() const {
-  return ledger.get_configuration();
+  return configuration_keeper->get_latest();
 }
 
 Duration ReplicaContext::draw_duration(Duration limit) const {

@@ -12,6 +12,7 @@
 namespace lemark {
 
 class Certifier;
+class ConfigurationKeeper;
 class Election;
 class FrameReceiver;
 class FrameSender;
@@ -19,6 +20,7 @@ class HistoryBackfill;
 class HistoryExchange;
 class HistoryKeeper;
 class HistoryQueries;
+class Governance;
 class LeaderMonitor;
 class Leadership;
 class LogWriter;
@@ -59,6 +61,7 @@ struct ReplicaContext {
 
   ReplicaId get_self() const { return options.id; }
   std::string_view get_origin() const { return options.genesis.origin; }
+  // The latest known configuration, which names the peers. The ledger's can be older.
   std::shared_ptr<const Configuration> get_configuration() const;
   Duration get_time() const { return environment.get_monotonic_time(); }
   // Returns a uniform random duration in [0, limit].
@@ -69,6 +72,7 @@ struct ReplicaContext {
   Ledger ledger;
   Consensus consensus;
 
+  std::unique_ptr<ConfigurationKeeper> configuration_keeper;
   std::unique_ptr<SignerKeeper> signer;
   std::unique_ptr<LogWriter> log_writer;
   std::unique_ptr<ReplicatedLog> log;
@@ -79,6 +83,7 @@ struct ReplicaContext {
   std::unique_ptr<LeaderMonitor> leader_monitor;
   std::unique_ptr<Election> election;
   std::unique_ptr<Leadership> leadership;
+  std::unique_ptr<Governance> governance;
   std::unique_ptr<Proposer> proposer;
   std::unique_ptr<FrameSender> frame_sender;
   std::unique_ptr<FrameReceiver> frame_receiver;

@@ -47,8 +47,8 @@ void Election::observe_claimed_term(Term term, const Cause& cause) {
 
 bool Election::is_open_to_candidate(ReplicaId candidate) const {
   const LeaderMonitor& monitor = *context_.leader_monitor;
-  return monitor.get_leader() == no_replica && !monitor.is_distrusted_candidate(candidate) &&
-         context_.consensus.is_voter(candidate);
+  // The candidate need not be a voter here: its log may hold a promotion that this one lacks.
+  return monitor.get_leader() == no_replica && !monitor.is_distrusted_candidate(candidate);
 }
 
 bool Election::is_collecting_votes() const {
@@ -84,7 +84,8 @@ void Election::send_requests() {
     context_.broadcast_message(PreVoteRequest{pre_vote_term_, consensus.get_last_checkpoint().id});
   } else if (is_collecting_votes()) {
     for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
-      if (!contains_replica(voters_, replica.id)) send_vote_request(replica.id);
+      if (consensus.is_voter(replica.id) && !contains_replica(voters_, replica.id))
+        send_vote_request(replica.id);
     }
   }
 }
@@ -197,7 +198,8 @@ void Election::handle_message(const Cause& cause, const VoteReply& message) {
     if (has_other_checkpoint) send_vote_request(cause.sender);
     return;
   }
-  verify_replica_signature(context_, cause.sender,
+  if (!context_.consensus.is_voter(cause.sender)) return;
+  verify_replica_signature(context_, election_.ballot.checkpoint, cause.sender,
                            encode_vote_statement(context_.get_origin(), election_.ballot), *message.vote);
   context_.leadership->observe_clock(cause.sender, message.wall_time);
   add_vote({cause.sender, *message.vote}, cause);

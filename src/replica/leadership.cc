@@ -89,6 +89,16 @@ ReplicaSet Leadership::get_responsive_followers(Duration max_silence) const {
   return followers;
 }
 
+ReplicaSet Leadership::get_caught_up_followers() const {
+  ReplicaSet followers =
+      get_responsive_followers(context_.options.heartbeat_interval * relay_lag_heartbeat_count);
+  const EntryId required_id{election_.ballot.term, announced_indexes_.front()};
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (followers_[peer].reply.last_id < required_id) followers &= ~to_replica_set(peer);
+  }
+  return followers;
+}
+
 bool Leadership::has_disk_space() const {
   ReplicaSet replicas = 0;
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
@@ -108,12 +118,7 @@ void Leadership::send_heartbeats() {
     if (announced_indexes_.size() > relay_lag_heartbeat_count) announced_indexes_.pop_front();
   }
   if (options.relay_within_site) {
-    ReplicaSet eligible = get_responsive_followers(options.heartbeat_interval * relay_lag_heartbeat_count);
-    const EntryId required_id{election_.ballot.term, announced_indexes_.front()};
-    for (const ReplicaRecord& replica : configuration->replicas) {
-      if (followers_.at(replica.id).reply.last_id < required_id) eligible &= ~to_replica_set(replica.id);
-    }
-    relay_plan_.update_relays(*configuration, context_.get_self(), eligible);
+    relay_plan_.update_relays(*configuration, context_.get_self(), get_caught_up_followers());
   }
   Heartbeat heartbeat{election_, context_.log->copy_certificate(), last_index};
   for (const ReplicaRecord& replica : configuration->replicas) {

@@ -16,6 +16,8 @@ class Leadership {
 
   // The latest time that the clocks of a majority have reached, or 0 if too few are known.
   Timestamp get_supported_time() const;
+  // The followers that are not recovering and lag by at most a few heartbeats. Requires leadership.
+  ReplicaSet get_caught_up_followers() const;
   // Whether the leader and a majority have disk space for more writes.
   bool has_disk_space() const;
   // The target of a handover in progress, or no_replica. The leader appends no transfer meanwhile.

@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "history/options.h"
-#include "receipt/configuration.h"
+#include "receipt/history.h"
 #include "replica/snapshot_options.h"
 #include "storage/log_store.h"
 
@@ -12,6 +12,8 @@ namespace lemark {
 struct ReplicaOptions {
   ReplicaId id = 0;
   Configuration genesis;
+  // Later configurations. A replica that is not in genesis needs at least the one that added it.
+  std::optional<ConfigurationHistory> configuration_history;
   std::filesystem::path data_directory;
   std::filesystem::path signer_directory;
   LogStoreOptions log;

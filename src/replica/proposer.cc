@@ -1,5 +1,6 @@
 #include "replica/proposer.h"
 
+#include "replica/governance.h"
 #include "replica/leadership.h"
 #include "replica/log_writer.h"
 #include "replica/signer_keeper.h"
@@ -17,7 +18,7 @@ constexpr size_t max_frame_batch_count = 16;
 }  // namespace
 
 std::optional<Error> Proposer::find_admission_error(const SignedBatch& batch) const {
-  const auto configuration = context_.get_configuration();
+  const auto configuration = context_.ledger.get_configuration();
   const MemberRecord* member = configuration->find_member(batch.member);
   if (member == nullptr || member->public_key != batch.public_key || member->is_suspended) {
     return Error(
@@ -137,6 +138,7 @@ void Proposer::refuse_waiting_batches() {
 void Proposer::make_progress() {
   const Consensus& consensus = context_.consensus;
   if (!consensus.is_leader()) return refuse_waiting_batches();
+  if (context_.governance->is_change_pending()) return;
   for (const auto& frame : pending_frames_) {
     if (frame->compressed_batches && !context_.are_lookups_current(frame->lookups)) prepare_frame(frame);
   }

@@ -52,6 +52,12 @@ void ReadBarrier::make_progress() {
   if (!context_.consensus.can_answer()) {
     return fail_reads(Duration::max(), format_replica_name(context_.get_self()) + " is recovering");
   }
+  if (!active_reads_.empty() && context_.consensus.is_barrier_void()) {
+    context_.environment.increment_counter("barrier_repeated_for_new_quorum");
+    waiting_reads_.insert(waiting_reads_.begin(), std::make_move_iterator(active_reads_.begin()),
+                          std::make_move_iterator(active_reads_.end()));
+    active_reads_.clear();
+  }
   if (!active_reads_.empty()) confirm_replies();
   if (active_reads_.empty()) start_barrier();
 }

@@ -21,6 +21,7 @@ void dispatch_message(const Cause& cause, const Message& message, Component& com
 void schedule_tick(ReplicaContext& context) {
   context.schedule_callback(context.options.heartbeat_interval / ticks_per_heartbeat, [&context] {
     context.leader_monitor->handle_tick();
+    context.configuration_keeper->handle_tick();
     context.election->handle_tick();
     context.leadership->handle_tick();
     context.frame_receiver->handle_tick();
@@ -43,8 +44,8 @@ void schedule_tick(ReplicaContext& context) {
 
 std::string get_role_name(const Consensus& consensus) {
   if (consensus.is_recovering()) return "recovering";
-  if (!consensus.is_voter(consensus.get_self())) return "learner";
   if (consensus.is_leader()) return "leader";
+  if (!consensus.is_voter(consensus.get_self())) return "learner";
   return consensus.get_role() == Role::candidate ? "candidate" : "follower";
 }
 
@@ -54,6 +55,8 @@ std::string describe_health_problem(const ReplicaContext& context) {
   if (const LogIndex index = context.snapshot_fetcher->get_target_index(); index != 0) {
     return fmt::format("fetching the snapshot at index {}", index);
   }
+  if (!context.configuration_keeper->has_replica(context.get_self()))
+    return "governors have removed this replica";
   if (consensus.is_signer_lost()) {
     return "the signer state is lost; waiting for the other replicas to certify this replica's nonce";
   }
@@ -75,10 +78,10 @@ std::string describe_health_problem(const ReplicaContext& context) {
 
 Replica::Replica(ReplicaOptions options, Environment& environment)
     : context_(std::make_unique<ReplicaContext>(std::move(options), environment)) {
+  context_->consensus.load_configuration(context_->options.genesis.get_voters());
   context_->snapshot_keeper->restore_snapshot();
-  context_->consensus.load_configuration(context_->get_configuration()->get_voters());
   replay_log(*context_);
-  environment.apply_configuration(context_->get_configuration());
+  context_->configuration_keeper->make_progress();
   context_->election->postpone_election();
   schedule_tick(*context_);
 }
@@ -94,13 +97,16 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
     const Envelope envelope = decode_envelope(message);
     cause.stamp = envelope.stamp;
     context.consensus.observe_stamp(envelope.stamp);
+    if (!context.configuration_keeper->has_replica(sender))
+      return context.environment.increment_counter("message_from_removed_replica");
     std::visit(
         [&](const auto& body) {
           message_name = body.name;
           dispatch_message(cause, body, *context.leader_monitor, *context.leadership, *context.election,
                            *context.frame_sender, *context.frame_receiver, *context.certifier,
-                           *context.read_barrier, *context.proposer, *context.snapshot_keeper,
-                           *context.snapshot_sender, *context.snapshot_fetcher, *context.history_exchange);
+                           *context.read_barrier, *context.configuration_keeper, *context.proposer,
+                           *context.snapshot_keeper, *context.snapshot_sender, *context.snapshot_fetcher,
+                           *context.history_exchange);
         },
         envelope.message);
   } catch (const Error& error) {
@@ -138,6 +144,15 @@ void Replica::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
 void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
   context_->member_reads->read_signed_transfer(query.index, std::move(callback));
   context_->make_progress();
+}
+
+void Replica::submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback) {
+  context_->governance->submit_proposal(signed_proposal, std::move(callback));
+  context_->make_progress();
+}
+
+std::shared_ptr<const ConfigurationHistory> Replica::get_history() const {
+  return context_->configuration_keeper->get_history();
 }
 
 void Replica::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {

@@ -33,6 +33,10 @@ class Replica {
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
 
+  // The callback gets the link to the new configuration, once that is committed.
+  void submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback);
+  std::shared_ptr<const ConfigurationHistory> get_history() const;
+
   // Hands leadership to `target`, or to the most advanced follower if it is no_replica. The callback
   // gets the new leader, at once if this replica does not lead.
   void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);

@@ -4,7 +4,9 @@
 
 #include "common/codec.h"
 #include "replica/certifier.h"
+#include "replica/configuration_keeper.h"
 #include "replica/frame_sender.h"
+#include "replica/governance.h"
 #include "replica/history_keeper.h"
 #include "replica/log_writer.h"
 #include "replica/signature_checks.h"
@@ -49,8 +51,9 @@ uint64_t ReplicatedLog::count_uncommitted_entries() const {
   return context_.consensus.get_last_id().index - context_.consensus.get_commit_id().index;
 }
 
-Checkpoint ReplicatedLog::compute_checkpoint(EntryId id, uint64_t configuration_number) const {
-  return {id, compute_root(context_.ledger.get_tree().get_node_reader(), id.index + 1), configuration_number};
+Checkpoint ReplicatedLog::compute_checkpoint(EntryId id) const {
+  return {id, compute_root(context_.ledger.get_tree().get_node_reader(), id.index + 1),
+          context_.ledger.get_configuration()->number};
 }
 
 void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {
@@ -71,7 +74,6 @@ std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft) {
 std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, SharedElection election) {
   Consensus& consensus = context_.consensus;
   const Timestamp ledger_time = std::max(draft.ledger_time, context_.ledger.get_time());
-  const uint64_t configuration_number = context_.get_configuration()->number;
   FrameOutput output =
       context_.ledger.execute_frame({consensus.get_term(), ledger_time, draft.control_entries, draft.batches,
                                      draft.ends_with_checkpoint, draft.lookups});
@@ -84,7 +86,7 @@ std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, Shared
                        .batches = std::move(draft.compressed_batches)};
   const EntryId last_id = content.header.get_last_id();
   if (draft.ends_with_checkpoint) {
-    const Checkpoint checkpoint = compute_checkpoint(last_id, configuration_number);
+    const Checkpoint checkpoint = compute_checkpoint(last_id);
     content.proposal = {checkpoint, context_.signer->sign_message(
                                         encode_proposal_statement(context_.get_origin(), checkpoint))};
     const LogIndex commit_index = consensus.get_commit_id().index;
@@ -93,6 +95,7 @@ std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, Shared
     }
   }
   SharedFrame frame = encode_frame(content);
+  if (frame->proposal) consensus.stage_quorum(get_ledger_quorum(context_.ledger));
   consensus.append_frame(last_id.index, find_frame_checkpoint(*frame));
   store_frame(
       {std::move(frame), std::make_shared<const LeafList>(std::move(output.leaves)), std::move(election)});
@@ -133,26 +136,26 @@ void ReplicatedLog::accept_frame(const SharedFrame& frame, std::span<const Share
   SharedElection election = verify_leadership(*frame);
   if (frame->proposal) verify_proposal(context_, *election, *frame->proposal);
 
-  const uint64_t configuration_number = context_.get_configuration()->number;
   FrameOutput output = context_.ledger.execute_frame({header.term, header.ledger_time, frame->control_entries,
                                                       batches, frame->proposal.has_value(), lookups});
   const Checkpoint* checkpoint = find_frame_checkpoint(*frame);
   const bool results_match = output.leaves.size() == header.entry_count &&
                              std::ranges::equal(encode_results(output.results), frame->results.get_view());
-  if (!results_match || (checkpoint != nullptr &&
-                         *checkpoint != compute_checkpoint(header.get_last_id(), configuration_number))) {
+  if (!results_match || (checkpoint != nullptr && *checkpoint != compute_checkpoint(header.get_last_id()))) {
     context_.ledger.roll_back_to(header.first_index - 1);
     throw_error(ErrorCode::invalid_argument, "frame at index {}: execution gives {}", header.first_index,
                 results_match ? "another root" : "other results");
   }
 
   if (header.term > consensus.get_term()) consensus.observe_term(header.term, cause);
+  if (frame->proposal) consensus.stage_quorum(get_ledger_quorum(context_.ledger));
   consensus.accept_frame(header.get_previous_id(), header.get_last_id(), checkpoint, cause);
   store_frame({frame, std::make_shared<const LeafList>(std::move(output.leaves)), std::move(election)});
   context_.signer->find_nonce(*frame, cause);
 }
 
 void ReplicatedLog::store_frame(LogFrame frame) {
+  context_.configuration_keeper->follow_ledger();
   if (!is_replaying_) context_.log_writer->write_frame(frame.frame);
   frame_bytes_ += estimate_memory_bytes(frame);
   frames_.push_back(std::move(frame));

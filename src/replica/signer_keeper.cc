@@ -12,9 +12,10 @@ Bytes encode_nonce_entry(ReplicaId replica, uint64_t nonce) { return encode_fiel
 
 SignerKeeper::SignerKeeper(ReplicaContext& context)
     : context_(context), signer_(context.environment.get_file_system(), context.options.signer_directory) {
-  const ReplicaRecord* record = context.options.genesis.find_replica(context.get_self());
-  if (record != nullptr && record->public_key != signer_.get_key().get_public_key()) {
-    throw_error(ErrorCode::invalid_argument, "the key in {} is not the key of {} in the genesis file",
+  const auto configuration = context.get_configuration();
+  const ReplicaRecord* record = configuration->find_replica(context.get_self());
+  if (record->public_key != signer_.get_key().get_public_key()) {
+    throw_error(ErrorCode::invalid_argument, "the key in {} is not the key of {} in the configuration",
                 context.options.signer_directory.string(), format_replica_name(record->id));
   }
   if (const auto& state = signer_.get_initial_state()) {
@@ -42,6 +43,15 @@ void SignerKeeper::check_freshness(const CommitCertificate& certificate, Replica
   consensus.lose_signer(context_.environment.draw_random_number(), /*is_restart=*/false, cause);
   context_.submit_job(Lane::signer, [this] {
     signer_.discard_state();
+    return Completion();
+  });
+}
+
+void SignerKeeper::erase_key() {
+  spdlog::warn("governors have removed this replica; erasing its key");
+  context_.submit_job(Lane::signer, [&file_system = context_.environment.get_file_system(),
+                                     directory = context_.options.signer_directory] {
+    Signer::erase_key(file_system, directory);
     return Completion();
   });
 }

@@ -18,6 +18,8 @@ class SignerKeeper {
 
   // Treats the state as lost if the verified `certificate` shows that it is stale.
   void check_freshness(const CommitCertificate& certificate, ReplicaSet signers, const Cause& cause);
+  // For a removed replica, whose key must not outlive its membership.
+  void erase_key();
   // Looks for this replica's nonce in a frame that it has just appended.
   void find_nonce(const Frame& frame, const Cause& cause);
   // True while the log must become durable through the commit index before it grows again.

@@ -129,9 +129,11 @@ void SnapshotKeeper::send_signatures() {
 void SnapshotKeeper::handle_message(const Cause& cause, const SnapshotSignature& message) {
   const auto candidate = candidates_.find(message.snapshot.last_id.index);
   if (candidate == candidates_.end() || candidate->second.signatures.contains(cause.sender)) return;
-  verify_replica_signature(context_, cause.sender,
-                           encode_snapshot_statement(context_.get_origin(), message.snapshot),
-                           message.signature);
+  const auto configuration = context_.ledger.get_configuration();
+  if (configuration->find_replica(cause.sender) == nullptr) return;
+  verify_replica_signatures(*configuration,
+                            encode_snapshot_statement(context_.get_origin(), message.snapshot),
+                            {{cause.sender, message.signature}});
   candidate->second.signatures[cause.sender] = message;
 }
 
@@ -154,7 +156,7 @@ void SnapshotKeeper::append_marker() {
 void SnapshotKeeper::append_attestation(Candidate& candidate) {
   const Term term = context_.consensus.get_term();
   if (!candidate.snapshot || candidate.proof || candidate.attested_term == term) return;
-  const auto configuration = context_.get_configuration();
+  const auto configuration = context_.ledger.get_configuration();
   SnapshotAttestation attestation{candidate.snapshot->id};
   if (attestation.snapshot.configuration_number != configuration->number) return;
   ReplicaSet signers = 0;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/certifier.h"
+#include "replica/configuration_keeper.h"
+#include "replica/governance.h"
 #include "replica/log_writer.h"
 #include "replica/snapshot_keeper.h"
 
@@ -47,8 +49,10 @@ void SnapshotKeeper::adopt_snapshot(const CertifiedSnapshot& certified, Ledger l
   const LogSummary& log = certified.snapshot->manifest.log;
   if (log.checkpoint.id.term > consensus.get_term()) consensus.observe_term(log.checkpoint.id.term, cause);
   if (consensus.get_role() != Role::follower) consensus.step_down();
+  consensus.stage_quorum(get_ledger_quorum(ledger));
   consensus.install_snapshot(log.checkpoint, log.terms, cause);
   context_.ledger = std::move(ledger);
+  context_.configuration_keeper->follow_ledger();
   context_.log->reset_to_snapshot({{log.checkpoint, certified.proof.proposal_signature},
                                    std::make_shared<const ElectionCertificate>(log.election)});
   certified_ = certified;

@@ -134,7 +134,8 @@ SigningKey load_replica_key(const ServerConfig& config) {
                 config.get_key_path().string());
   }
   SigningKey key = load_signing_key(config.get_key_path());
-  const ReplicaRecord* record = config.replica.genesis.find_replica(config.replica.id);
+  const ReplicaRecord* record =
+      config.replica.configuration_history->get_latest().find_replica(config.replica.id);
   if (record != nullptr && record->public_key != key.get_public_key()) {
     throw_error(ErrorCode::invalid_argument, "signer_directory: {} is not the key of r{} in {}",
                 config.get_key_path().string(), config.replica.id, config.genesis_path.string());

@@ -1,3 +1,4 @@
+#include "common/codec.h"
 #include "server/member_reads.h"
 #include "server/services.h"
 #include "server/submit_session.h"
@@ -46,6 +47,31 @@ void handle_get_replica_status(ServiceContext& context,
       [callback = std::move(callback)](Replica& replica) { callback(replica.get_status()); });
 }
 
+void handle_get_history(ServiceContext& context,
+                        UnaryCall<v1::GetHistoryRequest, v1::GetHistoryResponse>& call) {
+  call.begin_client_request();
+  using SharedHistory = std::shared_ptr<const ConfigurationHistory>;
+  auto callback = call.create_callback<SharedHistory>(
+      [first_number = call.get_request().first_number()](const SharedHistory& history) {
+        return to_proto(history->get_page(first_number));
+      });
+  context.host.post_request(
+      [callback = std::move(callback)](Replica& replica) { callback(replica.get_history()); });
+}
+
+void handle_submit_proposal(ServiceContext& context,
+                            UnaryCall<v1::SubmitProposalRequest, v1::SubmitProposalResponse>& call) {
+  call.begin_client_request();
+  auto signed_proposal = decode_value<SignedProposal>(to_byte_view(call.get_request().signed_proposal()));
+  auto callback = call.create_callback<std::string>([](const std::string& link) {
+    v1::SubmitProposalResponse response;
+    response.set_link(link);
+    return response;
+  });
+  context.host.post_request([signed_proposal = std::move(signed_proposal), callback = std::move(callback)](
+                                Replica& replica) { replica.submit_proposal(signed_proposal, callback); });
+}
+
 }  // namespace
 
 void add_ledger_service(RpcServer& server) {
@@ -58,6 +84,8 @@ void add_ledger_service(RpcServer& server) {
   server.add_unary_method(service, &Service::RequestGetStatus, handle_get_status);
   add_member_read_methods(server, service);
   server.add_unary_method(service, &Service::RequestGetReplicaStatus, handle_get_replica_status);
+  server.add_unary_method(service, &Service::RequestGetHistory, handle_get_history);
+  server.add_unary_method(service, &Service::RequestSubmitProposal, handle_submit_proposal);
 }
 
 }  // namespace lemark

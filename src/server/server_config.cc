@@ -4,6 +4,7 @@
 
 #include "common/text.h"
 #include "common/toml_reader.h"
+#include "replica/configuration_keeper.h"
 #include "transport/socket_address.h"
 #include "wire/frame.h"
 #include "wire/snapshot_messages.h"
@@ -73,18 +74,25 @@ void read_paths(TomlReader& file, const std::filesystem::path& base, ServerConfi
   }
 }
 
+void read_configuration_history(TomlReader& file, const std::filesystem::path& base, ServerConfig& config) {
+  ReplicaOptions& options = config.replica;
+  options.configuration_history =
+      file.has_key("configuration_history")
+          ? file.parse_string(
+                "configuration_history",
+                [&](const std::string& path) { return load_history_file(options.genesis, base / path); })
+          : load_optional_history(options.genesis, get_default_history_path(config.genesis_path));
+  options.configuration_history = load_known_history(get_posix_file_system(), options);
+}
+
 void read_addresses(TomlReader& file, ServerConfig& config) {
-  if (const ReplicaRecord* record = config.replica.genesis.find_replica(config.replica.id)) {
-    config.transport.listen_address = record->peer_address;
-    config.client_listen_address = record->client_address;
-  }
-  for (auto [key, address] : {std::pair("peer_listen_address", &config.transport.listen_address),
-                              std::pair("client_listen_address", &config.client_listen_address)}) {
-    read_address(file, key, *address);
-    if (address->empty()) {
-      file.throw_key_error(key, fmt::format("is required, because genesis has no r{}", config.replica.id));
-    }
-  }
+  const ReplicaRecord record = file.parse_string("replica", [&](auto&) {
+    return get_current_replica(*config.replica.configuration_history, config.replica.id);
+  });
+  config.transport.listen_address = record.peer_address;
+  config.client_listen_address = record.client_address;
+  read_address(file, "peer_listen_address", config.transport.listen_address);
+  read_address(file, "client_listen_address", config.client_listen_address);
   read_address(file, "monitoring_listen_address", config.monitoring_listen_address);
   read_address(file, "validator_address", config.validator_address);
 
@@ -152,6 +160,7 @@ ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& b
   ServerConfig config;
   config.replica.id = file.parse_string("replica", parse_replica_name);
   read_paths(file, base_directory, config);
+  read_configuration_history(file, base_directory, config);
   read_addresses(file, config);
   read_replica_options(file, config.replica);
   read_snapshot_options(file, config.replica.snapshots);

@@ -141,6 +141,16 @@ void Signer::initialize_directory(FileSystem& file_system, const std::filesystem
   const StateFile state_file(file_system, directory / state_file_name, key.get_public_key(), SignerState{});
 }
 
+void Signer::erase_key(FileSystem& file_system, const std::filesystem::path& directory) {
+  const std::filesystem::path key_path = directory / key_file_name;
+  if (!file_system.has_path(key_path)) return;
+  const auto key_file = file_system.open_file(key_path, OpenMode::read_write);
+  key_file->write_at(0, Bytes(key_file->get_size()));
+  key_file->sync_data();
+  file_system.remove_file(key_path);
+  file_system.sync_directory(directory);
+}
+
 Signer::Signer(FileSystem& file_system, const std::filesystem::path& directory) {
   auto key_file = file_system.open_file(directory / key_file_name, OpenMode::read_only);
   key_file->acquire_lock();

@@ -36,6 +36,7 @@ enum class Step : uint8_t {
   answer_status,
   issue_receipts,
   reject_message,
+  stage_quorum,
 };
 
 }  // namespace lemark

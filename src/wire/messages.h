@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "receipt/history.h"
 #include "receipt/merkle.h"
 #include "trace/event.h"
 #include "wire/election.h"
@@ -220,13 +221,29 @@ struct HistoryReply {
   static auto tie_fields(auto& self) { return std::tie(self.request_id, self.start, self.tail); }
 };
 
+// Asks for the links to configuration first_number and its successors. A peer that has none is silent.
+struct ConfigurationRequest {
+  static constexpr std::string_view name = "configuration_request";
+  uint64_t first_number = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.first_number); }
+};
+
+struct ConfigurationReply {
+  static constexpr std::string_view name = "configuration_reply";
+  uint64_t first_number = 0;
+  HistoryPage page;
+
+  static auto tie_fields(auto& self) { return std::tie(self.first_number, self.page); }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last.
 using PeerMessage =
     std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
                  Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
-                 HistoryRequest, HistoryReply>;
+                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply>;
 
 struct Envelope {
   Stamp stamp;

@@ -181,6 +181,29 @@ void ClusterDirectory::apply_settings(ReplicaId id, const std::vector<std::strin
   replace_file(config_path, text);
 }
 
+ReplicaRecord ClusterDirectory::create_successor(const ReplicaRecord& predecessor, ReplicaId id) const {
+  const std::string name = format_replica_name(id);
+  const std::vector<std::string> addresses = assign_addresses({.replica_count = 1});
+  const SigningKey key = SigningKey::generate_key();
+  Signer::initialize_directory(get_posix_file_system(), path_ / "signers" / name, key);
+  toml::table table = toml::parse_file(get_config_path(format_replica_name(predecessor.id)).string());
+  for (const char* address_key : {"peer_listen_address", "client_listen_address", "peer_addresses"})
+    table.erase(address_key);
+  merge_table(toml::table{{"replica", name},
+                          {"data_directory", "../data/" + name},
+                          {"signer_directory", "../signers/" + name},
+                          {"trace_directory", "../traces/" + name},
+                          {"monitoring_listen_address", addresses[2]}},
+              table);
+  create_new_file(get_config_path(name), format_table(table));
+  return {id,
+          predecessor.site,
+          format_key_name(load_genesis(get_genesis_path()).origin, id),
+          key.get_public_key(),
+          addresses[0],
+          addresses[1]};
+}
+
 ValidatorAddresses ClusterDirectory::load_validator_addresses() const {
   TomlReader file = TomlReader::load_file(get_config_path("validator"));
   return {file.get_string("listen_address"), file.get_string("metrics_address")};

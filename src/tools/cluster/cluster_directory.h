@@ -37,6 +37,10 @@ class ClusterDirectory {
   // Edits the config of replica `id`. Changes nothing if the result is invalid.
   void apply_settings(ReplicaId id, const std::vector<std::string>& settings) const;
 
+  // Writes the signer directory and the config of a new replica `id`, which takes the site and the settings
+  // of `predecessor`. Returns its record.
+  ReplicaRecord create_successor(const ReplicaRecord& predecessor, ReplicaId id) const;
+
   ValidatorAddresses load_validator_addresses() const;
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_genesis_path() const { return path_ / "genesis.toml"; }

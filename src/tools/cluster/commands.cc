@@ -1,6 +1,7 @@
 #include "tools/cluster/commands.h"
 
 #include "tools/cluster/local_cluster.h"
+#include "tools/cluster/replacement.h"
 #include "transport/socket_address.h"
 
 namespace lemark {
@@ -142,6 +143,16 @@ void run_stop(const ClusterOptions& options) {
   fmt::print("Stopped {}\n", options.process_name.empty() ? "the cluster" : options.process_name);
 }
 
+void run_replace(const ClusterOptions& options) {
+  const ClusterDirectory directory(options.directory);
+  const std::string new_name = format_replica_name(
+      replace_replica(directory, parse_replica_name(options.process_name), options.get_timeout()));
+  if (!options.use_json) return fmt::print("Replaced {} by {}\n", options.process_name, new_name);
+  Json report = LocalCluster(directory).describe_cluster();
+  report["new_replica"] = new_name;
+  print_json(report);
+}
+
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
                       ClusterOptions& options) {
   CLI::App& group = get_command_group(app, "cluster", "Run a whole cluster on this host");
@@ -206,6 +217,13 @@ void register_cluster_commands(CLI::App& app) {
   CLI::App& stop = add_command(app, "stop", "Stop a replica, after it hands over leadership", *options);
   stop.add_option("--replica", options->process_name, "A replica, such as r0, or 'validator'")->required();
   stop.callback([options] { run_stop(*options); });
+
+  CLI::App& replace =
+      add_command(app, "replace", "Replace a replica by a new one with a new ID and key", *options);
+  replace.add_option("--replica", options->process_name, "A running or dead replica, such as r0")->required();
+  replace.add_option("--timeout", options->timeout_seconds, "Seconds to wait for each step")
+      ->capture_default_str();
+  replace.callback([options] { run_replace(*options); });
 }
 
 }  // namespace lemark

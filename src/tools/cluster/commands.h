@@ -4,7 +4,7 @@
 
 namespace lemark {
 
-// Adds `cluster up`, `status`, `down`, `start` and `stop`.
+// Adds `cluster up`, `status`, `down`, `start`, `stop` and `replace`.
 void register_cluster_commands(CLI::App& app);
 
 }  // namespace lemark

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "common/types.h"
+
+namespace lemark {
+
+// Who certifies a checkpoint. The two sets are equal except during a change of the voters, when a
+// majority of each is needed.
+struct Quorum {
+  ReplicaSet voters = 0;
+  ReplicaSet next_voters = 0;
+
+  bool has_voter(ReplicaId replica) const { return contains_replica(voters | next_voters, replica); }
+  bool is_met_by(ReplicaSet replicas) const {
+    return contains_majority(replicas, voters) && contains_majority(replicas, next_voters);
+  }
+  bool operator==(const Quorum&) const = default;
+};
+
+}  // namespace lemark

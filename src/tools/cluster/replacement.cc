@@ -1,0 +1,77 @@
+#include "tools/cluster/replacement.h"
+
+#include "common/file.h"
+#include "crypto/key_file.h"
+#include "signer/signer.h"
+#include "tools/cluster/local_cluster.h"
+#include "tools/common/connect.h"
+#include "tools/governance/configuration_editor.h"
+#include "tools/governance/governance_client.h"
+#include "tools/governance/proposal_file.h"
+
+namespace lemark {
+namespace {
+
+ReplicaId find_unused_id(const ClusterDirectory& directory, const ConfigurationHistory& history) {
+  for (ReplicaId id = 0; id < max_replica_count; ++id) {
+    if (!contains_replica(history.get_used_replicas(), id) &&
+        !std::filesystem::exists(directory.get_path() / "signers" / format_replica_name(id))) {
+      return id;
+    }
+  }
+  throw_error(ErrorCode::invalid_argument, "all {} replica IDs have been used", max_replica_count);
+}
+
+ProposalFile propose_replacement(const ClusterDirectory& directory, const ConfigurationHistory& history,
+                                 ReplicaId id) {
+  const Configuration& base = history.get_latest();
+  Configuration target = base;
+  const ReplicaRecord predecessor = get_replica_record(target, id);
+  remove_replica(target, id);
+  target.replicas.push_back(directory.create_successor(predecessor, find_unused_id(directory, history)));
+  ProposalFile file = make_proposal_file(history, plan_proposals(base, target));
+  for (const PartyRecord& governor : base.governors) {
+    if (!std::filesystem::exists(directory.get_key_path(governor.name))) continue;
+    const SigningKey key = load_signing_key(directory.get_key_path(governor.name));
+    if (key.get_public_key() == governor.public_key) sign_proposal_file(file, governor.name, key);
+  }
+  verify_proposal_signatures(base, file.steps.front());
+  return file;
+}
+
+}  // namespace
+
+ReplicaId replace_replica(const ClusterDirectory& directory, ReplicaId id, Duration timeout) {
+  const LocalCluster cluster(directory);
+  const ConnectionOptions connection{.directory = directory.get_path()};
+  const auto client = connect_client(connection, "operator");
+  GovernanceClient governance(*client, timeout);
+  const std::string name = format_replica_name(id);
+  const std::filesystem::path proposal_path =
+      directory.get_path() / "run" / fmt::format("replace-{}.toml", name);
+  const ConfigurationHistory history = governance.fetch_history();
+  if (!std::filesystem::exists(proposal_path)) {
+    create_new_file(proposal_path, format_proposal_file(propose_replacement(directory, history, id)));
+  }
+  const ProposalFile file = load_proposal_file(history.get_genesis(), proposal_path);
+  const ReplicaId new_id = file.steps.back().proposal.configuration.replicas.back().id;
+  for (const SignedProposal& step : file.steps) {
+    try {
+      governance.submit_proposal(step);
+    } catch (const Error& error) {
+      // Another change has superseded the proposal, so a second call must write a new one.
+      if (error.get_code() == ErrorCode::invalid_argument) std::filesystem::remove(proposal_path);
+      throw;
+    }
+    replace_file(get_history_path(connection), format_history(*client->get_context().get_history()));
+    if (!cluster.is_running(format_replica_name(new_id))) cluster.start_replica(new_id);
+    // The predecessor's copy of the history is given up only once the successor has its own.
+    if (&step == &file.steps.front()) LocalCluster(directory).wait_until_healthy(new_id, timeout);
+  }
+  cluster.stop_processes({name});
+  Signer::erase_key(get_posix_file_system(), directory.get_path() / "signers" / name);
+  std::filesystem::remove(proposal_path);
+  return new_id;
+}
+
+}  // namespace lemark
