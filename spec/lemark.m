@@ -587,22 +587,17 @@ end;
 
 -- A leader moves toward TARGET_VOTERS. Any replica stages the quorum of a checkpoint that it can take next.
 function is_explored_quorum(self: Replica; voters: ReplicaSet; next_voters: ReplicaSet): boolean;
-var
-  quorum: Quorum;
 begin
   if TARGET_VOTERS = GENESIS_VOTERS then
     return false;
-  end;
-  quorum.voters := voters;
-  quorum.next_voters := next_voters;
-  if replicas[self].role = LEADER then
-    return is_same_quorum(quorum, replicas[self].quorum)
+  elsif replicas[self].role = LEADER then
+    return (voters = replicas[self].quorum.voters & next_voters = replicas[self].quorum.next_voters)
       | (next_voters = TARGET_VOTERS & can_change_quorum(self, voters, next_voters));
   end;
   return exists term: Term do exists index: Index do
     (index = replicas[self].last_index + 1 | (ENABLE_SNAPSHOTS & index > replicas[self].commit_index))
-    & history.proposals[term][index].is_proposed
-    & is_same_quorum(quorum, history.proposals[term][index].quorum)
+    & voters = history.proposals[term][index].quorum.voters
+    & next_voters = history.proposals[term][index].quorum.next_voters
   end end;
 end;
 

@@ -223,7 +223,11 @@ class Emitter:
 
     def emit_signature(self, function: syntax.Function) -> str:
         effects = self.analysis.function_effects[function.name]
-        parameters = [f"Value {emit_name(parameter)}" for parameter in function.parameters]
+        parameters = [
+            f"{parameter.type.name if isinstance(parameter.type, syntax.RecordType) else 'Value'} "
+            + emit_name(parameter)
+            for parameter in function.parameters
+        ]
         if self.is_explaining:
             parameters.insert(0, "Observations& observations")
         if effects.used_variables:

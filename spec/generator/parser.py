@@ -136,7 +136,8 @@ class Parser:
     def open_scope(self, nodes: list[Node]) -> Iterator[tuple[syntax.Variable, ...]]:
         variables = tuple(map(self.parse_variable, nodes))
         for node, variable in zip(nodes, variables):
-            syntax.get_scalar_type(variable)
+            if not (isinstance(variable.type, syntax.RecordType) and node.get("readonly") == "1"):
+                syntax.get_scalar_type(variable)
             if variable.name in self.symbols:
                 raise create_refusal(node, f"shadowing {variable.name}")
             self.symbols[variable.name] = variable
