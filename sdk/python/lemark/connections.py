@@ -4,6 +4,7 @@ import itertools
 import threading
 import time
 from collections.abc import Iterator
+from queue import SimpleQueue
 from typing import Any, TypeVar
 
 import grpc
@@ -43,7 +44,7 @@ _PERMANENT_ERRORS = {
     grpc.StatusCode.UNAUTHENTICATED: PermissionDeniedError,
 }
 _INITIAL_ATTEMPT_SECONDS = 1.0
-_STATUS_TIMEOUT_SECONDS = 0.5
+_STATUS_TIMEOUT_SECONDS = 0.25
 _MIN_BACKOFF_SECONDS = 0.002
 _MAX_BACKOFF_SECONDS = 0.1
 _MAX_CACHED_CERTIFICATE_COUNT = 256
@@ -114,7 +115,9 @@ class Connections:
                     replica.client_address, credentials, _CHANNEL_OPTIONS
                 )
             return getattr(self._channels[replica], call_type)(
-                f"/lemark.v1.{method}", lambda request: request.SerializeToString(), response_type.FromString
+                f"/lemark.v1.Ledger/{method}",
+                lambda request: request.SerializeToString(),
+                response_type.FromString,
             )
 
     def call_replica(
@@ -134,31 +137,34 @@ class Connections:
                 yield replica
 
     def find_leader(self) -> Replica | None:
-        """Asks all replicas at once, and returns the leader that the answer with the highest term names."""
+        """Asks all replicas at once, and returns the first that claims to lead."""
         replicas = self.verifier.configuration.replicas
-        calls = [
-            self.get_method(
-                replica, "unary_unary", "Ledger/GetReplicaStatus", ledger_pb2.GetReplicaStatusResponse
-            ).future(ledger_pb2.GetReplicaStatusRequest(), _STATUS_TIMEOUT_SECONDS)
-            for replica in replicas
-        ]
-        answers = [
-            (call.result(), replica)
-            for call, replica in zip(calls, replicas)
-            if call.code() == grpc.StatusCode.OK
-        ]
-        for call in calls:
-            if not answers and _PERMANENT_ERRORS.get(call.code()) is PermissionDeniedError:
-                raise PermissionDeniedError(call.details())
-        for status, replica in answers:
-            self._update_history(replica, status.configuration_number)
-        leaders = [(status.term, status.leader_id) for status, _ in answers if status.HasField("leader_id")]
-        return self.find_replica(max(leaders)[1]) if leaders else None
+        finished_calls: SimpleQueue[tuple[Replica, Any]] = SimpleQueue()
 
-    def find_replica(self, replica_id: int) -> Replica | None:
-        return next(
-            (replica for replica in self.verifier.configuration.replicas if replica.id == replica_id), None
-        )
+        def start_call(replica: Replica) -> None:
+            method = self.get_method(
+                replica, "unary_unary", "GetReplicaStatus", ledger_pb2.GetReplicaStatusResponse
+            )
+            # gRPC reconnects a failed channel promptly only while a call waits on it.
+            call = method.future(
+                ledger_pb2.GetReplicaStatusRequest(), _STATUS_TIMEOUT_SECONDS, wait_for_ready=True
+            )
+            call.add_done_callback(lambda finished: finished_calls.put((replica, finished)))
+
+        for replica in replicas:
+            start_call(replica)
+        denials = []
+        for _ in replicas:
+            replica, call = finished_calls.get()
+            if call.code() == grpc.StatusCode.OK:
+                self._update_history(replica, call.result().configuration_number)
+                if call.result().role == "leader":
+                    return replica
+            elif _PERMANENT_ERRORS.get(call.code()) is PermissionDeniedError:
+                denials.append(call.details())
+        if 2 * len(denials) > len(replicas):
+            raise PermissionDeniedError(denials[0])
+        return None
 
     def verify_range(self, source: Replica, message: ledger_pb2.ReceiptRange) -> list[Receipt]:
         """Verifies the receipts that the replica `source` returned."""
@@ -211,7 +217,7 @@ class Connections:
                 try:
                     links = self.call_replica(
                         source,
-                        "Ledger/GetHistory",
+                        "GetHistory",
                         ledger_pb2.GetHistoryRequest(first_number=first_number),
                         ledger_pb2.GetHistoryResponse,
                         _INITIAL_ATTEMPT_SECONDS,

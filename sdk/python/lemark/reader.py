@@ -24,11 +24,15 @@ def read_with_retries(
 ) -> Value:
     """Calls `read_replica(replica, timeout)` until it succeeds."""
     schedule = RetrySchedule(deadline, connections.is_closed)
-    for timeout, replica in zip(schedule, connections.rotate_replicas(excluded)):
+    for attempt_count, (timeout, replica) in enumerate(
+        zip(schedule, connections.rotate_replicas(excluded)), 1
+    ):
         try:
             return read_replica(replica, timeout)
         except (grpc.RpcError, LemarkError) as error:
             schedule.record_failure(replica, error)
+        if attempt_count % len(connections.verifier.configuration.replicas) == 0:
+            connections.find_leader()  # Reconnects the channels, and learns of new replicas.
     raise AssertionError("RetrySchedule ends only by raising")
 
 
@@ -39,7 +43,7 @@ def read_balance(connections: Connections, account: str, currency: str, deadline
 
     def read_replica(replica: Replica, timeout: float) -> Balance:
         response = connections.call_replica(
-            replica, "Ledger/GetBalance", request, ledger_pb2.GetBalanceResponse, timeout
+            replica, "GetBalance", request, ledger_pb2.GetBalanceResponse, timeout
         )
         if response.commit_index < request.min_commit_index:
             raise UnavailableError(
@@ -76,7 +80,7 @@ def read_status(
 
     def read_replica(replica: Replica, timeout: float) -> tuple[Answer, Replica]:
         response = connections.call_replica(
-            replica, "Ledger/GetStatus", request, ledger_pb2.GetStatusResponse, timeout
+            replica, "GetStatus", request, ledger_pb2.GetStatusResponse, timeout
         )
         if response.status == Status.COMMITTED.value:
             receipt = connections.verify_range(replica, response.receipt)[0]

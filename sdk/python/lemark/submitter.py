@@ -140,7 +140,7 @@ class Submitter:
         for timeout in schedule:
             leader = self._leader = self._leader or self._connections.find_leader()
             if leader is None:
-                schedule.last_failure = "no reachable replica knows a leader"
+                schedule.last_failure = "no reachable replica is the leader"
                 continue
             try:
                 response = self._send_batch(leader, batch, timeout, turn)
@@ -165,9 +165,7 @@ class Submitter:
         request = ledger_pb2.SubmitRequest(
             request_id=1, batch=sign_batch(origin, self._member, self._key, [item.encoded for item in batch])
         )
-        submit = self._connections.get_method(
-            leader, "stream_stream", "Ledger/Submit", ledger_pb2.SubmitResponse
-        )
+        submit = self._connections.get_method(leader, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
         for response in submit(iter([request]), timeout):
             if not response.HasField("error"):
