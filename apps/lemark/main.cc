@@ -8,6 +8,7 @@
 #include "tools/gateway/commands.h"
 #include "tools/governance/commands.h"
 #include "tools/submit/commands.h"
+#include "tools/trace/commands.h"
 #include "tools/transfer/commands.h"
 #include "tools/watch/commands.h"
 
@@ -20,6 +21,7 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_cluster_commands(app);
   lemark::register_transfer_commands(app);
   lemark::register_governance_commands(app);
+  lemark::register_trace_commands(app);
   lemark::register_bench_commands(app);
   lemark::register_submit_commands(app);
   lemark::register_gateway_commands(app);

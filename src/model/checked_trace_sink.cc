@@ -44,12 +44,14 @@ TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningK
 
 void TraceRecorder::record_event(const TraceEvent& event) {
   if (!options_.check_steps) return writer_.record_event(event);
+  const bool was_halted = !checked_sink_.get_halt_reason().empty();
   try {
     checked_sink_.record_event(event);
   } catch (const Error&) {
-    if (!checked_sink_.get_halt_reason().empty()) {
+    if (!was_halted && !checked_sink_.get_halt_reason().empty()) {
       replace_file(get_halt_path(options_.directory), checked_sink_.get_halt_reason());
-      writer_.sync_events();
+      writer_.close_trace();
+      if (options_.before_halt) options_.before_halt();
     }
     throw;
   }

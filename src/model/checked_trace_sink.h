@@ -2,6 +2,8 @@
 
 // The check inside a replica: an illegal step halts the replica before any effect of the step leaves it.
 
+#include <functional>
+
 #include "model/replica_checker.h"
 #include "trace/trace_writer.h"
 
@@ -29,6 +31,8 @@ struct TraceRecorderOptions {
   ReplicaId replica = 0;
   // Off only to measure what the check costs.
   bool check_steps = true;
+  // Called when a step is illegal, after the trace is closed and before the Error is thrown.
+  std::function<void()> before_halt;
 };
 
 // The sink of a replica process: trace files, the check, and a file that keeps a halted replica halted.
@@ -38,7 +42,7 @@ class TraceRecorder : public TraceSink {
   TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key);
 
   void record_event(const TraceEvent& event) override;
-  void sync_events() { writer_.sync_events(); }
+  void close_trace() { writer_.close_trace(); }
 
  private:
   TraceRecorderOptions options_;

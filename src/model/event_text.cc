@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "common/text.h"
 #include "model/rules.h"
 
 namespace lemark {
@@ -27,6 +28,26 @@ std::string format_step_name(Step step) {
   return rule != nullptr ? std::string(rule->name) : fmt::format("step_{}", static_cast<int>(step));
 }
 
+Step parse_step_name(std::string_view name) {
+  std::vector<std::string_view> names;
+  for (uint8_t value = 0; model::find_rule(Step{value}) != nullptr; ++value) {
+    names.push_back(model::find_rule(Step{value})->name);
+    if (names.back() == name) return Step{value};
+  }
+  throw_error(ErrorCode::invalid_argument, "{} is not a step; the steps are {}", quote_text(name),
+              fmt::join(names, ", "));
+}
+
+std::string get_argument_name(Step step, size_t index) {
+  const model::RuleDescription* rule = model::find_rule(step);
+  if (rule == nullptr || index >= rule->parameters.size()) return fmt::format("argument_{}", index);
+  return std::string(rule->parameters[index].name);
+}
+
+std::string format_role(Role role) {
+  return model::format_value(static_cast<uint64_t>(role), {"follower", "candidate", "leader"});
+}
+
 std::string format_step(const TraceEvent& event) {
   const model::RuleDescription* rule = model::find_rule(event.step);
   std::vector<std::string> arguments;
@@ -43,10 +64,8 @@ std::string format_step(const TraceEvent& event) {
 }
 
 std::string format_state_summary(const StateSummary& state) {
-  return fmt::format(
-      "{} term={} vote={} last={} durable={} commit={}",
-      model::format_value(static_cast<uint64_t>(state.role), {"follower", "candidate", "leader"}), state.term,
-      format_replica(state.vote), state.last_index, state.durable_index, state.commit_index);
+  return fmt::format("{} term={} vote={} last={} durable={} commit={}", format_role(state.role), state.term,
+                     format_replica(state.vote), state.last_index, state.durable_index, state.commit_index);
 }
 
 std::string format_stamp(const Stamp& stamp) {

@@ -10,6 +10,10 @@
 namespace lemark {
 
 std::string format_step_name(Step step);
+// Throws Error(invalid_argument), which lists the names.
+Step parse_step_name(std::string_view name);
+std::string get_argument_name(Step step, size_t index);
+std::string format_role(Role role);
 // For example "advance_commit(term=2, index=40, root=00c1..., signers={r0,r2})".
 std::string format_step(const TraceEvent& event);
 std::string format_state_summary(const StateSummary& state);

@@ -10,6 +10,8 @@
 #include "server/monitor.h"
 #include "server/process.h"
 #include "server/services.h"
+#include "trace_stream/trace_streamer.h"
+#include "trace_stream/validator_status.h"
 
 namespace lemark {
 namespace {
@@ -28,12 +30,18 @@ class Daemon {
   Daemon(const ServerConfig& config, const SigningKey& key)
       : config_(config),
         certificate_(config, key),
-        trace_recorder_({config.trace_directory, config.replica.id, config.check_steps}, key),
+        trace_recorder_(
+            {config.trace_directory, config.replica.id, config.check_steps, [this] { flush_trace(); }}, key),
         callers_(config.limits),
         host_(config, key, trace_recorder_, callers_, metrics_),
         workers_("worker", config.worker_thread_count),
         monitor_(context_),
-        rpc_server_(context_, certificate_.get_identity()) {}
+        rpc_server_(context_, certificate_.get_identity()) {
+    if (config.validator_address.empty()) return;
+    trace_streamer_.emplace(TraceStreamerOptions{config.trace_directory, config.validator_address,
+                                                 get_validator_key(config.replica.genesis)},
+                            key);
+  }
 
   void start_serving() {
     host_.start_replica();
@@ -62,11 +70,16 @@ class Daemon {
       std::this_thread::sleep_for(shutdown_poll_interval);
     }
     host_.stop_replica();
-    trace_recorder_.sync_events();
+    trace_recorder_.close_trace();
+    flush_trace();
     spdlog::info("stopped");
   }
 
  private:
+  void flush_trace() {
+    if (trace_streamer_) trace_streamer_->flush_events();
+  }
+
   void start_handover() {
     if (is_handing_over_.exchange(true)) return;
     const auto now = SteadyClock::now();
@@ -104,6 +117,7 @@ class Daemon {
   const ServerConfig& config_;
   CertificateSource certificate_;
   TraceRecorder trace_recorder_;
+  std::optional<TraceStreamer> trace_streamer_;
   Metrics metrics_;
   CallerRegistry callers_;
   ReplicaHost host_;

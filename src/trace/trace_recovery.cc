@@ -71,7 +71,7 @@ void VolatilePosition::store_position(TracePosition position) {
                         std::memory_order_release);
 }
 
-void VolatilePosition::remove_file() { std::filesystem::remove(file_.get_path()); }
+void VolatilePosition::remove_file() { get_posix_file_system().remove_file(file_.get_path()); }
 
 SegmentHeader recover_trace(const std::filesystem::path& directory, TracePosition volatile_position) {
   std::vector<uint64_t> numbers = list_segments(directory);

@@ -33,16 +33,20 @@ TraceWriter::TraceWriter(TraceWriterOptions options, const SigningKey& key)
 }
 
 TraceWriter::~TraceWriter() {
-  append_record(encoder_.encode_seal(SegmentEnd::stopped, key_));
-  next_segment_.wait();
   try {
-    segment_->sync_data();
-    truncate_segment(options_.directory, position_);
-    std::filesystem::remove(next_segment_.get()->get_path());
-    volatile_position_.remove_file();
-  } catch (const std::runtime_error& error) {
+    if (segment_) close_trace();
+  } catch (const Error& error) {
     fmt::print(stderr, "cannot close the trace: {}\n", error.what());
   }
+}
+
+void TraceWriter::close_trace() {
+  append_record(encoder_.encode_seal(SegmentEnd::stopped, key_));
+  const Segment segment = std::exchange(segment_, nullptr);
+  get_posix_file_system().remove_file(next_segment_.get()->get_path());
+  segment->sync_data();
+  truncate_segment(options_.directory, position_);
+  volatile_position_.remove_file();
 }
 
 void TraceWriter::record_event(const TraceEvent& event) {

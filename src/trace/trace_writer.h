@@ -22,12 +22,14 @@ class TraceWriter : public TraceSink {
  public:
   // Continues the trace in options.directory, which is created if it is missing. `key` signs the seals.
   TraceWriter(TraceWriterOptions options, const SigningKey& key);
-  // Closes the trace with a signed seal.
+  // Calls close_trace if nobody has.
   ~TraceWriter() override;
 
   void record_event(const TraceEvent& event) override;
   // Makes every recorded event durable.
   void sync_events();
+  // Ends the trace durably with a signed seal. No event may follow.
+  void close_trace();
 
  private:
   using Segment = std::shared_ptr<MappedFile>;

@@ -22,14 +22,13 @@ struct CheckpointFile {
   }
 };
 
-void verify_checkpoint(const CheckpointFile& file, const std::optional<Configuration>& genesis) {
+void verify_checkpoint(const CheckpointFile& file, const std::vector<PublicKey>& validator_keys) {
   if (file.tag != checkpoint_tag || file.state_layout != model::state_layout_digest) {
     throw_error(ErrorCode::corrupt_data, "it has the format {}, layout {}; this program reads {}, layout {}",
                 quote_text(file.tag), quote_text(file.state_layout), quote_text(checkpoint_tag),
                 quote_text(model::state_layout_digest));
   }
-  const bool is_trusted =
-      !genesis || std::ranges::count(genesis->validators, file.public_key, &PartyRecord::public_key) > 0;
+  const bool is_trusted = validator_keys.empty() || std::ranges::count(validator_keys, file.public_key) > 0;
   if (!is_trusted || !is_signature_valid(file.public_key, file.encode_signed_message(), file.signature)) {
     throw_error(ErrorCode::corrupt_data, "it has no valid signature by a validator of this ledger");
   }
@@ -45,12 +44,12 @@ class ChunkValidator::Consumer : public TraceConsumer {
         is_first_segment_(owner.get_decoder(replica).get_position().segment_number == 0) {}
 
   void consume_header(const SegmentHeader& header) override {
-    const ReplicaRecord* record = owner_.genesis_ ? owner_.genesis_->find_replica(replica_) : nullptr;
+    const auto& keys = owner_.keys_.replica_keys;
     if (header.replica != replica_) {
       throw_error(ErrorCode::corrupt_data, "the segment belongs to r{}", header.replica);
     }
-    if (record != nullptr && record->public_key != header.public_key) {
-      throw_error(ErrorCode::corrupt_data, "the segment's key is not the replica's key in the genesis file");
+    if (keys.contains(replica_) && keys.at(replica_) != header.public_key) {
+      throw_error(ErrorCode::corrupt_data, "the segment's key is not the replica's key in the configuration");
     }
     if (header.previous_end == SegmentEnd::damaged) {
       throw_error(ErrorCode::corrupt_data,
@@ -75,8 +74,19 @@ class ChunkValidator::Consumer : public TraceConsumer {
   bool is_first_segment_;
 };
 
-ChunkValidator::ChunkValidator(std::optional<Configuration> genesis, ValidatorOptions options)
-    : genesis_(std::move(genesis)), validator_(std::move(options)) {}
+TrustedKeys collect_trusted_keys(const ConfigurationHistory& history) {
+  TrustedKeys keys;
+  for (uint64_t number = 0; number <= history.get_latest().number; ++number) {
+    const Configuration& configuration = *history.find_configuration(number);
+    for (const ReplicaRecord& replica : configuration.replicas)
+      keys.replica_keys[replica.id] = replica.public_key;
+    for (const PartyRecord& party : configuration.validators) keys.validator_keys.push_back(party.public_key);
+  }
+  return keys;
+}
+
+ChunkValidator::ChunkValidator(TrustedKeys keys, ValidatorOptions options)
+    : keys_(std::move(keys)), validator_(std::move(options)) {}
 
 void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk) {
   if (validator_.is_rejected(replica)) return;
@@ -105,7 +115,7 @@ void ChunkValidator::load_checkpoint(const std::filesystem::path& path) {
   const Bytes content = read_file(get_posix_file_system(), path);
   try {
     const auto file = decode_value<CheckpointFile>(content);
-    verify_checkpoint(file, genesis_);
+    verify_checkpoint(file, keys_.validator_keys);
     ByteReader reader(file.state);
     validator_.restore_state(reader.read_value<ByteView>());
     while (!reader.get_remaining().empty()) {

@@ -3,17 +3,28 @@
 #include <filesystem>
 #include <map>
 
-#include "receipt/configuration.h"
+#include "receipt/history.h"
 #include "trace/trace_decoder.h"
 #include "validator/validator.h"
 
 namespace lemark {
 
+struct TrustedKeys {
+  std::map<ReplicaId, PublicKey> replica_keys;
+  std::vector<PublicKey> validator_keys;
+};
+
+// The keys of every configuration in `history`.
+TrustedKeys collect_trusted_keys(const ConfigurationHistory& history);
+
 // Decodes and authenticates the replicas' traces, feeds a Validator, and saves both as a checkpoint.
 class ChunkValidator {
  public:
-  // `genesis` pins the keys of its replicas and validators. Other replicas keep the key that they first show.
-  ChunkValidator(std::optional<Configuration> genesis, ValidatorOptions options);
+  // A replica without a trusted key keeps the one that it first shows. With no validator key, any may
+  // sign a checkpoint.
+  ChunkValidator(TrustedKeys keys, ValidatorOptions options);
+
+  void trust_replica_key(ReplicaId replica, const PublicKey& key) { keys_.replica_keys[replica] = key; }
 
   Validator& get_validator() { return validator_; }
   TraceDecoder& get_decoder(ReplicaId replica) { return decoders_[replica]; }
@@ -23,13 +34,13 @@ class ChunkValidator {
   // Returns the state to pass to save_checkpoint.
   Bytes encode_state() const;
   static void save_checkpoint(const std::filesystem::path& path, const Bytes& state, const SigningKey& key);
-  // The object must be new. Throws Error(corrupt_data), also if no validator of the genesis signed the file.
+  // The object must be new. Throws Error(corrupt_data), also if no trusted validator signed the file.
   void load_checkpoint(const std::filesystem::path& path);
 
  private:
   class Consumer;
 
-  std::optional<Configuration> genesis_;
+  TrustedKeys keys_;
   Validator validator_;
   std::map<ReplicaId, TraceDecoder> decoders_;
 };

@@ -1,7 +1,6 @@
 #include "validator/directory_validation.h"
 
 #include "trace/trace_reader.h"
-#include "validator/chunk_validator.h"
 
 namespace lemark {
 namespace {
@@ -32,7 +31,7 @@ bool is_pruned(const std::filesystem::path& directory) {
 class DirectoryValidator {
  public:
   explicit DirectoryValidator(const DirectoryValidationOptions& options)
-      : options_(options), chunks_(options.genesis, {}), validator_(chunks_.get_validator()) {}
+      : options_(options), chunks_(options.trusted_keys, {}), validator_(chunks_.get_validator()) {}
 
   DirectoryValidation run_validation() {
     open_sources();
@@ -48,6 +47,7 @@ class DirectoryValidator {
     }
     DirectoryValidation result{validator_.get_report(), checkpoint_event_count};
     for (const TraceSource& source : sources_) {
+      result.is_authenticated &= options_.trusted_keys.replica_keys.contains(source.replica);
       result.unsealed_event_count += chunks_.get_decoder(source.replica).get_context().unsealed_event_count;
     }
     return result;

@@ -4,14 +4,13 @@
 #include <functional>
 #include <map>
 
-#include "receipt/configuration.h"
-#include "validator/report.h"
+#include "validator/chunk_validator.h"
 
 namespace lemark {
 
 struct DirectoryValidationOptions {
   std::filesystem::path directory;  // Holds r0, r1 and so on, and optionally the live validator's state.
-  std::optional<Configuration> genesis;
+  TrustedKeys trusted_keys;
   // Replicas whose machines were lost, so that their traces are absent or end early.
   ReplicaSet lost_replicas = 0;
   std::function<void(uint64_t event_count)> report_progress;
@@ -23,6 +22,7 @@ struct DirectoryValidation {
   // segments have been pruned.
   uint64_t checkpoint_event_count = 0;
   uint64_t unsealed_event_count = 0;  // At the ends of traces that are still open, and not yet signed.
+  bool is_authenticated = true;       // Whether every trace is signed with a trusted key.
 };
 
 // The subdirectories of `directory` that are named after a replica. Throws Error(not_found) if there is none.

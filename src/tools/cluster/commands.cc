@@ -61,6 +61,11 @@ void start_stopped_processes(const LocalCluster& cluster, Duration timeout) {
   const auto configuration = cluster.get_configuration();
   std::vector<std::string> started_names;
   try {
+    if (!cluster.is_running("validator")) {
+      cluster.start_validator();
+      started_names.emplace_back("validator");
+      cluster.wait_for_validator(timeout);
+    }
     for (const ReplicaRecord& replica : configuration->replicas) {
       if (cluster.is_running(format_replica_name(replica.id))) continue;
       cluster.start_replica(replica.id);

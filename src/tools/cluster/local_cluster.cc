@@ -4,9 +4,11 @@
 #include <future>
 #include <thread>
 
+#include "crypto/key_file.h"
 #include "server/server_config.h"
 #include "tools/cluster/background_process.h"
 #include "tools/common/connect.h"
+#include "trace_stream/validator_status.h"
 
 namespace lemark {
 namespace {
@@ -102,7 +104,11 @@ void LocalCluster::wait_until_healthy(ReplicaId id, Duration timeout) const {
 }
 
 void LocalCluster::wait_for_validator(Duration timeout) const {
-  wait_for_process("validator", timeout, [&] { return ""; });
+  wait_for_process("validator", timeout, [&] {
+    fetch_validator_status(directory_.load_validator_addresses().listen_address, *get_configuration(),
+                           load_signing_key(directory_.get_key_path("validator")));
+    return "";
+  });
 }
 
 Json LocalCluster::describe_pid(const std::string& process_name) const {

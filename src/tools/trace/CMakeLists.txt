@@ -1,0 +1,1 @@
+lemark_add_commands(trace lemark_live_validator lemark_trace_stream lemark_server lemark_payments)

@@ -1,0 +1,133 @@
+#include "tools/trace/diagram.h"
+
+#include <map>
+
+#include "model/event_text.h"
+#include "tools/payments/text_output.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t column_width = 190;
+constexpr size_t row_height = 22;
+constexpr size_t margin = 40;
+
+constexpr std::string_view page_head = R"(<!DOCTYPE html>
+<html lang="en"><head><meta charset="utf-8"><title>Lemark trace violation</title><style>
+body { font: 15px system-ui, sans-serif; margin: 2em; color: #1b1f24; }
+pre { background: #f4f5f7; padding: 1em; overflow-x: auto; font-size: 12px; }
+svg text { font: 12px system-ui, sans-serif; paint-order: stroke; stroke: white; stroke-width: 3px; }
+svg .replica { font-weight: bold; font-size: 15px; text-anchor: middle; }
+.timeline { stroke: #c5cad1; }
+.message { stroke: #5b87b8; marker-end: url(#arrow); }
+.follower { fill: #6b7480; } .candidate { fill: #d18b00; } .leader { fill: #1a7f37; }
+.illegal { fill: #cf222e; font-weight: bold; }
+</style></head><body>
+<svg width="0" height="0"><marker id="arrow" viewBox="0 0 8 8" refX="13" refY="4" markerWidth="8"
+markerHeight="8" orient="auto"><path d="M0 0L8 4L0 8z" fill="#5b87b8"/></marker></svg>
+)";
+
+struct Point {
+  size_t x = 0;
+  size_t y = 0;
+};
+
+class DiagramLayout {
+ public:
+  // `steps` holds each replica's steps in order.
+  explicit DiagramLayout(const std::vector<ReplicaStep>& steps) {
+    std::map<ReplicaId, uint64_t> last_times;
+    std::vector<uint64_t> times;
+    std::map<uint64_t, size_t> rows;
+    for (const ReplicaStep& step : steps) {
+      // A restart resets the Lamport time, but the step stays below its predecessors.
+      uint64_t& time = last_times[step.replica];
+      time = std::max(time + 1, step.record.event.stamp.lamport_time);
+      times.push_back(time);
+      rows[time] = 0;
+      columns_[step.replica] = 0;
+    }
+    for (auto& [replica, x] : columns_) x = std::exchange(size_.x, size_.x + column_width);
+    for (auto& [time, y] : rows) y = size_.y += row_height;
+    for (size_t index = 0; index < steps.size(); ++index) {
+      const ReplicaId replica = steps[index].replica;
+      const Stamp& stamp = steps[index].record.event.stamp;
+      points_[{replica, stamp.incarnation, stamp.sequence}] = {columns_[replica], rows[times[index]]};
+    }
+  }
+
+  std::optional<Point> find_point(ReplicaId replica, const Stamp& stamp) const {
+    const auto entry = points_.find({replica, stamp.incarnation, stamp.sequence});
+    return entry == points_.end() ? std::nullopt : std::optional(entry->second);
+  }
+  const std::map<ReplicaId, size_t>& get_columns() const { return columns_; }
+  Point get_size() const { return {size_.x, size_.y + margin}; }
+
+ private:
+  std::map<ReplicaId, size_t> columns_;
+  std::map<std::tuple<ReplicaId, uint64_t, uint64_t>, Point> points_;
+  Point size_{margin, margin};
+};
+
+std::string escape_html(std::string_view text) {
+  std::string html;
+  append_xml_text(html, text);
+  return html;
+}
+
+std::string format_line(std::string_view style, Point start, Point end) {
+  return fmt::format("<line class=\"{}\" x1=\"{}\" y1=\"{}\" x2=\"{}\" y2=\"{}\"/>\n", style, start.x,
+                     start.y, end.x, end.y);
+}
+
+std::string format_node(const TraceEvent& event, Point point, bool is_illegal) {
+  const std::string style = is_illegal ? "illegal" : format_role(event.state.role);
+  return fmt::format(
+      "<g class=\"{}\"><title>{}</title><circle cx=\"{}\" cy=\"{}\" r=\"{}\"/>"
+      "<text x=\"{}\" y=\"{}\">{} ({}.{})</text></g>\n",
+      style, escape_html(format_event(event)), point.x, point.y, is_illegal ? 7 : 4, point.x + 10,
+      point.y + 4, format_step_name(event.step), event.state.term, event.state.last_index);
+}
+
+std::string format_svg(const Violation& violation) {
+  std::vector<ReplicaStep> steps = violation.preceding_steps;
+  steps.push_back({violation.replica, *violation.record});
+  const DiagramLayout layout(steps);
+  const Point size = layout.get_size();
+  std::string svg = fmt::format("<svg width=\"{}\" height=\"{}\" role=\"img\">\n", size.x, size.y);
+  for (const auto& [replica, x] : layout.get_columns()) {
+    svg += fmt::format("<text class=\"replica\" x=\"{}\" y=\"{}\">r{}</text>\n", x, margin - 10, replica);
+    svg += format_line("timeline", {x, margin}, {x, size.y});
+  }
+  std::string nodes;
+  for (const ReplicaStep& step : steps) {
+    const TraceEvent& event = step.record.event;
+    const Point point = *layout.find_point(step.replica, event.stamp);
+    if (const auto source = layout.find_point(event.cause.sender, event.cause.stamp)) {
+      svg += format_line("message", *source, point);
+    }
+    nodes += format_node(event, point, &step == &steps.back());
+  }
+  return svg + nodes + "</svg>\n";
+}
+
+}  // namespace
+
+std::string format_diagram(const std::vector<Violation>& violations) {
+  std::string page(page_head);
+  for (const Violation& violation : violations) {
+    page += fmt::format("<h1>Violation charged to r{}</h1>\n<pre>{}</pre>\n", violation.charged_replica,
+                        escape_html(format_violation(violation)));
+    if (!violation.record) continue;
+    page +=
+        "<p>Time runs downward, and an arrow is a message. Each step shows the term and the last index after "
+        "it; "
+        "point at it for the whole event. Followers are grey, candidates amber, leaders green, and the "
+        "illegal "
+        "step is red.</p>\n";
+    page += format_svg(violation);
+  }
+  return page + "</body></html>\n";
+}
+
+}  // namespace lemark

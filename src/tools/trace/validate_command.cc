@@ -1,0 +1,106 @@
+#include "common/file.h"
+#include "tools/common/formats.h"
+#include "tools/common/progress_line.h"
+#include "tools/trace/commands.h"
+#include "tools/trace/diagram.h"
+#include "validator/directory_validation.h"
+
+namespace lemark {
+namespace {
+
+struct ValidateOptions {
+  std::filesystem::path directory;
+  std::filesystem::path genesis_path;
+  std::filesystem::path history_path;
+  std::filesystem::path diagram_path;
+  std::vector<std::string> lost_replica_names;
+  bool use_json = false;
+};
+
+TrustedKeys load_trusted_keys(const ValidateOptions& options) {
+  std::filesystem::path genesis_path = options.genesis_path;
+  if (genesis_path.empty()) {
+    genesis_path = canonical(options.directory).parent_path() / "genesis.toml";
+    if (!exists(genesis_path)) return {};
+  }
+  return collect_trusted_keys(load_optional_history(
+      load_genesis(genesis_path),
+      options.history_path.empty() ? get_default_history_path(genesis_path) : options.history_path));
+}
+
+DirectoryValidation validate_with_progress(const ValidateOptions& options) {
+  ProgressLine progress;
+  DirectoryValidationOptions validation{.directory = options.directory,
+                                        .trusted_keys = load_trusted_keys(options),
+                                        .report_progress = [&](uint64_t event_count) {
+                                          progress.update_text(fmt::format("{} events", event_count));
+                                        }};
+  for (const std::string& name : options.lost_replica_names) {
+    validation.lost_replicas |= to_replica_set(parse_replica_name(name));
+  }
+  return validate_trace_directory(validation);
+}
+
+bool run_validate_command(const ValidateOptions& options) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const DirectoryValidation result = validate_with_progress(options);
+  const double seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
+  const ValidationReport& report = result.report;
+  const auto events_per_second =
+      std::llround(static_cast<double>(report.event_count - result.checkpoint_event_count) / seconds);
+  if (options.use_json) {
+    Json json = describe_report(report);
+    json.update({{"events_per_second", events_per_second},
+                 {"checkpoint_event_count", result.checkpoint_event_count},
+                 {"unsealed_event_count", result.unsealed_event_count},
+                 {"authenticated", result.is_authenticated}});
+    print_json(json);
+  } else {
+    fmt::print("{}Checked {} events/s", format_report(report), events_per_second);
+    if (result.checkpoint_event_count > 0) {
+      fmt::print(", after a validator checkpoint of {} events", result.checkpoint_event_count);
+    }
+    fmt::print(".\n{}", result.is_authenticated
+                            ? ""
+                            : "Not every trace's key is pinned: see --genesis and --history.\n");
+  }
+  if (!options.diagram_path.empty() && !report.violations.empty()) {
+    replace_file(options.diagram_path, format_diagram(report.violations));
+  }
+  return report.is_valid();
+}
+
+}  // namespace
+
+void add_trace_validate_command(CLI::App& parent) {
+  auto options = std::make_shared<ValidateOptions>();
+  CLI::App& command =
+      *parent.add_subcommand("validate", "Check every recorded step against the specification");
+  command
+      .add_option("directory", options->directory, "Holds one trace directory per replica, such as D/traces")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--genesis", options->genesis_path,
+                     "Pins the keys that sign the traces (default: genesis.toml beside the directory)");
+  command
+      .add_option("--history", options->history_path,
+                  "Later configurations (default: history.txt beside genesis)")
+      ->check(CLI::ExistingFile);
+  command
+      .add_option("--lost", options->lost_replica_names,
+                  "Replicas that lost power or their disk and have not restarted, such as r0,r3")
+      ->delimiter(',');
+  command.add_option("--diagram", options->diagram_path, "HTML file to draw the steps before a violation to");
+  add_json_option(command, options->use_json);
+  command.footer("Exit status: 0 if the traces are valid.");
+  command.callback([options] {
+    try {
+      if (!run_validate_command(*options)) throw CLI::RuntimeError(1);
+    } catch (const Error& error) {
+      if (options->use_json) print_json({{"valid", false}, {"error", error.what()}});
+      throw;
+    }
+  });
+}
+
+}  // namespace lemark

@@ -1,0 +1,154 @@
+#include "trace_stream/trace_streamer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "common/named_thread.h"
+#include "lemark/v1/validator.grpc.pb.h"
+#include "rpc/credentials.h"
+#include "trace/trace_reader.h"
+
+namespace lemark {
+namespace {
+
+constexpr auto reconnect_interval = std::chrono::milliseconds(100);
+constexpr auto flush_timeout = std::chrono::seconds(1);
+constexpr size_t chunk_bytes = size_t{32} << 10;
+constexpr int max_answer_chunk_count = 16;
+
+v1::TraceAnswer read_answer(TraceReader& reader) {
+  v1::TraceAnswer answer;
+  try {
+    while (answer.chunks_size() < max_answer_chunk_count && !answer.is_complete()) {
+      const TraceChunk chunk = reader.read_chunk(chunk_bytes);
+      answer.set_is_complete(chunk.records.empty());
+      if (chunk.records.empty()) break;
+      v1::TraceAnswer::Chunk& message = *answer.add_chunks();
+      message.set_segment_number(chunk.position.segment_number);
+      message.set_offset(chunk.position.offset);
+      message.set_records(chunk.records.data(), chunk.records.size());
+    }
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corrupt_data) throw;
+    answer.set_damage(error.what());
+  }
+  return answer;
+}
+
+void prune_segments(const TraceStreamerOptions& options, uint64_t checkpoint_segment_number) {
+  std::vector<uint64_t> numbers = list_segments(options.directory);
+  std::erase_if(numbers, [&](uint64_t number) { return number >= checkpoint_segment_number; });
+  uint64_t retained_bytes = 0;
+  while (!numbers.empty()) {
+    retained_bytes += file_size(get_segment_path(options.directory, numbers.back()));
+    if (retained_bytes > options.retained_bytes) break;
+    numbers.pop_back();
+  }
+  for (const uint64_t number : numbers) {
+    get_posix_file_system().remove_file(get_segment_path(options.directory, number));
+  }
+}
+
+}  // namespace
+
+class TraceStreamer::State {
+ public:
+  State(TraceStreamerOptions options, const SigningKey& key)
+      : options_(std::move(options)),
+        stub_(create_pinned_channel(options_.validator_address, options_.validator_key, key)),
+        thread_(start_named_thread("trace-stream", [this] { run_streams(); })) {}
+
+  ~State() {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    if (context_) context_->TryCancel();
+    changed_.notify_all();
+  }
+
+  void flush_events() {
+    std::unique_lock lock(mutex_);
+    const uint64_t first_poll = poll_count_ + 1;
+    changed_.wait_for(lock, flush_timeout,
+                      [&] { return !is_connected_ || acknowledged_poll_ >= first_poll; });
+  }
+
+ private:
+  void run_streams() {
+    std::unique_lock lock(mutex_);
+    std::string previous_failure;
+    while (!is_stopping_) {
+      context_.emplace();
+      lock.unlock();
+      const std::string failure = run_stream();
+      lock.lock();
+      if (!is_stopping_ && (is_connected_ || failure != previous_failure)) {
+        spdlog::warn("no trace stream to the validator at {}: {}", options_.validator_address, failure);
+      }
+      previous_failure = failure;
+      is_connected_ = false;
+      changed_.notify_all();
+      changed_.wait_for(lock, reconnect_interval, [this] { return is_stopping_; });
+    }
+  }
+
+  // Returns why the stream ended.
+  std::string run_stream() {
+    const auto stream = stub_.StreamTrace(&*context_);
+    try {
+      std::optional<TraceReader> reader;
+      uint64_t complete_poll = 0;
+      for (v1::TracePoll poll; stream->Read(&poll);) {
+        const uint64_t poll_number = count_poll(complete_poll);
+        if (!reader) reader.emplace(options_.directory, TracePosition{poll.segment_number(), poll.offset()});
+        if (std::exchange(pruned_below_, poll.checkpoint_segment_number()) !=
+            poll.checkpoint_segment_number()) {
+          prune_segments(options_, pruned_below_);
+        }
+        const v1::TraceAnswer answer = read_answer(*reader);
+        if (answer.is_complete()) complete_poll = poll_number;
+        stream->Write(answer);
+      }
+    } catch (const std::runtime_error& error) {
+      context_->TryCancel();
+      stream->Finish();
+      return error.what();
+    }
+    const grpc::Status status = stream->Finish();
+    // The text of a connection failure varies between attempts, which would repeat the warning.
+    return status.error_code() == grpc::UNAVAILABLE ? "it is unreachable" : status.error_message();
+  }
+
+  // A poll also acknowledges the answers before it. Returns the poll's number.
+  uint64_t count_poll(uint64_t complete_poll) {
+    const std::lock_guard lock(mutex_);
+    if (!std::exchange(is_connected_, true))
+      spdlog::info("streaming the trace to {}", options_.validator_address);
+    acknowledged_poll_ = complete_poll;
+    changed_.notify_all();
+    return ++poll_count_;
+  }
+
+  const TraceStreamerOptions options_;
+  v1::Validator::Stub stub_;
+  uint64_t pruned_below_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::optional<grpc::ClientContext> context_;
+  bool is_stopping_ = false;
+  bool is_connected_ = false;
+  uint64_t poll_count_ = 0;
+  uint64_t acknowledged_poll_ = 0;
+
+  std::jthread thread_;
+};
+
+TraceStreamer::TraceStreamer(TraceStreamerOptions options, const SigningKey& key)
+    : state_(std::make_unique<State>(std::move(options), key)) {}
+
+TraceStreamer::~TraceStreamer() = default;
+
+void TraceStreamer::flush_events() { state_->flush_events(); }
+
+}  // namespace lemark

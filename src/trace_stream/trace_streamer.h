@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "receipt/configuration.h"
+
+namespace lemark {
+
+struct TraceStreamerOptions {
+  std::filesystem::path directory;
+  std::string validator_address;
+  PublicKey validator_key{};
+  // Of the segments that the validator's checkpoint covers, the newest are kept up to this size.
+  uint64_t retained_bytes = uint64_t{256} << 20;
+};
+
+// Sends a replica's trace files to the live validator from its own thread, reconnects for ever, and
+// removes validated segments. It reads only the files, so a slow or dead validator delays nothing.
+class TraceStreamer {
+ public:
+  TraceStreamer(TraceStreamerOptions options, const SigningKey& key);
+  ~TraceStreamer();
+
+  // Waits until a connected validator has every event recorded so far, or for a second at most.
+  void flush_events();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lemark

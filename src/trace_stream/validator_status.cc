@@ -1,0 +1,53 @@
+#include "trace_stream/validator_status.h"
+
+#include <numeric>
+
+#include "lemark/v1/validator.grpc.pb.h"
+#include "rpc/conversions.h"
+#include "rpc/credentials.h"
+
+namespace lemark {
+namespace {
+
+constexpr auto answer_timeout = std::chrono::seconds(5);
+
+}  // namespace
+
+const PublicKey& get_validator_key(const Configuration& configuration) {
+  if (configuration.validators.empty())
+    throw_error(ErrorCode::not_found, "the configuration names no validator");
+  return configuration.validators.front().public_key;
+}
+
+ValidatorStatus fetch_validator_status(const std::string& address, const Configuration& configuration,
+                                       const SigningKey& own_key, Duration catch_up_timeout) {
+  v1::Validator::Stub stub(create_pinned_channel(address, get_validator_key(configuration), own_key));
+  grpc::ClientContext context;
+  context.set_deadline(std::chrono::system_clock::now() + catch_up_timeout + answer_timeout);
+  v1::GetValidatorStatusRequest request;
+  request.set_catch_up_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(catch_up_timeout).count());
+  v1::GetValidatorStatusResponse response;
+  const grpc::Status status = stub.GetValidatorStatus(&context, request, &response);
+  if (!status.ok()) {
+    const Error error = from_grpc_status(status);
+    throw_error(error.get_code(), "the validator at {}: {}", address, error.what());
+  }
+  return {nlohmann::ordered_json::parse(response.report_json()),
+          response.report_text(),
+          {response.lag_counts().begin(), response.lag_counts().end()}};
+}
+
+double compute_lag_quantile_ms(const ValidatorStatus& earlier, const ValidatorStatus& later,
+                               double fraction) {
+  std::vector<uint64_t> counts = later.lag_counts;
+  // The counts start again when the validator restarts.
+  if (std::ranges::equal(earlier.lag_counts, counts, std::less_equal())) {
+    std::ranges::transform(counts, earlier.lag_counts, counts.begin(), std::minus());
+  }
+  std::partial_sum(counts.begin(), counts.end(), counts.begin());
+  if (counts.empty() || counts.back() == 0) return 0;
+  const auto rank = static_cast<uint64_t>(std::ceil(fraction * static_cast<double>(counts.back())));
+  return static_cast<double>(std::ranges::lower_bound(counts, rank) - counts.begin() + 1);
+}
+
+}  // namespace lemark

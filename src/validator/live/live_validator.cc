@@ -1,0 +1,161 @@
+#include "validator/live/live_validator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/clock.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t lag_bucket_count = 10'000;
+
+}  // namespace
+
+LiveValidator::LiveValidator(LiveValidatorOptions options, const ConfigurationHistory& history,
+                             const SigningKey& key)
+    : options_(std::move(options)),
+      key_(key),
+      chunks_(collect_trusted_keys(history),
+              {.is_live = true,
+               .observe_replay =
+                   [this](Timestamp event_time) {
+                     const uint64_t lag_ms = (replay_time_ - std::min(replay_time_, event_time)) / 1000;
+                     ++lag_counts_[std::min<uint64_t>(lag_ms, lag_bucket_count - 1)];
+                   }}),
+      validator_(chunks_.get_validator()),
+      lag_counts_(lag_bucket_count) {
+  const std::filesystem::path path = get_checkpoint_path(options_.state_directory);
+  if (exists(path)) chunks_.load_checkpoint(path);
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (contains_replica(validator_.get_known_replicas(), replica) ||
+        history.get_latest().find_replica(replica)) {
+      get_stream(replica);
+    }
+  }
+}
+
+LiveValidator::Stream& LiveValidator::get_stream(ReplicaId replica) {
+  const auto [entry, is_new] =
+      streams_.try_emplace(replica, Stream{.complete_time = get_current_timestamp()});
+  if (is_new) validator_.set_silent(replica, false);
+  return entry->second;
+}
+
+uint64_t LiveValidator::open_stream(ReplicaId replica, const PublicKey& replica_key) {
+  const std::lock_guard lock(mutex_);
+  chunks_.trust_replica_key(replica, replica_key);
+  chunks_.get_decoder(replica).mark_resumed();
+  Stream& stream = get_stream(replica);
+  stream.is_behind = true;
+  return ++stream.number;
+}
+
+std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint64_t stream_number) {
+  std::unique_lock lock(mutex_);
+  Stream& stream = get_stream(replica);
+  const auto is_ended = [&] { return is_stopping_ || stream.number != stream_number; };
+  const auto is_full = [&] {
+    return validator_.get_pending_count(replica) >= Validator::max_pending_event_count;
+  };
+  for (bool is_due = stream.is_behind && !is_full(); !is_due && !is_ended(); is_due = !is_full()) {
+    stream.unanswered_time = {};
+    stopped_.wait_for(lock, options_.poll_interval);
+  }
+  if (is_ended()) return std::nullopt;
+  // After a violation, the traces are evidence.
+  return PollRequest{stream_number, validator_.start_poll(), get_current_timestamp(),
+                     chunks_.get_decoder(replica).get_position(),
+                     validator_.has_violation() ? 0 : stream.checkpoint_segment_number};
+}
+
+void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, const PollAnswer& answer) {
+  const std::lock_guard lock(mutex_);
+  Stream& stream = get_stream(replica);
+  if (stream.number != request.stream_number) return;
+  if (is_silent(stream)) spdlog::info("r{} streams its trace again", replica);
+  stream.unanswered_time = {};
+  stream.is_behind = !answer.is_complete && !answer.chunks.empty();
+  validator_.set_silent(replica, false);
+  for (const TraceChunk& chunk : answer.chunks) chunks_.add_chunk(replica, chunk);
+  has_unsaved_events_ |= !answer.chunks.empty();
+  if (!answer.damage.empty()) validator_.reject_trace(replica, answer.damage);
+  if (answer.is_complete || validator_.is_rejected(replica)) {
+    stream.complete_time = request.start_time;
+    validator_.mark_complete(replica, request.poll);
+  }
+  replay_history();
+}
+
+void LiveValidator::stop_streams() {
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  stopped_.notify_all();
+  replayed_.notify_all();
+}
+
+void LiveValidator::advance_clock() {
+  std::unique_lock lock(mutex_);
+  for (auto& [replica, stream] : streams_) {
+    if (is_silent(stream)) continue;
+    stream.unanswered_time += options_.poll_interval;
+    if (!is_silent(stream)) continue;
+    spdlog::warn("r{} is silent; its messages are rebuilt from the other traces", replica);
+    validator_.set_silent(replica, true);
+  }
+  replay_history();
+  report_violations();
+  lock.unlock();
+  time_since_checkpoint_ += options_.poll_interval;
+  if (time_since_checkpoint_ >= options_.checkpoint_interval) save_checkpoint();
+}
+
+void LiveValidator::replay_history() {
+  replay_time_ = get_current_timestamp();
+  validator_.replay_history();
+  replayed_.notify_all();
+}
+
+void LiveValidator::report_violations() {
+  const std::vector<Violation>& violations = validator_.get_violations();
+  if (logged_violation_count_ == violations.size()) return;
+  for (const Violation& violation : std::span(violations).subspan(logged_violation_count_)) {
+    spdlog::error("{}", format_violation(violation));
+  }
+  logged_violation_count_ = violations.size();
+  time_since_checkpoint_ = options_.checkpoint_interval;
+  has_unsaved_events_ = true;
+}
+
+void LiveValidator::save_checkpoint() {
+  time_since_checkpoint_ = {};
+  std::unique_lock lock(mutex_);
+  if (!std::exchange(has_unsaved_events_, false)) return;
+  const Bytes state = chunks_.encode_state();
+  std::map<ReplicaId, uint64_t> segment_numbers;
+  for (const auto& [replica, stream] : streams_) {
+    segment_numbers[replica] = chunks_.get_decoder(replica).get_position().segment_number;
+  }
+  lock.unlock();
+  ChunkValidator::save_checkpoint(get_checkpoint_path(options_.state_directory), state, key_);
+  lock.lock();
+  for (const auto& [replica, number] : segment_numbers) streams_[replica].checkpoint_segment_number = number;
+}
+
+Timestamp LiveValidator::get_checked_time() const {
+  Timestamp time = validator_.get_oldest_pending_time().value_or(get_current_timestamp());
+  for (const auto& [replica, stream] : streams_) {
+    if (!is_silent(stream)) time = std::min(time, stream.complete_time);
+  }
+  return time;
+}
+
+LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
+  const Timestamp call_time = get_current_timestamp();
+  std::unique_lock lock(mutex_);
+  replayed_.wait_for(lock, catch_up_timeout, [&] { return is_stopping_ || get_checked_time() >= call_time; });
+  const Timestamp checked_time = get_checked_time();
+  return {validator_.get_report(), Duration(std::max(get_current_timestamp(), checked_time) - checked_time),
+          lag_counts_};
+}
+
+}  // namespace lemark

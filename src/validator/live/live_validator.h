@@ -1,0 +1,92 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "validator/chunk_validator.h"
+
+namespace lemark {
+
+struct LiveValidatorOptions {
+  std::filesystem::path state_directory;
+  Duration poll_interval = std::chrono::milliseconds(20);
+  // A replica that has not answered for this long no longer delays the check of the others.
+  Duration silence_timeout = std::chrono::seconds(1);
+  Duration checkpoint_interval = std::chrono::seconds(10);
+};
+
+struct PollRequest {
+  uint64_t stream_number = 0;
+  uint64_t poll = 0;
+  Timestamp start_time = 0;
+  TracePosition position;
+  uint64_t checkpoint_segment_number = 0;
+};
+
+struct PollAnswer {
+  std::vector<TraceChunk> chunks;
+  bool is_complete = false;
+  std::string damage;
+};
+
+struct LiveStatus {
+  ValidationReport report;
+  Duration lag{};  // Every event older than this, of a replica that is not silent, has been checked.
+  std::vector<uint64_t> lag_counts;  // By millisecond.
+};
+
+// The live validator without its sockets. All methods are thread-safe.
+class LiveValidator {
+ public:
+  // Resumes from the checkpoint in options.state_directory, if there is one.
+  LiveValidator(LiveValidatorOptions options, const ConfigurationHistory& history, const SigningKey& key);
+
+  // Returns the number of a new stream, which replaces the replica's earlier ones.
+  uint64_t open_stream(ReplicaId replica, const PublicKey& replica_key);
+  // Waits until the replica's next poll is due. Returns nothing if the stream is replaced or stop_streams
+  // ran.
+  std::optional<PollRequest> wait_for_poll(ReplicaId replica, uint64_t stream_number);
+  void add_answer(ReplicaId replica, const PollRequest& request, const PollAnswer& answer);
+  void stop_streams();
+
+  // One thread calls these: the first every poll_interval, to detect silence and to save checkpoints.
+  void advance_clock();
+  void save_checkpoint();
+
+  // First waits up to `catch_up_timeout` for the check of all events recorded before the call.
+  LiveStatus get_status(Duration catch_up_timeout = {});
+
+ private:
+  struct Stream {
+    uint64_t number = 0;
+    // Counted in calls of advance_clock, so that a pause of this process makes no replica silent.
+    Duration unanswered_time{};
+    Timestamp complete_time = 0;
+    bool is_behind = true;
+    uint64_t checkpoint_segment_number = 0;
+  };
+
+  Stream& get_stream(ReplicaId replica);
+  bool is_silent(const Stream& stream) const { return stream.unanswered_time >= options_.silence_timeout; }
+  void replay_history();
+  void report_violations();
+  Timestamp get_checked_time() const;
+
+  const LiveValidatorOptions options_;
+  const SigningKey key_;
+  Duration time_since_checkpoint_{};
+
+  std::mutex mutex_;
+  std::condition_variable stopped_;
+  std::condition_variable replayed_;
+  ChunkValidator chunks_;
+  Validator& validator_;
+  std::map<ReplicaId, Stream> streams_;
+  std::vector<uint64_t> lag_counts_;
+  Timestamp replay_time_ = 0;
+  size_t logged_violation_count_ = 0;
+  bool has_unsaved_events_ = false;
+  bool is_stopping_ = false;
+};
+
+}  // namespace lemark

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "validator/live/live_validator.h"
+
+namespace lemark {
+
+struct ValidatorServerOptions {
+  std::filesystem::path genesis_path;
+  // Read again when an unknown key connects, because it may be that of a new replica. It may be missing.
+  std::filesystem::path history_path;
+  std::string listen_address;
+  std::string metrics_listen_address;  // Empty for no metrics.
+  LiveValidatorOptions validation;
+};
+
+// Serves the Validator API of proto/lemark/v1/validator.proto, and /metrics and /health over HTTP.
+class ValidatorServer {
+ public:
+  // Throws Error(permission_denied) unless `key` is the validator's, and Error(io_failure) if it cannot
+  // listen.
+  ValidatorServer(const ValidatorServerOptions& options, const SigningKey& key);
+  // Closes the streams.
+  ~ValidatorServer();
+
+  LiveValidator& get_validator();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lemark
