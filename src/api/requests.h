@@ -66,7 +66,7 @@ struct ReferenceKey {
   std::string member;
   std::string reference;
   std::optional<Timestamp> created_at;  // Narrows the search of history, and permits `expired`.
-  std::optional<uint16_t> created_day;  // UTC days since the Unix epoch. Only narrows the search.
+  std::optional<uint32_t> created_day;  // UTC days since the Unix epoch. Only narrows the search.
 };
 
 struct StatusQuery {
@@ -80,6 +80,19 @@ struct StatusAnswer {
   std::optional<EntryId> id;
   std::optional<ReceiptRange> receipt;  // One leaf. The server checks that the caller may read it.
   LogIndex commit_index = 0;
+};
+
+// Only the tree sizes of the checkpoints are sent. Without them, the query asks only for the certificate.
+struct ConsistencyQuery {
+  std::optional<Checkpoint> old_checkpoint;
+  std::optional<Checkpoint> new_checkpoint;
+  LogIndex min_commit_index = 0;
+};
+
+struct ConsistencyAnswer {
+  MerkleProof proof;
+  CommitCertificate certificate;  // The latest one.
+  LogIndex commit_index = 0;      // That of `certificate`.
 };
 
 struct HistoryStatus {

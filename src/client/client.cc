@@ -93,6 +93,11 @@ BalanceAnswer Client::get_balance(BalanceQuery query, ReplicaId replica) {
       [&](auto callback) { get_balance_async(std::move(query), std::move(callback), replica); });
 }
 
+ConsistencyAnswer Client::get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica) {
+  return wait_for_result<ConsistencyAnswer>(
+      [&](auto callback) { reader_->read_consistency(query, replica, std::move(callback)); });
+}
+
 void Client::get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica) {
   reader_->read_status(std::move(query), {.replica = replica}, std::move(callback));
 }

@@ -56,6 +56,9 @@ class Client {
   void get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> callback);
   SignedTransfer get_signed_transfer(LogIndex index);
 
+  // Returns the latest certificate and, if the query has checkpoints, the proof between them, both verified.
+  ConsistencyAnswer get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica = no_replica);
+
   // The created_at for a transfer whose caller has only a reference: that of this member's transfer
   // with the same reference (waiting while it is pending), or the current time if there is none.
   void resolve_created_at_async(std::string reference, Callback<Timestamp> callback);

@@ -38,6 +38,13 @@ void ClientContext::extend_history(uint64_t first_number, const HistoryPage& pag
   history_ = std::move(history);
 }
 
+std::shared_ptr<const CommitCertificate> ClientContext::verify_certificate(
+    const CommitCertificate& certificate) {
+  return certificates_->verify_certificate(
+      get_history()->get_certifying_configuration(certificate.checkpoint),
+      std::make_shared<const CommitCertificate>(certificate));
+}
+
 std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange range) {
   const auto history = get_history();
   std::shared_ptr<const Configuration> configuration(

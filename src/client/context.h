@@ -28,6 +28,8 @@ class ClientContext {
   // Verifies and adopts the new links of `page`. Throws an Error if one does not verify.
   void extend_history(uint64_t first_number, const HistoryPage& page);
 
+  // Returns a verified certificate of the same checkpoint. Throws an Error if there is none.
+  std::shared_ptr<const CommitCertificate> verify_certificate(const CommitCertificate& certificate);
   // Verifies the certificate, unless it is cached, and the range proof. Throws an Error if either fails.
   std::shared_ptr<const VerifiedRange> verify_receipts(ReceiptRange range);
   // The highest index that a verified certificate covers. Every read is at least this fresh.

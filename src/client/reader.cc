@@ -35,6 +35,11 @@ struct ReadCall<SignedTransferQuery> {
   using Answer = SignedTransferAnswer;
   static constexpr auto method = &Connections::Stub::AsyncGetSignedTransfer;
 };
+template <>
+struct ReadCall<ConsistencyQuery> {
+  using Answer = ConsistencyAnswer;
+  static constexpr auto method = &Connections::Stub::AsyncGetConsistencyProof;
+};
 
 void check_leaf_matches_key(const Leaf& leaf, const StatusQuery& query) {
   bool is_match = false;
@@ -94,6 +99,11 @@ void Reader::read_transfers(WatchQuery query, Callback<TransferPage> callback) {
 void Reader::read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback) {
   admit_read(
       std::make_shared<SignedTransferRead>(SignedTransferQuery{index}, StatusOptions{}, std::move(callback)));
+}
+
+void Reader::read_consistency(ConsistencyQuery query, ReplicaId replica,
+                              Callback<ConsistencyAnswer> callback) {
+  admit_read(std::make_shared<ConsistencyRead>(ConsistencyRead{query, {replica}, std::move(callback)}));
 }
 
 template <typename ReadType>
@@ -165,6 +175,16 @@ void Reader::finish_read(ReadType& read, Value result) {
 void Reader::accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId /*replica*/,
                            const BalanceAnswer& answer) {
   finish_read(*read, answer);
+}
+
+void Reader::accept_answer(const std::shared_ptr<ConsistencyRead>& read, ReplicaId /*replica*/,
+                           ConsistencyAnswer answer) {
+  answer.certificate = *connections_.get_context().verify_certificate(answer.certificate);
+  if (const auto& [older, newer, min_commit_index] = read->query; older && newer) {
+    verify_consistency(older->get_tree_size(), older->root, newer->get_tree_size(), newer->root,
+                       answer.proof);
+  }
+  finish_read(*read, std::move(answer));
 }
 
 void Reader::accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer) {

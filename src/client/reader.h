@@ -21,11 +21,13 @@ class Reader {
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
   void read_transfers(WatchQuery query, Callback<TransferPage> callback);
   void read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback);
+  void read_consistency(ConsistencyQuery query, ReplicaId replica, Callback<ConsistencyAnswer> callback);
 
  private:
   template <typename Query, typename Answer>
   struct Read;
   using BalanceRead = Read<BalanceQuery, BalanceAnswer>;
+  using ConsistencyRead = Read<ConsistencyQuery, ConsistencyAnswer>;
   using StatusRead = Read<StatusQuery, TransferAnswer>;
   using FeedRead = Read<WatchQuery, TransferPage>;
   using SignedTransferRead = Read<SignedTransferQuery, SignedTransfer>;
@@ -40,6 +42,8 @@ class Reader {
   void finish_read(ReadType& read, Value result);
 
   // Each throws an Error if `answer` is wrong.
+  void accept_answer(const std::shared_ptr<ConsistencyRead>& read, ReplicaId replica,
+                     ConsistencyAnswer answer);
   void accept_answer(const std::shared_ptr<BalanceRead>& read, ReplicaId replica,
                      const BalanceAnswer& answer);
   void accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId replica, StatusAnswer answer);

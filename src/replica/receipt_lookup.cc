@@ -1,6 +1,7 @@
 #include "replica/receipt_lookup.h"
 
 #include "replica/history_queries.h"
+#include "replica/read_barrier.h"
 #include "replica/replicated_log.h"
 
 namespace lemark {
@@ -64,6 +65,38 @@ void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optiona
           return std::move(receipt);
         }));
       });
+}
+
+void ReceiptLookup::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {
+  context_.read_barrier->wait_for_barrier(
+      query.min_commit_index,
+      [this, query, callback = std::move(callback)](const std::optional<Error>& error) {
+        if (error) return callback(*error);
+        context_.consensus.answer_read();
+        answer_consistency(query, callback);
+      });
+}
+
+void ReceiptLookup::answer_consistency(const ConsistencyQuery& query,
+                                       const Callback<ConsistencyAnswer>& callback) {
+  const SharedCertificate& certificate = context_.log->get_certificate();
+  if (!certificate) return callback(Error(ErrorCode::unavailable, "no checkpoint has committed yet"));
+  const ConsistencyAnswer answer{{}, *certificate, certificate->checkpoint.id.index};
+  if (!query.old_checkpoint || !query.new_checkpoint) return callback(answer);
+  const uint64_t old_size = query.old_checkpoint->get_tree_size();
+  const uint64_t new_size = query.new_checkpoint->get_tree_size();
+  if (new_size > answer.commit_index + 1) {
+    return callback(Error(
+        ErrorCode::unavailable,
+        fmt::format("new_tree_size {} exceeds the {} committed entries", new_size, answer.commit_index + 1)));
+  }
+  context_.history_queries->run_query<ConsistencyAnswer>(
+      new_size - 1,
+      [=](const History& history) {
+        return ConsistencyAnswer{build_consistency_proof(history.open_node_reader(), old_size, new_size),
+                                 answer.certificate, answer.commit_index};
+      },
+      callback);
 }
 
 }  // namespace lemark

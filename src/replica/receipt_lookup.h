@@ -16,11 +16,14 @@ class ReceiptLookup {
   void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
   // Searches every committed entry, as History::find_reference does.
   void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
+  // Waits for a read barrier first.
+  void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
   // Takes the issue_receipts step. Throws Error(unavailable) if the replica may not.
   void record_receipts(const ReceiptRange& receipts);
 
  private:
   std::optional<LeafList> copy_recent_leaves(IndexRange range) const;
+  void answer_consistency(const ConsistencyQuery& query, const Callback<ConsistencyAnswer>& callback);
 
   ReplicaContext& context_;
 };

@@ -155,6 +155,11 @@ std::shared_ptr<const ConfigurationHistory> Replica::get_history() const {
   return context_->configuration_keeper->get_history();
 }
 
+void Replica::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {
+  context_->receipt_lookup->read_consistency(query, std::move(callback));
+  context_->make_progress();
+}
+
 void Replica::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {
   context_->leadership->transfer_leadership(target, std::move(callback));
   context_->make_progress();

@@ -32,6 +32,7 @@ class Replica {
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
+  void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
 
   // The callback gets the link to the new configuration, once that is committed.
   void submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback);

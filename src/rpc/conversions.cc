@@ -7,6 +7,8 @@
 namespace lemark {
 namespace {
 
+constexpr uint32_t max_created_day = 2'932'896;  // 9999-12-31.
+
 struct CodeMapping {
   ErrorCode code;
   grpc::StatusCode grpc_code;
@@ -45,7 +47,7 @@ ReplicaId parse_replica_id(uint32_t id) {
   return static_cast<ReplicaId>(id);
 }
 
-MerkleProof parse_range_proof(std::string_view bytes) {
+MerkleProof parse_merkle_proof(std::string_view bytes) {
   MerkleProof proof;
   proof.reserve(bytes.size() / sizeof(Digest));
   for (size_t offset = 0; offset < bytes.size(); offset += sizeof(Digest)) {
@@ -122,7 +124,7 @@ ReceiptRange from_proto(const v1::ReceiptRange& message) {
   for (const std::string& leaf : message.leaves()) byte_count += leaf.size();
   range.leaves.reserve(message.leaves_size(), byte_count);
   for (const std::string& leaf : message.leaves()) range.leaves.append_encoded(to_byte_view(leaf));
-  range.range_proof = parse_range_proof(message.range_proof());
+  range.range_proof = parse_merkle_proof(message.range_proof());
   range.certificate = std::make_shared<const CommitCertificate>(from_proto(message.certificate()));
   return range;
 }
@@ -201,6 +203,7 @@ v1::GetStatusRequest to_proto(const StatusQuery& query) {
     reference->set_member(key->member);
     reference->set_reference(key->reference);
     if (key->created_at) reference->set_created_at(*key->created_at);
+    if (key->created_day) reference->set_created_day(*key->created_day);
   } else {
     *message.mutable_transaction_id() = to_proto(std::get<EntryId>(query.key));
   }
@@ -216,6 +219,11 @@ StatusQuery from_proto(const v1::GetStatusRequest& message) {
     const auto& reference = message.reference();
     ReferenceKey key{reference.member(), reference.reference()};
     if (reference.has_created_at()) key.created_at = reference.created_at();
+    if (reference.has_created_day()) key.created_day = reference.created_day();
+    if (key.created_day > max_created_day) {
+      throw_error(ErrorCode::invalid_argument, "created_day {} exceeds {}", *key.created_day,
+                  max_created_day);
+    }
     query.key = std::move(key);
   } else if (message.has_transaction_id()) {
     query.key = from_proto(message.transaction_id());
@@ -246,6 +254,37 @@ StatusAnswer from_proto(const v1::GetStatusResponse& message) {
   if (message.has_transaction_id()) answer.id = from_proto(message.transaction_id());
   if (message.has_receipt()) answer.receipt = from_proto(message.receipt());
   return answer;
+}
+
+v1::GetConsistencyProofRequest to_proto(const ConsistencyQuery& query) {
+  v1::GetConsistencyProofRequest message;
+  if (query.old_checkpoint) message.set_old_tree_size(query.old_checkpoint->get_tree_size());
+  if (query.new_checkpoint) message.set_new_tree_size(query.new_checkpoint->get_tree_size());
+  message.set_min_commit_index(query.min_commit_index);
+  return message;
+}
+
+ConsistencyQuery from_proto(const v1::GetConsistencyProofRequest& message) {
+  const uint64_t old_size = message.old_tree_size();
+  const uint64_t new_size = message.new_tree_size();
+  if (new_size == 0 && old_size == 0) return {.min_commit_index = message.min_commit_index()};
+  if (old_size == 0 || old_size > new_size) {
+    throw_error(ErrorCode::invalid_argument, "old_tree_size {} is not between 1 and new_tree_size {}",
+                old_size, new_size);
+  }
+  return {Checkpoint{{0, old_size - 1}}, Checkpoint{{0, new_size - 1}}, message.min_commit_index()};
+}
+
+v1::GetConsistencyProofResponse to_proto(const ConsistencyAnswer& answer) {
+  v1::GetConsistencyProofResponse message;
+  message.set_proof(answer.proof.data(), answer.proof.size() * sizeof(Digest));
+  *message.mutable_certificate() = to_proto(answer.certificate);
+  return message;
+}
+
+ConsistencyAnswer from_proto(const v1::GetConsistencyProofResponse& message) {
+  const CommitCertificate certificate = from_proto(message.certificate());
+  return {parse_merkle_proof(message.proof()), certificate, certificate.checkpoint.id.index};
 }
 
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {

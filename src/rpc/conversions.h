@@ -38,6 +38,11 @@ StatusQuery from_proto(const v1::GetStatusRequest& message);
 v1::GetStatusResponse to_proto(const StatusAnswer& answer);
 StatusAnswer from_proto(const v1::GetStatusResponse& message);
 
+v1::GetConsistencyProofRequest to_proto(const ConsistencyQuery& query);
+ConsistencyQuery from_proto(const v1::GetConsistencyProofRequest& message);
+v1::GetConsistencyProofResponse to_proto(const ConsistencyAnswer& answer);
+ConsistencyAnswer from_proto(const v1::GetConsistencyProofResponse& message);
+
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status);
 ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message);
 

@@ -39,6 +39,18 @@ void handle_get_status(ServiceContext& context,
       });
 }
 
+void handle_get_consistency_proof(
+    ServiceContext& context,
+    UnaryCall<v1::GetConsistencyProofRequest, v1::GetConsistencyProofResponse>& call) {
+  call.begin_client_request();
+  const ConsistencyQuery query = from_proto(call.get_request());
+  auto callback = call.create_callback<ConsistencyAnswer>(
+      [](const ConsistencyAnswer& answer) { return to_proto(answer); });
+  context.host.post_request([query, callback = std::move(callback)](Replica& replica) mutable {
+    replica.read_consistency(query, std::move(callback));
+  });
+}
+
 void handle_get_replica_status(ServiceContext& context,
                                UnaryCall<v1::GetReplicaStatusRequest, v1::GetReplicaStatusResponse>& call) {
   auto callback =
@@ -83,6 +95,7 @@ void add_ledger_service(RpcServer& server) {
   server.add_unary_method(service, &Service::RequestGetBalance, handle_get_balance);
   server.add_unary_method(service, &Service::RequestGetStatus, handle_get_status);
   add_member_read_methods(server, service);
+  server.add_unary_method(service, &Service::RequestGetConsistencyProof, handle_get_consistency_proof);
   server.add_unary_method(service, &Service::RequestGetReplicaStatus, handle_get_replica_status);
   server.add_unary_method(service, &Service::RequestGetHistory, handle_get_history);
   server.add_unary_method(service, &Service::RequestSubmitProposal, handle_submit_proposal);

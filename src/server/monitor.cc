@@ -108,6 +108,18 @@ void Monitor::update_status_metrics() {
             get_posix_file_system().get_available_bytes(context_.config.replica.data_directory));
   set_gauge("disk_reserve_bytes", "The free space below which writes are refused.",
             context_.config.replica.min_available_disk_bytes);
+  const HistoryStatus& history = status.history;
+  set_gauge("history_segments", "Sealed segments.", history.sealed_segment_count);
+  set_gauge("history_unarchived_segments", "Sealed segments not yet verified in the archives.",
+            history.unarchived_segment_count);
+  set_gauge("history_evicted_segments", "Sealed segments that are only in the archives.",
+            history.evicted_segment_count);
+  set_gauge("history_damaged_segments", "Sealed segments without a good copy.",
+            history.damaged_segment_count);
+  set_gauge("history_missing_entries", "Entries that are still to be backfilled.",
+            history.missing_entry_count);
+  set_gauge("history_local_bytes", "The size of the sealed segments on the local disk.", history.local_bytes);
+  set_flag("has_archive_error", "1 if the latest archive operation failed.", !history.archive_error.empty());
   context_.metrics.set_counter("trace_events_total", "Trace events recorded.",
                                static_cast<double>(status.trace_event_count));
 }

@@ -5,6 +5,8 @@
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "replica/configuration_keeper.h"
+#include "server/config_values.h"
+#include "server/history_config.h"
 #include "transport/socket_address.h"
 #include "wire/frame.h"
 #include "wire/snapshot_messages.h"
@@ -12,30 +14,13 @@
 namespace lemark {
 namespace {
 
-constexpr uint64_t max_duration_ms = 3'600'000;
 constexpr uint64_t max_size = uint64_t{1} << 50;
 constexpr uint64_t max_thread_count = 256;
-
-// Each of these keeps the default in `value` if the file lacks `key`.
-void read_integer(TomlReader& file, std::string_view key, uint64_t min_value, uint64_t max_value,
-                  uint64_t& value) {
-  value = file.get_integer(key, min_value, max_value, value);
-}
-
-void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_value, Duration& value) {
-  if (file.has_key(key)) value = std::chrono::milliseconds(file.get_integer(key, min_value, max_duration_ms));
-}
 
 void read_address(TomlReader& file, std::string_view key, std::string& value) {
   if (!file.has_key(key)) return;
   file.parse_string(key, parse_socket_address);
   value = file.get_string(key);
-}
-
-std::filesystem::path read_path(TomlReader& file, std::string_view key, const std::filesystem::path& base) {
-  const std::string text = file.get_string(key);
-  if (text.empty()) file.throw_key_error(key, "the path is empty");
-  return std::filesystem::weakly_canonical(base / text);
 }
 
 std::string read_choice(TomlReader& file, std::string_view key,
@@ -46,10 +31,6 @@ std::string read_choice(TomlReader& file, std::string_view key,
                          fmt::format("{} is not one of {}", quote_text(value), fmt::join(choices, ", ")));
   }
   return value;
-}
-
-bool is_inside(const std::filesystem::path& path, const std::filesystem::path& directory) {
-  return (path / "").string().starts_with((directory / "").string());
 }
 
 void read_paths(TomlReader& file, const std::filesystem::path& base, ServerConfig& config) {
@@ -164,6 +145,7 @@ ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& b
   read_addresses(file, config);
   read_replica_options(file, config.replica);
   read_snapshot_options(file, config.replica.snapshots);
+  read_history_options(file, base_directory, config.replica);
   read_limits(file, config.limits);
   read_process_options(file, config);
   file.reject_unknown_keys();

@@ -1,5 +1,6 @@
 #include "tools/transfer/commands.h"
 
+#include "tools/transfer/checkpoint_commands.h"
 #include "tools/transfer/query_commands.h"
 #include "tools/transfer/verify_command.h"
 #include "tools/transfer/write_commands.h"
@@ -14,6 +15,7 @@ void register_transfer_commands(CLI::App& app) {
   CLI::App& receipt = get_command_group(app, "receipt", "Fetch and verify receipts");
   add_receipt_get_command(receipt);
   add_receipt_verify_command(receipt);
+  add_checkpoint_commands(get_command_group(app, "checkpoint", "Fetch checkpoints and consistency proofs"));
 }
 
 }  // namespace lemark

@@ -24,6 +24,7 @@ struct LookupOptions : ReadOptions {
   std::string member;
   std::string reference;
   std::string created_at;
+  std::string date;
   std::string transaction_id;
   std::filesystem::path receipt_path;
 };
@@ -43,6 +44,10 @@ void add_lookup_options(CLI::App& command, LookupOptions& options) {
   command
       .add_option("--created-at", options.created_at, "The transfer's RFC 3339 time, to narrow the search")
       ->needs(reference);
+  command
+      .add_option("--date", options.date, "The UTC date of its creation, YYYY-MM-DD, to narrow the search")
+      ->needs(reference)
+      ->excludes("--created-at");
   add_read_options(command, options);
 }
 
@@ -66,6 +71,15 @@ void run_balance_command(const BalanceOptions& options) {
              answer.commit_index);
 }
 
+uint32_t parse_day(const std::string& date) {
+  const auto start = capture_error([&] { return Duration(parse_timestamp(date + "T00:00:00Z")); });
+  if (start.index() != 0) {
+    throw_error(ErrorCode::invalid_argument, "--date {} is not a date of the form YYYY-MM-DD",
+                quote_text(date));
+  }
+  return std::chrono::floor<std::chrono::days>(std::get<Duration>(start)).count();
+}
+
 // Without --member, a lookup by transaction ID in a cluster directory acts as the auditor.
 TransferAnswer look_up_transfer(const LookupOptions& options, bool include_receipt) {
   StatusQuery query{.include_receipt = include_receipt};
@@ -80,6 +94,7 @@ TransferAnswer look_up_transfer(const LookupOptions& options, bool include_recei
   } else {
     ReferenceKey key{options.member.empty() ? client->get_name() : options.member, options.reference};
     if (!options.created_at.empty()) key.created_at = parse_timestamp(options.created_at);
+    if (!options.date.empty()) key.created_day = parse_day(options.date);
     query.key = std::move(key);
   }
   return client->get_status(std::move(query), options.get_replica());

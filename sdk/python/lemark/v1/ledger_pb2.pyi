@@ -50,6 +50,24 @@ class GetBalanceResponse(_message.Message):
     sequence: int
     def __init__(self, balance_minor: _Optional[int] = ..., debit_cap_minor: _Optional[int] = ..., sequence: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
+class GetConsistencyProofRequest(_message.Message):
+    __slots__ = ["min_commit_index", "new_tree_size", "old_tree_size"]
+    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    NEW_TREE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    OLD_TREE_SIZE_FIELD_NUMBER: _ClassVar[int]
+    min_commit_index: int
+    new_tree_size: int
+    old_tree_size: int
+    def __init__(self, old_tree_size: _Optional[int] = ..., new_tree_size: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
+
+class GetConsistencyProofResponse(_message.Message):
+    __slots__ = ["certificate", "proof"]
+    CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
+    PROOF_FIELD_NUMBER: _ClassVar[int]
+    certificate: Certificate
+    proof: bytes
+    def __init__(self, proof: _Optional[bytes] = ..., certificate: _Optional[_Union[Certificate, _Mapping]] = ...) -> None: ...
+
 class GetHistoryRequest(_message.Message):
     __slots__ = ["first_number"]
     FIRST_NUMBER_FIELD_NUMBER: _ClassVar[int]
@@ -96,17 +114,47 @@ class GetReplicaStatusResponse(_message.Message):
     trace_event_count: int
     def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ...) -> None: ...
 
+class GetSignedTransferRequest(_message.Message):
+    __slots__ = ["index"]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    def __init__(self, index: _Optional[int] = ...) -> None: ...
+
+class GetSignedTransferResponse(_message.Message):
+    __slots__ = ["batch_root", "commit_index", "offset", "payload", "proof", "public_key", "receipt", "signature", "transfer_count"]
+    BATCH_ROOT_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_FIELD_NUMBER: _ClassVar[int]
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    PROOF_FIELD_NUMBER: _ClassVar[int]
+    PUBLIC_KEY_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    SIGNATURE_FIELD_NUMBER: _ClassVar[int]
+    TRANSFER_COUNT_FIELD_NUMBER: _ClassVar[int]
+    batch_root: bytes
+    commit_index: int
+    offset: int
+    payload: bytes
+    proof: _containers.RepeatedScalarFieldContainer[bytes]
+    public_key: bytes
+    receipt: ReceiptRange
+    signature: bytes
+    transfer_count: int
+    def __init__(self, receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., payload: _Optional[bytes] = ..., public_key: _Optional[bytes] = ..., signature: _Optional[bytes] = ..., transfer_count: _Optional[int] = ..., batch_root: _Optional[bytes] = ..., offset: _Optional[int] = ..., proof: _Optional[_Iterable[bytes]] = ..., commit_index: _Optional[int] = ...) -> None: ...
+
 class GetStatusRequest(_message.Message):
     __slots__ = ["include_receipt", "min_commit_index", "reference", "transaction_id"]
     class Reference(_message.Message):
-        __slots__ = ["created_at", "member", "reference"]
+        __slots__ = ["created_at", "created_day", "member", "reference"]
         CREATED_AT_FIELD_NUMBER: _ClassVar[int]
+        CREATED_DAY_FIELD_NUMBER: _ClassVar[int]
         MEMBER_FIELD_NUMBER: _ClassVar[int]
         REFERENCE_FIELD_NUMBER: _ClassVar[int]
         created_at: int
+        created_day: int
         member: str
         reference: str
-        def __init__(self, member: _Optional[str] = ..., reference: _Optional[str] = ..., created_at: _Optional[int] = ...) -> None: ...
+        def __init__(self, member: _Optional[str] = ..., reference: _Optional[str] = ..., created_at: _Optional[int] = ..., created_day: _Optional[int] = ...) -> None: ...
     INCLUDE_RECEIPT_FIELD_NUMBER: _ClassVar[int]
     MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
@@ -226,3 +274,33 @@ class TransactionId(_message.Message):
     index: int
     term: int
     def __init__(self, term: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
+
+class WatchRequest(_message.Message):
+    __slots__ = ["account", "currency", "cursor", "max_count", "member", "min_commit_index", "start_at_end", "wait_ms"]
+    ACCOUNT_FIELD_NUMBER: _ClassVar[int]
+    CURRENCY_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    MAX_COUNT_FIELD_NUMBER: _ClassVar[int]
+    MEMBER_FIELD_NUMBER: _ClassVar[int]
+    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    START_AT_END_FIELD_NUMBER: _ClassVar[int]
+    WAIT_MS_FIELD_NUMBER: _ClassVar[int]
+    account: str
+    currency: str
+    cursor: int
+    max_count: int
+    member: str
+    min_commit_index: int
+    start_at_end: bool
+    wait_ms: int
+    def __init__(self, member: _Optional[str] = ..., cursor: _Optional[int] = ..., start_at_end: bool = ..., account: _Optional[str] = ..., currency: _Optional[str] = ..., max_count: _Optional[int] = ..., wait_ms: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
+
+class WatchResponse(_message.Message):
+    __slots__ = ["commit_index", "next_cursor", "receipts"]
+    COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+    commit_index: int
+    next_cursor: int
+    receipts: _containers.RepeatedCompositeFieldContainer[ReceiptRange]
+    def __init__(self, receipts: _Optional[_Iterable[_Union[ReceiptRange, _Mapping]]] = ..., next_cursor: _Optional[int] = ..., commit_index: _Optional[int] = ...) -> None: ...

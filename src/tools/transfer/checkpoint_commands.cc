@@ -1,0 +1,150 @@
+#include "tools/transfer/checkpoint_commands.h"
+
+#include "common/file.h"
+#include "receipt/line_reader.h"
+#include "tools/common/connect.h"
+#include "tools/common/formats.h"
+
+namespace lemark {
+namespace {
+
+constexpr std::string_view proof_header = "lemark/consistency-proof/v1";
+constexpr size_t max_proof_bytes = size_t{64} << 10;
+
+struct CheckpointOptions {
+  ConnectionOptions connection;
+  std::filesystem::path first_path;
+  std::filesystem::path second_path;
+  std::filesystem::path output_path;
+  std::filesystem::path proof_path;
+  std::filesystem::path genesis_path;
+  std::filesystem::path history_path;
+  bool use_json = false;
+};
+
+struct CheckpointPair {
+  Checkpoint older;
+  Checkpoint newer;
+};
+
+// The file is a signed checkpoint or a receipt.
+Checkpoint load_checkpoint(const ConfigurationHistory& history, const std::filesystem::path& path) {
+  const std::string text = normalize_text_file(read_text_file(path, max_receipt_bytes));
+  try {
+    return text.starts_with(receipt_header) ? verify_receipt(history, text).certificate.checkpoint
+                                            : verify_signed_note(history, text).checkpoint;
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "{} does not verify: {}", path.string(), error.what());
+  }
+}
+
+CheckpointPair load_checkpoints(const ConfigurationHistory& history, const CheckpointOptions& options) {
+  CheckpointPair pair{load_checkpoint(history, options.first_path),
+                      load_checkpoint(history, options.second_path)};
+  if (pair.older.id.index > pair.newer.id.index) std::swap(pair.older, pair.newer);
+  return pair;
+}
+
+std::string format_proof(const MerkleProof& proof) {
+  std::string text = fmt::format("{}\n", proof_header);
+  for (const Digest& hash : proof) text += to_base64(hash) + "\n";
+  return text;
+}
+
+MerkleProof parse_proof(std::string_view text) {
+  LineReader reader(text);
+  reader.expect_line("proof header", proof_header);
+  MerkleProof proof;
+  while (!reader.get_remaining().empty()) {
+    proof.push_back(to_byte_array<Digest>("a proof hash", parse_base64(reader.read_line("proof"))));
+  }
+  return proof;
+}
+
+void verify_proof(const CheckpointPair& pair, const MerkleProof& proof) {
+  verify_consistency(pair.older.get_tree_size(), pair.older.root, pair.newer.get_tree_size(), pair.newer.root,
+                     proof);
+}
+
+void print_consistency(const CheckpointPair& pair, bool use_json) {
+  if (use_json) {
+    return print_json({{"valid", true},
+                       {"old_tree_size", pair.older.get_tree_size()},
+                       {"new_tree_size", pair.newer.get_tree_size()}});
+  }
+  fmt::print("CONSISTENT: the ledger of {} entries extends the ledger of {} entries\n",
+             pair.newer.get_tree_size(), pair.older.get_tree_size());
+}
+
+void run_get_command(const CheckpointOptions& options) {
+  const auto client = connect_client(options.connection, "auditor");
+  const CommitCertificate certificate = client->get_consistency_proof({}).certificate;
+  const Checkpoint& checkpoint = certificate.checkpoint;
+  const auto history = client->get_context().get_history();
+  replace_file(
+      options.output_path,
+      format_signed_note(*history->find_configuration(checkpoint.configuration_number), certificate));
+  if (options.use_json) {
+    return print_json({{"tree_size", checkpoint.get_tree_size()},
+                       {"root", to_base64(checkpoint.root)},
+                       {"term", checkpoint.id.term}});
+  }
+  fmt::print("Saved the checkpoint of {} entries, with root {}, to {}\n", checkpoint.get_tree_size(),
+             to_base64(checkpoint.root), options.output_path.string());
+}
+
+void run_prove_command(const CheckpointOptions& options) {
+  const auto client = connect_client(options.connection, "auditor");
+  client->get_consistency_proof({});  // Learns the configurations that the files may name.
+  const CheckpointPair pair = load_checkpoints(*client->get_context().get_history(), options);
+  const MerkleProof proof = client->get_consistency_proof({pair.older, pair.newer}).proof;
+  replace_file(options.output_path, format_proof(proof));
+  print_consistency(pair, options.use_json);
+}
+
+void run_verify_command(const CheckpointOptions& options) {
+  try {
+    const Configuration genesis = load_genesis(options.genesis_path);
+    const CheckpointPair pair =
+        load_checkpoints(options.history_path.empty() ? ConfigurationHistory(genesis)
+                                                      : load_history_file(genesis, options.history_path),
+                         options);
+    verify_proof(pair, parse_proof(normalize_text_file(read_text_file(options.proof_path, max_proof_bytes))));
+    print_consistency(pair, options.use_json);
+  } catch (const Error& error) {
+    if (options.use_json) print_json({{"valid", false}, {"error", error.what()}});
+    throw;
+  }
+}
+
+void add_file_arguments(CLI::App& command, CheckpointOptions& options) {
+  command.add_option("first", options.first_path, "A checkpoint or a receipt")->required();
+  command.add_option("second", options.second_path, "Another one, older or newer")->required();
+}
+
+}  // namespace
+
+void add_checkpoint_commands(CLI::App& parent) {
+  auto options = std::make_shared<CheckpointOptions>();
+  CLI::App& get = *parent.add_subcommand("get", "Save the latest signed checkpoint");
+  get.add_option("--output", options->output_path, "File to save the checkpoint to")->required();
+  add_connection_options(get, options->connection);
+  get.callback([options] { run_get_command(*options); });
+
+  CLI::App& prove = *parent.add_subcommand("prove", "Fetch the proof that one checkpoint extends another");
+  add_file_arguments(prove, *options);
+  prove.add_option("--output", options->output_path, "File to save the proof to")->required();
+  add_connection_options(prove, options->connection);
+  prove.callback([options] { run_prove_command(*options); });
+
+  CLI::App& verify = *parent.add_subcommand("verify", "Verify such a proof offline");
+  add_file_arguments(verify, *options);
+  verify.add_option("--proof", options->proof_path, "The output of `lemark checkpoint prove`")->required();
+  verify.add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
+  verify.add_option("--history", options->history_path, "The output of `lemark history export`");
+  verify.callback([options] { run_verify_command(*options); });
+
+  for (CLI::App* command : {&get, &prove, &verify}) add_json_option(*command, options->use_json);
+}
+
+}  // namespace lemark
