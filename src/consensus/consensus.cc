@@ -17,12 +17,12 @@ Consensus::Consensus(ReplicaId self, const Checkpoint& genesis, uint64_t incarna
 
 void Consensus::observe_stamp(const Stamp& stamp) {
   if (stamp.lamport_time > max_lamport_time) return;
-  stamp_.lamport_time = std::max(stamp_.lamport_time, stamp.lamport_time);
+  observed_lamport_time_ = std::max(observed_lamport_time_, stamp.lamport_time);
 }
 
 void Consensus::record_step(Step step, std::initializer_list<uint64_t> arguments, const Cause& cause) {
   ++stamp_.sequence;
-  ++stamp_.lamport_time;
+  stamp_.lamport_time = std::max(stamp_.lamport_time, observed_lamport_time_) + 1;
   TraceEvent event{.step = step,
                    .argument_count = static_cast<uint8_t>(arguments.size()),
                    .state = {signer_.term, role_, signer_.vote, get_last_id().index, durable_id_.index,

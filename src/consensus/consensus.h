@@ -136,7 +136,8 @@ class Consensus {
 
   ReplicaId self_;
   TraceSink& trace_sink_;
-  Stamp stamp_;
+  Stamp stamp_;  // Of the latest event.
+  uint64_t observed_lamport_time_ = 0;
 
   Role role_ = Role::follower;
   std::map<LogIndex, Quorum> quorums_ = {{0, {}}};  // By the index of the first checkpoint that has each.
