@@ -77,10 +77,12 @@ bool run_bench(const BenchOptions& options) {
   measurements.duration = workload->get_duration();
   measurements.account_count = workload->get_accounts().size();
 
+  const ValidatorMonitor validator(options, members.get_configuration(), members.get_member(0).name);
   run_schedule(*workload, runner, measurements);
+  const ValidatorSummary validator_summary = validator.summarize_run();
   check_balances(workload->get_accounts(), members, measurements);
 
-  const Json report = build_report(options, members, measurements);
+  const Json report = build_report(options, members, measurements, validator_summary);
   print_report(report, options.use_json);
   members.flush_record();
   if (!options.plot_path.empty()) {

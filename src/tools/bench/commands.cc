@@ -1,6 +1,7 @@
 #include "tools/bench/commands.h"
 
 #include "tools/bench/bench.h"
+#include "tools/common/validator_address.h"
 
 namespace lemark {
 namespace {
@@ -56,6 +57,7 @@ void register_bench_commands(CLI::App& app) {
       ->check(CLI::ExistingFile);
   command.add_option("--record", options->record_path, "File to save every request and answer to");
   command.add_option("--plot", options->plot_path, "SVG file to plot latency over time to");
+  add_validator_option(command, options->validator_address);
   add_connection_options(command, options->connection);
   add_json_option(command, options->use_json);
   command.footer("Fails after a miss, a wrong answer or a violation that the validator reports.");

@@ -145,9 +145,9 @@ class FileWorkload final : public Workload {
     request.currency = fields.take_string("currency");
     transfer.member_index =
         get_member_index(fields.take_string("member", get_account_owner(request.debtor_account)));
-    request.created_at = fields.has_field("reference") ? unresolved_time : load_time_;
-    if (fields.has_field("created_at"))
-      request.created_at = parse_timestamp(fields.take_string("created_at"));
+    const bool needs_lookup = fields.has_field("reference") && !fields.has_field("created_at");
+    request.created_at =
+        fields.has_field("created_at") ? parse_timestamp(fields.take_string("created_at")) : load_time_;
     request.reference = fields.take_string("reference", fmt::format("{}-{}", run_id_, requests_.size()));
     if (moves_money) {
       request.creditor_account = fields.take_string("creditor_account");
@@ -161,6 +161,7 @@ class FileWorkload final : public Workload {
                             : fields.take_string("payload", "");
     }
     validate_transfer(request.get_view());
+    if (needs_lookup) request.created_at = unresolved_time;
     if (moves_money) {
       transfer.debtor = track_account(request.debtor_account, request.currency);
       transfer.creditor = track_account(request.creditor_account, request.currency);

@@ -27,6 +27,7 @@ struct BenchOptions {
   std::filesystem::path workload_path;
   std::filesystem::path record_path;
   std::filesystem::path plot_path;
+  std::string validator_address;
   bool use_json = false;
 
   // Transfers and reads per second.

@@ -12,7 +12,7 @@ double compute_ratio(double dividend, double divisor) {
   return divisor == 0 ? 0 : std::round(10 * dividend / divisor) / 10;
 }
 
-Json list_failures(const Measurements& measurements) {
+Json list_failures(const Measurements& measurements, const ValidatorSummary& validator) {
   Json failures = Json::array();
   for (const auto& [label, counter] : {std::pair("missed transfers", &measurements.missed_transfers),
                                        std::pair("missed reads", &measurements.missed_reads),
@@ -21,12 +21,14 @@ Json list_failures(const Measurements& measurements) {
     failures.push_back(
         fmt::format("{} {}; the first: {}", counter->get_count(), label, counter->get_first_description()));
   }
+  if (validator.verdict == "invalid") failures.push_back("the validator reports: " + validator.detail);
   return failures;
 }
 
 }  // namespace
 
-Json build_report(const BenchOptions& options, const MemberPool& members, const Measurements& measurements) {
+Json build_report(const BenchOptions& options, const MemberPool& members, const Measurements& measurements,
+                  const ValidatorSummary& validator) {
   Histogram latencies;
   measurements.add_transfer_latencies(latencies);
   const auto receipted_count = static_cast<double>(measurements.receipted_count);
@@ -60,7 +62,10 @@ Json build_report(const BenchOptions& options, const MemberPool& members, const 
           {"balances_correct", measurements.checked_account_count == measurements.account_count &&
                                    measurements.wrong_answers.get_count() == 0},
           {"generator_delay_max_ms", 1000 * to_seconds(measurements.max_schedule_delay)},
-          {"failures", list_failures(measurements)}};
+          {"validator_verdict", validator.verdict},
+          {"validator_lag_p99_ms", validator.lag_p99_ms ? Json(*validator.lag_p99_ms) : Json()},
+          {"validator_events_per_second", compute_ratio(static_cast<double>(validator.event_count), seconds)},
+          {"failures", list_failures(measurements, validator)}};
 }
 
 void print_report(const Json& report, bool use_json) {
@@ -76,6 +81,11 @@ void print_report(const Json& report, bool use_json) {
              get_number("read_p50_ms"), get_number("read_p99_ms"), get_number("read_max_ms"));
   fmt::print("Balances   {:.0f} accounts, {}\n", get_number("account_count"),
              report.at("balances_correct") ? "all match the receipts" : "NOT CONFIRMED");
+  fmt::print("Validator  {}{}\n", report.at("validator_verdict").get<std::string>(),
+             report.at("validator_lag_p99_ms").is_null()
+                 ? ""
+                 : fmt::format(", lag p99 {:.0f} ms at {:.0f} events/s", get_number("validator_lag_p99_ms"),
+                               get_number("validator_events_per_second")));
   for (const std::string failure : report.at("failures")) fmt::print("FAILED     {}\n", failure);
 }
 

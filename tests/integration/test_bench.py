@@ -1,0 +1,97 @@
+"""`lemark bench` and the demo against running clusters."""
+
+import json
+import os
+import shutil
+import subprocess
+from collections import Counter
+from xml.etree import ElementTree
+
+import pytest
+
+from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_lemark_json
+
+
+def read_lines(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def write_lines(path, requests):
+    path.write_text("".join(json.dumps(request) + "\n" for request in requests))
+    return path
+
+
+@pytest.mark.sanitizer
+def test_bench_needs_only_genesis_and_keys_and_records_every_request(shared_cluster, tmp_path):
+    shutil.copy(shared_cluster.genesis_path, tmp_path)
+    shutil.copytree(shared_cluster.directory / "keys", tmp_path / "keys")
+    report = run_lemark_json("bench", "--directory", tmp_path, "--rate", 500, "--duration", 1,
+                             "--accounts", 40, "--connections", 6, "--timeout", TIMEOUT_SECONDS,
+                             "--record", tmp_path / "record", "--plot", tmp_path / "plot.svg")
+    assert (report["offered_count"], report["receipted_count"], report["rejected_count"]) == (500, 500, 0)
+    assert report["read_count"] == 26 and report["balances_correct"] and report["validator_verdict"] == "none"
+    assert 0 < report["p50_ms"] <= report["p99_ms"] <= report["max_ms"]
+    assert len(ElementTree.parse(tmp_path / "plot.svg").findall("{*}polyline")) == 3
+
+    transfers = [line for line in read_lines(tmp_path / "record") if line.get("payload_base64")]
+    assert len({transfer["answer"]["transaction_id"] for transfer in transfers}) == 500
+    counts_by_member = Counter(transfer["member"] for transfer in transfers)
+    assert counts_by_member["bank01"] > counts_by_member["bank04"]
+
+
+def test_one_signature_per_transfer_with_the_live_validator(shared_cluster):
+    report = shared_cluster.run_json("bench", "--rate", 400, "--duration", 0.5, "--accounts", 8,
+                                     "--payload", "random", "--payload-bytes", 100,
+                                     "--transfers-per-signature", 1)
+    assert (report["receipted_count"], report["transfers_per_signature"]) == (200, 1)
+    assert report["validator_verdict"] in ("valid", "incomplete") and report["validator_lag_p99_ms"] > 0
+
+
+def test_workload_and_its_record_replay_without_paying_twice(shared_cluster, tmp_path):
+    payment = {"type": "transfer", "reference": "workload-1", "debtor_account": "bank03",
+               "creditor_account": "bank04", "amount": "1.25", "currency": "GBP"}
+    workload = write_lines(tmp_path / "workload", [
+        {"type": "open_account", "account": "bank03/workload", "currency": "GBP", "at_ms": 0},
+        payment, payment,
+        {"type": "balance", "account": "bank04", "currency": "GBP", "replica": "r1"},
+        {"type": "status", "member": "bank03", "reference": "workload-1"},
+    ])
+    for arguments in ([workload, "--record", tmp_path / "record"], [workload], [tmp_path / "record"]):
+        report = shared_cluster.run_json("bench", "--workload", *arguments)
+        assert (report["receipted_count"], report["rejected_count"]) == (3, 0) and report["balances_correct"]
+    assert shared_cluster.run_json("balance", "--account", "bank04", "--currency", "GBP")["balance"] == "1.25"
+
+
+@pytest.mark.parametrize("edit, message", [
+    ({"amount": 1.25}, "field 'amount' must be a string"),
+    ({"referense": "x"}, "referense"),
+    ({"type": "payment"}, "is not open_account"),
+])
+def test_malformed_workload_names_the_line_and_sends_nothing(shared_cluster, tmp_path, edit, message):
+    payment = {"type": "transfer", "debtor_account": "bank03", "creditor_account": "bank04", "amount": "1",
+               "currency": "USD"}
+    workload = write_lines(tmp_path / "workload", [payment, payment | edit])
+    result = shared_cluster.run_command("bench", "--workload", workload, check=False)
+    assert result.returncode == 1 and "workload:2: " in result.stderr and message in result.stderr
+    assert shared_cluster.run_json("balance", "--account", "bank04", "--currency", "USD")["sequence"] == 0
+
+
+def test_miss_fails_the_run(shared_cluster, tmp_path):
+    workload = write_lines(tmp_path / "workload", [
+        {"type": "transfer", "debtor_account": "bank03", "creditor_account": "bank04", "amount": "1",
+         "currency": "JPY", "created_at": "2001-01-01T00:00:00Z"}])
+    result = shared_cluster.run_command("bench", "--workload", workload, "--json", check=False)
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["missed_count"], report["p50_ms"]) == (1, 1, 30_000)
+
+
+def test_demo(tmp_path):
+    environment = os.environ | {"LEMARK_BIN_DIRECTORY": str(BIN_DIRECTORY), "TMPDIR": str(tmp_path)}
+    result = subprocess.run([SOURCE_DIRECTORY / "scripts/demo.sh"], env=environment, capture_output=True,
+                            text=True, timeout=2 * TIMEOUT_SECONDS)
+    assert result.returncode == 0, result.stdout + result.stderr
+    _, after_kill = result.stdout.split("$ kill -9")
+    assert "4000 of 4000 receipted" in after_kill
+    assert "SETTLED: 30.00 EUR" in after_kill.split("$ lemark receipt verify")[1]
+    assert "$ lemark trace validate" in after_kill
+    assert not list(tmp_path.iterdir())

@@ -1,0 +1,125 @@
+"""`lemark transfer`, `account open`, `balance`, `status` and `receipt` against a running cluster."""
+
+import hashlib
+import json
+
+import pytest
+
+from support.programs import run_lemark, run_lemark_json
+
+REJECTED_EXIT_STATUS = 3
+
+
+def run_transfer(cluster, *options, debtor="bank01", creditor="bank02", amount="12.50", currency="EUR"):
+    return cluster.run_command("transfer", "--from", debtor, "--to", creditor, "--amount", amount,
+                               "--currency", currency, *options, check=False)
+
+
+def read_report(result, exit_status=0):
+    assert result.returncode == exit_status, result.stderr
+    return json.loads(result.stdout)
+
+
+def get_balance(cluster, account, *options):
+    return cluster.run_json("balance", "--account", account, "--currency", "EUR", *options)["balance_minor"]
+
+
+@pytest.mark.sanitizer
+def test_repeated_transfer_pays_once_and_every_replica_shows_it(shared_cluster):
+    shared_cluster.run_command("account", "open", "--account", "bank02/once", "--currency", "eur")
+    options = ("--reference", "once", "--json")
+    reports = [read_report(run_transfer(shared_cluster, *options, creditor="bank02/once")) for _ in range(2)]
+    assert reports[0]["outcome"] == "settled"
+    for key in ("transaction_id", "created_at", "outcome"):
+        assert reports[1][key] == reports[0][key]
+    for replica in shared_cluster.get_replica_names():
+        assert get_balance(shared_cluster, "bank02/once", "--replica", replica) == 1250
+
+
+def test_reference_with_other_content_is_rejected_and_names_the_original(shared_cluster):
+    original = read_report(run_transfer(shared_cluster, "--reference", "reused", "--json"))
+    duplicate = read_report(run_transfer(shared_cluster, "--reference", "reused", "--json", amount="99"),
+                            REJECTED_EXIT_STATUS)
+    assert (duplicate["reason_code"], duplicate["original_index"]) == ("AM05", original["index"])
+
+
+def test_rejection_has_a_receipt_that_says_so(shared_cluster, tmp_path):
+    receipt = tmp_path / "receipt"
+    shared_cluster.run_command("account", "open", "--account", "bank01/empty", "--currency", "EUR")
+    result = run_transfer(shared_cluster, "--receipt", receipt, debtor="bank01/empty")
+    assert result.returncode == REJECTED_EXIT_STATUS
+    output = run_lemark("receipt", "verify", receipt, "--genesis", shared_cluster.genesis_path).stdout
+    assert output.startswith("REJECTED AM04")
+
+
+def test_fetched_receipt_verifies_offline_with_its_payload_until_it_is_edited(shared_cluster, tmp_path):
+    payload, receipt = tmp_path / "payload", tmp_path / "receipt"
+    payload.write_bytes(bytes(range(256)) * 240)
+    submitted = read_report(run_transfer(shared_cluster, "--payload-file", payload, "--json"))
+    shared_cluster.run_command("receipt", "get", "--member", "bank01", "--reference", submitted["reference"],
+                               "--receipt", receipt)
+    command = ("receipt", "verify", receipt, "--genesis", shared_cluster.genesis_path)
+    report = run_lemark_json(*command, "--payload-file", payload)
+    assert report["valid"] and report["transaction_id"] == submitted["transaction_id"]
+    assert report["payload_sha256"] == hashlib.sha256(payload.read_bytes()).hexdigest()
+
+    payload.write_text("another message")
+    assert "is not the payload" in run_lemark(*command, "--payload-file", payload, check=False).stderr
+    index = report["index"]
+    receipt.write_text(receipt.read_text().replace(f"index {index}\n", f"index {index - 1}\n"))
+    assert read_report(run_lemark(*command, "--json", check=False), 1)["valid"] is False
+
+
+def test_status_by_reference_and_by_transaction_id(shared_cluster):
+    def get_status(*options):
+        return shared_cluster.run_json("status", *options)["status"]
+
+    report = read_report(run_transfer(shared_cluster, "--json"))
+    assert get_status("--member", "bank01", "--reference", report["reference"]) == "committed"
+    assert get_status("--member", "bank01", "--reference", "never-used") == "unknown"
+    assert get_status("--transaction-id", report["transaction_id"]) == "committed"
+    assert get_status("--transaction-id", f"999999.{report['index']}") == "invalid"
+
+
+def test_transfer_older_than_the_duplicate_window_is_expired(shared_cluster):
+    options = ("--reference", "old", "--created-at", "2001-01-01T00:00:00Z")
+    read_report(run_transfer(shared_cluster, "--json"))
+    report = read_report(run_transfer(shared_cluster, *options, "--json"), REJECTED_EXIT_STATUS)
+    assert report["status"] == "expired"
+    assert shared_cluster.run_json("status", "--member", "bank01", *options)["status"] == "expired"
+
+
+def test_config_file_selects_the_identity(shared_cluster):
+    config = shared_cluster.directory / "bank03.toml"
+    config.write_text('genesis = "genesis.toml"\nkey = "keys/bank03.pem"\nname = "bank03"\n')
+    command = ("balance", "--config", config, "--currency", "JPY", "--account")
+    assert run_lemark_json(*command, "bank03")["balance"] == "0"
+    refusal = run_lemark(*command, "bank01", check=False)
+    assert refusal.returncode == 1 and "bank03" in refusal.stderr
+
+
+@pytest.mark.parametrize("fields, options, message", [
+    ({"amount": "1,000.00"}, (), "without separators"),
+    ({"amount": "1.234"}, (), "decimal places"),
+    ({"currency": "XXX"}, (), "EUR"),
+    ({"debtor": "nobody"}, (), "no key for 'nobody'"),
+    ({}, ("--created-at", "yesterday"), "yesterday"),
+    ({}, ("--receipt", "missing-directory/receipt"), "writable directory"),
+])
+def test_bad_input_names_its_cause_and_pays_nothing(shared_cluster, fields, options, message):
+    balance = get_balance(shared_cluster, "bank01")
+    result = run_transfer(shared_cluster, *options, **fields)
+    assert result.returncode == 1 and message in result.stderr
+    assert get_balance(shared_cluster, "bank01") == balance
+
+
+def test_timeout_without_a_majority_gives_the_options_for_a_safe_retry(cluster):
+    created_at = read_report(run_transfer(cluster, "--json"))["created_at"]
+    options = ("--reference", "retry", "--created-at", created_at)
+    followers = set(cluster.get_replica_names()) - {cluster.wait_for_leader()}
+    cluster.kill_replicas(*followers)
+    result = run_transfer(cluster, *options, "--timeout", "1")
+    assert result.returncode == 1 and f"--reference 'retry' --created-at {created_at}" in result.stderr
+    cluster.start_all()
+    assert read_report(run_transfer(cluster, *options, "--json"))["outcome"] == "settled"
+    assert get_balance(cluster, "bank01") == -2500
