@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "ledger/frame_check.h"
 #include "replica/certifier.h"
 #include "replica/configuration_keeper.h"
 #include "replica/frame_sender.h"
@@ -51,11 +52,6 @@ uint64_t ReplicatedLog::count_uncommitted_entries() const {
   return context_.consensus.get_last_id().index - context_.consensus.get_commit_id().index;
 }
 
-Checkpoint ReplicatedLog::compute_checkpoint(EntryId id) const {
-  return {id, compute_root(context_.ledger.get_tree().get_node_reader(), id.index + 1),
-          context_.ledger.get_configuration()->number};
-}
-
 void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {
   ReplicaSet voters = 0;
   for (const ReplicaSignature& vote : election.votes) voters |= to_replica_set(vote.replica);
@@ -86,7 +82,7 @@ std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, Shared
                        .batches = std::move(draft.compressed_batches)};
   const EntryId last_id = content.header.get_last_id();
   if (draft.ends_with_checkpoint) {
-    const Checkpoint checkpoint = compute_checkpoint(last_id);
+    const Checkpoint checkpoint = compute_checkpoint(context_.ledger, last_id);
     content.proposal = {checkpoint, context_.signer->sign_message(
                                         encode_proposal_statement(context_.get_origin(), checkpoint))};
     const LogIndex commit_index = consensus.get_commit_id().index;
@@ -104,29 +100,10 @@ std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, Shared
 
 // Returns the election of the frame's term.
 SharedElection ReplicatedLog::verify_leadership(const Frame& frame) const {
-  const FrameHeader& header = frame.header;
-  const auto term_start_count =
-      std::ranges::count(frame.control_entries, EntryKind::term_start, &ControlEntry::kind);
-  if (header.term == header.previous_term && header.term > 0 && term_start_count == 0) {
-    return get_last_proposal().election;
-  }
-  if (header.term <= header.previous_term || term_start_count != 1 ||
-      frame.control_entries.front().kind != EntryKind::term_start || !frame.proposal) {
-    throw_error(ErrorCode::invalid_argument,
-                "frame at index {}: a term begins with one term-start entry, in a frame with a checkpoint",
-                header.first_index);
-  }
-  auto election = std::make_shared<const ElectionCertificate>(
-      decode_value<ElectionCertificate>(frame.control_entries.front().body));
-  const Ballot& ballot = election->ballot;
-  if (ballot.term != header.term || ballot.checkpoint.id != header.get_previous_id() ||
-      ballot.checkpoint != context_.consensus.get_last_checkpoint()) {
-    throw_error(ErrorCode::invalid_argument,
-                "term {} starts at index {}, not after the checkpoint that was voted for", header.term,
-                header.first_index);
-  }
+  auto election = parse_term_start(frame, context_.consensus.get_last_checkpoint());
+  if (!election) return get_last_proposal().election;
   verify_election(context_, *election);
-  return election;
+  return std::make_shared<const ElectionCertificate>(std::move(*election));
 }
 
 void ReplicatedLog::accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches,
@@ -135,22 +112,13 @@ void ReplicatedLog::accept_frame(const SharedFrame& frame, std::span<const Share
   const FrameHeader& header = frame->header;
   SharedElection election = verify_leadership(*frame);
   if (frame->proposal) verify_proposal(context_, *election, *frame->proposal);
-
-  FrameOutput output = context_.ledger.execute_frame({header.term, header.ledger_time, frame->control_entries,
-                                                      batches, frame->proposal.has_value(), lookups});
-  const Checkpoint* checkpoint = find_frame_checkpoint(*frame);
-  const bool results_match = output.leaves.size() == header.entry_count &&
-                             std::ranges::equal(encode_results(output.results), frame->results.get_view());
-  if (!results_match || (checkpoint != nullptr && *checkpoint != compute_checkpoint(header.get_last_id()))) {
-    context_.ledger.roll_back_to(header.first_index - 1);
-    throw_error(ErrorCode::invalid_argument, "frame at index {}: execution gives {}", header.first_index,
-                results_match ? "another root" : "other results");
-  }
+  LeafList leaves = reexecute_frame(context_.ledger, *frame, batches, lookups);
 
   if (header.term > consensus.get_term()) consensus.observe_term(header.term, cause);
   if (frame->proposal) consensus.stage_quorum(get_ledger_quorum(context_.ledger));
-  consensus.accept_frame(header.get_previous_id(), header.get_last_id(), checkpoint, cause);
-  store_frame({frame, std::make_shared<const LeafList>(std::move(output.leaves)), std::move(election)});
+  consensus.accept_frame(header.get_previous_id(), header.get_last_id(), find_frame_checkpoint(*frame),
+                         cause);
+  store_frame({frame, std::make_shared<const LeafList>(std::move(leaves)), std::move(election)});
   context_.signer->find_nonce(*frame, cause);
 }
 

@@ -70,7 +70,6 @@ class ReplicatedLog {
 
  private:
   SharedElection verify_leadership(const Frame& frame) const;
-  Checkpoint compute_checkpoint(EntryId id) const;
   std::vector<TransferResult> append_frame(FrameDraft draft, SharedElection election);
   void store_frame(LogFrame frame);
   void discard_frames_after(LogIndex last_index);

@@ -1,0 +1,22 @@
+#pragma once
+
+// Checks a leader's frame against a ledger's own execution. Signatures are the caller's concern.
+
+#include "ledger/ledger.h"
+#include "wire/election.h"
+
+namespace lemark {
+
+// The checkpoint of `ledger`, whose last entry is `id`.
+Checkpoint compute_checkpoint(const Ledger& ledger, EntryId id);
+
+// Returns the unverified election if `frame` starts a term. Throws Error(invalid_argument) unless a term
+// starts with one term-start entry, directly after `last_checkpoint`, which is the one that was voted for.
+std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Checkpoint& last_checkpoint);
+
+// Executes `frame`, which follows the last entry of `ledger`, and returns its leaves. Throws an Error, and
+// changes nothing, if the frame states other results or another root.
+LeafList reexecute_frame(Ledger& ledger, const Frame& frame, std::span<const SharedBatch> batches,
+                         std::span<const BatchLookup> lookups);
+
+}  // namespace lemark
