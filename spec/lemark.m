@@ -941,7 +941,7 @@ ruleset self: Replica; term: Term; index: Index; next_term: Term; next_index: In
 end;
 
 -- A follower drops the entries after the checkpoint (term, index), never a committed one. It goes below
--- its mark only if it is recovering anyway, or has a certificate beyond the mark to recover to.
+-- its mark only if it is recovering anyway, or has a certificate of a later term to recover to.
 ruleset self: Replica; term: Term; index: Index; certified_term: Term; certified_index: Index do
   rule "truncate_log"
     replicas[self].role = FOLLOWER
@@ -951,7 +951,7 @@ ruleset self: Replica; term: Term; index: Index; certified_term: Term; certified
     & ((reaches_mark(self, term, index)
         & is_at_least(term, index, replicas[self].saved_signer.mark_term, replicas[self].saved_signer.mark_index))
        | is_recovering(self)
-       | (reaches_mark(self, certified_term, certified_index) & certified_index > replicas[self].commit_index
+       | (certified_term > replicas[self].signer.mark_term & certified_index > replicas[self].commit_index
           & !holds_entry(self, certified_term, certified_index)))
     & was_certified(certified_term, certified_index)
   ==> begin

@@ -82,8 +82,9 @@ bool Consensus::can_truncate_log(EntryId checkpoint, EntryId certified) const {
   if (find_checkpoint(checkpoint) == nullptr) return false;
   const bool keeps_mark = checkpoint >= signer_.mark && checkpoint >= saved_signer_.mark;
   // A majority holds `certified`, so a replica that falls below its mark can always recover to it.
-  const bool can_recover =
-      certified >= signer_.mark && certified.index > get_commit_id().index && !terms_.holds_entry(certified);
+  // Its term is later, so that an equivocating leader cannot make the replica co-sign both branches.
+  const bool can_recover = certified.term > signer_.mark.term && certified.index > get_commit_id().index &&
+                           !terms_.holds_entry(certified);
   return keeps_mark || is_recovering() || can_recover;
 }
 
