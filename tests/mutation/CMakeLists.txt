@@ -1,0 +1,6 @@
+include(${PROJECT_SOURCE_DIR}/cmake/mutants.cmake)
+
+lemark_add_mutants(lemark_protocol_mutants protocol_mutants.toml lemark_replica)
+lemark_add_test(protocol_mutant lemark_protocol_mutants lemark_scenarios tomlplusplus::tomlplusplus)
+target_compile_definitions(protocol_mutant_test
+                           PRIVATE LEMARK_MUTANT_TABLE="${CMAKE_CURRENT_SOURCE_DIR}/protocol_mutants.toml")

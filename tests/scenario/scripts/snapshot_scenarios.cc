@@ -1,0 +1,191 @@
+// Snapshots, backfill and archives.
+
+#include "scenario/scripts/script.h"
+
+namespace lemark::simulation {
+namespace {
+
+void start_cluster(Script& script) {
+  ReplicaOptions& options = script.get_options().replica;
+  options.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 100, .chunk_bytes = 1024};
+  options.history.segment_entry_count = 128;
+  options.history.local_retention_bytes = 0;
+  options.log.segment_bytes = 8 << 10;
+  options.frame_cache_bytes = 1;
+  script.start_cluster(3);
+}
+
+// Commits enough transfers for several snapshots and segments.
+void grow_ledger(Script& script, ReplicaSet replicas = all_replicas) {
+  for (int count = 0; count < 20; ++count) script.commit_batch(script.make_batch(40), replicas);
+  script.run_for(1s);
+}
+
+// Restarts r2 far behind. It gets no frames, so only a snapshot can bring it up to date.
+void start_lagging_replica(Script& script) {
+  script.crash_replicas(make_set({2}));
+  grow_ledger(script);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.start_processes(make_set({2}));
+}
+
+}  // namespace
+
+// hashicorp/raft issue 697 and NuRaft issue 407. The former leader has a co-signed tail that is longer than
+// the snapshot.
+LEMARK_SCENARIO(snapshot_replaces_divergent_tail_once, 3) {
+  start_cluster(script);
+  script.get_network().isolate_group(make_set({0}));
+  const EntryId id = script.append_batch(0, script.make_batch(1000));
+  grow_ledger(script, make_set({1, 2}));
+  script.heal_network();
+  script.drop_messages<FrameDelivery, Divergence>(all_replicas, make_set({0}));
+  script.wait_for_step(0, Step::install_snapshot);
+  script.heal_network();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_step_count(0, Step::install_snapshot) == 1);
+  LEMARK_REQUIRE(script.read_status(0, id) == TransferStatus::invalid && script.read_settled_count(0) == 801);
+}
+
+// NuRaft issue 407. Frames beyond the snapshot become available while it loads.
+LEMARK_SCENARIO(frames_do_not_race_with_snapshot_install, 3) {
+  start_cluster(script);
+  start_lagging_replica(script);
+  script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") > 0; });
+  script.get_host(2).get_lanes().set_stalled(Lane::snapshot, true);
+  script.heal_network();
+  const EntryId id = script.commit_transfer();
+  script.run_for(1s);
+  script.get_host(2).clear_faults();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_step_count(2, Step::install_snapshot) <= 1);
+  LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed &&
+                 script.read_settled_count(2) == 802);
+}
+
+LEMARK_SCENARIO(power_loss_at_any_step_of_snapshot_transfer, 30) {
+  start_cluster(script);
+  start_lagging_replica(script);
+  script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") > 0; });
+  script.get_host(2).crash_at_disk_call(script.get_options().seed - 1, CrashKind::power_loss);
+  script.run_for(1s);
+  script.crash_replicas(make_set({2}));
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_step_count(2, Step::install_snapshot) > 0; });
+  script.heal_network();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.read_settled_count(2) == 801);
+}
+
+// CCF issue 4557. No peer supplies history, so the old receipt can only come from the replica's own files.
+LEMARK_SCENARIO(snapshot_install_keeps_committed_history, 3) {
+  start_cluster(script);
+  const EntryId id = script.commit_transfer();
+  grow_ledger(script);
+  script.drop_messages<HistoryReply>(all_replicas);
+  start_lagging_replica(script);
+  script.wait_until([&] { return script.get_counter("snapshot_installed") > 0; });
+  script.clear_message_rules();
+  script.drop_messages<HistoryReply>(all_replicas);
+  script.commit_transfer();
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed);
+}
+
+LEMARK_SCENARIO(replica_votes_after_snapshot_and_is_healthy_after_backfill, 3) {
+  start_cluster(script);
+  const EntryId id = script.commit_transfer();
+  script.crash_replicas(make_set({2}));
+  script.get_host(2).restore_data_directory({});
+  const uint64_t cosignature_count = script.get_step_count(2, Step::cosign_checkpoint);
+  start_lagging_replica(script);
+  LEMARK_REQUIRE(!script.read_settled_count(2));
+  script.wait_until([&] { return script.get_counter("snapshot_installed") > 0; });
+  LEMARK_REQUIRE(script.get_step_count(2, Step::cosign_checkpoint) == cosignature_count);
+
+  script.clear_message_rules();
+  script.drop_messages<HistoryReply>(all_replicas);
+  script.crash_replicas(make_set({1}));
+  script.commit_transfer();
+  script.run_for(2s);
+  LEMARK_REQUIRE(!script.get_status(2).is_healthy && !script.read_status(2, id));
+  script.heal_network();
+  script.wait_until_converged(make_set({0, 2}));
+  LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed);
+}
+
+LEMARK_SCENARIO(edited_snapshot_is_not_installed, 3) {
+  start_cluster(script);
+  script.hold_messages<SnapshotChunk>(all_replicas);
+  start_lagging_replica(script);
+  while (script.get_counter("snapshot_transfer_failed") == 0) {
+    for (const Packet& packet : script.wait_for_held_packets()) {
+      auto chunk = std::get<SnapshotChunk>(decode_envelope(packet.bytes).message);
+      Bytes content = to_bytes(chunk.tail.get_view());
+      // Odd seeds edit the manifest, and even ones a later piece.
+      if (script.get_options().seed % 2 == 1 || script.get_counter("snapshot_piece_fetched") > 0)
+        content.back() ^= 1;
+      chunk.tail = SharedBytes(std::move(content));
+      script.forge_message(packet.sender, packet.receiver, chunk);
+    }
+    LEMARK_REQUIRE(script.get_counter("snapshot_installed") == 0);
+  }
+}
+
+LEMARK_SCENARIO(snapshot_without_certificate_is_not_installed, 3) {
+  start_cluster(script);
+  script.hold_messages<SnapshotOffer>(all_replicas);
+  start_lagging_replica(script);
+  const Packet packet = script.wait_for_held_packets().front();
+  auto offer = std::get<SnapshotOffer>(decode_envelope(packet.bytes).message);
+  offer.proof.certificate =
+      make_test_certificate(offer.proof.certificate.checkpoint, to_replica_set(packet.sender));
+  script.forge_message(packet.sender, 2, offer);
+  script.run_for(100ms);
+  LEMARK_REQUIRE(script.get_counter("snapshot_transfer_failed") == 1 &&
+                 script.get_counter("snapshot_piece_fetched") == 0);
+}
+
+// Each replica computes the digest itself, so the leader alone certifies no snapshot.
+LEMARK_SCENARIO(snapshot_needs_digests_of_majority, 2) {
+  start_cluster(script);
+  for (const ReplicaId replica : {1, 2})
+    script.get_host(replica).get_lanes().set_stalled(Lane::snapshot, true);
+  script.commit_batch(script.make_batch(400));
+  script.run_for(2s);
+  LEMARK_REQUIRE(script.get_counter("snapshot_built") == 1 && script.get_counter("snapshot_certified") == 0);
+  script.get_host(1).clear_faults();
+  script.wait_until([&] { return script.get_counter("snapshot_certified") == 2; });
+}
+
+// etcd issue 6753.
+LEMARK_SCENARIO(slow_snapshot_causes_no_election, 2) {
+  start_cluster(script);
+  const Term term = script.get_status(0).term;
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).get_lanes().set_stalled(Lane::snapshot, true);
+  for (int count = 0; count < 3; ++count) grow_ledger(script);
+  LEMARK_REQUIRE(script.get_status(0).role == "leader" && script.get_status(0).term == term);
+}
+
+LEMARK_SCENARIO(local_segment_is_deleted_only_after_two_archives_verify_it, 2) {
+  script.get_options().has_archives = true;
+  start_cluster(script);
+  const EntryId id = script.commit_transfer();
+  SimulatedFileSystem& second_archive = script.get_cluster().get_archive_disk(1);
+  // Writes succeed, but nothing can be read back.
+  second_archive.set_failure_rates({.read = 1});
+  grow_ledger(script);
+  script.run_for(10s);
+  LEMARK_REQUIRE(script.get_status(0).history.sealed_segment_count > 0);
+  LEMARK_REQUIRE(script.get_status(0).history.evicted_segment_count == 0);
+  second_archive.set_failure_rates({});
+  script.wait_until([&] {
+    const HistoryStatus history = script.get_status(0).history;
+    return history.evicted_segment_count == history.sealed_segment_count;
+  });
+  script.get_cluster().get_archive_disk(0).restore_directory(archive_directory, {});
+  LEMARK_REQUIRE(script.read_status(0, id) == TransferStatus::committed);
+}
+
+}  // namespace lemark::simulation

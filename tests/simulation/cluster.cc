@@ -1,0 +1,145 @@
+#include "simulation/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/messages.h"
+#include "testing/test_genesis.h"
+
+namespace lemark::simulation {
+
+ClusterOptions make_cluster_options(size_t replica_count) {
+  ClusterOptions options;
+  options.replica.genesis = make_test_genesis(replica_count, 3);
+  options.replica.data_directory = "/data";
+  options.replica.signer_directory = "/signer";
+  options.replica.log.segment_bytes = 64 << 10;
+  return options;
+}
+
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
+    : options_(options),
+      context_(options.seed, options.is_verbose),
+      network_(context_, options.network, [this](const Packet& packet) { deliver_packet(packet); }),
+      checker_(context_, options.replica.genesis),
+      trace_monitor_(context_, options.loses_trace_tails) {
+  spdlog::set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::off);
+  HostObserver& observer = *this;
+  for (const ReplicaId id : list_replica_ids(get_replicas())) {
+    ReplicaOptions replica_options = options.replica;
+    replica_options.id = id;
+    for (SimulatedFileSystem& disk : std::span(archive_disks_).first(options.has_archives ? 2 : 0)) {
+      disk.create_directories(archive_directory);
+      replica_options.history.archives.push_back(
+          make_directory_archive(disk, archive_directory, format_replica_name(id)));
+    }
+    hosts_[id] = std::make_unique<SimulatedHost>(context_, observer, replica_options, options.latencies);
+    hosts_[id]->start_process();
+  }
+}
+
+ReplicaId SimulatedCluster::find_leader(ReplicaSet candidates) {
+  for (auto leader = leaders_.rbegin(); leader != leaders_.rend(); ++leader) {
+    const auto [term, id] = *leader;
+    if (!contains_replica(candidates, id) || !get_host(id).is_running()) continue;
+    const ReplicaStatus status = get_host(id).get_status();
+    if (status.role == "leader" && status.term == term) return id;
+  }
+  return no_replica;
+}
+
+void SimulatedCluster::send_request(ReplicaId replica, std::function<void(Replica&)> call) {
+  const NetworkConditions& conditions = network_.get_conditions();
+  context_.schedule_event(context_.get_random().draw_duration(0us, conditions.max_latency),
+                          [this, replica, call = std::move(call)] { get_host(replica).post_call(call); });
+}
+
+void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback) {
+  const SubmitCallback handle_update = [=, this, callback = std::move(callback)](SubmitUpdate update) {
+    context_.log_line("r{} answers the batch of {}: {} pending, {} receipt runs, {} expired, error: {}",
+                      replica, batch->items.front().fields.reference, update.pending.size(),
+                      update.receipts.size(), update.expired_offsets.size(),
+                      update.error ? update.error->what() : "none");
+    checker_.record_submit_update(batch, update);
+    callback(std::move(update));
+  };
+  send_request(replica, [=](Replica& target) { target.submit_batch(batch, handle_update); });
+}
+
+void SimulatedCluster::read_balance(ReplicaId replica, const BalanceQuery& query,
+                                    Callback<BalanceAnswer> callback) {
+  send_request(replica, [=, this, callback = std::move(callback)](Replica& target) {
+    target.read_balance(query,
+                        [=, this, index = checker_.get_known_commit_index()](Result<BalanceAnswer> result) {
+                          if (const auto* answer = std::get_if<BalanceAnswer>(&result))
+                            checker_.record_balance(query, index, *answer);
+                          callback(std::move(result));
+                        });
+  });
+}
+
+void SimulatedCluster::read_status(ReplicaId replica, const StatusQuery& query,
+                                   Callback<StatusAnswer> callback) {
+  send_request(replica, [=, this, callback = std::move(callback)](Replica& target) {
+    target.read_status(query,
+                       [=, this, index = checker_.get_known_commit_index()](Result<StatusAnswer> result) {
+                         if (const auto* answer = std::get_if<StatusAnswer>(&result))
+                           checker_.record_status(query, index, *answer);
+                         callback(std::move(result));
+                       });
+  });
+}
+
+void SimulatedCluster::deliver_packet(const Packet& packet) {
+  if (context_.is_verbose()) context_.log_line("    {}", describe_packet(packet));
+  const auto host = hosts_.find(packet.receiver);
+  if (host == hosts_.end()) return;
+  host->second->post_call(
+      [packet](Replica& replica) { replica.handle_message(packet.sender, packet.bytes); });
+}
+
+void SimulatedCluster::handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel,
+                                           SharedBytes bytes) {
+  network_.send_packet({sender, receiver, channel, std::move(bytes)});
+}
+
+void SimulatedCluster::handle_trace_event(ReplicaId replica, const TraceEvent& event) {
+  trace_monitor_.record_event(replica, event);
+  if (event_observer_) event_observer_(replica, event);
+}
+
+void SimulatedCluster::handle_configuration(const Configuration& configuration) {
+  checker_.record_configuration(configuration);
+}
+
+// A restart replays the log, so after a power loss these checks compare receipts with the disk's content.
+void SimulatedCluster::handle_finished_task(ReplicaId replica) {
+  const ReplicaStatus status = get_host(replica).get_status();
+  if (status.role == "leader" && leaders_.try_emplace(status.term, replica).first->second != replica) {
+    context_.report_failure("P2: r{} is the second leader of term {}", replica, status.term);
+  }
+  const LogIndex certified_index = checker_.get_certified_index(replica);
+  if (status.durable_index >= certified_index) return;
+  if (!get_host(replica).is_damaged()) {
+    context_.report_failure("P1: r{} co-signed a receipt at index {}, but its durable index is {}", replica,
+                            certified_index, status.durable_index);
+  } else if (status.role != "recovering" && status.term > 0) {
+    context_.report_failure("P8: r{} co-signed a receipt at index {}, but is a {} with durable index {}",
+                            replica, certified_index, status.role, status.durable_index);
+  }
+}
+
+// The kernel closes the connections of a killed process. After a power loss, peers notice nothing.
+void SimulatedCluster::handle_process_end(ReplicaId replica, CrashKind kind) {
+  trace_monitor_.end_incarnation(replica, kind == CrashKind::power_loss);
+  if (kind == CrashKind::power_loss) return;
+  for (const auto& [peer, host] : hosts_) {
+    if (peer == replica || network_.is_link_blocked(replica, peer)) continue;
+    send_request(peer, [replica](Replica& target) { target.handle_disconnect(replica); });
+  }
+}
+
+void SimulatedCluster::handle_halt(ReplicaId replica, const Error& error) {
+  context_.report_failure("r{} halted: {}", replica, error.what());
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "simulation/host.h"
+#include "simulation/network.h"
+#include "simulation/promise_checker.h"
+#include "simulation/trace_monitor.h"
+
+namespace lemark::simulation {
+
+constexpr const char* archive_directory = "/archive";
+
+struct ClusterOptions {
+  uint64_t seed = 1;
+  // Shared by all replicas, which are those of `genesis`. The ID and the directories are set per replica.
+  ReplicaOptions replica;
+  HostLatencies latencies;
+  NetworkConditions network;
+  // The replicas share two directory archives.
+  bool has_archives = false;
+  // A power loss also discards the replica's latest trace events.
+  bool loses_trace_tails = false;
+  bool is_verbose = false;
+};
+
+// Runs inside the replica's step, so it must not change the cluster, but may schedule events.
+using EventObserver = std::function<void(ReplicaId, const TraceEvent&)>;
+
+// Options for `replica_count` replicas and three members, with production timeouts and small files.
+ClusterOptions make_cluster_options(size_t replica_count);
+
+// Replicas on simulated hosts. Every trace event is validated, and every answer to a client is checked.
+class SimulatedCluster final : private HostObserver {
+ public:
+  // Starts all replicas.
+  explicit SimulatedCluster(const ClusterOptions& options);
+
+  SimulationContext& get_context() { return context_; }
+  SimulatedNetwork& get_network() { return network_; }
+  PromiseChecker& get_checker() { return checker_; }
+  TraceMonitor& get_trace_monitor() { return trace_monitor_; }
+  const ClusterOptions& get_options() const { return options_; }
+  SimulatedHost& get_host(ReplicaId replica) { return *hosts_.at(replica); }
+  SimulatedFileSystem& get_archive_disk(size_t archive_index) { return archive_disks_.at(archive_index); }
+  ReplicaSet get_replicas() const { return options_.replica.genesis.get_voters(); }
+  // The running leader with the highest term among `candidates`, or no_replica.
+  ReplicaId find_leader(ReplicaSet candidates = ~ReplicaSet{0});
+
+  // Client requests. A request arrives after a network delay, and its callback may never run.
+  void submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback);
+  void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
+  void read_status(ReplicaId replica, const StatusQuery& query, Callback<StatusAnswer> callback);
+
+  void set_event_observer(EventObserver observer) { event_observer_ = std::move(observer); }
+
+ private:
+  void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel, SharedBytes bytes) override;
+  void handle_trace_event(ReplicaId replica, const TraceEvent& event) override;
+  void handle_configuration(const Configuration& configuration) override;
+  void handle_finished_task(ReplicaId replica) override;
+  void handle_process_end(ReplicaId replica, CrashKind kind) override;
+  void handle_halt(ReplicaId replica, const Error& error) override;
+
+  void deliver_packet(const Packet& packet);
+  void send_request(ReplicaId replica, std::function<void(Replica&)> call);
+
+  ClusterOptions options_;
+  SimulationContext context_;
+  SimulatedNetwork network_;
+  PromiseChecker checker_;
+  TraceMonitor trace_monitor_;
+  EventObserver event_observer_;
+  std::map<Term, ReplicaId> leaders_;
+  std::array<SimulatedFileSystem, 2> archive_disks_{SimulatedFileSystem(1), SimulatedFileSystem(2)};
+  std::map<ReplicaId, std::unique_ptr<SimulatedHost>> hosts_;
+};
+
+}  // namespace lemark::simulation

@@ -1,0 +1,74 @@
+#include "simulation/coverage.h"
+
+#include "model/event_text.h"
+#include "model/rules.h"
+
+namespace lemark::simulation {
+namespace {
+
+// Each is frequent enough to occur in a few hundred seeds. Scenarios cover the rarer paths.
+constexpr std::array required_counters{"client.status_expired",
+                                       "client.status_invalid",
+                                       "client.status_pending",
+                                       "client.transfer_expired",
+                                       "fault.crash_inside_job",
+                                       "fault.crash_inside_step",
+                                       "fault.stop_on_disk_failure",
+                                       "frames_sent_from_disk",
+                                       "handover_completed",
+                                       "handover_for_full_disk",
+                                       "handover_for_stalled_disk",
+                                       "leader_lost_quorum",
+                                       "leader_saw_higher_term",
+                                       "log_rolled_back",
+                                       "segment_backfilled",
+                                       "segment_copy_repaired",
+                                       "segment_repaired",
+                                       "signer_lost_at_start",
+                                       "signer_unused",
+                                       "snapshot_installed",
+                                       "snapshot_restored",
+                                       "snapshot_transfer_failed",
+                                       "stored_snapshot_invalid",
+                                       "subscribed_to_relay",
+                                       "subscribed_without_leader",
+                                       "subscription_stalled",
+                                       "truncated_below_mark",
+                                       "validator.rebuilt_step",
+                                       "write_refused_for_full_disk"};
+
+std::vector<Step> list_steps() {
+  std::vector<Step> steps;
+  for (uint8_t value = 0; model::find_rule(static_cast<Step>(value)) != nullptr; ++value) {
+    steps.push_back(static_cast<Step>(value));
+  }
+  return steps;
+}
+
+std::string format_step_counter(Step step) { return "step." + format_step_name(step); }
+
+}  // namespace
+
+Counters collect_counters(SimulatedCluster& cluster) {
+  Counters counters = cluster.get_context().get_counters();
+  for (const Step step : list_steps()) {
+    for (const ReplicaId replica : list_replica_ids(cluster.get_replicas())) {
+      if (const uint64_t count = cluster.get_host(replica).get_step_count(step))
+        counters[format_step_counter(step)] += count;
+    }
+  }
+  return counters;
+}
+
+std::vector<std::string> list_uncovered_counters(const Counters& counters) {
+  std::vector<std::string> names(required_counters.begin(), required_counters.end());
+  for (const Step step : list_steps()) {
+    // Correct replicas send nothing to reject.
+    if (step != Step::reject_message && step != Step::stage_quorum)
+      names.push_back(format_step_counter(step));
+  }
+  std::erase_if(names, [&](const std::string& name) { return counters.contains(name); });
+  return names;
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,309 @@
+#include "simulation/fault_injector.h"
+
+namespace lemark::simulation {
+namespace {
+
+// A fault directly after one of these steps is far likelier to find a bug than one at a random time.
+constexpr std::array trigger_steps{Step::restart,       Step::grant_vote,     Step::send_vote,
+                                   Step::become_leader, Step::lower_mark,     Step::truncate_log,
+                                   Step::find_nonce,    Step::restore_signer, Step::install_snapshot};
+
+constexpr std::array all_lanes{Lane::log,     Lane::log,      Lane::signer,      Lane::signer, Lane::pool,
+                               Lane::history, Lane::snapshot, Lane::maintenance, Lane::archive};
+
+}  // namespace
+
+FaultInjector::FaultInjector(SimulatedCluster& cluster)
+    : cluster_(cluster),
+      context_(cluster.get_context()),
+      random_(context_.get_random()),
+      max_fault_interval_(random_.draw_log_duration(200ms, 1600ms)),
+      max_fault_duration_(random_.draw_log_duration(400ms, 3200ms)),
+      step_trigger_percent_(random_.draw_in_range(0, 25)) {
+  const std::vector<FaultKind> kinds{{"fault.kill", &FaultInjector::kill_process},
+                                     {"fault.power_loss", &FaultInjector::cut_power},
+                                     {"fault.group_power_loss", &FaultInjector::cut_power_of_group},
+                                     {"fault.disk_call_crash", &FaultInjector::crash_at_disk_call},
+                                     {"fault.trace_event_crash", &FaultInjector::crash_at_trace_event},
+                                     {"fault.pause", &FaultInjector::pause_process},
+                                     {"fault.partition", &FaultInjector::partition_network},
+                                     {"fault.one_way_partition", &FaultInjector::partition_one_way},
+                                     {"fault.random_links", &FaultInjector::block_random_links},
+                                     {"fault.blocked_channel", &FaultInjector::block_channel},
+                                     {"fault.degraded_network", &FaultInjector::degrade_network},
+                                     {"fault.clock_jump", &FaultInjector::jump_clock},
+                                     {"fault.stalled_lane", &FaultInjector::stall_lane},
+                                     {"fault.late_completions", &FaultInjector::delay_completions},
+                                     {"fault.full_disk", &FaultInjector::fill_disk},
+                                     {"fault.failing_disk", &FaultInjector::fail_disk_calls},
+                                     {"fault.stale_data", &FaultInjector::restore_stale_data},
+                                     {"fault.empty_data", &FaultInjector::empty_data},
+                                     {"fault.corrupt_data", &FaultInjector::corrupt_data},
+                                     {"fault.missing_signer_state", &FaultInjector::remove_signer_state},
+                                     {"fault.copied_signer_state", &FaultInjector::restore_signer_copy},
+                                     {"fault.archive_outage", &FaultInjector::fail_archive},
+                                     {"fault.leader_transfer", &FaultInjector::transfer_leadership}};
+  const uint64_t enabled_percent = random_.draw_in_range(15, 90);
+  while (enabled_kinds_.empty()) {
+    std::ranges::copy_if(kinds, std::back_inserter(enabled_kinds_),
+                         [&](const FaultKind&) { return random_.draw_percent(enabled_percent); });
+  }
+  cluster_.set_event_observer(
+      [this](ReplicaId replica, const TraceEvent& event) { handle_trace_event(replica, event); });
+  schedule_next_fault();
+  restart_stopped_replicas();
+}
+
+void FaultInjector::protect_replicas(ReplicaSet replicas) {
+  context_.log_line("replicas {:b} are protected", replicas);
+  protected_replicas_ = replicas;
+  SimulatedNetwork& network = cluster_.get_network();
+  network.unblock_links(replicas, replicas);
+  network.set_filter(nullptr);
+  network.set_conditions(cluster_.get_options().network);
+  for (const ReplicaId replica : list_replica_ids(replicas)) {
+    cluster_.get_host(replica).clear_faults();
+    cluster_.get_host(replica).start_process();
+  }
+}
+
+void FaultInjector::isolate_unprotected_replicas() {
+  context_.increment_counter("run.isolated_majority");
+  cluster_.get_network().set_filter([this](const Packet& packet) {
+    return contains_replica(protected_replicas_, packet.sender) ==
+                   contains_replica(protected_replicas_, packet.receiver)
+               ? FilterAction::deliver
+               : FilterAction::drop;
+  });
+}
+
+ReplicaSet FaultInjector::get_undamaged_replicas() {
+  ReplicaSet replicas = 0;
+  for (const ReplicaId replica : list_replica_ids(cluster_.get_replicas())) {
+    const SimulatedHost& host = cluster_.get_host(replica);
+    if (!host.is_damaged() && host.get_step_count(Step::save_signer) > 0) replicas |= to_replica_set(replica);
+  }
+  return replicas;
+}
+
+void FaultInjector::schedule_next_fault() {
+  context_.schedule_event(random_.draw_duration(0us, max_fault_interval_), [this] {
+    const ReplicaId leader = cluster_.find_leader();
+    const bool targets_leader = leader != no_replica && random_.draw_percent(50);
+    inject_fault(targets_leader ? leader : random_.draw_replica(cluster_.get_replicas()));
+    schedule_next_fault();
+  });
+}
+
+void FaultInjector::inject_fault(ReplicaId replica) {
+  if (contains_replica(protected_replicas_, replica)) return;
+  const FaultKind& kind = random_.draw_element(enabled_kinds_);
+  context_.log_line("{} on r{}", kind.counter_name, replica);
+  context_.increment_counter(kind.counter_name);
+  (this->*kind.inject)(replica);
+}
+
+void FaultInjector::handle_trace_event(ReplicaId replica, const TraceEvent& event) {
+  const bool is_trigger = std::ranges::count(trigger_steps, event.step) != 0;
+  if (!is_trigger || !random_.draw_percent(step_trigger_percent_)) return;
+  context_.schedule_event(random_.draw_log_duration(1us, 8ms), [this, replica] { inject_fault(replica); });
+}
+
+// Also takes the copies that later faults restore.
+void FaultInjector::restart_stopped_replicas() {
+  for (const ReplicaId replica : list_replica_ids(cluster_.get_replicas())) {
+    SimulatedHost& host = cluster_.get_host(replica);
+    const bool is_protected = contains_replica(protected_replicas_, replica);
+    if (!host.is_running() && (is_protected || random_.draw_percent(protected_replicas_ == 0 ? 40 : 5))) {
+      if (random_.draw_percent(10) && !is_protected) crash_at_disk_call(replica);
+      host.start_process();
+    }
+    if (!signer_copies_.contains(replica) || (protected_replicas_ == 0 && random_.draw_percent(4))) {
+      data_copies_[replica] = host.get_disk().copy_directory(host.get_options().data_directory);
+      signer_copies_[replica] = host.get_disk().copy_directory(host.get_options().signer_directory);
+    }
+  }
+  context_.schedule_event(random_.draw_log_duration(5ms, max_fault_duration_ / 4),
+                          [this] { restart_stopped_replicas(); });
+}
+
+void FaultInjector::schedule_repair(std::function<void()> action) {
+  context_.schedule_event(random_.draw_log_duration(max_fault_duration_ / 16, max_fault_duration_),
+                          std::move(action));
+}
+
+void FaultInjector::schedule_host_repair(ReplicaId replica) {
+  schedule_repair([this, replica] { cluster_.get_host(replica).clear_faults(); });
+}
+
+CrashKind FaultInjector::draw_crash_kind() {
+  return random_.draw_percent(70) ? CrashKind::power_loss : CrashKind::kill;
+}
+
+bool FaultInjector::stop_for_damage(ReplicaId replica) {
+  const ReplicaSet intact = get_undamaged_replicas() & ~to_replica_set(replica);
+  if (!contains_majority(intact, cluster_.get_replicas())) return false;
+  cluster_.get_host(replica).crash_process(draw_crash_kind());
+  return true;
+}
+
+void FaultInjector::block_links(ReplicaSet senders, ReplicaSet receivers, bool is_symmetric) {
+  SimulatedNetwork& network = cluster_.get_network();
+  network.block_links(senders, receivers);
+  if (is_symmetric) network.block_links(receivers, senders);
+  if (protected_replicas_ != 0) network.unblock_links(protected_replicas_, protected_replicas_);
+  schedule_repair([=, &network] {
+    network.unblock_links(senders, receivers);
+    if (is_symmetric) network.unblock_links(receivers, senders);
+  });
+}
+
+void FaultInjector::kill_process(ReplicaId replica) {
+  cluster_.get_host(replica).crash_process(CrashKind::kill);
+}
+
+void FaultInjector::cut_power(ReplicaId replica) {
+  cluster_.get_host(replica).crash_process(CrashKind::power_loss);
+}
+
+void FaultInjector::cut_power_of_group(ReplicaId replica) {
+  const ReplicaSet group =
+      random_.draw_percent(50) ? ~ReplicaSet{0} : random_.draw_number() | to_replica_set(replica);
+  for (const ReplicaId member : list_replica_ids(group & cluster_.get_replicas() & ~protected_replicas_)) {
+    cut_power(member);
+  }
+}
+
+void FaultInjector::crash_at_disk_call(ReplicaId replica) {
+  cluster_.get_host(replica).crash_at_disk_call(random_.draw_log_uniform(1, 32) - 1, draw_crash_kind());
+}
+
+void FaultInjector::crash_at_trace_event(ReplicaId replica) {
+  cluster_.get_host(replica).crash_at_trace_event(random_.draw_log_uniform(1, 32), draw_crash_kind());
+}
+
+void FaultInjector::pause_process(ReplicaId replica) {
+  cluster_.get_host(replica).set_paused(true);
+  schedule_host_repair(replica);
+}
+
+void FaultInjector::partition_network(ReplicaId replica) {
+  const ReplicaSet group = (random_.draw_number() & random_.draw_number()) | to_replica_set(replica);
+  block_links(group, ~group, true);
+}
+
+void FaultInjector::partition_one_way(ReplicaId replica) {
+  ReplicaSet group = (random_.draw_number() & random_.draw_number()) | to_replica_set(replica);
+  if (random_.draw_percent(50)) group = ~group;
+  block_links(group, ~group, false);
+}
+
+void FaultInjector::block_random_links(ReplicaId replica) {
+  const ReplicaSet receivers = random_.draw_number();
+  block_links(to_replica_set(replica), receivers, random_.draw_percent(50));
+}
+
+// One connection fails while the others to the same peers work.
+void FaultInjector::block_channel(ReplicaId replica) {
+  if (protected_replicas_ != 0) return;
+  const Channel channel = random_.draw_element(std::array{Channel::control, Channel::frames, Channel::bulk});
+  const ReplicaSet receivers = random_.draw_number() | random_.draw_number();
+  cluster_.get_network().set_filter([=](const Packet& packet) {
+    const bool is_blocked =
+        packet.sender == replica && packet.channel == channel && contains_replica(receivers, packet.receiver);
+    return is_blocked ? FilterAction::drop : FilterAction::deliver;
+  });
+  schedule_repair([this] {
+    if (protected_replicas_ == 0) cluster_.get_network().set_filter(nullptr);
+  });
+}
+
+void FaultInjector::degrade_network(ReplicaId /*replica*/) {
+  if (protected_replicas_ != 0) return;
+  NetworkConditions conditions = cluster_.get_options().network;
+  conditions.loss_percent = random_.draw_in_range(0, 40);
+  conditions.duplication_percent = random_.draw_in_range(0, 30);
+  conditions.reorder_percent = random_.draw_in_range(0, 50);
+  conditions.max_reorder_delay = random_.draw_log_duration(5ms, 5s);
+  cluster_.get_network().set_conditions(conditions);
+  schedule_repair([this] { cluster_.get_network().set_conditions(cluster_.get_options().network); });
+}
+
+// A majority of wrong clocks may move ledger time, so only replica 0 jumps far ahead.
+void FaultInjector::jump_clock(ReplicaId replica) {
+  SimulatedHost& host = cluster_.get_host(replica);
+  const bool is_forward = random_.draw_percent(50);
+  const Duration size =
+      random_.draw_log_duration(10ms, is_forward && replica != 0 ? Duration(4s) : Duration(240h));
+  host.set_wall_clock_offset(is_forward ? size : -size);
+  if (random_.draw_percent(50)) host.advance_monotonic_clock(random_.draw_log_duration(1ms, 60s));
+  schedule_host_repair(replica);
+}
+
+void FaultInjector::stall_lane(ReplicaId replica) {
+  SimulatedHost& host = cluster_.get_host(replica);
+  if (host.is_running()) host.get_lanes().set_stalled(random_.draw_element(all_lanes), true);
+  schedule_host_repair(replica);
+}
+
+void FaultInjector::delay_completions(ReplicaId replica) {
+  SimulatedHost& host = cluster_.get_host(replica);
+  if (host.is_running()) host.get_lanes().set_completions_held(random_.draw_element(all_lanes), true);
+  schedule_host_repair(replica);
+}
+
+void FaultInjector::fill_disk(ReplicaId replica) {
+  SimulatedHost& host = cluster_.get_host(replica);
+  host.limit_available_bytes(random_.draw_in_range(0, host.get_options().min_available_disk_bytes));
+  schedule_host_repair(replica);
+}
+
+void FaultInjector::fail_disk_calls(ReplicaId replica) {
+  const auto draw_rate = [this] { return random_.draw_percent(50) ? 0.2 : 0.0; };
+  cluster_.get_host(replica).get_disk().set_failure_rates({draw_rate(), draw_rate(), draw_rate()});
+  schedule_host_repair(replica);
+}
+
+void FaultInjector::restore_stale_data(ReplicaId replica) {
+  if (stop_for_damage(replica)) cluster_.get_host(replica).restore_data_directory(data_copies_.at(replica));
+}
+
+void FaultInjector::empty_data(ReplicaId replica) {
+  if (stop_for_damage(replica)) cluster_.get_host(replica).restore_data_directory({});
+}
+
+void FaultInjector::corrupt_data(ReplicaId replica) {
+  if (stop_for_damage(replica)) cluster_.get_host(replica).corrupt_data_byte();
+}
+
+void FaultInjector::remove_signer_state(ReplicaId replica) {
+  if (!stop_for_damage(replica)) return;
+  cluster_.get_host(replica).remove_signer_state();
+  if (random_.draw_percent(50)) cluster_.get_host(replica).restore_data_directory({});
+}
+
+void FaultInjector::restore_signer_copy(ReplicaId replica) {
+  if (!stop_for_damage(replica)) return;
+  SimulatedHost& host = cluster_.get_host(replica);
+  host.restore_signer_directory(signer_copies_.at(replica));
+  if (random_.draw_percent(50)) host.restore_data_directory(data_copies_.at(replica));
+}
+
+// The second archive only has outages, and the first may also lose all its objects.
+void FaultInjector::fail_archive(ReplicaId /*replica*/) {
+  if (!cluster_.get_options().has_archives) return;
+  if (random_.draw_percent(20)) return cluster_.get_archive_disk(0).restore_directory(archive_directory, {});
+  SimulatedFileSystem& disk = cluster_.get_archive_disk(random_.draw_in_range(0, 1));
+  const double rate = random_.draw_percent(50) ? 1.0 : 0.2;
+  disk.set_failure_rates({rate, rate, rate});
+  schedule_repair([&disk] { disk.set_failure_rates({}); });
+}
+
+void FaultInjector::transfer_leadership(ReplicaId replica) {
+  const ReplicaId target =
+      random_.draw_percent(50) ? no_replica : random_.draw_replica(cluster_.get_replicas());
+  cluster_.get_host(replica).post_call(
+      [target](Replica& leader) { leader.transfer_leadership(target, [](const Result<ReplicaId>&) {}); });
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,219 @@
+#include "simulation/host.h"
+
+#include <list>
+
+#include "model/checked_trace_sink.h"
+#include "signer/signer.h"
+#include "testing/test_genesis.h"
+
+namespace lemark::simulation {
+namespace {
+
+// Unwinds the replica's stack. It is not an Error, so production code cannot handle it.
+struct ProcessCrash {};
+
+constexpr uint64_t disk_capacity_bytes = uint64_t{1} << 40;
+
+}  // namespace
+
+// The members after `replica` hold its jobs and callbacks, so they are destroyed first.
+struct SimulatedHost::Process {
+  CheckedTraceSink trace_sink;
+  std::unique_ptr<Replica> replica;
+  JobLanes lanes;
+  std::list<Completion> scheduled_tasks;
+  std::vector<Completion> deferred_tasks;  // Tasks that became due during a pause.
+  bool is_paused = false;
+  bool has_cosigned = false;
+};
+
+SimulatedHost::SimulatedHost(SimulationContext& context, HostObserver& observer, ReplicaOptions options,
+                             HostLatencies latencies)
+    : context_(context),
+      observer_(observer),
+      options_(std::move(options)),
+      latencies_(latencies),
+      disk_(context.get_random().draw_number()) {
+  disk_.set_capacity(disk_capacity_bytes);
+  disk_.create_directories(options_.data_directory);
+  Signer::initialize_directory(disk_, options_.signer_directory, make_replica_key(options_.id));
+}
+
+SimulatedHost::~SimulatedHost() = default;
+
+void SimulatedHost::start_process() {
+  if (is_running()) return;
+  context_.log_line("r{} starts", options_.id);
+  const auto schedule_task = [this](Duration delay, Completion task) {
+    schedule_callback(delay, std::move(task));
+  };
+  process_.reset(new Process{// NOLINT(modernize-make-unique): aggregate initialization.
+                             .trace_sink = CheckedTraceSink(options_.id, *this),
+                             .lanes = JobLanes(context_.get_random(), latencies_, schedule_task)});
+  failure_count_at_start_ = disk_.get_injected_failure_count();
+  Environment& environment = *this;
+  run_task([&] { process_->replica = std::make_unique<Replica>(options_, environment); });
+}
+
+void SimulatedHost::crash_process(CrashKind kind) {
+  context_.log_line("r{} {}", options_.id, kind == CrashKind::kill ? "is killed" : "loses power");
+  const bool was_running = is_running();
+  process_.reset();
+  ++process_number_;
+  scheduled_crash_.reset();
+  disk_.schedule_failures(0, 0);
+  if (kind == CrashKind::power_loss) disk_.lose_power();
+  if (was_running) observer_.handle_process_end(options_.id, kind);
+}
+
+void SimulatedHost::set_paused(bool is_paused) {
+  if (!is_running() || process_->is_paused == is_paused) return;
+  context_.log_line("r{} {}", options_.id, is_paused ? "pauses" : "resumes");
+  process_->is_paused = is_paused;
+  for (Completion& task : std::exchange(process_->deferred_tasks, {})) {
+    schedule_callback(context_.get_random().draw_duration(0us, 100us), std::move(task));
+  }
+}
+
+void SimulatedHost::crash_at_disk_call(uint64_t call_count, CrashKind kind) {
+  scheduled_crash_ = {0, kind};
+  disk_.schedule_failures(call_count);
+}
+
+void SimulatedHost::crash_at_trace_event(uint64_t event_count, CrashKind kind) {
+  disk_.schedule_failures(0, 0);
+  scheduled_crash_ = {event_count, kind};
+}
+
+void SimulatedHost::clear_faults() {
+  scheduled_crash_.reset();
+  disk_.schedule_failures(0, 0);
+  disk_.set_failure_rates({});
+  disk_.set_capacity(disk_capacity_bytes);
+  wall_clock_offset_ = {};
+  set_paused(false);
+  if (is_running()) process_->lanes.resume_all();
+}
+
+void SimulatedHost::limit_available_bytes(uint64_t available_bytes) {
+  was_disk_limited_ = true;
+  disk_.set_capacity(disk_.get_used_bytes() + available_bytes);
+}
+
+ReplicaStatus SimulatedHost::get_status() const { return process_->replica->get_status(); }
+
+JobLanes& SimulatedHost::get_lanes() { return process_->lanes; }
+
+void SimulatedHost::post_call(std::function<void(Replica&)> call) {
+  if (!is_running()) return;
+  if (process_->is_paused) {
+    process_->deferred_tasks.emplace_back([this, call = std::move(call)] { call(*process_->replica); });
+  } else {
+    run_task([&] { call(*process_->replica); });
+  }
+}
+
+void SimulatedHost::mark_damaged() {
+  LEMARK_CHECK(!is_running(), "the directories of r{} are altered while its process runs", options_.id);
+  is_damaged_ = true;
+}
+
+void SimulatedHost::restore_data_directory(const DirectoryImage& image) {
+  context_.log_line("r{} gets a data directory with {} files", options_.id, image.files.size());
+  mark_damaged();
+  disk_.restore_directory(options_.data_directory, image);
+}
+
+void SimulatedHost::restore_signer_directory(const DirectoryImage& image) {
+  context_.log_line("r{} gets a copied signer directory", options_.id);
+  mark_damaged();
+  disk_.restore_directory(options_.signer_directory, image);
+}
+
+void SimulatedHost::remove_signer_state() {
+  DirectoryImage image = disk_.copy_directory(options_.signer_directory);
+  std::erase_if(image.files, [](const auto& file) { return file.first != "key.pem"; });
+  restore_signer_directory(image);
+}
+
+void SimulatedHost::corrupt_data_byte() {
+  DirectoryImage image = disk_.copy_directory(options_.data_directory);
+  std::erase_if(image.files, [](const auto& file) { return file.second.prefix.empty(); });
+  if (image.files.empty()) return;
+  const auto& [path, file] = context_.get_random().draw_element(image.files);
+  const uint64_t offset = context_.get_random().draw_in_range(0, file.prefix.size() - 1);
+  context_.log_line("r{} has byte {} of {} corrupted", options_.id, offset, path.string());
+  mark_damaged();
+  was_data_corrupted_ = true;
+  disk_.corrupt_byte(options_.data_directory / path, offset);
+}
+
+void SimulatedHost::run_task(const Completion& task) {
+  std::optional<Error> failure;
+  bool has_crashed = false;
+  try {
+    task();
+  } catch (const Error& error) {
+    failure = error;
+  } catch (const ProcessCrash&) {
+    has_crashed = true;
+  }
+  const bool has_disk_failed = disk_.get_injected_failure_count() != failure_count_at_start_;
+  if (has_crashed || (has_disk_failed && scheduled_crash_)) {
+    context_.increment_counter(has_crashed ? "fault.crash_inside_step" : "fault.crash_inside_job");
+    crash_process(scheduled_crash_.value().kind);
+  } else if (failure) {
+    context_.log_line("r{} stops: {}", options_.id, failure->what());
+    const bool is_disk_fault = failure->get_code() == ErrorCode::io_failure
+                                   ? has_disk_failed || was_disk_limited_
+                                   : failure->get_code() == ErrorCode::corrupt_data && was_data_corrupted_;
+    if (is_disk_fault && process_->trace_sink.get_halt_reason().empty()) {
+      context_.increment_counter("fault.stop_on_disk_failure");
+    } else {
+      observer_.handle_halt(options_.id, *failure);
+    }
+    crash_process(CrashKind::kill);
+  } else {
+    if (is_damaged_ && process_->has_cosigned && get_status().is_healthy) is_damaged_ = false;
+    observer_.handle_finished_task(options_.id);
+  }
+}
+
+void SimulatedHost::submit_job(Lane lane, Job job) { process_->lanes.submit_job(lane, std::move(job)); }
+
+void SimulatedHost::schedule_callback(Duration delay, Completion callback) {
+  const auto position =
+      process_->scheduled_tasks.insert(process_->scheduled_tasks.end(), std::move(callback));
+  context_.schedule_event(delay, [this, position, process_number = process_number_] {
+    if (process_number != process_number_) return;
+    if (process_->is_paused) {
+      process_->deferred_tasks.push_back(std::move(*position));
+    } else {
+      run_task(*position);
+    }
+    if (process_number == process_number_) process_->scheduled_tasks.erase(position);
+  });
+}
+
+void SimulatedHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+  head.insert(head.end(), tail.data(), tail.data() + tail.size());
+  observer_.handle_sent_message(options_.id, peer, channel, SharedBytes(std::move(head)));
+}
+
+void SimulatedHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
+  observer_.handle_configuration(*configuration);
+}
+
+TraceSink& SimulatedHost::get_trace_sink() { return process_->trace_sink; }
+
+void SimulatedHost::record_event(const TraceEvent& event) {
+  ++step_counts_.at(static_cast<size_t>(event.step));
+  process_->has_cosigned |= event.step == Step::cosign_checkpoint;
+  observer_.handle_trace_event(options_.id, event);
+  if (scheduled_crash_ && scheduled_crash_->remaining_event_count > 0 &&
+      --scheduled_crash_->remaining_event_count == 0) {
+    throw ProcessCrash{};
+  }
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,108 @@
+#pragma once
+
+#include "io/simulated_file_system.h"
+#include "replica/replica.h"
+#include "simulation/job_lanes.h"
+
+namespace lemark::simulation {
+
+enum class CrashKind : uint8_t { kill, power_loss };
+
+// Receives everything that leaves a host.
+class HostObserver {
+ public:
+  virtual ~HostObserver() = default;
+  virtual void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel,
+                                   SharedBytes bytes) = 0;
+  virtual void handle_trace_event(ReplicaId replica, const TraceEvent& event) = 0;
+  virtual void handle_configuration(const Configuration& configuration) = 0;
+  virtual void handle_finished_task(ReplicaId replica) = 0;
+  virtual void handle_process_end(ReplicaId replica, CrashKind kind) = 0;
+  // An Error stopped the process, although the disk had no fault.
+  virtual void handle_halt(ReplicaId replica, const Error& error) = 0;
+};
+
+// One machine: a disk, a clock, and at most one process, which runs the production Replica.
+class SimulatedHost final : private Environment, private TraceSink {
+ public:
+  // Initializes the signer directory, and does not start the process.
+  SimulatedHost(SimulationContext& context, HostObserver& observer, ReplicaOptions options,
+                HostLatencies latencies);
+  ~SimulatedHost() override;
+
+  // Each does nothing if the process is already in the requested state.
+  void start_process();
+  void crash_process(CrashKind kind);
+  void set_paused(bool is_paused);
+  // The process crashes inside the mutating file call that follows `call_count` others.
+  void crash_at_disk_call(uint64_t call_count, CrashKind kind);
+  // The process crashes directly after it has recorded `event_count` more trace events.
+  void crash_at_trace_event(uint64_t event_count, CrashKind kind);
+  // Cancels pending crashes, and ends all disk, lane, pause and clock faults.
+  void clear_faults();
+
+  bool is_running() const { return process_ != nullptr; }
+  // Both require is_running().
+  ReplicaStatus get_status() const;
+  JobLanes& get_lanes();
+  // Runs `call` on the replica thread, unless the process is down or ends first.
+  void post_call(std::function<void(Replica&)> call);
+
+  const ReplicaOptions& get_options() const { return options_; }
+  SimulatedFileSystem& get_disk() { return disk_; }
+  void limit_available_bytes(uint64_t available_bytes);
+  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+  void advance_monotonic_clock(Duration amount) { monotonic_clock_offset_ += amount; }
+
+  // These alter the directories of a stopped process. An empty image empties the directory.
+  void restore_data_directory(const DirectoryImage& image);
+  void restore_signer_directory(const DirectoryImage& image);
+  void remove_signer_state();
+  void corrupt_data_byte();
+  // True from such an alteration until the replica is healthy and has co-signed again. Corruption can stay
+  // undetected, so it counts for the rest of the run.
+  bool is_damaged() const { return is_damaged_ || was_data_corrupted_; }
+
+  uint64_t get_step_count(Step step) const { return step_counts_.at(static_cast<size_t>(step)); }
+
+ private:
+  struct Process;
+  struct ScheduledCrash {
+    uint64_t remaining_event_count = 0;  // 0 if a disk failure triggers the crash.
+    CrashKind kind = CrashKind::kill;
+  };
+
+  void submit_job(Lane lane, Job job) override;
+  void schedule_callback(Duration delay, Completion callback) override;
+  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
+  void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
+  Duration get_monotonic_time() override { return context_.get_time() + monotonic_clock_offset_; }
+  Timestamp get_wall_time() override { return context_.get_wall_time() + wall_clock_offset_.count(); }
+  uint64_t draw_random_number() override { return context_.get_random().draw_number(); }
+  FileSystem& get_file_system() override { return disk_; }
+  TraceSink& get_trace_sink() override;
+  void increment_counter(std::string_view name) override { context_.increment_counter(name); }
+  void record_event(const TraceEvent& event) override;
+
+  // Runs `task` in the process, and ends the process if the task fails or a scheduled crash is due.
+  void run_task(const Completion& task);
+  void mark_damaged();
+
+  SimulationContext& context_;
+  HostObserver& observer_;
+  ReplicaOptions options_;
+  HostLatencies latencies_;
+  SimulatedFileSystem disk_;
+  Duration wall_clock_offset_{};
+  Duration monotonic_clock_offset_{};
+  std::optional<ScheduledCrash> scheduled_crash_;
+  bool is_damaged_ = false;
+  bool was_disk_limited_ = false;
+  bool was_data_corrupted_ = false;
+  std::array<uint64_t, 256> step_counts_{};
+  uint64_t process_number_ = 0;
+  uint64_t failure_count_at_start_ = 0;
+  std::unique_ptr<Process> process_;
+};
+
+}  // namespace lemark::simulation

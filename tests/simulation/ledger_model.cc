@@ -1,0 +1,97 @@
+#include "simulation/ledger_model.h"
+
+#include "simulation/context.h"
+
+namespace lemark::simulation {
+
+LedgerModel::LedgerModel(const Configuration& genesis) : genesis_(genesis) {
+  const Digest digest = compute_configuration_digest(genesis);
+  Bytes encoded;
+  lemark::append_leaf({.kind = EntryKind::genesis, .body = ByteView(digest)}, encoded);
+  tree_.append_leaf_hash(hash_leaf(encoded));
+  leaves_.emplace_back();
+}
+
+void LedgerModel::append_leaf(ByteView encoded) {
+  const Leaf leaf = parse_leaf(encoded);
+  const Leaf& previous = leaves_.back();
+  require_condition(leaf.id.index == leaves_.size() && leaf.id.term >= previous.id.term,
+                    "P2: entry {} follows entry {}", format_transaction_id(leaf.id),
+                    format_transaction_id(previous.id));
+  require_condition(leaf.ledger_time >= previous.ledger_time, "ledger time decreases at index {}",
+                    leaf.id.index);
+  require_condition((leaf.kind == EntryKind::term_start) == (leaf.id.term != previous.id.term),
+                    "a term must begin with exactly one term-start entry, but index {} has kind {}",
+                    leaf.id.index, static_cast<int>(leaf.kind));
+  leaves_.push_back(leaf);
+  tree_.append_leaf_hash(hash_leaf(encoded));
+  if (const auto* body = std::get_if<TransferBody>(&leaf.body)) apply_transfer(leaf, *body);
+}
+
+void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
+  const TransferFields& fields = body.fields;
+  const LogIndex index = leaf.id.index;
+  require_condition(!is_outside_window(fields.created_at, index),
+                    "P7: index {} executes a transfer that is older than the duplicate window", index);
+
+  std::vector<LogIndex>& entries = reference_entries_[{fields.member, fields.reference}];
+  const bool is_retained = std::ranges::any_of(entries, [&](LogIndex earlier_index) {
+    return !is_outside_window(std::get<TransferBody>(leaves_[earlier_index].body).fields.created_at, index);
+  });
+  require_condition(!is_retained || body.result.outcome == Outcome::duplicate,
+                    "P7: index {} executes the retained reference {} again", index, fields.reference);
+  require_condition(!entries.empty() || body.result.outcome != Outcome::duplicate,
+                    "index {} rejects the new reference {} as a duplicate", index, fields.reference);
+  entries.push_back(index);
+
+  if (fields.operation != Operation::transfer) return;
+  const auto amount_minor = static_cast<int64_t>(fields.amount_minor);
+  const bool has_funds = get_balance(fields.debtor_account, fields.currency, index).balance_minor +
+                             get_debit_cap(fields.debtor_account, fields.currency) >=
+                         amount_minor;
+  require_condition(body.result.outcome != (has_funds ? Outcome::insufficient_funds : Outcome::settled),
+                    "the outcome at index {} contradicts the balance of {}", index, fields.debtor_account);
+  if (body.result.outcome != Outcome::settled) return;
+  update_balance({fields.debtor_account, fields.currency}, -amount_minor, body.result.debtor_sequence, index);
+  update_balance({fields.creditor_account, fields.currency}, amount_minor, body.result.creditor_sequence,
+                 index);
+}
+
+void LedgerModel::update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index) {
+  const Balance previous = get_balance(account.first, account.second, index);
+  require_condition(sequence == previous.sequence + 1, "index {} gives {} sequence number {} after {}", index,
+                    account.first, sequence, previous.sequence);
+  balance_history_[account][index] = {previous.balance_minor + change_minor, sequence};
+}
+
+int64_t LedgerModel::get_debit_cap(std::string_view account, std::string_view currency) const {
+  const MemberRecord* member = genesis_.find_member(account);
+  if (member == nullptr) return 0;
+  const auto cap = std::ranges::find(member->debit_caps, currency, &DebitCap::currency);
+  return cap == member->debit_caps.end() ? 0 : static_cast<int64_t>(cap->amount_minor);
+}
+
+Digest LedgerModel::get_root(uint64_t tree_size) const {
+  return compute_root(tree_.get_node_reader(), tree_size);
+}
+
+LedgerModel::Balance LedgerModel::get_balance(std::string_view account, std::string_view currency,
+                                              LogIndex commit_index) const {
+  const auto history = balance_history_.find({account, currency});
+  if (history == balance_history_.end()) return {};
+  const auto next = history->second.upper_bound(commit_index);
+  return next == history->second.begin() ? Balance{} : std::prev(next)->second;
+}
+
+std::span<const LogIndex> LedgerModel::find_entries(std::string_view member,
+                                                    std::string_view reference) const {
+  const auto entries = reference_entries_.find({member, reference});
+  if (entries == reference_entries_.end()) return {};
+  return entries->second;
+}
+
+bool LedgerModel::is_outside_window(Timestamp created_at, LogIndex index) const {
+  return leaves_.at(index).ledger_time > created_at + genesis_.duplicate_window_seconds * 1'000'000;
+}
+
+}  // namespace lemark::simulation

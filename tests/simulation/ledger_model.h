@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "receipt/configuration.h"
+#include "receipt/leaf.h"
+#include "receipt/merkle.h"
+
+namespace lemark::simulation {
+
+// A direct model of the committed ledger, built from its leaves. It shares no code with src/ledger.
+// It answers what a read at any commit index must have returned.
+class LedgerModel {
+ public:
+  struct Balance {
+    int64_t balance_minor = 0;
+    uint64_t sequence = 0;
+  };
+
+  explicit LedgerModel(const Configuration& genesis);
+
+  // `encoded` must outlive the model. Throws SimulationFailure if the leaf repeats a retained reference,
+  // breaks a debit cap, has a wrong sequence number, or is out of order.
+  void append_leaf(ByteView encoded);
+
+  LogIndex get_last_index() const { return leaves_.size() - 1; }
+  const Leaf& get_leaf(LogIndex index) const { return leaves_.at(index); }
+  Digest get_root(uint64_t tree_size) const;
+  Balance get_balance(std::string_view account, std::string_view currency, LogIndex commit_index) const;
+  // The entries with this identity, in ledger order.
+  std::span<const LogIndex> find_entries(std::string_view member, std::string_view reference) const;
+  bool is_outside_window(Timestamp created_at, LogIndex index) const;
+
+ private:
+  using NamePair = std::pair<std::string_view, std::string_view>;
+
+  void apply_transfer(const Leaf& leaf, const TransferBody& body);
+  void update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index);
+  int64_t get_debit_cap(std::string_view account, std::string_view currency) const;
+
+  const Configuration& genesis_;
+  std::vector<Leaf> leaves_;
+  MerkleTree tree_;
+  std::map<NamePair, std::map<LogIndex, Balance>> balance_history_;
+  std::map<NamePair, std::vector<LogIndex>> reference_entries_;
+};
+
+}  // namespace lemark::simulation

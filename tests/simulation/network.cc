@@ -1,0 +1,61 @@
+#include "simulation/network.h"
+
+namespace lemark::simulation {
+
+void SimulatedNetwork::send_packet(const Packet& packet) {
+  RandomSource& random = context_.get_random();
+  context_.update_fingerprint(packet.bytes.get_view());
+  if (random.draw_percent(conditions_.loss_percent)) return context_.increment_counter("fault.packet_lost");
+
+  const Duration latency = random.draw_duration(conditions_.min_latency, conditions_.max_latency);
+  const auto draw_late_delay = [&] {
+    return latency + random.draw_log_duration(100us, conditions_.max_reorder_delay);
+  };
+  if (random.draw_percent(conditions_.duplication_percent)) {
+    context_.increment_counter("fault.packet_duplicated");
+    schedule_arrival(packet, draw_late_delay());
+  }
+  if (random.draw_percent(conditions_.reorder_percent)) {
+    context_.increment_counter("fault.packet_reordered");
+    return schedule_arrival(packet, draw_late_delay());
+  }
+  Duration& arrival_time = last_arrival_times_[{packet.sender, packet.receiver, packet.channel}];
+  arrival_time = std::max(arrival_time, context_.get_time() + latency);
+  schedule_arrival(packet, arrival_time - context_.get_time());
+}
+
+void SimulatedNetwork::inject_packet(const Packet& packet) {
+  context_.schedule_event(0us, [this, packet] { deliver_packet_(packet); });
+}
+
+void SimulatedNetwork::schedule_arrival(const Packet& packet, Duration delay) {
+  context_.schedule_event(delay, [this, packet] {
+    if (is_link_blocked(packet.sender, packet.receiver)) return;
+    const FilterAction action = filter_ ? filter_(packet) : FilterAction::deliver;
+    if (action == FilterAction::hold) held_packets_.push_back(packet);
+    if (action == FilterAction::deliver) deliver_packet_(packet);
+  });
+}
+
+void SimulatedNetwork::block_links(ReplicaSet senders, ReplicaSet receivers) {
+  context_.log_line("links from {:b} to {:b} are blocked", senders & 0x3ff, receivers & 0x3ff);
+  for (const ReplicaId sender : list_replica_ids(senders)) blocked_receivers_.at(sender) |= receivers;
+}
+
+void SimulatedNetwork::isolate_group(ReplicaSet group) {
+  block_links(group, ~group);
+  block_links(~group, group);
+}
+
+void SimulatedNetwork::unblock_links(ReplicaSet senders, ReplicaSet receivers) {
+  context_.log_line("links from {:b} to {:b} are unblocked", senders & 0x3ff, receivers & 0x3ff);
+  for (const ReplicaId sender : list_replica_ids(senders)) blocked_receivers_.at(sender) &= ~receivers;
+}
+
+void SimulatedNetwork::heal_network() {
+  context_.log_line("the network is healed");
+  blocked_receivers_ = {};
+  filter_ = nullptr;
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "replica/environment.h"
+#include "simulation/context.h"
+
+namespace lemark::simulation {
+
+struct Packet {
+  ReplicaId sender = 0;
+  ReplicaId receiver = 0;
+  Channel channel = Channel::control;
+  SharedBytes bytes;
+};
+
+struct NetworkConditions {
+  Duration min_latency = 100us;
+  Duration max_latency = 1ms;
+  uint64_t loss_percent = 0;
+  uint64_t duplication_percent = 0;
+  // A reordered or duplicated packet arrives up to max_reorder_delay late. Others keep their order.
+  uint64_t reorder_percent = 0;
+  Duration max_reorder_delay = 20ms;
+};
+
+enum class FilterAction : uint8_t { deliver, drop, hold };
+using PacketFilter = std::function<FilterAction(const Packet&)>;
+
+// The links between replicas. Partitions and the filter apply when a packet arrives.
+class SimulatedNetwork {
+ public:
+  SimulatedNetwork(SimulationContext& context, NetworkConditions conditions,
+                   std::function<void(const Packet&)> deliver_packet)
+      : context_(context), conditions_(conditions), deliver_packet_(std::move(deliver_packet)) {}
+
+  void send_packet(const Packet& packet);
+  // Delivers `packet` next, whatever the partitions and the filter.
+  void inject_packet(const Packet& packet);
+
+  const NetworkConditions& get_conditions() const { return conditions_; }
+  void set_conditions(NetworkConditions conditions) { conditions_ = conditions; }
+  // Drops the packets from `senders` to `receivers`.
+  void block_links(ReplicaSet senders, ReplicaSet receivers);
+  // Drops the packets between `group` and all other replicas, in both directions.
+  void isolate_group(ReplicaSet group);
+  void unblock_links(ReplicaSet senders, ReplicaSet receivers);
+  bool is_link_blocked(ReplicaId sender, ReplicaId receiver) const {
+    return contains_replica(blocked_receivers_.at(sender), receiver);
+  }
+
+  void set_filter(PacketFilter filter) { filter_ = std::move(filter); }
+  // Returns the packets that the filter has held, in order of arrival.
+  std::vector<Packet> take_held_packets() { return std::exchange(held_packets_, {}); }
+  // Removes all partitions and the filter.
+  void heal_network();
+
+ private:
+  void schedule_arrival(const Packet& packet, Duration delay);
+
+  SimulationContext& context_;
+  NetworkConditions conditions_;
+  std::function<void(const Packet&)> deliver_packet_;
+  std::array<ReplicaSet, max_replica_count> blocked_receivers_{};
+  std::map<std::tuple<ReplicaId, ReplicaId, Channel>, Duration> last_arrival_times_;
+  PacketFilter filter_;
+  std::vector<Packet> held_packets_;
+};
+
+}  // namespace lemark::simulation

@@ -1,0 +1,189 @@
+#include "simulation/promise_checker.h"
+
+namespace lemark::simulation {
+namespace {
+
+bool has_fields(const Leaf& leaf, const TransferFields& fields) {
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  return body != nullptr && body->fields == fields;
+}
+
+void check_status(const LedgerModel& model, EntryId id, const StatusAnswer& answer) {
+  const Term committed_term = model.get_leaf(std::min(id.index, answer.commit_index)).id.term;
+  const bool is_covered = id.index <= answer.commit_index;
+  const bool is_committed = is_covered && committed_term == id.term;
+  const bool is_invalid = is_covered ? committed_term != id.term : committed_term > id.term;
+  require_condition((answer.status == TransferStatus::committed) == is_committed &&
+                        (answer.status == TransferStatus::invalid) == is_invalid,
+                    "P4: transaction {} had status {} at commit index {}, where the ledger has term {}",
+                    format_transaction_id(id), static_cast<int>(answer.status), answer.commit_index,
+                    committed_term);
+}
+
+void check_status(const LedgerModel& model, const ReferenceKey& key, const StatusAnswer& answer) {
+  const std::span<const LogIndex> entries = model.find_entries(key.member, key.reference);
+  require_condition(answer.status != TransferStatus::invalid, "P4: reference {} had status invalid",
+                    key.reference);
+  if (answer.status == TransferStatus::committed) {
+    require_condition(answer.id && std::ranges::count(entries, answer.id->index) == 1 &&
+                          model.get_leaf(answer.id->index).id == *answer.id,
+                      "P4: reference {} had status committed under an ID that is not its entry",
+                      key.reference);
+    return;
+  }
+  const bool is_expired = answer.status == TransferStatus::expired;
+  require_condition(
+      !is_expired || (key.created_at && model.is_outside_window(*key.created_at, answer.commit_index)),
+      "P4: reference {} had status expired inside the duplicate window", key.reference);
+  for (const LogIndex index : entries) {
+    const Timestamp created_at = std::get<TransferBody>(model.get_leaf(index).body).fields.created_at;
+    if (key.created_at.value_or(created_at) != created_at) continue;
+    // Without created_at, the answer may concern a reuse of the reference after the duplicate window.
+    if (!key.created_at && answer.status == TransferStatus::pending &&
+        model.is_outside_window(created_at, model.get_last_index())) {
+      continue;
+    }
+    require_condition(!is_expired && index > answer.commit_index,
+                      "P4: reference {} had status {} at commit index {}, but is committed at index {}",
+                      key.reference, static_cast<int>(answer.status), answer.commit_index, index);
+  }
+}
+
+}  // namespace
+
+PromiseChecker::PromiseChecker(SimulationContext& context, const Configuration& genesis) : context_(context) {
+  record_configuration(genesis);
+}
+
+void PromiseChecker::record_configuration(const Configuration& configuration) {
+  configurations_.insert_or_assign(configuration.number, configuration);
+}
+
+void PromiseChecker::record_submit_update(const SharedBatch& batch, const SubmitUpdate& update) {
+  for (const PendingRun& run : update.pending) {
+    for (uint32_t offset = 0; offset < run.count; ++offset) {
+      pending_transfers_.push_back(
+          {{batch, run.first_offset + offset}, {run.first_id.term, run.first_id.index + offset}});
+    }
+  }
+  for (const uint32_t offset : update.expired_offsets) expired_transfers_.push_back({batch, offset});
+  for (const ReceiptRun& run : update.receipts) {
+    record_receipts(run.receipts);
+    for (size_t offset = 0; offset < run.receipts.leaves.size(); ++offset) {
+      const TransferFields& fields = batch->items.at(run.first_offset + offset).fields;
+      if (!has_fields(parse_leaf(run.receipts.leaves.get_leaf(offset)), fields)) {
+        context_.report_failure("P2: reference {} got the receipt of another entry, index {}",
+                                fields.reference, run.receipts.first_index + offset);
+      }
+    }
+  }
+}
+
+void PromiseChecker::record_balance(const BalanceQuery& query, LogIndex required_index,
+                                    const BalanceAnswer& answer) {
+  record_read_index(required_index, answer.commit_index);
+  balance_reads_.emplace_back(query, answer);
+}
+
+void PromiseChecker::record_status(const StatusQuery& query, LogIndex required_index,
+                                   const StatusAnswer& answer) {
+  // A final status is the same at every later commit index, so it cannot be stale.
+  const bool is_final = answer.status != TransferStatus::pending && answer.status != TransferStatus::unknown;
+  record_read_index(is_final ? 0 : required_index, answer.commit_index);
+  if (answer.receipt) record_receipts(*answer.receipt);
+  if (query.include_receipt && answer.status == TransferStatus::committed &&
+      !(answer.receipt && answer.id && answer.receipt->first_index == answer.id->index)) {
+    context_.report_failure("P2: a committed status lacks the requested receipt");
+  }
+  status_reads_.emplace_back(query, StatusAnswer{answer.status, answer.id, {}, answer.commit_index});
+}
+
+void PromiseChecker::record_read_index(LogIndex required_index, LogIndex commit_index) {
+  if (commit_index < required_index) {
+    context_.report_failure("P3: a read at commit index {} started after a client saw commit index {}",
+                            commit_index, required_index);
+  }
+  known_commit_index_ = std::max(known_commit_index_, commit_index);
+}
+
+void PromiseChecker::record_receipts(const ReceiptRange& range) {
+  try {
+    verify_receipt_range(range);
+    record_certificate(*range.certificate);
+  } catch (const Error& error) {
+    context_.report_failure("P2: the receipt of index {} does not verify: {}", range.first_index,
+                            error.what());
+  }
+  for (size_t offset = 0; offset < range.leaves.size(); ++offset) {
+    const ByteView leaf = range.leaves.get_leaf(offset);
+    const auto entry = leaves_.try_emplace(range.first_index + offset, leaf.begin(), leaf.end()).first;
+    if (!std::ranges::equal(entry->second, leaf)) {
+      context_.report_failure("P2: two receipts have different leaves at index {}", entry->first);
+    }
+  }
+}
+
+void PromiseChecker::record_certificate(const CommitCertificate& certificate) {
+  const Checkpoint& checkpoint = certificate.checkpoint;
+  const ReplicaSet signers =
+      verify_commit_certificate(configurations_.at(checkpoint.configuration_number), certificate);
+  if (checkpoints_.try_emplace(checkpoint.id.index, checkpoint).first->second != checkpoint) {
+    context_.report_failure("P2: two certificates have different checkpoints at index {}",
+                            checkpoint.id.index);
+  }
+  known_commit_index_ = std::max(known_commit_index_, checkpoint.id.index);
+  for (const ReplicaId signer : list_replica_ids(signers)) {
+    certified_indexes_.at(signer) = std::max(certified_indexes_.at(signer), checkpoint.id.index);
+  }
+}
+
+std::optional<Leaf> PromiseChecker::find_leaf(LogIndex index) const {
+  const auto entry = leaves_.find(index);
+  if (entry == leaves_.end()) return std::nullopt;
+  return parse_leaf(entry->second);
+}
+
+void PromiseChecker::check_history(LogIndex last_index) const {
+  LedgerModel model(configurations_.at(0));
+  for (LogIndex index = 1; index <= last_index; ++index) {
+    require_condition(leaves_.contains(index), "P1: no receipt exists for the committed index {}", index);
+    model.append_leaf(leaves_.at(index));
+  }
+  for (const auto& [index, checkpoint] : checkpoints_) {
+    if (index > last_index) break;
+    require_condition(
+        model.get_root(index + 1) == checkpoint.root && model.get_leaf(index).id == checkpoint.id,
+        "P2: the certificate at index {} is not a prefix of the final ledger", index);
+  }
+  check_submit_answers(model);
+  for (const auto& [query, answer] : balance_reads_) {
+    const auto expected = model.get_balance(query.account, query.currency, answer.commit_index);
+    require_condition(answer.balance_minor == expected.balance_minor && answer.sequence == expected.sequence,
+                      "P3: {} had balance {} at commit index {}, expected {}", query.account,
+                      answer.balance_minor, answer.commit_index, expected.balance_minor);
+  }
+  for (const auto& read : status_reads_) {
+    if (read.second.commit_index > last_index) continue;
+    std::visit([&](const auto& key) { check_status(model, key, read.second); }, read.first.key);
+  }
+}
+
+void PromiseChecker::check_submit_answers(const LedgerModel& model) const {
+  for (const auto& [transfer, id] : pending_transfers_) {
+    if (id.index > model.get_last_index() || model.get_leaf(id.index).id != id) continue;
+    require_condition(has_fields(model.get_leaf(id.index), transfer.get_fields()),
+                      "P4: reference {} was pending as {}, which committed with other content",
+                      transfer.get_fields().reference, format_transaction_id(id));
+  }
+  for (const SubmittedTransfer& transfer : expired_transfers_) {
+    const TransferFields& fields = transfer.get_fields();
+    require_condition(model.is_outside_window(fields.created_at, model.get_last_index()),
+                      "P4: reference {} expired inside the duplicate window", fields.reference);
+    for (const LogIndex index : model.find_entries(fields.member, fields.reference)) {
+      require_condition(!has_fields(model.get_leaf(index), fields),
+                        "P4: reference {} expired, but is committed at index {}", fields.reference, index);
+    }
+  }
+}
+
+}  // namespace lemark::simulation

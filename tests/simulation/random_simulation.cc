@@ -1,0 +1,115 @@
+#include "simulation/random_simulation.h"
+
+#include "simulation/client.h"
+#include "simulation/cluster_operations.h"
+#include "simulation/fault_injector.h"
+
+namespace lemark::simulation {
+namespace {
+
+void draw_replica_options(RandomSource& random, ReplicaOptions& options) {
+  if (random.draw_percent(40)) options.genesis.duplicate_window_seconds = random.draw_in_range(2, 8);
+  options.log.segment_bytes = random.draw_log_uniform(4 << 10, 256 << 10);
+  options.election_timeout = random.draw_duration(200ms, 400ms);
+  options.heartbeat_interval = options.election_timeout / random.draw_in_range(4, 8);
+  options.checkpoint_interval = random.draw_log_duration(1ms, 128ms);
+  options.read_timeout = random.draw_log_duration(500ms, 2s);
+  options.frame_target_bytes = random.draw_log_uniform(128, 16 << 10);
+  options.frame_cache_bytes = random.draw_log_uniform(1 << 10, 1 << 20);
+  options.max_uncommitted_entry_count = random.draw_log_uniform(16, 4096);
+  options.max_member_queue_bytes = random.draw_log_uniform(16 << 10, 1 << 20);
+  options.min_available_disk_bytes = 4 * options.log.segment_bytes;
+  options.relay_within_site = random.draw_percent(70);
+}
+
+void draw_history_options(RandomSource& random, ClusterOptions& options) {
+  if (random.draw_percent(70)) {
+    options.replica.snapshots = {.interval_entry_count = random.draw_log_uniform(200, 3200),
+                                 .catch_up_entry_count = random.draw_log_uniform(1, 512),
+                                 .chunk_bytes = random.draw_log_uniform(256, 8192)};
+  }
+  HistoryOptions& history = options.replica.history;
+  history.segment_entry_count = random.draw_log_uniform(16, 1024);
+  history.local_retention_bytes = random.draw_percent(50) ? 0 : 32 << 10;
+  history.scrub_interval = random.draw_log_duration(500ms, 8s);
+  options.has_archives = random.draw_percent(40);
+}
+
+void require_majority_progress(SimulatedCluster& cluster, ReplicaSet majority) {
+  SimulationContext& context = cluster.get_context();
+  const Duration start_time = context.get_time();
+  // With a short duplicate window, a transfer can expire before a leader exists.
+  for (int attempt = 0;; ++attempt) {
+    const SharedBatch batch = make_transfer_batch(cluster, fmt::format("majority{}", attempt));
+    if (!commit_batch(cluster, batch, cluster.get_replicas()).receipts.empty()) break;
+    require_condition(context.get_time() < start_time + progress_timeout,
+                      "no progress: new transfers expire");
+  }
+  for (const ReplicaId replica : list_replica_ids(majority)) {
+    while (std::holds_alternative<Error>(query_balance(cluster, replica, {"bank01", "EUR"}))) {
+      context.run_for(50ms);
+      require_condition(context.get_time() < start_time + 2 * progress_timeout,
+                        "no progress: r{} answers no read, although the majority {:b} is healthy", replica,
+                        majority);
+    }
+  }
+}
+
+}  // namespace
+
+ClusterOptions draw_cluster_options(uint64_t seed) {
+  RandomSource random(~seed);
+  ClusterOptions options = make_cluster_options(random.draw_element(std::array<size_t, 5>{3, 3, 5, 5, 7}));
+  options.seed = seed;
+  draw_replica_options(random, options.replica);
+  draw_history_options(random, options);
+  options.latencies = {.disk_job = random.draw_log_duration(500us, 32ms),
+                       .cpu_job = random.draw_log_duration(100us, 4ms),
+                       .completion = random.draw_log_duration(10us, 2ms)};
+  options.network.max_latency = random.draw_log_duration(200us, 20ms);
+  options.network.min_latency = options.network.max_latency / 8;
+  if (random.draw_percent(40)) {
+    options.network.loss_percent = random.draw_in_range(0, 3);
+    options.network.duplication_percent = random.draw_in_range(0, 3);
+    options.network.reorder_percent = random.draw_in_range(0, 5);
+  }
+  options.loses_trace_tails = random.draw_percent(25);
+  return options;
+}
+
+void run_random_simulation(SimulatedCluster& cluster) {
+  SimulationContext& context = cluster.get_context();
+  RandomSource& random = context.get_random();
+  const WorkloadOptions workload{.max_request_interval = random.draw_log_duration(100ms, 800ms),
+                                 .max_batch_transfer_count = random.draw_log_uniform(1, 8),
+                                 .max_payload_bytes = random.draw_log_uniform(1, 256),
+                                 .read_percent = random.draw_in_range(10, 60)};
+  std::deque<SimulatedClient> clients;
+  for (size_t member_index = 0; member_index < 3; ++member_index)
+    clients.emplace_back(cluster, member_index, workload);
+  FaultInjector injector(cluster);
+  context.run_for(random.draw_duration(2s, 10s));
+
+  const int replica_count = std::popcount(cluster.get_replicas());
+  context.increment_counter(fmt::format("run.replicas_{}", replica_count));
+  const bool is_new_cluster = !contains_majority(injector.get_undamaged_replicas(), cluster.get_replicas());
+  const ReplicaSet candidates = is_new_cluster ? cluster.get_replicas() : injector.get_undamaged_replicas();
+  const ReplicaSet majority = random.draw_subset(candidates, replica_count / 2 + 1);
+  injector.protect_replicas(majority);
+  if (is_new_cluster || random.draw_percent(50)) injector.isolate_unprotected_replicas();
+  require_majority_progress(cluster, majority);
+
+  injector.protect_replicas(cluster.get_replicas());
+  for (SimulatedClient& client : clients) client.stop_new_requests();
+  const auto is_resolved = [](const SimulatedClient& client) { return client.get_unresolved_count() == 0; };
+  wait_until(
+      cluster, [&] { return std::ranges::all_of(clients, is_resolved); }, "a final answer to every transfer");
+  audit_ledger(cluster);
+  cluster.get_trace_monitor().finish_validation();
+  // Operators are alerted to a rejected message, so a cluster of correct replicas must have none.
+  for (const auto& [name, count] : context.get_counters()) {
+    require_condition(!name.starts_with("rejected_"), "a correct replica caused {} {} times", name, count);
+  }
+}
+
+}  // namespace lemark::simulation

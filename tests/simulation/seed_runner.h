@@ -1,0 +1,22 @@
+#pragma once
+
+#include "simulation/context.h"
+
+namespace lemark::simulation {
+
+struct SeedResult {
+  uint64_t seed = 0;
+  std::string failure;  // Empty if the seed passed.
+  uint64_t fingerprint = 0;
+  Counters counters;
+};
+
+// Runs the random simulation of `seed` in this process.
+SeedResult run_seed(uint64_t seed, bool is_verbose = false);
+
+// Runs the seeds from `first_seed` on in `job_count` child processes, so that an abort or an endless loop
+// fails only its own seed. Passes the results to `handle_result` in any order.
+void run_seeds(uint64_t first_seed, uint64_t seed_count, size_t job_count,
+               const std::function<void(const SeedResult&)>& handle_result);
+
+}  // namespace lemark::simulation

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "simulation/context.h"
+#include "validator/validator.h"
+
+namespace lemark::simulation {
+
+// Feeds the replicas' trace events to the validator, and reports a violation to the context.
+class TraceMonitor {
+ public:
+  // With `loses_trace_tails`, events reach the validator late, and a power loss discards some.
+  TraceMonitor(SimulationContext& context, bool loses_trace_tails)
+      : context_(context), loses_trace_tails_(loses_trace_tails) {}
+
+  void record_event(ReplicaId replica, const TraceEvent& event);
+  void end_incarnation(ReplicaId replica, bool is_power_loss);
+  // The replica's next process starts a new trace directory.
+  void discard_trace(ReplicaId replica) { validator_.report_lost_tail(replica); }
+  // Throws SimulationFailure unless all traces are valid.
+  void finish_validation();
+
+  const Validator& get_validator() const { return validator_; }
+  Stamp get_last_stamp(ReplicaId replica) const { return last_stamps_.at(replica); }
+
+ private:
+  void flush_events(ReplicaId replica);
+  void report_violations();
+
+  SimulationContext& context_;
+  bool loses_trace_tails_;
+  Validator validator_;
+  size_t reported_violation_count_ = 0;
+  std::array<Stamp, max_replica_count> last_stamps_{};
+  std::map<ReplicaId, std::vector<TraceEvent>> unsynced_events_;
+};
+
+}  // namespace lemark::simulation
