@@ -1,0 +1,50 @@
+"""Governance commands on a local cluster."""
+
+from support.programs import run_lemark
+
+
+def generate_party_key(directory, role, name, file_stem=None):
+    """Returns the paths of the private key and of the public file."""
+    key_path, public_path = (directory / f"{file_stem or name}.{suffix}" for suffix in ("pem", "toml"))
+    run_lemark("keygen", role, "--name", name, "--key", key_path, "--output", public_path)
+    return key_path, public_path
+
+
+def generate_replica_key(signer_directory, public_path, site, peer_address, client_address):
+    """The replica's name is that of `signer_directory`."""
+    run_lemark(
+        *("keygen", "replica", "--name", signer_directory.name, "--signer-directory", signer_directory),
+        *("--site", site, "--peer-address", peer_address, "--client-address", client_address),
+        *("--output", public_path),
+    )
+
+
+def sign_proposal(cluster, path, signers=("governor1", "governor2")):
+    for signer in signers:
+        cluster.run_command("governance", "sign", path, "--as", signer)
+
+
+def propose_change(cluster, *actions, **options):
+    """Returns the path of the signed proposal file."""
+    path = cluster.directory / f"proposal{len(list(cluster.directory.glob('proposal*')))}.toml"
+    cluster.run_command("governance", "propose", "--output", path, *actions)
+    sign_proposal(cluster, path, **options)
+    return path
+
+
+def apply_change(cluster, *actions, **options):
+    """Returns the number of the new configuration."""
+    path = propose_change(cluster, *actions, **options)
+    return cluster.run_json("governance", "submit", path)["configuration_number"]
+
+
+def run_transfer(cluster, debtor, creditor, *options, amount="1.00", currency="EUR", check=False):
+    arguments = ["--from", debtor, "--to", creditor, "--amount", amount, "--currency", currency, *options]
+    return cluster.run_command("transfer", *arguments, check=check)
+
+
+def verify_receipt_file(cluster, receipt_path, history_path=None):
+    options = ["--history", history_path] if history_path else []
+    return run_lemark(
+        "receipt", "verify", receipt_path, "--genesis", cluster.genesis_path, *options, check=False
+    )
