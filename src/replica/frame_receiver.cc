@@ -24,7 +24,7 @@ ReplicaId FrameReceiver::select_source() const {
   const Consensus& consensus = context_.consensus;
   const LeaderMonitor& monitor = *context_.leader_monitor;
   if (consensus.get_role() != Role::follower) return no_replica;
-  if (context_.snapshot_fetcher->get_target_index() != 0) return no_replica;
+  if (context_.snapshot_fetcher->should_pause_replication()) return no_replica;
   if (monitor.get_leader() != no_replica) {
     // Only the leader resolves a divergence, and a log that reaches the current term has none.
     const bool can_use_relay = monitor.get_relay() != no_replica &&

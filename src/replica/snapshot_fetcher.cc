@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replica/certifier.h"
 #include "replica/leader_monitor.h"
 #include "replica/snapshot_keeper.h"
 
@@ -14,12 +15,21 @@ namespace {
 constexpr int announcement_lifetime = 3;
 constexpr int replication_stall_timeout = 3;
 constexpr int request_timeout = 2;
+constexpr int startup_duration = 4;
 
 constexpr int max_retry_count = 3;
 // Bounds the downloaded pieces that wait for the disk.
 constexpr size_t max_running_job_count = 4;
 
 }  // namespace
+
+bool SnapshotFetcher::should_pause_replication() const {
+  const SnapshotOptions& options = context_.options.snapshots;
+  const bool is_far_behind =
+      context_.certifier->get_highest_certified_id().index >=
+      context_.consensus.get_last_id().index + options.catch_up_entry_count + options.interval_entry_count;
+  return get_target_index() != 0 || (is_far_behind && context_.get_time() < startup_deadline_);
+}
 
 LogIndex SnapshotFetcher::get_target_index() const {
   return transfer_ && transfer_->certified ? transfer_->certified->snapshot->id.last_id.index : 0;
@@ -170,6 +180,7 @@ void SnapshotFetcher::load_snapshot() {
     return [this, certified, loaded] {
       const Cause cause = std::exchange(transfer_, std::nullopt)->cause;
       partial_snapshot_ = nullptr;
+      startup_deadline_ = {};
       last_commit_time_ = context_.get_time();
       if (lacks_entry(certified.snapshot->id.last_id)) {
         context_.snapshot_keeper->install_snapshot(certified, std::move(*loaded), cause);
@@ -190,6 +201,7 @@ void SnapshotFetcher::retry_requests() {
 
 void SnapshotFetcher::handle_tick() {
   const Duration now = context_.get_time();
+  startup_deadline_ = std::min(startup_deadline_, now + context_.options.election_timeout * startup_duration);
   const LogIndex commit_index = context_.consensus.get_commit_id().index;
   const bool is_up_to_date =
       std::ranges::none_of(sources_, [&](const auto& entry) { return entry.second.index > commit_index; });

@@ -15,8 +15,10 @@ class SnapshotFetcher {
  public:
   explicit SnapshotFetcher(ReplicaContext& context) : context_(context) {}
 
-  // The index of the verified snapshot that is being fetched, or 0. Replication pauses meanwhile.
+  // The index of the verified snapshot that is being fetched, or 0.
   LogIndex get_target_index() const;
+  // True while frames would probably be wasted, because a snapshot is about to replace the log.
+  bool should_pause_replication() const;
 
   void handle_message(const Cause& cause, const SnapshotAnnouncement& message);
   void handle_message(const Cause& cause, const SnapshotOffer& message);
@@ -57,7 +59,8 @@ class SnapshotFetcher {
   ReplicaContext& context_;
   std::map<ReplicaId, Source> sources_;
   std::optional<Transfer> transfer_;
-  SharedSnapshot partial_snapshot_;  // Keeps the pieces of a failed transfer for the next one.
+  SharedSnapshot partial_snapshot_;              // Keeps the pieces of a failed transfer for the next one.
+  Duration startup_deadline_ = Duration::max();  // By then the peers have announced their snapshots.
   Duration next_transfer_time_{};
   LogIndex observed_commit_index_ = 0;
   Duration last_commit_time_{};

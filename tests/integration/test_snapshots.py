@@ -1,0 +1,125 @@
+"""Restart and catch-up from snapshots, and exactly-once execution across both."""
+
+import shutil
+import time
+import uuid
+from datetime import datetime, timezone
+
+import pytest
+
+from lemark import Transfer
+from support.programs import wait_until
+
+SETTINGS = {
+    "snapshot_interval_entry_count": 100,
+    "snapshot_catch_up_entry_count": 100,
+    "snapshot_chunk_bytes": 1024,
+}
+SHORT_WINDOW_SECONDS = 3
+RECORD_BYTES = 40
+
+
+def make_transfer(creditor="bank03"):
+    return Transfer(uuid.uuid4().hex, "bank01", creditor, 1, "EUR", datetime.now(timezone.utc))
+
+
+def count_events(cluster, replica, event):
+    return cluster.get_metric(replica, "lemark_events_total", event=event)
+
+
+def settle_first_transfer(client):
+    """Returns the only transfer to bank02 and its receipt. On a slow machine a short window can expire one."""
+
+    def submit_new_transfer():
+        transfer = make_transfer("bank02")
+        answer = client.submit_transfer(transfer)
+        return answer.is_settled and (transfer, answer.receipt)
+
+    return wait_until(submit_new_transfer, "a transfer settles")
+
+
+def certify_snapshots(cluster, client, replica, snapshot_count):
+    expected_count = count_events(cluster, replica, "snapshot_certified") + snapshot_count
+
+    def submit_and_check():
+        client.submit_transfers(make_transfer() for _ in range(100))
+        return count_events(cluster, replica, "snapshot_certified") >= expected_count
+
+    wait_until(submit_and_check, f"{replica} certifies {snapshot_count} snapshots")
+
+
+def restart_r2_with_empty_disk(cluster):
+    """Returns False if the announcements were so late that r2 replicated the log instead."""
+    cluster.kill_replicas("r2")
+    shutil.rmtree(cluster.directory / "data/r2")
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy()
+    return count_events(cluster, "r2", "snapshot_installed") > 0
+
+
+def elect_r2(cluster, client):
+    """Leaves r0 and r2 running. r0 has the shorter log, so only r2 can win."""
+    cluster.stop_replica("r0")
+    wait_until(lambda: client.submit_transfer(make_transfer()).is_settled, "a transfer settles")
+    cluster.kill_replicas("r1")
+    cluster.start_replica("r0")
+    assert cluster.wait_for_leader() == "r2"
+
+
+def assert_retry_pays_nothing(cluster, client, transfer, receipt):
+    assert client.submit_transfer(transfer).receipt.leaf_bytes == receipt.leaf_bytes
+    assert client.get_status(transfer.reference).receipt.leaf_bytes == receipt.leaf_bytes
+    assert cluster.connect_client("bank02").get_balance("bank02", "EUR").balance_minor == 1
+
+
+@pytest.mark.parametrize("is_past_window", [False, True])
+@pytest.mark.parametrize("event", ["snapshot_restored", "snapshot_installed"])
+def test_retry_of_the_first_transfer_returns_its_receipt(start_cluster, event, is_past_window):
+    options = ["--duplicate-window", SHORT_WINDOW_SECONDS] if is_past_window else []
+    cluster = start_cluster(*options, settings=SETTINGS)
+    client = cluster.connect_client("bank01")
+    transfer, receipt = settle_first_transfer(client)
+    if is_past_window:
+        time.sleep(SHORT_WINDOW_SECONDS + 1)
+    # The eighth snapshot compacts the run that holds the first reference.
+    certify_snapshots(cluster, client, "r2", 9)
+
+    if event == "snapshot_restored":
+        cluster.kill_replicas("r0", "r1", "r2")
+        cluster.start_all()
+    else:
+        wait_until(lambda: restart_r2_with_empty_disk(cluster), "r2 installs a snapshot")
+    cluster.wait_until_healthy()
+    assert count_events(cluster, "r2", event) >= 1
+
+    elect_r2(cluster, client)
+    assert_retry_pays_nothing(cluster, client, transfer, receipt)
+
+
+@pytest.mark.sanitizer
+def test_edited_run_stops_the_replica_and_a_restart_repairs_it(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    client = cluster.connect_client("bank01")
+    transfer, receipt = settle_first_transfer(client)
+    certify_snapshots(cluster, client, "r2", 2)
+    elect_r2(cluster, client)
+    cluster.start_replica("r1")
+
+    # A record ends with the transfer's index and created_at.
+    created_at = round(transfer.created_at.timestamp() * 1_000_000)
+    record_end = receipt.index.to_bytes(8, "little") + created_at.to_bytes(8, "little")
+    for path in (cluster.directory / "data/r2/snapshots/pieces").iterdir():
+        content = path.read_bytes()
+        if record_end in content:
+            end = content.index(record_end) + len(record_end)
+            path.write_bytes(content[: end - RECORD_BYTES] + bytes(RECORD_BYTES) + content[end:])
+
+    cluster.stopped_names.add("r2")
+    assert_retry_pays_nothing(cluster, client, transfer, receipt)
+    wait_until(lambda: cluster.get_pid("r2") is None, "r2 stops")
+    assert "does not match its digest" in cluster.read_log("r2")
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy()
+    assert count_events(cluster, "r2", "stored_snapshot_invalid") == 1
+    elect_r2(cluster, client)
+    assert_retry_pays_nothing(cluster, client, transfer, receipt)
