@@ -8,9 +8,6 @@
 
 #include "common/error.h"
 #include "snapshot/run_tree.h"
-#ifdef LEMARK_HAS_ROCKSDB
-#include "rocksdb_window.h"
-#endif
 
 namespace lemark {
 namespace {
@@ -63,7 +60,7 @@ Usage measure_usage(const auto& operation) {
           static_cast<double>(after.ru_oublock - before.ru_oublock) * output_block_bytes};
 }
 
-double measure_lookup_microseconds(const auto& window, std::span<const RecordKey> keys,
+double measure_lookup_microseconds(const RunTreeWindow& window, std::span<const RecordKey> keys,
                                    size_t expected_count) {
   size_t found_count = 0;
   const Usage usage = measure_usage([&] {
@@ -76,7 +73,7 @@ double measure_lookup_microseconds(const auto& window, std::span<const RecordKey
   return 1e6 * usage.cpu_seconds / static_cast<double>(keys.size());
 }
 
-nlohmann::json measure_window(auto window, size_t table_count) {
+nlohmann::json measure_window(RunTreeWindow window, size_t table_count) {
   std::mt19937_64 random{std::random_device()()};
   std::vector<RecordKey> present_keys;
   Usage fill;
@@ -111,24 +108,15 @@ nlohmann::json measure_window(auto window, size_t table_count) {
 int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   std::filesystem::path directory;
   size_t table_count = 100;
-  bool use_rocksdb = false;
   CLI::App application("Measures the duplicate window on disk");
   application.add_option("--directory", directory, "A new directory, which is removed afterwards")
       ->required()
       ->check(CLI::NonexistentPath);
   application.add_option("--tables", table_count, "The number of tables of 400,000 references")
       ->check(CLI::PositiveNumber);
-#ifdef LEMARK_HAS_ROCKSDB
-  application.add_flag("--rocksdb", use_rocksdb, "Measure RocksDB instead of the run tree");
-#endif
   CLI11_PARSE(application, argument_count, arguments);
 
   std::filesystem::create_directories(directory);
-#ifdef LEMARK_HAS_ROCKSDB
-  if (use_rocksdb)
-    fmt::print("{}\n", lemark::measure_window(lemark::RocksDbWindow(directory), table_count).dump());
-#endif
-  if (!use_rocksdb)
-    fmt::print("{}\n", lemark::measure_window(lemark::RunTreeWindow(directory), table_count).dump());
+  fmt::print("{}\n", lemark::measure_window(lemark::RunTreeWindow(directory), table_count).dump());
   std::filesystem::remove_all(directory);
 }
