@@ -28,7 +28,7 @@ def count_events(cluster, replica, event):
 
 
 def settle_first_transfer(client):
-    """Returns the only transfer to bank02 and its receipt. On a slow machine a short window can expire one."""
+    """Returns the only transfer to bank02 and its receipt. A short window can expire an attempt."""
 
     def submit_new_transfer():
         transfer = make_transfer("bank02")
