@@ -37,7 +37,7 @@ struct S3Options {
   std::string region = "us-east-1";
   std::string access_key_id;
   std::string secret_access_key;
-  // A request fails if it cannot connect, or transfers under 1 KiB/s, for this long.
+  // A request fails if it stalls for this long, or takes this much longer than it would at 128 KiB/s.
   unsigned timeout_seconds = 10;
 };
 

@@ -15,7 +15,8 @@ constexpr size_t max_listing_bytes = size_t{4} << 20;
 constexpr size_t max_listed_object_count = 1'000'000;
 constexpr size_t max_error_body_bytes = 4096;
 constexpr long min_bytes_per_second = 1024;
-constexpr long max_request_seconds = 600;
+// A request's deadline is the timeout plus its transfer time at this rate.
+constexpr size_t deadline_bytes_per_second = size_t{128} << 10;
 
 using CurlHandle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
 using CurlHeaders = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
@@ -151,7 +152,7 @@ class S3Archive final : public Archive {
     return handle;
   }
 
-  void set_common_options(CURL* handle) const {
+  void set_common_options(CURL* handle, size_t transfer_bytes) const {
     const auto timeout_seconds = static_cast<long>(options_.timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options_.region).c_str());
     curl_easy_setopt(handle, CURLOPT_USERNAME, options_.access_key_id.c_str());
@@ -160,14 +161,15 @@ class S3Archive final : public Archive {
     curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, min_bytes_per_second);
-    curl_easy_setopt(handle, CURLOPT_TIMEOUT, max_request_seconds);
+    curl_easy_setopt(handle, CURLOPT_TIMEOUT,
+                     timeout_seconds + static_cast<long>(transfer_bytes / deadline_bytes_per_second));
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response_bytes);
     curl_easy_setopt(handle, CURLOPT_READFUNCTION, copy_request_bytes);
   }
 
   HttpResponse send_request(const HttpRequest& request) {
     CurlHandle handle = take_handle();
-    set_common_options(handle.get());
+    set_common_options(handle.get(), request.content.size() + request.max_response_bytes);
     const std::string digest_header = "x-amz-content-sha256: " + to_hex(compute_sha256({request.content}));
     const CurlHeaders headers(curl_slist_append(nullptr, digest_header.c_str()), curl_slist_free_all);
     HttpResponse response{.max_body_bytes = std::max(request.max_response_bytes, max_error_body_bytes)};

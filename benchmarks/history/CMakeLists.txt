@@ -1,0 +1,2 @@
+add_executable(receipt_benchmark receipt_benchmark.cc)
+target_link_libraries(receipt_benchmark PRIVATE lemark_tools_bench)

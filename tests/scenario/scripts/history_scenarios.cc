@@ -1,0 +1,120 @@
+// Sealing, archiving and backfill under a full disk, crashes and a lying peer.
+
+#include "common/codec.h"
+#include "history/manifest.h"
+#include "scenario/scripts/script.h"
+
+namespace lemark::simulation {
+namespace {
+
+constexpr uint64_t disk_reserve_bytes = 256 << 10;
+
+void start_cluster(Script& script, bool has_archives) {
+  script.get_options().has_archives = has_archives;
+  ReplicaOptions& options = script.get_options().replica;
+  options.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 100};
+  options.history.segment_entry_count = 128;
+  options.log.segment_bytes = 8 << 10;
+  options.min_available_disk_bytes = disk_reserve_bytes;
+  script.start_cluster(3);
+}
+
+void commit_batches(Script& script, int batch_count) {
+  for (int count = 0; count < batch_count; ++count) script.commit_batch(script.make_batch(40));
+}
+
+void set_archives_down(Script& script, bool is_down) {
+  const double rate = is_down ? 1 : 0;
+  for (const size_t archive_index : {0, 1}) {
+    script.get_cluster().get_archive_disk(archive_index).set_failure_rates({rate, rate, rate});
+  }
+}
+
+}  // namespace
+
+LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
+  script.get_options().replica.frame_cache_bytes = 1;
+  script.get_options().replica.genesis.duplicate_window_seconds = 2;  // Retained references also take space.
+  start_cluster(script, true);
+  set_archives_down(script, true);
+  const EntryId id = script.commit_transfer();
+  for (const ReplicaId replica : {0, 1, 2}) {
+    script.get_host(replica).limit_available_bytes(3 * disk_reserve_bytes);
+  }
+  for (bool is_accepted = true; is_accepted;) {
+    const auto record = script.submit_batch(script.get_cluster().find_leader(), script.make_batch(100));
+    script.wait_until([&] { return record->final_update.has_value(); });
+    is_accepted = record->has_receipts();
+    script.run_for(20ms);
+  }
+  script.run_for(5s);
+  for (const ReplicaId replica : {0, 1, 2}) {
+    LEMARK_REQUIRE(script.get_step_count(replica, Step::restart) == 1);
+    LEMARK_REQUIRE(script.get_status(replica).history.evicted_segment_count == 0);
+    LEMARK_REQUIRE(script.read_status(replica, id) == TransferStatus::committed);
+  }
+
+  // The disks stay small, so these transfers fit only because segments are evicted.
+  set_archives_down(script, false);
+  script.wait_until_converged();
+  for (int count = 0; count < 60; ++count) {
+    script.commit_batch(script.make_batch(300));
+    script.run_for(200ms);
+  }
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_status(0).history.evicted_segment_count > 60);
+  LEMARK_REQUIRE(script.read_status(0, id) == TransferStatus::committed);
+}
+
+// All replicas crash at the same call, so the final audit cannot rely on an untouched copy.
+LEMARK_SCENARIO(crash_at_any_step_of_seal_and_eviction, 60) {
+  script.get_options().replica.history.local_retention_bytes = 0;
+  start_cluster(script, true);
+  const uint64_t seed = script.get_options().seed;
+  for (const ReplicaId replica : {0, 1, 2}) {
+    script.get_host(replica).get_lanes().set_stalled(Lane::maintenance, true);
+  }
+  commit_batches(script, 12);
+  script.run_for(1s);
+  for (const ReplicaId replica : {0, 1, 2}) {
+    script.get_host(replica).get_lanes().set_stalled(Lane::maintenance, false);
+    script.get_host(replica).crash_at_disk_call(seed - 1,
+                                                seed % 2 == 0 ? CrashKind::kill : CrashKind::power_loss);
+  }
+  script.run_for(2s);
+  LEMARK_REQUIRE(!script.get_host(0).is_running());
+}
+
+// r0 answers with frames that differ from the committed ones only in their ledger time.
+LEMARK_SCENARIO(backfill_rejects_edited_frames, 2) {
+  start_cluster(script, false);
+  const EntryId id = script.commit_transfer();
+  script.crash_replicas(make_set({2}));
+  commit_batches(script, 20);
+  script.run_for(1s);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_counter("snapshot_installed") > 0; });
+  script.clear_message_rules();
+  script.hold_messages<HistoryReply>(make_set({0}));
+  script.drop_messages<HistoryReply>(make_set({1}));
+  while (script.get_counter("history_source_rejected") == 0) {
+    for (const Packet& packet : script.wait_for_held_packets()) {
+      auto reply = std::get<HistoryReply>(decode_envelope(packet.bytes).message);
+      Bytes edited;
+      for (const SharedFrame& frame : parse_frames(reply.tail)) {
+        FrameContent content = *frame;
+        ++content.header.ledger_time;
+        ByteWriter(edited).write_fields(encode_frame(content)->encoded);
+      }
+      reply.tail = SharedBytes(std::move(edited));
+      script.forge_message(0, 2, reply);
+    }
+  }
+  LEMARK_REQUIRE(script.get_counter("segment_backfilled") == 0 && !script.get_status(2).is_healthy);
+  script.clear_message_rules();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed);
+}
+
+}  // namespace lemark::simulation
