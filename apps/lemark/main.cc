@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <exception>
 
+#include "tools/audit/commands.h"
 #include "tools/bench/commands.h"
 #include "tools/cluster/commands.h"
 #include "tools/gateway/commands.h"
@@ -22,6 +23,7 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_transfer_commands(app);
   lemark::register_governance_commands(app);
   lemark::register_trace_commands(app);
+  lemark::register_audit_commands(app);
   lemark::register_bench_commands(app);
   lemark::register_submit_commands(app);
   lemark::register_gateway_commands(app);

@@ -55,9 +55,7 @@ SharedConfigurationState apply_configuration_entry(const ConfigurationState& sta
     throw_error(ErrorCode::invalid_argument, "the receipt is not for the governance entry at index {}",
                 state.pending->index);
   }
-  ReplicaSet signers = 0;
-  for (const ReplicaSignature& signature : receipt.certificate.signatures)
-    signers |= to_replica_set(signature.replica);
+  const ReplicaSet signers = collect_replicas(receipt.certificate.signatures);
   if (!contains_majority(signers, state.pending->next_configuration.get_voters())) {
     throw_error(ErrorCode::invalid_argument,
                 "the certificate lacks a majority of the voters of configuration {}",

@@ -25,6 +25,13 @@ struct ReplicaSignature {
   static auto tie_fields(auto& self) { return std::tie(self.replica, self.signature); }
 };
 
+// The replicas that `signatures`, which are verified, name.
+inline ReplicaSet collect_replicas(const std::vector<ReplicaSignature>& signatures) {
+  ReplicaSet replicas = 0;
+  for (const ReplicaSignature& signature : signatures) replicas |= to_replica_set(signature.replica);
+  return replicas;
+}
+
 // Co-signatures over one checkpoint. With a majority, it proves that the checkpoint is committed.
 struct CommitCertificate {
   Checkpoint checkpoint;

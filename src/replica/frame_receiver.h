@@ -6,9 +6,6 @@
 
 namespace lemark {
 
-// Decompresses a frame's batches and verifies their members' signatures. Thread-safe.
-std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame);
-
 // Keeps a follower subscribed to one source, and appends the frames that it sends.
 //
 // The source is the leader, the site's relay, or any peer while recovering without a leader. No source

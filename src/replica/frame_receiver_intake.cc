@@ -19,12 +19,6 @@ constexpr size_t checkpoints_per_commit = 32;
 
 }  // namespace
 
-std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame) {
-  std::vector<SharedBatch> batches = decompress_batches(frame.batches);
-  for (const SharedBatch& batch : batches) verify_batch_signature(origin, *batch);
-  return batches;
-}
-
 void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& message) {
   if (!is_current(cause, message.subscription_id)) return;
   SharedFrame frame = parse_frame(message.tail);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/certifier.h"
-#include "replica/frame_receiver.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
 #include "replica/snapshot_keeper.h"

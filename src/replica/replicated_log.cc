@@ -53,9 +53,7 @@ uint64_t ReplicatedLog::count_uncommitted_entries() const {
 }
 
 void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {
-  ReplicaSet voters = 0;
-  for (const ReplicaSignature& vote : election.votes) voters |= to_replica_set(vote.replica);
-  context_.consensus.become_leader(voters, cause);
+  context_.consensus.become_leader(collect_replicas(election.votes), cause);
   discard_frames_after(context_.consensus.get_last_id().index);
   FrameDraft draft{.control_entries = {{EntryKind::term_start, encode_fields(election)}},
                    .ledger_time = ledger_time,

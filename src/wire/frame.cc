@@ -120,6 +120,12 @@ std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
   return batches;
 }
 
+std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame) {
+  std::vector<SharedBatch> batches = decompress_batches(frame.batches);
+  for (const SharedBatch& batch : batches) verify_batch_signature(origin, *batch);
+  return batches;
+}
+
 Bytes encode_results(std::span<const TransferResult> results) {
   constexpr size_t typical_result_bytes = 7;
   Bytes encoded;

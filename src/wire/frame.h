@@ -91,6 +91,9 @@ SharedFrame parse_frame(SharedBytes encoded);
 SharedBytes compress_batches(std::span<const SharedBatch> batches);
 std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed);
 
+// Decompresses a frame's batches and verifies their members' signatures.
+std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame);
+
 Bytes encode_results(std::span<const TransferResult> results);
 std::vector<TransferResult> decode_results(ByteView encoded);
 

@@ -1,10 +1,10 @@
 #include "common/file.h"
 
+#include "common/temporary_directory.h"
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "crypto/key_file.h"
 #include "testing/error_matchers.h"
-#include "testing/temporary_directory.h"
 #include "testing/test_genesis.h"
 
 namespace lemark {

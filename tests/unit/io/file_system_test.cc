@@ -1,8 +1,8 @@
 #include "io/file_system.h"
 
+#include "common/temporary_directory.h"
 #include "testing/error_matchers.h"
 #include "testing/fault_sweep.h"
-#include "testing/temporary_directory.h"
 
 namespace lemark {
 namespace {

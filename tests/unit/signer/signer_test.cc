@@ -1,8 +1,8 @@
 #include "signer/signer.h"
 
+#include "common/temporary_directory.h"
 #include "testing/error_matchers.h"
 #include "testing/fault_sweep.h"
-#include "testing/temporary_directory.h"
 #include "testing/test_genesis.h"
 
 namespace lemark {

@@ -12,8 +12,9 @@ namespace lemark {
 class TemporaryDirectory {
  public:
   TemporaryDirectory() {
-    std::string name = std::filesystem::temp_directory_path() / "lemark-test-XXXXXX";
-    LEMARK_CHECK(::mkdtemp(name.data()) != nullptr, "cannot create directory {}", name);
+    std::string name = std::filesystem::temp_directory_path() / "lemark-XXXXXX";
+    if (::mkdtemp(name.data()) == nullptr)
+      throw_error(ErrorCode::io_failure, "cannot create directory {}", name);
     path_ = name;
   }
   TemporaryDirectory(const TemporaryDirectory&) = delete;

@@ -1,0 +1,1 @@
+lemark_add_commands(audit lemark_history lemark_snapshot Boost::headers)

@@ -1,0 +1,207 @@
+#include "tools/audit/commands.h"
+
+#include "history/manifest.h"
+#include "tools/audit/comparison.h"
+#include "tools/audit/derived_files.h"
+#include "tools/audit/record_source.h"
+#include "tools/common/formats.h"
+#include "tools/common/options.h"
+#include "tools/common/progress_line.h"
+
+namespace lemark {
+namespace {
+
+using Paths = std::vector<std::filesystem::path>;
+
+struct AuditOptions {
+  std::filesystem::path genesis_path;
+  Paths directories;
+  Paths archives;
+  Paths receipt_paths;
+  bool use_json = false;
+};
+
+// A directory of data directories, such as D/data, stands for its children.
+Paths expand_directories(const Paths& arguments) {
+  Paths directories;
+  for (const std::filesystem::path& argument : arguments) {
+    const std::filesystem::path directory = (argument / "").lexically_normal().parent_path();
+    Paths children;
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      if (std::filesystem::is_directory(entry.path() / "log")) children.push_back(entry.path());
+    }
+    std::sort(children.begin(), children.end());
+    if (children.empty()) {
+      if (!std::filesystem::is_directory(directory / "log") &&
+          list_files(directory, get_object_extension(ObjectKind::frames)).empty()) {
+        throw_error(ErrorCode::invalid_argument, "{} is neither a replica's data directory nor an archive",
+                    directory.string());
+      }
+      children = {directory};
+    }
+    directories.insert(directories.end(), children.begin(), children.end());
+  }
+  return directories;
+}
+
+// An upper bound, since log segments are preallocated.
+uint64_t estimate_frame_bytes(const std::filesystem::path& directory, Paths archives) {
+  uint64_t byte_count = 0;
+  archives.push_back(directory);
+  for (const std::filesystem::path& root : archives) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
+      if (entry.is_regular_file() && (entry.path().parent_path().filename() == "log" ||
+                                      entry.path().extension() == get_object_extension(ObjectKind::frames))) {
+        byte_count += entry.file_size();
+      }
+    }
+  }
+  return byte_count;
+}
+
+std::string format_progress(uint64_t audited_bytes, uint64_t total_bytes) {
+  constexpr size_t bar_width = 30;
+  const double fraction =
+      std::min(1.0, static_cast<double>(audited_bytes) / static_cast<double>(total_bytes));
+  return fmt::format("[{:<{}}] {:3.0f}%  {} MB audited",
+                     std::string(static_cast<size_t>(fraction * bar_width), '#'), bar_width, fraction * 100,
+                     audited_bytes / 1'000'000);
+}
+
+std::vector<AuditedLedger> audit_directories(const AuditOptions& options) {
+  WorkerPool pool(std::thread::hardware_concurrency());
+  std::atomic<uint64_t> audited_bytes = 0;
+  const AuditContext context{load_genesis(options.genesis_path), options.archives, pool, audited_bytes};
+  uint64_t total_bytes = 1;
+  std::vector<std::future<AuditedLedger>> audits;
+  for (const std::filesystem::path& directory : expand_directories(options.directories)) {
+    total_bytes += estimate_frame_bytes(directory, options.archives);
+    audits.push_back(std::async(std::launch::async, [&context, directory] {
+      AuditedLedger ledger = replay_ledger(context, directory);
+      if (ledger.problems.empty()) audit_derived_files(context, ledger);
+      return ledger;
+    }));
+  }
+  ProgressLine progress;
+  std::vector<AuditedLedger> ledgers;
+  for (auto& audit : audits) {
+    while (audit.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
+      progress.update_text(format_progress(audited_bytes, total_bytes));
+    }
+    ledgers.push_back(audit.get());
+  }
+  return ledgers;
+}
+
+Json describe_replicas(ReplicaSet replicas) {
+  Json names = Json::array();
+  for (ReplicaId id = 0; id < max_replica_count; ++id) {
+    if (contains_replica(replicas, id)) names.push_back(format_replica_name(id));
+  }
+  return names;
+}
+
+void add_findings(const std::vector<Finding>& findings, const std::string& directory, Json& output) {
+  for (const Finding& finding : findings) {
+    Json entry = {{"message", finding.message}};
+    if (!directory.empty()) entry["directory"] = directory;
+    if (finding.index) entry["first_index"] = *finding.index;
+    if (finding.culprits != 0) entry["culprits"] = describe_replicas(finding.culprits);
+    if (finding.suspects != 0) entry["suspects"] = describe_replicas(finding.suspects);
+    output.push_back(std::move(entry));
+  }
+}
+
+Json build_report(const std::vector<AuditedLedger>& ledgers, const Comparison& comparison, double seconds) {
+  Json directories = Json::array();
+  Json problems = Json::array();
+  Json warnings = Json::array();
+  uint64_t transfer_count = 0;
+  for (const AuditedLedger& ledger : ledgers) {
+    directories.push_back({{"directory", ledger.directory.string()},
+                           {"valid", ledger.problems.empty()},
+                           {"last_index", ledger.last_index},
+                           {"commit_index", ledger.commit_index},
+                           {"transfer_count", ledger.transfer_count},
+                           {"snapshot_count", ledger.snapshot_count}});
+    transfer_count += ledger.transfer_count;
+    add_findings(ledger.problems, ledger.directory, problems);
+    add_findings(ledger.warnings, ledger.directory, warnings);
+  }
+  add_findings(comparison.problems, "", problems);
+  add_findings(comparison.warnings, "", warnings);
+  ReplicaSet culprits = 0;
+  for (const Finding& problem : comparison.problems) culprits |= problem.culprits;
+  return {{"valid", problems.empty()},
+          {"directories", directories},
+          {"receipt_count", comparison.receipt_count},
+          {"problems", problems},
+          {"warnings", warnings},
+          {"culprits", describe_replicas(culprits)},
+          {"seconds", seconds},
+          {"transfers_per_second", static_cast<uint64_t>(static_cast<double>(transfer_count) / seconds)}};
+}
+
+void print_findings(std::string_view label, const Json& findings) {
+  for (const Json& finding : findings) {
+    fmt::print("{}: ", label);
+    if (finding.contains("directory")) fmt::print("{}: ", finding["directory"].get<std::string>());
+    if (finding.contains("first_index"))
+      fmt::print("from entry {}: ", finding["first_index"].get<LogIndex>());
+    fmt::print("{}\n", finding["message"].get<std::string>());
+    for (const char* group : {"culprits", "suspects"}) {
+      if (!finding.contains(group)) continue;
+      fmt::print("  {}: {}\n", group, fmt::join(finding[group].get<std::vector<std::string>>(), ", "));
+    }
+  }
+}
+
+void print_report(const Json& report) {
+  for (const Json& directory : report["directories"]) {
+    fmt::print("{}: {} transfers verified, committed through entry {}\n",
+               directory["directory"].get<std::string>(), directory["transfer_count"].get<uint64_t>(),
+               directory["commit_index"].get<LogIndex>());
+  }
+  if (report["receipt_count"] > 0)
+    fmt::print("{} receipts are in the ledger\n", report["receipt_count"].get<uint64_t>());
+  print_findings("warning", report["warnings"]);
+  print_findings("PROBLEM", report["problems"]);
+  fmt::print("{}\n", report["valid"] ? "VALID" : "INVALID");
+}
+
+void run_audit_command(const AuditOptions& options) {
+  const auto start_time = std::chrono::steady_clock::now();
+  std::vector<AuditedLedger> ledgers = audit_directories(options);
+  const Comparison comparison = compare_ledgers(ledgers, options.receipt_paths);
+  const Json report =
+      build_report(ledgers, comparison,
+                   std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  options.use_json ? print_json(report) : print_report(report);
+  if (!report["valid"]) throw CLI::RuntimeError(1);
+}
+
+}  // namespace
+
+void register_audit_commands(CLI::App& app) {
+  auto options = std::make_shared<AuditOptions>();
+  CLI::App& command = *app.add_subcommand("audit", "Re-execute and compare stored ledgers, offline");
+  command.add_option("directory", options->directories, "Replicas' data directories, or archive directories")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
+  command
+      .add_option("--archive", options->archives,
+                  "An archive directory with the entries that the directories lack")
+      ->allow_extra_args(false)
+      ->check(CLI::ExistingDirectory);
+  command
+      .add_option("--receipts", options->receipt_paths,
+                  "A receipt, or a directory of receipts, that the ledger must hold")
+      ->allow_extra_args(false)
+      ->check(CLI::ExistingPath);
+  add_json_option(command, options->use_json);
+  command.footer("Exit status: 0 if the audit finds no problem.");
+  command.callback([options] { run_audit_command(*options); });
+}
+
+}  // namespace lemark

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "tools/audit/findings.h"
+
+namespace lemark {
+
+struct Comparison {
+  std::vector<Finding> problems;
+  std::vector<Finding> warnings;
+  uint64_t receipt_count = 0;  // That verify and are in the ledger.
+};
+
+// Checks that the committed ledgers are prefixes of one another, that they hold every receipt under
+// `receipt_paths`, and that no directory has lost entries. Adds the receipts' signers to the longest ledger.
+Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
+                           const std::vector<std::filesystem::path>& receipt_paths);
+
+// The replicas whose signatures prove that they caused the two ledgers to differ from checkpoint
+// `fork_position` on. See docs/audit.md for the argument.
+Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, size_t fork_position);
+
+}  // namespace lemark

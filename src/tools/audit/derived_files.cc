@@ -1,0 +1,133 @@
+#include "tools/audit/derived_files.h"
+
+#include "common/codec.h"
+#include "common/text.h"
+#include "history/leaf_block.h"
+#include "history/segment_store.h"
+#include "snapshot/snapshot_store.h"
+#include "tools/audit/record_source.h"
+
+namespace lemark {
+namespace {
+
+ByteView slice_extent(const Bytes& object, const Extent& extent) {
+  ByteReader reader(object);
+  reader.read_raw(extent.offset);
+  const ByteView content = reader.read_raw(extent.size);
+  verify_extent(content, extent);
+  return content;
+}
+
+// A local object has its manifest's stem, and an archived one is named by its digest.
+std::filesystem::path get_index_path(std::filesystem::path manifest_path, const SegmentManifest& manifest) {
+  if (manifest_path.stem().string().find('-') == std::string::npos) {
+    return manifest_path.replace_extension(get_object_extension(ObjectKind::index));
+  }
+  return manifest_path.parent_path().parent_path() /
+         format_object_name(manifest.range, ObjectKind::index, manifest.index_object.digest);
+}
+
+void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_object) {
+  verify_extent(index_object, manifest.index_object);
+  std::vector<Digest> leaf_hashes;
+  for (const Extent& page : manifest.pages) {
+    for (const BlockRecord& block :
+         decode_value<std::vector<BlockRecord>>(slice_extent(index_object, page))) {
+      const LeafList leaves = decompress_leaves(slice_extent(index_object, block.extent));
+      for (size_t offset = 0; offset < leaves.size(); ++offset)
+        leaf_hashes.push_back(hash_leaf(leaves.get_leaf(offset)));
+    }
+  }
+  const NodeReader read_node = [&](unsigned level, uint64_t position) {
+    const Digest* node = find_tree_node(manifest.nodes, level, position);
+    if (node == nullptr)
+      throw_error(ErrorCode::corrupt_data, "node {} of level {} is missing", position, level);
+    return *node;
+  };
+  const auto [first_index, last_index] = manifest.range;
+  const Checkpoint& checkpoint = manifest.certificate.checkpoint;
+  verify_range(
+      leaf_hashes, first_index, checkpoint.get_tree_size(),
+      build_range_proof(read_node, first_index, last_index + 1 - first_index, checkpoint.get_tree_size()),
+      checkpoint.root);
+}
+
+// Returns the segment's certificate with its signers.
+AuditedCheckpoint audit_segment(const ConfigurationHistory& history,
+                                const std::filesystem::path& manifest_path) {
+  FileSystem& file_system = get_posix_file_system();
+  const SegmentManifest manifest = parse_segment_manifest(read_file(file_system, manifest_path));
+  const std::filesystem::path index_path = get_index_path(manifest_path, manifest);
+  if (file_system.has_path(index_path)) verify_segment_leaves(manifest, read_file(file_system, index_path));
+  const CommitCertificate& certificate = manifest.certificate;
+  // The certificate may be beyond the directory's frames, and so beyond its configurations.
+  if (history.find_configuration(certificate.checkpoint.configuration_number) == nullptr)
+    return {certificate.checkpoint};
+  return {
+      certificate.checkpoint,
+      verify_commit_certificate(history.get_certifying_configuration(certificate.checkpoint), certificate)};
+}
+
+void add_certificate(AuditedLedger& ledger, const AuditedCheckpoint& certified) {
+  const LogIndex index = certified.checkpoint.id.index;
+  if (index > ledger.last_index) return;
+  if (!ledger.holds_checkpoint(certified.checkpoint)) {
+    throw_error(ErrorCode::corrupt_data, "its certificate of {} is for another ledger",
+                format_transaction_id(certified.checkpoint.id));
+  }
+  ledger.checkpoints[ledger.locate_checkpoint(index)].signers |= certified.signers;
+  ledger.commit_index = std::max(ledger.commit_index, index);
+}
+
+void audit_snapshot(const AuditContext& context, AuditedLedger& ledger,
+                    const std::filesystem::path& directory) {
+  FileSystem& file_system = get_posix_file_system();
+  for (const std::filesystem::path& path : list_files(directory / "pieces", "")) {
+    if (to_hex(compute_sha256({read_file(file_system, path)})) != path.filename()) {
+      throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
+    }
+  }
+  SnapshotStore store(file_system, directory);
+  const std::optional<CertifiedSnapshot> certified = store.read_certified(context.genesis);
+  if (!certified) return;
+  if (const auto missing = store.list_missing_pieces(*certified->snapshot); !missing.empty()) {
+    throw_error(ErrorCode::corrupt_data, "piece {} is missing", to_hex(missing.front().digest));
+  }
+  add_certificate(ledger, {certified->proof.certificate.checkpoint});
+  const Checkpoint& checkpoint = certified->snapshot->manifest.log.checkpoint;
+  if (!ledger.holds_checkpoint(checkpoint)) {
+    throw_error(ErrorCode::corrupt_data, "the frames end at index {}, before the snapshot at {}",
+                ledger.last_index, format_transaction_id(checkpoint.id));
+  }
+}
+
+void record_problem(AuditedLedger& ledger, const std::filesystem::path& path,
+                    const std::function<void()>& check) {
+  try {
+    check();
+  } catch (const Error& error) {
+    ledger.problems.push_back({fmt::format("{}: {}", path.string(), error.what())});
+  }
+}
+
+}  // namespace
+
+void audit_derived_files(const AuditContext& context, AuditedLedger& ledger) {
+  const std::vector<std::filesystem::path> paths =
+      list_files(ledger.directory, get_object_extension(ObjectKind::manifest));
+  std::vector<std::future<AuditedCheckpoint>> segments;
+  segments.reserve(paths.size());
+  for (const std::filesystem::path& path : paths) {
+    segments.push_back(run_on_pool(
+        context.pool, [&history = *ledger.history, path] { return audit_segment(history, path); }));
+  }
+  const std::filesystem::path snapshot_directory = ledger.directory / "snapshots";
+  if (std::filesystem::exists(snapshot_directory / "pieces")) {
+    record_problem(ledger, snapshot_directory, [&] { audit_snapshot(context, ledger, snapshot_directory); });
+  }
+  for (size_t offset = 0; offset < paths.size(); ++offset) {
+    record_problem(ledger, paths[offset], [&] { add_certificate(ledger, segments[offset].get()); });
+  }
+}
+
+}  // namespace lemark

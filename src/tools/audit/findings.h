@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "receipt/history.h"
+#include "wire/election.h"
+
+namespace lemark {
+
+struct Finding {
+  std::string message;
+  std::optional<LogIndex> index;  // The first entry that is, or may be, bad.
+  ReplicaSet culprits = 0;        // Their own signatures prove that they broke the protocol.
+  ReplicaSet suspects = 0;        // They signed both sides, but the evidence may be incomplete.
+};
+
+struct AuditedCheckpoint {
+  Checkpoint checkpoint;
+  ReplicaSet signers = 0;  // Of its certificates, or 0 if none is stored.
+};
+
+// What the audit of one directory has verified. It ends before the first bad entry.
+struct AuditedLedger {
+  std::filesystem::path directory;
+  std::optional<ConfigurationHistory> history;
+  std::vector<AuditedCheckpoint> checkpoints;  // From genesis on.
+  std::map<Term, ElectionCertificate> elections;
+  LogIndex last_index = 0;
+  LogIndex commit_index = 0;
+  uint64_t transfer_count = 0;
+  uint64_t snapshot_count = 0;  // Whose digests were recomputed.
+  std::vector<Finding> problems;
+  std::vector<Finding> warnings;
+
+  // Returns the position in `checkpoints` of the first one at or after `index`.
+  size_t locate_checkpoint(LogIndex index) const {
+    const auto get_index = [](const AuditedCheckpoint& entry) { return entry.checkpoint.id.index; };
+    return std::ranges::lower_bound(checkpoints, index, {}, get_index) - checkpoints.begin();
+  }
+  bool holds_checkpoint(const Checkpoint& checkpoint) const {
+    const size_t position = locate_checkpoint(checkpoint.id.index);
+    return position < checkpoints.size() && checkpoints[position].checkpoint == checkpoint;
+  }
+};
+
+}  // namespace lemark

@@ -1,0 +1,231 @@
+#include "tools/audit/ledger_replay.h"
+
+#include <deque>
+#include <random>
+
+#include "ledger/frame_check.h"
+#include "tools/audit/record_source.h"
+#include "tools/audit/snapshot_recomputation.h"
+
+namespace lemark {
+namespace {
+
+// How far the pool works ahead of execution, and how far signature checks may trail it.
+constexpr size_t max_prepared_record_count = 96;
+constexpr size_t max_running_check_count = 1024;
+
+struct PreparedRecord {
+  LogRecord record;
+  std::vector<SharedBatch> batches;
+  std::vector<BatchLookup> lookups;
+};
+
+struct SignatureCheck {
+  LogIndex index = 0;
+  std::optional<size_t> certified_position;  // For a certificate: its checkpoint in AuditedLedger.
+  std::future<ReplicaSet> signers;
+};
+
+// Ends the replay at the first problem.
+struct ReplayStop : std::exception {};
+
+PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
+                              const SharedStoredReferences& references) {
+  const auto* frame = std::get_if<SharedFrame>(&record);
+  if (frame == nullptr) return {record};
+  std::vector<SharedBatch> batches = verify_frame_batches(origin, **frame);
+  std::vector<BatchLookup> lookups = look_up_batches(references, batches);
+  return {record, std::move(batches), std::move(lookups)};
+}
+
+class LedgerReplay {
+ public:
+  LedgerReplay(const AuditContext& context, const std::filesystem::path& directory)
+      : context_(context), ledger_(context.genesis, std::random_device()()), snapshots_(ledger_) {
+    result_.directory = directory;
+    result_.checkpoints.push_back({compute_checkpoint(ledger_, {})});
+  }
+
+  AuditedLedger run_replay() {
+    try {
+      const auto damage = read_ledger_records(result_.directory, context_.archives,
+                                              [this](const LogRecord& record) { queue_record(record); });
+      for (const std::string& description : damage) result_.warnings.push_back({description});
+    } catch (const Error& error) {
+      result_.problems.push_back({fmt::format("a file cannot be read: {}", error.what())});
+    } catch (const ReplayStop&) {
+      prepared_records_.clear();
+    }
+    finish_replay();
+    return std::move(result_);
+  }
+
+ private:
+  void queue_record(const LogRecord& record) {
+    prepared_records_.push_back(run_on_pool(context_.pool, [record, origin = context_.genesis.origin,
+                                                            references = ledger_.get_stored_references()] {
+      return prepare_record(record, origin, references);
+    }));
+    if (prepared_records_.size() >= max_prepared_record_count && !apply_next_record()) throw ReplayStop();
+  }
+
+  void finish_replay() {
+    while (!prepared_records_.empty() && apply_next_record()) {
+    }
+    while (!checks_.empty()) collect_check();
+    try {
+      snapshots_.finish_build();
+    } catch (const Error& error) {
+      result_.problems.push_back({error.what()});
+    }
+    result_.history = ledger_.get_configuration_state()->history;
+    std::ranges::stable_sort(result_.problems, {},
+                             [](const Finding& problem) { return problem.index.value_or(UINT64_MAX); });
+    // Execution may have run past a bad signature. What follows it is not evidence against anyone.
+    if (!result_.problems.empty() && result_.problems.front().index) {
+      result_.checkpoints.resize(result_.locate_checkpoint(*result_.problems.front().index));
+      result_.last_index = std::min(result_.last_index, *result_.problems.front().index - 1);
+      result_.problems.resize(1);
+    }
+    for (const auto& [checkpoint, signers] : result_.checkpoints) {
+      if (signers != 0) result_.commit_index = checkpoint.id.index;
+    }
+  }
+
+  // Returns false after a problem.
+  bool apply_next_record() {
+    std::future<PreparedRecord> prepared = std::move(prepared_records_.front());
+    prepared_records_.pop_front();
+    try {
+      const PreparedRecord next = prepared.get();
+      if (const auto* frame = std::get_if<SharedFrame>(&next.record)) {
+        apply_frame(*frame, next);
+      } else {
+        check_certificate(std::get<CommitCertificate>(next.record));
+      }
+    } catch (const Error& error) {
+      // A wrong root may come from any entry since the previous checkpoint.
+      result_.problems.push_back({error.what(), get_last_checkpoint().id.index + 1});
+      return false;
+    }
+    bool are_signatures_valid = true;
+    while (checks_.size() > max_running_check_count) are_signatures_valid &= collect_check();
+    return are_signatures_valid;
+  }
+
+  const Checkpoint& get_last_checkpoint() const { return result_.checkpoints.back().checkpoint; }
+
+  void apply_frame(const SharedFrame& frame, const PreparedRecord& prepared) {
+    const FrameHeader& header = frame->header;
+    if (header.get_previous_id() != terms_.get_last_id()) {
+      throw_error(ErrorCode::corrupt_data,
+                  "entry {} is followed by a frame at index {}; if entries were archived, name the archive "
+                  "with --archive",
+                  format_transaction_id(terms_.get_last_id()), header.first_index);
+    }
+    if (auto election = parse_term_start(*frame, get_last_checkpoint())) {
+      check_election(*election);
+      result_.elections[header.term] = std::move(*election);
+    }
+    const LeafList leaves = reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups);
+    terms_.extend_to(header.get_last_id());
+    result_.last_index = header.get_last_id().index;
+    result_.transfer_count += leaves.size() - frame->control_entries.size() - (frame->proposal ? 1 : 0);
+    context_.audited_bytes += frame->encoded.size();
+    if (frame->certificate) check_certificate(*frame->certificate);
+    if (frame->proposal) apply_checkpoint(*frame->proposal);
+    for (const ControlEntry& entry : frame->control_entries) {
+      if (entry.kind != EntryKind::snapshot) continue;
+      if (const auto attestation = parse_snapshot_entry(entry.body)) {
+        snapshots_.check_attestation(*attestation);
+        ++result_.snapshot_count;
+      }
+    }
+  }
+
+  void apply_checkpoint(const CheckpointProposal& proposal) {
+    const Checkpoint& checkpoint = proposal.checkpoint;
+    const ElectionCertificate& election = result_.elections.at(checkpoint.id.term);
+    start_check(get_last_checkpoint().id.index + 1, std::nullopt,
+                [proposal, ballot = election.ballot](const ConfigurationHistory& history) {
+                  const Configuration& configuration =
+                      history.get_certifying_configuration(ballot.checkpoint);
+                  return verify_replica_signatures(
+                      configuration, encode_proposal_statement(configuration.origin, proposal.checkpoint),
+                      {{ballot.candidate, proposal.signature}});
+                });
+    result_.checkpoints.push_back({checkpoint});
+    // The replay never rolls back, so it commits without waiting for certificates.
+    ledger_.commit_through(checkpoint.id.index);
+    for (LedgerDelta& delta : ledger_.take_deltas()) {
+      snapshots_.start_build({checkpoint, election, terms_}, std::move(delta));
+    }
+    snapshots_.poll_build();
+    ledger_.prune_tree_below(checkpoint.get_tree_size());
+  }
+
+  void check_election(const ElectionCertificate& election) {
+    start_check(result_.last_index + 1, std::nullopt, [election](const ConfigurationHistory& history) {
+      const Configuration& configuration = history.get_certifying_configuration(election.ballot.checkpoint);
+      const ReplicaSet voters = verify_replica_signatures(
+          configuration, encode_vote_statement(configuration.origin, election.ballot), election.votes);
+      if (!contains_majority(voters, configuration.get_voters())) {
+        throw_error(ErrorCode::bad_signature, "term {} starts without a majority of votes",
+                    election.ballot.term);
+      }
+      return voters;
+    });
+  }
+
+  void check_certificate(const CommitCertificate& certificate) {
+    const Checkpoint& checkpoint = certificate.checkpoint;
+    if (checkpoint.id.index > result_.last_index) return;  // It precedes a gap that a snapshot made.
+    if (!result_.holds_checkpoint(checkpoint)) {
+      throw_error(ErrorCode::corrupt_data, "the stored certificate of {} is for another ledger",
+                  format_transaction_id(checkpoint.id));
+    }
+    start_check(result_.last_index + 1, result_.locate_checkpoint(checkpoint.id.index),
+                [certificate](const ConfigurationHistory& history) {
+                  return verify_commit_certificate(
+                      history.get_certifying_configuration(certificate.checkpoint), certificate);
+                });
+  }
+
+  template <typename Check>
+  void start_check(LogIndex index, std::optional<size_t> certified_position, Check check) {
+    checks_.push_back(
+        {index, certified_position,
+         run_on_pool(context_.pool, [state = ledger_.get_configuration_state(), check = std::move(check)] {
+           return check(state->history);
+         })});
+  }
+
+  bool collect_check() {
+    SignatureCheck check = std::move(checks_.front());
+    checks_.pop_front();
+    try {
+      const ReplicaSet signers = check.signers.get();
+      if (check.certified_position) result_.checkpoints[*check.certified_position].signers |= signers;
+      return true;
+    } catch (const Error& error) {
+      result_.problems.push_back({error.what(), check.index});
+      return false;
+    }
+  }
+
+  const AuditContext& context_;
+  AuditedLedger result_;
+  Ledger ledger_;
+  TermHistory terms_;
+  SnapshotRecomputation snapshots_;
+  std::deque<std::future<PreparedRecord>> prepared_records_;
+  std::deque<SignatureCheck> checks_;
+};
+
+}  // namespace
+
+AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory) {
+  return LedgerReplay(context, directory).run_replay();
+}
+
+}  // namespace lemark

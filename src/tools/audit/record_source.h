@@ -1,0 +1,18 @@
+#pragma once
+
+#include "storage/log_store.h"
+
+namespace lemark {
+
+// Lists the files with `extension` under `directory`, at any depth.
+std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory,
+                                              std::string_view extension);
+
+// Passes the records of a data directory or an archive directory to `visit_record`, in index order and
+// once each. Where the log has a gap, it takes frames from sealed segments in `directory`, then in
+// `archives`. Returns a description of each torn or damaged range of the log.
+std::vector<std::string> read_ledger_records(const std::filesystem::path& directory,
+                                             const std::vector<std::filesystem::path>& archives,
+                                             const std::function<void(const LogRecord&)>& visit_record);
+
+}  // namespace lemark
