@@ -22,10 +22,12 @@ const
   MAX_ROOT: 0;
   MAX_NONCE: 1;
   MAX_RESTART_COUNT: 0;
+  ENABLE_SPLIT_VOTES: false;
   ENABLE_UNSIGNED_TAILS: false;
   ENABLE_SIGNER_LOSS: false;
   ENABLE_SNAPSHOTS: false;
   ENABLE_READS: false;
+  ENABLE_SYMMETRY_BREAKING: false;
 
   NO_REPLICA: REPLICA_COUNT;
   ALL_REPLICAS: (1 << REPLICA_COUNT) - 1;
@@ -574,9 +576,34 @@ begin
   return history.restart_count < MAX_RESTART_COUNT;
 end;
 
+function is_explored_candidate(term: Term; candidate: Replica): boolean;
+begin
+  return exists index: Index do history.ballots[term][candidate][index].voters != 0 end;
+end;
+
+-- A term spreads once a candidate has asked for votes in it.
 function is_explored_term(term: Term): boolean;
 begin
-  return exists replica: Replica do replicas[replica].signer.term = term end;
+  return exists candidate: Replica do is_explored_candidate(term, candidate) end;
+end;
+
+-- Without split votes, each term has one candidate, which wins before the next term starts.
+function is_explored_election(term: Term): boolean;
+begin
+  return ENABLE_SPLIT_VOTES
+    | (!is_explored_term(term) & (term <= 1 | history.terms[term - 1].has_leader));
+end;
+
+function is_explored_vote(term: Term): boolean;
+begin
+  return ENABLE_SPLIT_VOTES | !history.terms[term].has_leader;
+end;
+
+-- Replicas that have not left term 0 are interchangeable, so they leave it in the order of their numbers.
+function is_explored_order(self: Replica): boolean;
+begin
+  return !ENABLE_SYMMETRY_BREAKING | self = 0 | replicas[self].signer.term > 0 | replicas[self].nonce > 0
+    | replicas[self - 1].signer.term > 0 | replicas[self - 1].nonce > 0;
 end;
 
 -- A longer frame is a sequence of one-entry frames.
@@ -640,10 +667,13 @@ ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_
         signed_term: Term; signed_index: Index do
   rule "restart"
     is_explored_restart()
-    & is_explored_feature(term = replicas[self].saved_signer.term & vote = replicas[self].saved_signer.vote
-        & mark_term = replicas[self].saved_signer.mark_term & mark_index = replicas[self].saved_signer.mark_index
-        & signed_term = replicas[self].saved_signer.signed_term
-        & signed_index = replicas[self].saved_signer.signed_index & !replicas[self].is_signer_lost)
+    & is_explored_feature(!replicas[self].is_signer_lost)
+    & is_explored_feature(term = replicas[self].saved_signer.term)
+    & is_explored_feature(vote = replicas[self].saved_signer.vote)
+    & is_explored_feature(mark_term = replicas[self].saved_signer.mark_term)
+    & is_explored_feature(mark_index = replicas[self].saved_signer.mark_index)
+    & is_explored_feature(signed_term = replicas[self].saved_signer.signed_term)
+    & is_explored_feature(signed_index = replicas[self].saved_signer.signed_index)
     & term >= replicas[self].saved_signer.term
     & (term > replicas[self].saved_signer.term | replicas[self].saved_signer.vote = NO_REPLICA
        | vote = replicas[self].saved_signer.vote)
@@ -783,7 +813,8 @@ end;
 -- The replica learns of a later term.
 ruleset self: Replica; term: Term do
   rule "observe_term"
-    is_explored_term(term)
+    is_explored_order(self)
+    & is_explored_term(term)
     & term > replicas[self].signer.term
   ==> begin
     replicas[self].role := FOLLOWER;
@@ -804,7 +835,9 @@ end;
 -- The replica stands in the next term. An old voter may still have to finish the change that demotes it.
 ruleset self: Replica; term: Term do
   rule "start_election"
-    term = replicas[self].signer.term + 1
+    is_explored_order(self)
+    & is_explored_election(term)
+    & term = replicas[self].signer.term + 1
     & replicas[self].role != LEADER
     & !is_recovering(self)
     & (is_voter(self, replicas[self].quorum)
@@ -819,7 +852,8 @@ end;
 -- The replica gives its one vote of the term to a candidate whose last checkpoint is at least its own.
 ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index do
   rule "grant_vote"
-    term = replicas[self].signer.term
+    is_explored_vote(term)
+    & term = replicas[self].signer.term
     & replicas[self].signer.vote = NO_REPLICA
     & candidate != self
     & !is_recovering(self)
@@ -834,7 +868,8 @@ end;
 -- The signed vote leaves, once it is durable. A candidate's vote for itself is its request.
 ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index do
   rule "send_vote"
-    term = replicas[self].signer.term
+    is_explored_vote(term)
+    & term = replicas[self].signer.term
     & term = replicas[self].saved_signer.term
     & candidate = replicas[self].saved_signer.vote
     & !is_recovering(self)
