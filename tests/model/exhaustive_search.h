@@ -27,8 +27,9 @@ void visit_enabled_steps(const SearchState& node, Visitor&& visit) {
   for (Value self = 0; self < replica_count; ++self) {
     if (node.active_replica != replica_count && node.active_replica != self) continue;
     for (size_t rule_index = 0; rule_index < rules.size(); ++rule_index) {
-      visit_arguments(node.state, rule_index, self,
-                      [&](const Arguments& arguments) { visit(RuleInstance{rule_index, self, arguments}); });
+      visit_arguments(node.state, rule_index, self, [&](const Arguments& arguments) {
+        visit(RuleInstance{rule_index, self, arguments});
+      });
     }
   }
 }
@@ -46,7 +47,9 @@ class VisitedSet {
  public:
   explicit VisitedSet(uint64_t max_state_count) : slots_(max_state_count + max_state_count / 2 + 1024) {}
 
-  static uint64_t compute_hash(const SearchState& state) { return std::max<uint64_t>(XXH3_64bits(&state, sizeof state), 1); }
+  static uint64_t compute_hash(const SearchState& state) {
+    return std::max<uint64_t>(XXH3_64bits(&state, sizeof state), 1);
+  }
 
   bool try_insert(uint64_t hash, uint64_t parent_hash) {
     for (size_t index = hash % slots_.size(), probe_count = 0;; index = (index + 1) % slots_.size()) {
@@ -56,7 +59,8 @@ class VisitedSet {
         return true;
       }
       if (found == hash) return false;
-      if (++probe_count == max_probe_count) throw std::length_error("the search exceeds its maximum state count");
+      if (++probe_count == max_probe_count)
+        throw std::length_error("the search exceeds its maximum state count");
     }
   }
 
@@ -108,7 +112,8 @@ class ExhaustiveSearch {
     }
     add_batch(successors);
     const std::lock_guard lock(mutex_);
-    for (size_t index = 0; index < rules.size(); ++index) result_.firing_counts[index] += firing_counts[index];
+    for (size_t index = 0; index < rules.size(); ++index)
+      result_.firing_counts[index] += firing_counts[index];
   }
 
   void expand_state(const SearchState& state, Batch& successors, FiringCounts& firing_counts) {
@@ -117,7 +122,8 @@ class ExhaustiveSearch {
       ++firing_counts[step.rule_index];
       try {
         const SearchState successor = compute_successor(state, step);
-        if (is_equal(successor, state) || !visited_.try_insert(VisitedSet::compute_hash(successor), hash)) return;
+        if (is_equal(successor, state) || !visited_.try_insert(VisitedSet::compute_hash(successor), hash))
+          return;
         check_invariants(successor.state);
         successors.push_back(successor);
       } catch (const ConditionFailure& failure) {
@@ -146,7 +152,8 @@ class ExhaustiveSearch {
 
   std::vector<RuleInstance> find_path(uint64_t last_hash) const {
     std::deque<uint64_t> hashes;
-    for (uint64_t hash = last_hash; visited_.get_parent_hash(hash) != 0; hash = visited_.get_parent_hash(hash)) {
+    for (uint64_t hash = last_hash; visited_.get_parent_hash(hash) != 0;
+         hash = visited_.get_parent_hash(hash)) {
       hashes.push_front(hash);
     }
     std::vector<RuleInstance> steps;

@@ -25,10 +25,12 @@ int main(int argument_count, char** arguments) {
   using namespace lemark::model;
   const std::string_view mode = argument_count == 4 ? arguments[1] : "";
   if (mode != "search" && mode != "walk") {
-    std::fputs("usage: explorer search MAX_STATE_COUNT THREAD_COUNT | walk WALK_COUNT THREAD_COUNT\n", stderr);
+    std::fputs("usage: explorer search MAX_STATE_COUNT THREAD_COUNT | walk WALK_COUNT THREAD_COUNT\n",
+               stderr);
     return 2;
   }
   const uint64_t count = std::stoull(arguments[2]);
   const auto thread_count = static_cast<unsigned>(std::stoul(arguments[3]));
-  print_result(mode == "search" ? ExhaustiveSearch(count).run_search(thread_count) : run_walks(count, thread_count));
+  print_result(mode == "search" ? ExhaustiveSearch(count).run_search(thread_count)
+                                : run_walks(count, thread_count));
 }

@@ -100,7 +100,8 @@ inline ExplorationResult run_walks(uint64_t walk_count, unsigned thread_count) {
       }
       const std::lock_guard lock(mutex);
       total.state_count += result.state_count;
-      for (size_t index = 0; index < rules.size(); ++index) total.firing_counts[index] += result.firing_counts[index];
+      for (size_t index = 0; index < rules.size(); ++index)
+        total.firing_counts[index] += result.firing_counts[index];
       if (result.counterexample) total.counterexample = result.counterexample;
     });
   }

@@ -54,7 +54,8 @@ inline std::string format_rule_instance(const RuleInstance& step) {
   std::string text = "r" + std::to_string(step.self) + " " + std::string(rule.name);
   for (size_t index = 0; index < rule.parameters.size(); ++index) {
     const ParameterDescription& parameter = rule.parameters[index];
-    text += " " + std::string(parameter.name) + "=" + format_value(step.arguments[index], parameter.member_names);
+    text +=
+        " " + std::string(parameter.name) + "=" + format_value(step.arguments[index], parameter.member_names);
   }
   return text;
 }
