@@ -4,3 +4,7 @@ lemark_add_mutants(lemark_protocol_mutants protocol_mutants.toml lemark_replica)
 lemark_add_test(protocol_mutant lemark_protocol_mutants lemark_scenarios tomlplusplus::tomlplusplus)
 target_compile_definitions(protocol_mutant_test
                            PRIVATE LEMARK_MUTANT_TABLE="${CMAKE_CURRENT_SOURCE_DIR}/protocol_mutants.toml")
+
+# lemark-sim with the mutant that LEMARK_MUTANT names, to measure how many seeds a bug takes to find.
+add_executable(lemark-mutant-sim EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/apps/lemark-sim/main.cc)
+target_link_libraries(lemark-mutant-sim PRIVATE lemark_protocol_mutants lemark_simulation CLI11::CLI11)

@@ -1,5 +1,8 @@
-lemark_add_library(simulation lemark_replica lemark_validator lemark_testing nlohmann_json::nlohmann_json PkgConfig::Xxhash)
-# Nothing refers to this file by name, so the linker would not take it from an archive.
-add_library(lemark_fast_signature OBJECT fast_signature/fast_signature.cc)
-target_link_libraries(lemark_fast_signature PRIVATE lemark_crypto)
-target_sources(lemark_simulation INTERFACE $<TARGET_OBJECTS:lemark_fast_signature>)
+lemark_add_library(simulation lemark_replica lemark_validator lemark_testing nlohmann_json::nlohmann_json
+                   PkgConfig::Xxhash)
+
+# Only libraries refer to these definitions, so the linker would not take them from an archive.
+add_library(lemark_fast_crypto OBJECT fast_crypto/cached_key_parser.cc fast_crypto/fast_signature.cc)
+target_link_libraries(lemark_fast_crypto PRIVATE lemark_crypto)
+target_sources(lemark_simulation INTERFACE $<TARGET_OBJECTS:lemark_fast_crypto>)
+target_link_options(lemark_simulation INTERFACE LINKER:--wrap=PEM_read_bio_PrivateKey)

@@ -59,6 +59,8 @@ SeedResult run_seed(uint64_t seed, bool is_verbose) {
 
 void run_seeds(uint64_t first_seed, uint64_t seed_count, size_t job_count,
                const std::function<void(const SeedResult&)>& handle_result) {
+  // The children inherit the libraries' initialization, which would otherwise dominate a short seed.
+  const SimulatedCluster warm_up_cluster(make_cluster_options(7));
   std::map<pid_t, ChildProcess> children;
   for (uint64_t started_count = 0; started_count < seed_count || !children.empty();) {
     if (started_count < seed_count && children.size() < job_count) {

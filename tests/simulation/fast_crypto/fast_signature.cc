@@ -1,4 +1,4 @@
-// Replaces libsodium's Ed25519 signatures in the programs that link the simulator: a definition in the
+// Replaces libsodium's Ed25519 functions in the programs that link the simulator: a definition in the
 // executable takes precedence over the shared library's. A signature is SHA-256(public key, message),
 // so a wrong key or message still fails verification, but anybody could forge one.
 
@@ -21,6 +21,13 @@ lemark::Signature compute_test_signature(const unsigned char* public_key, lemark
 }  // namespace
 
 // The parameters have the names of libsodium's declarations.
+int crypto_sign_seed_keypair(unsigned char* pk, unsigned char* sk, const unsigned char* seed) {
+  const lemark::Digest public_key = lemark::compute_sha256({{seed, crypto_sign_SEEDBYTES}});
+  std::ranges::copy(public_key, pk);
+  std::ranges::copy(public_key, std::copy_n(seed, crypto_sign_SEEDBYTES, sk));
+  return 0;
+}
+
 int crypto_sign_detached(unsigned char* sig, unsigned long long* siglen_p, const unsigned char* m,
                          unsigned long long mlen, const unsigned char* sk) {
   std::ranges::copy(compute_test_signature(sk + crypto_sign_SEEDBYTES, {m, mlen}), sig);
