@@ -41,7 +41,7 @@ struct ClientOptions {
   size_t max_batch_size = max_batch_transfer_count;
   // How many batches below max_batch_size are sent per commit latency. A higher value lowers latency
   // and costs every replica more signature checks.
-  size_t pipeline_depth = 4;
+  size_t pipeline_depth = 2;
   // The limit on the size of the batches that are sent and unanswered.
   size_t max_in_flight_bytes = size_t{8} << 20;
   // The limit on the size of all unanswered transfers, sent or not.

@@ -1,0 +1,111 @@
+"""A temporary Lemark cluster on this host, and `lemark bench` runs against it."""
+
+import json
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.common import BIN_DIRECTORY, Report, require_disk_space, run_json_command
+from harness.usage import measure_usage, read_peak_memory_mb
+
+LEMARK = BIN_DIRECTORY / "lemark"
+# A stored transfer's size apart from its payload, roughly.
+STORED_OVERHEAD_BYTES = 80
+
+
+@dataclass(frozen=True)
+class Load:
+    rate: float
+    duration: float
+    payload: str = "xml"
+    payload_bytes: int = 1024
+    arguments: tuple[str, ...] = ()
+
+    def estimate_stored_bytes(self) -> float:
+        compression_ratio = 5 if self.payload == "xml" else 1
+        return self.rate * self.duration * (STORED_OVERHEAD_BYTES + self.payload_bytes / compression_ratio)
+
+
+class BenchRun:
+    """A running `lemark bench`."""
+
+    def __init__(self, directory: Path, load: Load) -> None:
+        command = [LEMARK, "bench", "--directory", directory, "--json", "--rate", load.rate, "--duration",
+                   load.duration, "--payload", load.payload, "--payload-bytes", load.payload_bytes]
+        self.process = subprocess.Popen([*map(str, command), *load.arguments], stdout=subprocess.PIPE,
+                                        stderr=subprocess.PIPE, text=True)
+
+    def wait_for_load(self) -> None:
+        """Returns at the schedule's first progress line, which comes one second into it."""
+        assert self.process.stderr is not None
+        line = ""
+        for line in self.process.stderr:
+            if " offered, " in line:
+                return
+        raise RuntimeError(f"lemark bench ended before its first progress line: {line}")
+
+    def wait_for_report(self) -> Report:
+        """A miss is a result. A wrong answer, or a run without the live validator's approval, raises."""
+        output, errors = self.process.communicate()
+        if not output:
+            raise RuntimeError(f"lemark bench failed: {errors}")
+        report: Report = json.loads(output)
+        if not report["balances_correct"] or report["validator_verdict"] not in ("valid", "incomplete"):
+            raise RuntimeError(f"lemark bench found an error: {output}")
+        return report
+
+
+class Cluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.bench_runs: list[BenchRun] = []
+
+    def run_command(self, *arguments: object) -> None:
+        command = [LEMARK, *arguments, "--directory", self.directory]
+        subprocess.run([str(word) for word in command], stdout=subprocess.DEVNULL, check=True)
+
+    def get_replicas(self) -> list[Report]:
+        status = run_json_command(LEMARK, "cluster", "status", "--directory", self.directory, "--json")
+        return list(status["replicas"])
+
+    def get_leader(self) -> Report:
+        return max((replica for replica in self.get_replicas() if replica["role"] == "leader"),
+                   key=lambda replica: int(replica["term"]))
+
+    def start_bench(self, load: Load) -> BenchRun:
+        self.bench_runs.append(BenchRun(self.directory, load))
+        return self.bench_runs[-1]
+
+    def measure_load(self, load: Load) -> Report:
+        """Returns the report of `lemark bench`, with the resources used and the count of new terms."""
+        pids = {replica["id"]: replica["pid"] for replica in self.get_replicas()}
+        require_disk_space(len(pids) * load.estimate_stored_bytes())
+        leader = self.get_leader()
+        run = self.start_bench(load)
+        run.wait_for_load()
+        usage = measure_usage(pids | {"bench": run.process.pid}, max(load.duration - 1.5, 0.1))
+        return run.wait_for_report() | usage | {
+            "leader": leader["id"],
+            "new_term_count": self.get_leader()["term"] - leader["term"],
+            "replica_memory_mb": max(map(read_peak_memory_mb, pids.values())),
+        }
+
+
+@contextmanager
+def start_cluster(replica_count: int = 7) -> Iterator[Cluster]:
+    """On exit, stops the cluster, raises unless its traces are valid and complete, and deletes its data."""
+    with tempfile.TemporaryDirectory(prefix="lemark-benchmark-") as parent_directory:
+        cluster = Cluster(Path(parent_directory) / "cluster")
+        try:
+            cluster.run_command("cluster", "up", "--replicas", replica_count)
+            yield cluster
+        finally:
+            for run in cluster.bench_runs:
+                run.process.kill()
+            cluster.run_command("cluster", "down")
+        verdict = run_json_command(LEMARK, "trace", "validate", cluster.directory / "traces", "--json")
+        if not verdict["valid"] or verdict["lost_event_count"] != 0:
+            raise RuntimeError(f"the traces do not validate: {verdict}")

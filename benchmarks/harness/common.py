@@ -1,0 +1,62 @@
+"""Options, subprocesses and summaries of the benchmark scripts."""
+
+import argparse
+import json
+import os
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+Report = dict[str, Any]
+
+DEFAULT_BIN_DIRECTORY = Path(__file__).resolve().parents[2] / "build/release/bin"
+BIN_DIRECTORY = Path(os.environ.get("LEMARK_BIN_DIRECTORY", DEFAULT_BIN_DIRECTORY))
+
+
+def create_parser(description: str | None, duration_seconds: float) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+        epilog="Data goes under $TMPDIR and is deleted. The last line of output is a JSON summary.")
+    parser.add_argument("--duration", type=float, default=duration_seconds, help="seconds of each run")
+    parser.add_argument("--runs", type=int, default=3, help="runs of each case, each on a new cluster")
+    return parser
+
+
+def run_json_command(*command: object) -> Report:
+    """Returns the JSON that `command` prints, and raises if its exit status is not 0."""
+    result = subprocess.run([str(word) for word in command], stdout=subprocess.PIPE, text=True)
+    if result.returncode != 0:
+        raise RuntimeError(f"{command} exited with status {result.returncode}: {result.stdout}")
+    report: Report = json.loads(result.stdout)
+    return report
+
+
+def require_disk_space(byte_count: float) -> None:
+    free_bytes = shutil.disk_usage(tempfile.gettempdir()).free
+    if byte_count > 0.8 * free_bytes:
+        raise SystemExit(f"the run would write {byte_count / 1e9:.0f} GB, but {tempfile.gettempdir()} has "
+                         f"{free_bytes / 1e9:.0f} GB free; lower --duration or set TMPDIR")
+
+
+def summarize_runs(runs: Sequence[Report], maximized: Sequence[str], minimized: Sequence[str]) -> Report:
+    """Gives [median, worst] for each key. Higher is better for `maximized`, and lower for `minimized`."""
+    summary = {}
+    for key in [*maximized, *minimized]:
+        values = [run[key] for run in runs]
+        worst = min(values) if key in maximized else max(values)
+        summary[key] = [round(statistics.median(values), 2), round(worst, 2)]
+    return summary
+
+
+def print_run(label: str, report: Report) -> None:
+    print(label, json.dumps(report), file=sys.stderr, flush=True)
+
+
+def print_summary(options: argparse.Namespace, summary: Report) -> None:
+    method = {"cores": os.cpu_count(), "duration_seconds": options.duration, "runs": options.runs}
+    print(json.dumps(method | summary, separators=(",", ":")))
