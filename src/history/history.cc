@@ -190,9 +190,9 @@ void History::append_commit(const std::optional<MerkleFrontier>& start,
                             std::shared_ptr<const CommitCertificate> certificate) {
   std::vector builders{start ? std::make_shared<SegmentBuilder>(*start)
                              : get_unsealed_segments().builders.back()};
-  for (const auto& [frame, leaves] : frames) {
-    builders.back()->append_frame(*frame, *leaves);
-    if (is_segment_end(options_, *frame, builders.back()->get_frame_bytes())) {
+  for (const CommittedFrame& committed : frames) {
+    builders.back()->append_frame(committed);
+    if (is_segment_end(options_, *committed.frame, builders.back()->get_frame_bytes())) {
       builders.push_back(std::make_shared<SegmentBuilder>(builders.back()->get_end_frontier()));
     }
   }

@@ -4,11 +4,6 @@
 
 namespace lemark {
 
-struct CommittedFrame {
-  SharedFrame frame;
-  std::shared_ptr<const LeafList> leaves;
-};
-
 struct ReferenceSearch {
   std::string member;
   std::string reference;

@@ -7,7 +7,8 @@
 namespace lemark {
 namespace {
 
-constexpr int compression_level = 1;
+// Level 1 also entropy-codes literals, which are mostly digests here: 15% slower, for the same size.
+constexpr int compression_level = -1;
 
 }  // namespace
 

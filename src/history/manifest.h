@@ -79,7 +79,8 @@ struct SegmentManifest {
   TimeRange created_at;  // Of its transfers.
   // A certificate at or after range.last_index. `nodes` links the segment to its root.
   CommitCertificate certificate;
-  // Sorted: the maximal subtrees before, inside and after the segment, and all inside from page_level up.
+  // Sorted: the frontiers at both ends, the maximal subtrees after the end, and from page_level up every
+  // node that ends in the segment.
   std::vector<TreeNode> nodes;
   std::vector<Extent> pages;    // Each holds the BlockRecords of one page.
   std::vector<Extent> buckets;  // The key table. Their number is a power of two.

@@ -12,6 +12,19 @@ constexpr size_t log_read_bytes = size_t{1} << 20;
 constexpr uint64_t max_rebuilt_entry_count = 2 * max_segment_entry_count;
 constexpr uint64_t max_rebuilt_bytes = max_segment_frame_bytes + max_frame_bytes;
 
+CommittedFrame append_frame_to_tree(const SharedFrame& frame, MerkleTree& tree) {
+  if (frame->header.first_index != tree.get_size()) {
+    throw_error(ErrorCode::invalid_argument, "frame starts at index {}, expected {}",
+                frame->header.first_index, tree.get_size());
+  }
+  auto leaves = std::make_shared<const LeafList>(build_frame_leaves(*frame));
+  tree.prune_below(tree.get_size());
+  for (size_t offset = 0; offset < leaves->size(); ++offset) {
+    tree.append_leaf_hash(hash_leaf(leaves->get_leaf(offset)));
+  }
+  return make_committed_frame(frame, std::move(leaves), tree);
+}
+
 class OwnHistorySource final : public HistorySource {
  public:
   explicit OwnHistorySource(const History& history) : history_(history) {}
@@ -53,13 +66,7 @@ class LogSource final : public HistorySource {
       starts[tree.get_size()] = build_frontier(tree.get_node_reader(), tree.get_size());
       const std::vector<SharedFrame> frames = read_segment_frames(tree.get_size(), candidates.last_index);
       if (frames.back()->header.get_last_id().index >= candidates.last_index) break;
-      for (const SharedFrame& frame : frames) {
-        const LeafList leaves = build_frame_leaves(*frame);
-        for (size_t offset = 0; offset < leaves.size(); ++offset) {
-          tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
-        }
-      }
-      tree.prune_below(tree.get_size());
+      for (const SharedFrame& frame : frames) append_frame_to_tree(frame, tree);
     }
     starts_.merge(starts);
   }
@@ -159,7 +166,10 @@ std::shared_ptr<HistorySource> make_archive_source(SegmentStore& store, Archive&
 }
 
 SegmentRebuild::SegmentRebuild(const MerkleFrontier& start, LogIndex last_index, bool is_in_log)
-    : builder_(std::make_shared<SegmentBuilder>(start)), last_index_(last_index), is_in_log_(is_in_log) {
+    : builder_(std::make_shared<SegmentBuilder>(start)),
+      tree_(start),
+      last_index_(last_index),
+      is_in_log_(is_in_log) {
   if (start.tree_size == 0 || last_index - start.tree_size >= max_rebuilt_entry_count) {
     throw_error(ErrorCode::invalid_argument, "entries {} to {} cannot be one segment", start.tree_size,
                 last_index);
@@ -171,12 +181,12 @@ void SegmentRebuild::add_frames(std::span<const SharedFrame> frames) {
   for (const SharedFrame& frame : frames) {
     if (is_complete()) return;
     const FrameHeader& header = frame->header;
-    if (header.first_index != get_next_index() || header.get_last_id().index > last_index_ ||
+    if (header.get_last_id().index > last_index_ ||
         builder_->get_frame_bytes() + frame->encoded.size() > max_rebuilt_bytes) {
       throw_error(ErrorCode::invalid_argument, "frame at index {} does not fit entries {} to {}",
                   header.first_index, get_next_index(), last_index_);
     }
-    builder_->append_frame(*frame, build_frame_leaves(*frame));
+    builder_->append_frame(append_frame_to_tree(frame, tree_));
     if (!is_in_log_) ByteWriter(frames_object_).write_fields(frame->encoded);
   }
 }

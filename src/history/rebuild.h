@@ -41,6 +41,7 @@ class SegmentRebuild {
 
  private:
   std::shared_ptr<SegmentBuilder> builder_;
+  MerkleTree tree_;
   LogIndex last_index_;
   bool is_in_log_;
   Bytes frames_object_;

@@ -18,7 +18,25 @@ Extent append_extent(ByteView content, Bytes& object) {
   return extent;
 }
 
+MerkleFrontier get_block_frontier(MerkleFrontier frontier) {
+  frontier.tree_size >>= block_level;
+  frontier.nodes.resize(std::popcount(frontier.tree_size));
+  return frontier;
+}
+
 }  // namespace
+
+CommittedFrame make_committed_frame(SharedFrame frame, std::shared_ptr<const LeafList> leaves,
+                                    const MerkleTree& tree) {
+  const LogIndex first_index = frame->header.first_index;
+  const uint64_t tree_size = first_index + leaves->size();
+  CommittedFrame committed{
+      std::move(frame), std::move(leaves), {}, build_frontier(tree.get_node_reader(), tree_size)};
+  for (uint64_t block = first_index >> block_level; block < tree_size >> block_level; ++block) {
+    committed.block_roots.push_back(tree.get_node(block_level, block));
+  }
+  return committed;
+}
 
 bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t frame_bytes) {
   const LogIndex end_index = frame.header.first_index + frame.header.entry_count;
@@ -64,8 +82,12 @@ class SegmentBuilder::Reader final : public SegmentReader {
   }
 
   std::optional<Digest> find_stored_node(unsigned level, uint64_t position) override {
+    if (builder_->start_tree_.has_node(level, position))
+      return builder_->start_tree_.get_node(level, position);
     const std::lock_guard lock(builder_->mutex_);
-    if (builder_->tree_.has_node(level, position)) return builder_->tree_.get_node(level, position);
+    if (level >= block_level && builder_->block_tree_.has_node(level - block_level, position)) {
+      return builder_->block_tree_.get_node(level - block_level, position);
+    }
     const Digest* node = find_tree_node(builder_->closing_nodes_, level, position);
     return node != nullptr ? std::optional(*node) : std::nullopt;
   }
@@ -92,16 +114,25 @@ class SegmentBuilder::Reader final : public SegmentReader {
   const LogStore& log_;
 };
 
-SegmentBuilder::SegmentBuilder(const MerkleFrontier& start) : first_index_(start.tree_size), tree_(start) {}
+SegmentBuilder::SegmentBuilder(const MerkleFrontier& start)
+    : first_index_(start.tree_size),
+      start_tree_(start),
+      block_tree_(get_block_frontier(start)),
+      end_frontier_(start) {}
 
-void SegmentBuilder::append_frame(const Frame& frame, const LeafList& leaves) {
+void SegmentBuilder::append_frame(const CommittedFrame& committed) {
+  const Frame& frame = *committed.frame;
+  const LeafList& leaves = *committed.leaves;
   const std::lock_guard lock(mutex_);
-  LEMARK_CHECK(frame.header.first_index == tree_.get_size() && leaves.size() == frame.header.entry_count,
-               "frame at index {} with {} leaves does not continue a tree of size {}",
-               frame.header.first_index, leaves.size(), tree_.get_size());
+  LEMARK_CHECK(
+      frame.header.first_index == end_frontier_.tree_size && leaves.size() == frame.header.entry_count,
+      "frame at index {} with {} leaves does not continue a tree of size {}", frame.header.first_index,
+      leaves.size(), end_frontier_.tree_size);
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     index_leaf(frame.header.first_index + offset, leaves.get_leaf(offset));
   }
+  for (const Digest& root : committed.block_roots) block_tree_.append_leaf_hash(root);
+  end_frontier_ = committed.end_frontier;
   if (chunks_.empty() || chunks_.back().extent.size >= chunk_target_bytes) {
     const Extent previous = chunks_.empty() ? Extent{} : chunks_.back().extent;
     chunks_.push_back({.extent = {.offset = previous.offset + previous.size}});
@@ -111,7 +142,6 @@ void SegmentBuilder::append_frame(const Frame& frame, const LeafList& leaves) {
 }
 
 void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
-  tree_.append_leaf_hash(hash_leaf(encoded_leaf));
   const Leaf leaf = parse_leaf(encoded_leaf);
   if (const auto* transfer = std::get_if<TransferBody>(&leaf.body)) {
     const TransferFields& fields = transfer->fields;
@@ -174,7 +204,7 @@ void SegmentBuilder::encode_blocks(EncodedSegment& segment) const {
         is_partial ? compress_leaves(partial_block_) : blocks_[block - first_block];
     const bool has_root = !is_partial && block << block_level >= first_index_;
     page.push_back({append_extent(compressed.get_view(), segment.index_object),
-                    has_root ? tree_.get_node(block_level, block) : Digest{}});
+                    has_root ? block_tree_.get_node(0, block) : Digest{}});
     if (block == last_block || (block + 1) % (1U << (page_level - block_level)) == 0) {
       segment.manifest.pages.push_back(append_extent(encode_fields(page), segment.index_object));
       page.clear();
@@ -199,11 +229,12 @@ void SegmentBuilder::encode_key_table(EncodedSegment& segment) const {
 
 std::vector<TreeNode> SegmentBuilder::collect_nodes() const {
   std::vector<TreeNode> nodes = closing_nodes_;
-  append_covering_nodes(tree_.get_node_reader(), 0, first_index_, nodes);
-  append_covering_nodes(tree_.get_node_reader(), first_index_, tree_.get_size(), nodes);
-  for (uint8_t level = page_level; tree_.get_size() >> level > 0; ++level) {
-    for (uint64_t position = first_index_ >> level; position < tree_.get_size() >> level; ++position) {
-      nodes.push_back({level, position, tree_.get_node(level, position)});
+  const uint64_t tree_size = end_frontier_.tree_size;
+  append_covering_nodes(start_tree_.get_node_reader(), 0, first_index_, nodes);
+  append_covering_nodes(MerkleTree(end_frontier_).get_node_reader(), 0, tree_size, nodes);
+  for (uint8_t level = page_level; tree_size >> level > 0; ++level) {
+    for (uint64_t position = first_index_ >> level; position < tree_size >> level; ++position) {
+      nodes.push_back({level, position, block_tree_.get_node(level - block_level, position)});
     }
   }
   std::ranges::sort(nodes);
@@ -213,7 +244,7 @@ std::vector<TreeNode> SegmentBuilder::collect_nodes() const {
 
 IndexRange SegmentBuilder::get_range() const {
   const std::lock_guard lock(mutex_);
-  return {first_index_, tree_.get_size() - 1};
+  return {first_index_, end_frontier_.tree_size - 1};
 }
 
 TimeRange SegmentBuilder::get_created_at_range() const {
@@ -228,14 +259,15 @@ uint64_t SegmentBuilder::get_frame_bytes() const {
 
 MerkleFrontier SegmentBuilder::get_end_frontier() const {
   const std::lock_guard lock(mutex_);
-  return build_frontier(tree_.get_node_reader(), tree_.get_size());
+  return end_frontier_;
 }
 
 std::unique_ptr<SegmentReader> SegmentBuilder::open_reader(
     std::shared_ptr<const CommitCertificate> certificate, const LogStore& log) const {
   const std::lock_guard lock(mutex_);
   if (closing_certificate_) certificate = closing_certificate_;
-  const IndexRange range{first_index_, std::min(tree_.get_size() - 1, certificate->checkpoint.id.index)};
+  const IndexRange range{first_index_,
+                         std::min(end_frontier_.tree_size - 1, certificate->checkpoint.id.index)};
   return std::make_unique<Reader>(range, std::move(certificate), shared_from_this(), log);
 }
 

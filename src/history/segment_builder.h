@@ -8,6 +8,18 @@
 
 namespace lemark {
 
+// A frame with its part of the tree, so that a segment need not hash the leaves again.
+struct CommittedFrame {
+  SharedFrame frame;
+  std::shared_ptr<const LeafList> leaves;
+  std::vector<Digest> block_roots;  // Of the blocks that end in this frame.
+  MerkleFrontier end_frontier;
+};
+
+// `tree` holds the leaves of `frame`.
+CommittedFrame make_committed_frame(SharedFrame frame, std::shared_ptr<const LeafList> leaves,
+                                    const MerkleTree& tree);
+
 struct EncodedSegment {
   SegmentManifest manifest;
   Bytes index_object;
@@ -25,8 +37,8 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   // The segment starts at index start.tree_size.
   explicit SegmentBuilder(const MerkleFrontier& start);
 
-  // `frame` follows the last one, and `leaves` are its leaves.
-  void append_frame(const Frame& frame, const LeafList& leaves);
+  // The frame follows the last one.
+  void append_frame(const CommittedFrame& committed);
   // Ends the segment, and adopts the certificate of `successor`, which starts after its last entry.
   // Throws Error(bad_signature) if the segment's tree is not the one that `successor` continues.
   void close_before(SegmentReader& successor);
@@ -52,8 +64,10 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   std::vector<TreeNode> collect_nodes() const;
 
   const LogIndex first_index_;
+  const MerkleTree start_tree_;
   mutable std::mutex mutex_;
-  MerkleTree tree_;
+  MerkleTree block_tree_;  // Its leaves are the roots of the blocks.
+  MerkleFrontier end_frontier_;
   std::vector<SharedBytes> blocks_;
   LeafList partial_block_;
   std::vector<uint64_t> key_entries_;

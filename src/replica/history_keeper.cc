@@ -51,7 +51,7 @@ void HistoryKeeper::handle_commit(LogIndex first_index) {
   size_t frame_bytes = 0;
   for (next_index_ = first_index; next_index_ <= commit_index;) {
     const LogFrame& frame = *context_.log->find_frame(next_index_);
-    frames.push_back({frame.frame, frame.leaves});
+    frames.push_back(make_committed_frame(frame.frame, frame.leaves, context_.ledger.get_tree()));
     frame_bytes += estimate_memory_bytes(frame);
     next_index_ += frame.leaves->size();
   }

@@ -37,7 +37,9 @@ TestChain::TestChain(size_t frame_count, size_t max_frame_transfer_count)
       certificates[checkpoint.id.index] =
           std::make_shared<const CommitCertificate>(make_test_certificate(checkpoint, 0b011));
     }
-    frames.push_back({encode_frame(content), std::make_shared<const LeafList>(std::move(output.leaves))});
+    frames.push_back(make_committed_frame(encode_frame(content),
+                                          std::make_shared<const LeafList>(std::move(output.leaves)),
+                                          ledger.get_tree()));
   }
 }
 
