@@ -52,6 +52,16 @@ SimulatedClient::TransferNumber SimulatedClient::create_transfer() {
                         .creditor_account = random_.draw_element(genesis.members).name,
                         .amount_minor = random_.draw_log_uniform(1, test_debit_cap_minor),
                         .payload = std::string(random_.draw_in_range(0, options_.max_payload_bytes), 'x')};
+  if (random_.draw_percent(20)) {
+    // Such an account may not exist yet, and has no debit cap.
+    (random_.draw_percent(50) ? transfer.debtor_account : transfer.creditor_account) +=
+        fmt::format("/{}", random_.draw_in_range(1, 2));
+    if (random_.draw_percent(50)) {
+      transfer.operation = random_.draw_percent(70) ? Operation::open_account : Operation::close_statement;
+      transfer.creditor_account.clear();
+      transfer.amount_minor = 0;
+    }
+  }
   if (!transfers_.empty() && random_.draw_percent(5)) {
     const TestTransfer& original = random_.draw_element(transfers_);
     transfer.reference = original.reference;

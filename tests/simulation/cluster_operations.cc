@@ -37,10 +37,12 @@ Result<Answer> wait_for_answer(SimulatedCluster& cluster,
   return answer->value_or(Error(ErrorCode::unavailable, "the replica did not answer"));
 }
 
-// Asks random replicas for the receipts that the checker lacks. An entry's term is found by trying the
-// terms from its predecessor's on. Returns whether any receipt was missing.
+// Asks for the receipts that the checker lacks. Each index has a fixed replica, so that all must repair their
+// history. An entry's term is found by trying the terms from its predecessor's on. Returns whether any
+// receipt was missing.
 bool fetch_missing_receipts(SimulatedCluster& cluster, const std::shared_ptr<std::vector<Term>>& terms) {
   constexpr size_t max_query_count = 512;
+  const std::vector<ReplicaId> replicas = list_replica_ids(cluster.get_replicas());
   const auto query_count = std::make_shared<size_t>(0);
   for (LogIndex index = 1; index < terms->size() && *query_count < max_query_count; ++index) {
     const std::optional<Leaf> leaf = cluster.get_checker().find_leaf(index);
@@ -48,7 +50,7 @@ bool fetch_missing_receipts(SimulatedCluster& cluster, const std::shared_ptr<std
     if (leaf) continue;
     ++*query_count;
     const EntryId id{(*terms)[index], index};
-    const ReplicaId replica = cluster.get_context().get_random().draw_replica(cluster.get_replicas());
+    const ReplicaId replica = replicas[index % replicas.size()];
     cluster.read_status(replica, {id, true}, [=](const Result<StatusAnswer>& result) {
       --*query_count;
       const auto* answer = std::get_if<StatusAnswer>(&result);
@@ -57,6 +59,7 @@ bool fetch_missing_receipts(SimulatedCluster& cluster, const std::shared_ptr<std
   }
   if (*query_count == 0) return false;
   cluster.get_context().run_until([&] { return *query_count == 0; }, 1s);
+  cluster.get_context().run_for(20ms);
   return true;
 }
 

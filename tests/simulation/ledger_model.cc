@@ -44,6 +44,13 @@ void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
                     "index {} rejects the new reference {} as a duplicate", index, fields.reference);
   entries.push_back(index);
 
+  if (fields.operation == Operation::close_statement && body.result.outcome == Outcome::settled) {
+    const Balance expected = get_balance(fields.debtor_account, fields.currency, index);
+    require_condition(
+        body.result.detail == expected.balance_minor && body.result.debtor_sequence == expected.sequence,
+        "the statement at index {} has balance {}, expected {}", index, body.result.detail,
+        expected.balance_minor);
+  }
   if (fields.operation != Operation::transfer) return;
   const auto amount_minor = static_cast<int64_t>(fields.amount_minor);
   const bool has_funds = get_balance(fields.debtor_account, fields.currency, index).balance_minor +
