@@ -6,8 +6,10 @@
 #include "tools/audit/commands.h"
 #include "tools/bench/commands.h"
 #include "tools/cluster/commands.h"
+#include "tools/evidence/commands.h"
 #include "tools/gateway/commands.h"
 #include "tools/governance/commands.h"
+#include "tools/statement/commands.h"
 #include "tools/submit/commands.h"
 #include "tools/trace/commands.h"
 #include "tools/transfer/commands.h"
@@ -28,6 +30,8 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_submit_commands(app);
   lemark::register_gateway_commands(app);
   lemark::register_watch_commands(app);
+  lemark::register_statement_commands(app);
+  lemark::register_evidence_commands(app);
 
   try {
     app.parse(argument_count, arguments);

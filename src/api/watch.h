@@ -16,6 +16,7 @@ struct WatchQuery {
   // If set, an account of the member, which restricts the feed to its entries.
   std::string account;
   std::string currency;
+  bool is_settled_only = false;  // Omits the entries that moved no money.
   uint32_t max_count = max_page_transfer_count;
   // How long the replica holds the query while it has no transfer, up to max_watch_wait.
   Duration wait{};
@@ -31,19 +32,16 @@ struct WatchAnswer {
 
 // True for a settled transfer from another member to an account of `member`.
 inline bool is_incoming_payment(std::string_view member, const Leaf& leaf) {
-  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
-  return transfer != nullptr && transfer->result.outcome == Outcome::settled &&
-         get_account_owner(transfer->fields.creditor_account) == member && transfer->fields.member != member;
+  if (!is_settled_transfer(leaf)) return false;
+  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+  return get_account_owner(fields.creditor_account) == member && fields.member != member;
 }
 
 inline bool is_in_feed(const WatchQuery& query, const Leaf& leaf) {
   const auto* transfer = std::get_if<TransferBody>(&leaf.body);
-  if (transfer == nullptr) return false;
-  const TransferFields& fields = transfer->fields;
-  if (fields.member != query.member && !is_incoming_payment(query.member, leaf)) return false;
-  return query.account.empty() ||
-         (fields.currency == query.currency &&
-          (fields.debtor_account == query.account || fields.creditor_account == query.account));
+  if (transfer == nullptr || (query.is_settled_only && !is_settled_transfer(leaf))) return false;
+  if (transfer->fields.member != query.member && !is_incoming_payment(query.member, leaf)) return false;
+  return query.account.empty() || names_account(transfer->fields, query.account, query.currency);
 }
 
 }  // namespace lemark

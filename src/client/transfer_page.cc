@@ -34,8 +34,8 @@ SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, Si
 }
 
 void SequenceChecker::check_entry(const Leaf& leaf) {
+  if (!is_settled_transfer(leaf)) return;
   const auto& [fields, commitment, result] = std::get<TransferBody>(leaf.body);
-  if (fields.operation != Operation::transfer || result.outcome != Outcome::settled) return;
   check_account(fields.debtor_account, fields.currency, {result.debtor_sequence, leaf.id.index});
   check_account(fields.creditor_account, fields.currency, {result.creditor_sequence, leaf.id.index});
 }

@@ -65,13 +65,22 @@ std::string read_text_file(const std::filesystem::path& path, size_t max_bytes) 
   return content;
 }
 
-void replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  // A rename would replace a device, pipe or symbolic link itself, such as /dev/stdout.
+std::ifstream open_input_file(const std::filesystem::path& path) {
+  std::ifstream input(path, std::ios::binary);
+  check_system_call(input ? 0 : -1, "open", path);
+  return input;
+}
+
+void check_replaceable_path(const std::filesystem::path& path) {
   std::error_code error;
   const auto status = std::filesystem::symlink_status(path, error);
   if (std::filesystem::exists(status) && !std::filesystem::is_regular_file(status)) {
     throw_error(ErrorCode::invalid_argument, "{} exists and is not a regular file", path.string());
   }
+}
+
+void replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
+  check_replaceable_path(path);
   write_and_publish(path, content, mode, rename);
 }
 

@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <fstream>
 #include <string>
 #include <string_view>
 
@@ -13,6 +14,12 @@ namespace lemark {
 
 // Throws Error(invalid_argument) if the file has more than `max_bytes`.
 std::string read_text_file(const std::filesystem::path& path, size_t max_bytes);
+
+std::ifstream open_input_file(const std::filesystem::path& path);
+
+// Throws Error(invalid_argument) if `path` is a directory, device, pipe or symbolic link, such as
+// /dev/stdout, which a rename would itself replace.
+void check_replaceable_path(const std::filesystem::path& path);
 
 // Both are atomic and durable: a crash leaves the previous state or all of `content`.
 void replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);

@@ -14,6 +14,11 @@ struct Authorization {
   uint32_t offset = 0;
   Digest batch_root{};
   MerkleProof proof;  // Of the transfer's digest in the batch's tree.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.public_key, self.signature, self.transfer_count, self.offset, self.batch_root,
+                    self.proof);
+  }
 };
 
 Authorization build_authorization(const SignedBatch& batch, size_t offset);

@@ -68,6 +68,18 @@ struct Leaf {
   std::variant<ByteView, TransferBody> body;  // TransferBody exactly if kind is `transfer`.
 };
 
+// True if the entry moved money.
+inline bool is_settled_transfer(const Leaf& leaf) {
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  return body != nullptr && body->fields.operation == Operation::transfer &&
+         body->result.outcome == Outcome::settled;
+}
+
+inline bool names_account(const TransferFields& fields, std::string_view account, std::string_view currency) {
+  return fields.currency == currency &&
+         (fields.debtor_account == account || fields.creditor_account == account);
+}
+
 // Appends the canonical encoding of `leaf` to `output`.
 void append_leaf(const Leaf& leaf, Bytes& output);
 // The result's views point into `encoded`. Throws Error(invalid_argument).

@@ -11,6 +11,7 @@ v1::WatchRequest to_proto(const WatchQuery& query) {
   message.set_start_at_end(!query.cursor);
   message.set_account(query.account);
   message.set_currency(query.currency);
+  message.set_settled_only(query.is_settled_only);
   message.set_max_count(query.max_count);
   message.set_wait_ms(
       std::chrono::ceil<std::chrono::milliseconds>(std::min(query.wait, max_watch_wait)).count());
@@ -31,6 +32,7 @@ WatchQuery from_proto(const v1::WatchRequest& message) {
           .cursor = message.start_at_end() ? std::nullopt : std::optional(message.cursor()),
           .account = message.account(),
           .currency = message.currency(),
+          .is_settled_only = message.settled_only(),
           .max_count = message.max_count() == 0 ? max_page_transfer_count
                                                 : std::min(message.max_count(), max_page_transfer_count),
           .wait = std::min<Duration>(std::chrono::milliseconds(message.wait_ms()), max_watch_wait),

@@ -14,8 +14,8 @@ from lemark.configuration import Configuration, Currency, Member, Party, Replica
 from lemark.encoding import encode_integer, encode_list, encode_string, to_base64, to_microseconds
 from lemark.keys import get_public_key
 from lemark.leaf import LEAF_TAG
-from lemark.merkle import RangeTree, hash_leaf
-from lemark.transfer import encode_transfer
+from lemark.merkle import RangeTree, compute_root, hash_leaf
+from lemark.transfer import compute_transfer_digest, encode_batch_statement, encode_transfer
 
 ORIGIN = "settlement.example/ledger"
 TIME = datetime(2027, 1, 5, 9, 30, tzinfo=timezone.utc)
@@ -23,6 +23,9 @@ TERM = 2
 MAJORITY = (0, 2, 3, 6)
 LEARNER_ID = 7
 MARKUP_REFERENCE = '<img src=x onerror="document.title=1"><b>&amp;'
+
+
+MARKUP_PAYLOAD = b"<Document><script>document.title=1</script><b>Invoice 42</b></Document>"
 
 
 def create_key(name):
@@ -109,13 +112,12 @@ def format_signature_line(replica_id, text, key_name=None):
     return f"\u2014 {replica.key_name} {to_base64(replica.key_id + signature)}\n"
 
 
+def list_leaf_hashes(leaf, index, tree_size):
+    return [hash_leaf(leaf if other == index else bytes([other])) for other in range(tree_size)]
+
+
 def build_tree(leaf, index, tree_size):
-    return RangeTree(
-        [hash_leaf(leaf if other == index else bytes([other])) for other in range(tree_size)],
-        0,
-        tree_size,
-        [],
-    )
+    return RangeTree(list_leaf_hashes(leaf, index, tree_size), 0, tree_size, [])
 
 
 def format_receipt(leaf=None, index=5, tree_size=13, signers=MAJORITY, configuration_number=0, origin=ORIGIN):
@@ -149,7 +151,7 @@ def format_history(signed_proposal, kind=EntryKind.GOVERNANCE, signers=MAJORITY)
 @dataclass
 class Vector:
     name: str
-    receipt: str
+    receipt: str  # Or an evidence file.
     verdict: str  # "settled", "rejected", "committed" (not a transfer) or "invalid".
     history: str | None = None
     genesis: str = format_genesis(GENESIS)
@@ -322,8 +324,114 @@ def list_history_vectors():
     ]
 
 
+def build_consistency_proof(hashes, old_size, is_whole_tree=True):
+    """SUBPROOF of RFC 6962, section 2.1.2."""
+    if old_size == len(hashes):
+        return [] if is_whole_tree else [compute_root(hashes)]
+    split = 1 << (len(hashes) - 1).bit_length() - 1
+    if old_size <= split:
+        return build_consistency_proof(hashes[:split], old_size, is_whole_tree) + [
+            compute_root(hashes[split:])
+        ]
+    return build_consistency_proof(hashes[split:], old_size - split, False) + [compute_root(hashes[:split])]
+
+
+def format_evidence(signer="bank01", linked_size=None, links=(), configuration_number=0, **changes):
+    """The transfer is at offset 1 of a batch of 3. `changes` replaces parts of the file after the signing."""
+    fields = encode_transfer(
+        "bank01", Transfer("INV-2027-0042", "bank01", "bank02", 1250050, "EUR", payload=MARKUP_PAYLOAD), TIME
+    ).fields
+    batch = RangeTree([bytes(32), compute_transfer_digest(fields), bytes(32)], 0, 3, [])
+    key = get_public_key(create_key(signer))
+    signature = create_key(signer).sign(encode_batch_statement(ORIGIN, "bank01", 3, batch.root))
+    commitment = sha256(
+        encode_string("lemark/signature/v1") + key + encode_integer(3, 4) + batch.root + signature
+    ).digest()
+    parts = {
+        "payload": MARKUP_PAYLOAD,
+        "signature": signature,
+        "offset": 1,
+        "commitment": commitment,
+        "trailing_bytes": b"",
+        **changes,
+    }
+    leaf = encode_leaf(EntryKind.TRANSFER, fields + parts["commitment"] + struct.pack("<BQQq", 0, 1, 1, 0))
+    authorization = b"".join(
+        [
+            encode_integer(len(parts["payload"]), 4),
+            parts["payload"],
+            key,
+            parts["signature"],
+            struct.pack("<II", 3, parts["offset"]),
+            batch.root,
+            encode_list(batch.build_inclusion_proof(1), bytes),
+            parts["trailing_bytes"],
+        ]
+    )
+    lines = [("link", link.encode()) for link in links]
+    lines += [
+        ("receipt", format_receipt(leaf, configuration_number=configuration_number).encode()),
+        ("authorization", authorization),
+    ]
+    if linked_size:
+        linked_receipt = format_receipt(
+            changes.get("linked_leaf", leaf),
+            tree_size=linked_size,
+            signers=changes.get("linked_signers", MAJORITY),
+        )
+        note = linked_receipt.split("\n\n", 1)[1].encode()
+        proof = build_consistency_proof(list_leaf_hashes(leaf, 5, max(13, linked_size)), min(13, linked_size))
+        lines.append(("consistency", encode_integer(len(note), 4) + note + encode_list(proof, bytes)))
+    return "lemark/evidence/v1\n" + "".join(f"{name} {to_base64(value)}\n" for name, value in lines)
+
+
+def list_evidence_vectors():
+    rotated_members = (
+        replace(GENESIS.members[0], public_key=get_public_key(create_key("new key"))),
+        GENESIS.members[1],
+    )
+    link = format_history(sign_proposal(GENESIS, ("governor1", "governor2"), members=rotated_members)).split(
+        "\n", 1
+    )[1]
+    evidence = format_evidence()
+    cases = {
+        "settled": {
+            "plain": evidence,
+            "saved_on_windows": "\ufeff" + evidence.replace("\n", "\r\n") + "\r\n",
+            **{f"linked_to_size_{size}": format_evidence(linked_size=size) for size in (8, 11, 13, 21)},
+            "new_key": format_evidence("new key", links=[link], configuration_number=1),
+            "old_key": format_evidence(links=[link], configuration_number=1),
+        },
+        "invalid": {
+            "payload_altered": format_evidence(payload=b"other"),
+            "key_of_another_member": format_evidence("bank02"),
+            "signature_altered": format_evidence(signature=create_key("bank01").sign(b"other")),
+            "signature_not_in_leaf": format_evidence(commitment=bytes(32)),
+            "offset_altered": format_evidence(offset=0),
+            "trailing_bytes": format_evidence(trailing_bytes=b"\x00"),
+            "link_missing": format_evidence("new key", configuration_number=1),
+            "authorization_missing": edit_line(evidence, 2, lambda _: ""),
+            "receipt_repeated": edit_line(evidence, 1, lambda line: line + line),
+            "linked_to_minority": format_evidence(linked_size=21, linked_signers=MAJORITY[:3]),
+            **{
+                f"linked_to_fork_of_size_{size}": format_evidence(linked_size=size, linked_leaf=b"other")
+                for size in (8, 13, 21)
+            },
+        },
+    }
+    return [
+        Vector(f"evidence_{name}", text, verdict)
+        for verdict, texts in cases.items()
+        for name, text in texts.items()
+    ]
+
+
 VECTORS = {
-    vector.name: vector for vector in list_proof_vectors() + list_format_vectors() + list_history_vectors()
+    vector.name: vector
+    for vector in list_proof_vectors()
+    + list_format_vectors()
+    + list_history_vectors()
+    + list_evidence_vectors()
 }
 
 

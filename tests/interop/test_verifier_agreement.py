@@ -1,14 +1,15 @@
 """The C++, Python, browser and Go verifiers give the expected verdict on every shared vector."""
 
 import json
-import os
+
 import subprocess
 
 import pytest
 
 from interop.receipt_vectors import GENESIS, ORIGIN, VECTORS, format_verifier_key, write_vector_files
 from interop.verifier_page import VerifierPage
-from lemark import EntryKind, LemarkError, Verifier
+from lemark import EntryKind, LemarkError, Verifier, verify_evidence
+from support.programs import run_lemark
 
 
 @pytest.fixture(scope="module")
@@ -16,6 +17,10 @@ def vector_paths(tmp_path_factory):
     return {
         name: write_vector_files(vector, tmp_path_factory.mktemp(name)) for name, vector in VECTORS.items()
     }
+
+
+def is_evidence(path):
+    return b"lemark/evidence/" in path.read_bytes()
 
 
 def check_verdicts(vector_paths, get_verdict):
@@ -26,9 +31,11 @@ def check_verdicts(vector_paths, get_verdict):
 def test_cpp_verifier(vector_paths):
     def get_verdict(genesis, receipt, history):
         arguments = [receipt, "--genesis", genesis, "--json", *(["--history", history] if history else [])]
-        result = subprocess.run(
-            [os.environ["LEMARK_BIN_DIRECTORY"] + "/lemark", "receipt", "verify", *arguments],
-            capture_output=True,
+        result = run_lemark(
+            "evidence" if is_evidence(receipt) else "receipt",
+            "verify",
+            *arguments,
+            check=False,
         )
         report = json.loads(result.stdout)
         assert result.returncode == (0 if report["valid"] else 1)
@@ -40,7 +47,12 @@ def test_cpp_verifier(vector_paths):
 def test_python_verifier(vector_paths):
     def get_verdict(genesis, receipt_path, history):
         try:
-            receipt = Verifier.load_files(genesis, history).verify_receipt(receipt_path.read_bytes().decode())
+            verifier, text = Verifier.load_files(genesis, history), receipt_path.read_bytes().decode()
+            receipt = (
+                verify_evidence(verifier, text).receipt
+                if is_evidence(receipt_path)
+                else verifier.verify_receipt(text)
+            )
         except LemarkError:
             return "invalid"
         if receipt.leaf.kind != EntryKind.TRANSFER:

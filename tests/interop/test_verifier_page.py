@@ -7,7 +7,7 @@ import subprocess
 import pytest
 from selenium.webdriver.common.by import By
 
-from interop.receipt_vectors import MARKUP_REFERENCE, VECTORS, write_vector_files
+from interop.receipt_vectors import MARKUP_PAYLOAD, MARKUP_REFERENCE, VECTORS, write_vector_files
 from interop.verifier_page import WEB_DIRECTORY
 
 
@@ -23,6 +23,11 @@ from interop.verifier_page import WEB_DIRECTORY
         ("minority", ["Not verified", "3 of 7 voters, a majority is 4"]),
         ("signature_altered", ["the signature of r6 does not verify"]),
         ("amount_altered", ["transfer.tlog-proof: the entry is not in the signed ledger"]),
+        (
+            "evidence_linked_to_size_21",
+            ["signed by the key of bank01", "the evidence itself supplies, of 21"],
+        ),
+        ("evidence_payload_altered", ["the payload does not match"]),
         ("history_missing", ["lemark history export"]),
         ("one_governor", ["chain.txt: history link to configuration 1", "the threshold is 2"]),
         ("genesis_has_unknown_key", ["genesis.toml: unknown key is_votr"]),
@@ -43,6 +48,11 @@ def test_page_marks_the_replicas_that_signed(page, tmp_path):
 def test_markup_in_a_transfer_stays_text(page, tmp_path):
     assert MARKUP_REFERENCE in page.add_files(*write_vector_files(VECTORS["markup_reference"], tmp_path))
     assert page.driver.find_elements(By.CSS_SELECTOR, "img, b") == []
+
+
+def test_markup_in_a_payload_stays_text(page, tmp_path):
+    assert MARKUP_PAYLOAD.decode() in page.add_files(*write_vector_files(VECTORS["evidence_plain"], tmp_path))
+    assert page.driver.find_elements(By.CSS_SELECTOR, "#result script, b") == []
 
 
 def test_files_arrive_in_any_order_and_replace_the_verdict(page, tmp_path):

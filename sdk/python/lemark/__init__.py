@@ -12,6 +12,8 @@ from .errors import (
     UnknownConfigurationError,
     VerificationError,
 )
+from .evidence import Evidence, verify_evidence
+from .feed import TransferPage
 from .keys import load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
 from .receipt import Receipt
@@ -24,6 +26,7 @@ __all__ = [
     "Client",
     "Configuration",
     "EntryKind",
+    "Evidence",
     "ExecutedTransfer",
     "InvalidArgumentError",
     "Leaf",
@@ -36,9 +39,11 @@ __all__ = [
     "Status",
     "TransactionId",
     "Transfer",
+    "TransferPage",
     "UnavailableError",
     "UnknownConfigurationError",
     "VerificationError",
     "Verifier",
     "load_signing_key",
+    "verify_evidence",
 ]

@@ -1,10 +1,11 @@
-"""Verifies a receipt offline: python3 -m lemark RECEIPT --genesis genesis.toml."""
+"""Verifies a receipt or evidence file offline: python3 -m lemark FILE --genesis genesis.toml."""
 
 import argparse
 import sys
 from pathlib import Path
 
 from .errors import LemarkError
+from .evidence import EVIDENCE_HEADER, verify_evidence
 from .leaf import ExecutedTransfer
 from .receipt import Receipt
 from .verifier import Verifier
@@ -29,17 +30,33 @@ def describe_receipt(receipt: Receipt) -> str:
     )
 
 
+def _read_text(path: Path) -> str:
+    return path.read_text("utf-8-sig", errors="replace")
+
+
+def verify_file(verifier: Verifier, path: Path, checkpoint_path: Path | None) -> str:
+    text = _read_text(path)
+    if not text.startswith(EVIDENCE_HEADER) and checkpoint_path is None:
+        return describe_receipt(verifier.verify_receipt(text))
+    evidence = verify_evidence(verifier, text, _read_text(checkpoint_path) if checkpoint_path else None)
+    return (
+        f"{describe_receipt(evidence.receipt)}\nSigned by {evidence.receipt.transfer.member}, "
+        f"with a payload of {len(evidence.payload)} bytes"
+    )
+
+
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="lemark-verify", description="Verifies a Lemark receipt offline.")
-    parser.add_argument("receipt", type=Path, help="tlog-proof file")
+    parser = argparse.ArgumentParser(prog="lemark-verify", description="Verifies a Lemark file offline.")
+    parser.add_argument("file", type=Path, help="a receipt or an evidence file")
     parser.add_argument("--genesis", type=Path, required=True, help="the ledger's genesis.toml")
     parser.add_argument("--history", type=Path, help="output of `lemark history export`")
+    parser.add_argument(
+        "--checkpoint", type=Path, help="a checkpoint that the evidence must be consistent with"
+    )
     arguments = parser.parse_args()
     try:
         verifier = Verifier.load_files(arguments.genesis, arguments.history)
-        print(
-            describe_receipt(verifier.verify_receipt(arguments.receipt.read_text("utf-8", errors="replace")))
-        )
+        print(verify_file(verifier, arguments.file, arguments.checkpoint))
     except (LemarkError, OSError) as error:
         sys.exit(f"NOT VERIFIED: {error}")
 

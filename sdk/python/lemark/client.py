@@ -2,7 +2,7 @@
 
 import time
 import tomllib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from datetime import datetime, timezone
 from functools import partial
@@ -16,15 +16,18 @@ from .configuration import Configuration
 from .connections import Connections, RetrySchedule
 from .encoding import parse_decimal, to_microseconds
 from .errors import InvalidArgumentError
+from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .keys import load_signing_key
 from .leaf import TransactionId
 from .reader import read_balance, read_status
+from .receipt import Receipt
 from .submitter import ResultCallback, Submission, Submitter
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
 from .v1 import ledger_pb2
 from .verifier import Verifier
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
+_WATCH_WAIT_MS = 1000
 
 
 def _load_verifier(genesis_path: Path, history_path: Path | None) -> Verifier:
@@ -160,6 +163,40 @@ class Client:
         return read_status(
             self._connections, ledger_pb2.GetStatusRequest(transaction_id=key), self._get_deadline()
         )
+
+    def get_payload(self, receipt: Receipt) -> bytes:
+        """Fetches the payload of a committed transfer, and verifies it and the member's signature."""
+        return read_payload(self._connections, receipt.index, self._get_deadline())
+
+    def read_transfers(
+        self, cursor: int | None = 0, member: str | None = None, wait: bool = False
+    ) -> TransferPage:
+        """Reads one page of the entries that `member` submitted, and of the settled transfers that credit it.
+
+        `member` defaults to this client. The page starts after the ledger index `cursor`, or after the latest
+        entry if it is None. With `wait`, an empty page returns only after a second.
+        """
+        request = ledger_pb2.WatchRequest(
+            member=member or self.name,
+            cursor=cursor,
+            start_at_end=cursor is None,
+            wait_ms=_WATCH_WAIT_MS if wait and cursor is not None else 0,
+        )
+        return read_page(self._connections, request, self._get_deadline())
+
+    def watch_transfers(
+        self, cursor: int | None = 0, member: str | None = None, incoming_only: bool = False
+    ) -> Iterator[Receipt]:
+        """Yields the entries of read_transfers without end, gap or repeat. A receipt's `index` resumes it."""
+        member = member or self.name
+        checker = SequenceChecker(member)
+        while True:
+            page = self.read_transfers(cursor, member, wait=True)
+            for receipt in page.receipts:
+                checker.check_entry(receipt)
+                if not incoming_only or is_incoming_payment(member, receipt):
+                    yield receipt
+            cursor = page.next_cursor
 
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout

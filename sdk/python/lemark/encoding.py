@@ -30,9 +30,13 @@ def encode_list(elements: Sequence[Element], encode_element: Callable[[Element],
     return encode_integer(len(elements), 4) + b"".join(map(encode_element, elements))
 
 
-def to_microseconds(time: datetime) -> int:
+def validate_time(time: datetime) -> None:
     if time.tzinfo is None or time < _EPOCH:
         raise InvalidArgumentError(f"time {time} must have a time zone and be after 1970")
+
+
+def to_microseconds(time: datetime) -> int:
+    validate_time(time)
     return (time - _EPOCH) // _MICROSECOND
 
 
@@ -109,9 +113,11 @@ def normalize_text_file(text: str) -> str:
 
 
 class LineReader:
-    """Reads the lines of `text`, which ends with a newline."""
+    """Reads newline-terminated lines."""
 
     def __init__(self, text: str) -> None:
+        if not text.endswith("\n"):
+            raise InvalidArgumentError("the last line has no newline")
         self._lines = text.split("\n")[-2::-1]
 
     def has_lines(self) -> bool:

@@ -56,6 +56,34 @@ def verify_inclusion(
         )
 
 
+def verify_consistency(
+    old_size: int, old_root: bytes, new_size: int, new_root: bytes, proof: Sequence[bytes]
+) -> None:
+    if not 1 <= old_size <= new_size:
+        raise VerificationError(f"old_size {old_size} is outside 1 to new_size {new_size}")
+    unused_hashes = list(proof)
+
+    def take_hash() -> bytes:
+        if not unused_hashes:
+            raise VerificationError("the consistency proof has too few hashes")
+        return unused_hashes.pop()
+
+    def compute_roots(begin: int, end: int) -> tuple[bytes, bytes]:
+        """Returns the roots of the leaves from `begin` to old_size, and from `begin` to `end`."""
+        if end == old_size:
+            node = old_root if begin == 0 else take_hash()
+            return node, node
+        middle, sibling = _split_range(begin, end), take_hash()
+        if old_size <= middle:
+            old_node, new_node = compute_roots(begin, middle)
+            return old_node, hash_node(new_node, sibling)
+        old_node, new_node = compute_roots(middle, end)
+        return hash_node(sibling, old_node), hash_node(sibling, new_node)
+
+    if compute_roots(0, new_size) != (old_root, new_root) or unused_hashes:
+        raise VerificationError("the consistency proof does not verify")
+
+
 class RangeTree:
     """The part of a tree that a range of leaves and its proof determine."""
 

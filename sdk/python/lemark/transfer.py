@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .encoding import encode_integer, encode_string, to_microseconds
+from .encoding import encode_integer, encode_string, to_microseconds, validate_time
 from .errors import InvalidArgumentError
 from .keys import get_public_key
 from .merkle import compute_root, hash_leaf
@@ -68,6 +68,8 @@ def validate_transfer(transfer: Transfer) -> None:
         raise InvalidArgumentError(
             f"amount_minor {transfer.amount_minor!r} is not an int from 0 to {MAX_AMOUNT_MINOR}"
         )
+    if transfer.created_at is not None:
+        validate_time(transfer.created_at)
     if len(transfer.payload) > MAX_PAYLOAD_BYTES:
         raise InvalidArgumentError(
             f"payload has {len(transfer.payload)} bytes, the limit is {MAX_PAYLOAD_BYTES}"

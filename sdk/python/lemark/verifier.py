@@ -38,6 +38,16 @@ class Verifier:
         """The latest known configuration."""
         return self._proposals[-1].configuration
 
+    @property
+    def configurations(self) -> list[Configuration]:
+        return [proposal.configuration for proposal in self._proposals]
+
+    def copy_history(self) -> "Verifier":
+        """Returns a verifier whose further links do not affect this one."""
+        verifier = Verifier(self._proposals[0].configuration)
+        verifier._proposals = list(self._proposals)
+        return verifier
+
     def add_history(self, text: str) -> None:
         """Requires that no link has been added yet."""
         header, *links = _LINK_START.split(normalize_text_file(text))
@@ -88,6 +98,13 @@ class Verifier:
         checkpoint = read_checkpoint(self.configuration.origin, reader)
         configuration = self.get_signing_configuration(checkpoint)
         return Certificate(configuration, checkpoint, read_signatures(configuration, reader))
+
+    def verify_checkpoint(self, text: str) -> Checkpoint:
+        """Verifies a signed checkpoint, or a receipt for the sake of its checkpoint."""
+        text = normalize_text_file(text)
+        if text.startswith(RECEIPT_HEADER):
+            return self.verify_receipt(text).certificate.checkpoint
+        return self.read_certificate(LineReader(text)).checkpoint
 
     def verify_receipt(self, text: str) -> Receipt:
         """Verifies a tlog-proof file, or raises a LemarkError that says what is wrong."""

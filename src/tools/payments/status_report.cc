@@ -10,7 +10,7 @@ namespace {
 struct StatusFields {
   std::string_view status = "expired";
   std::string_view reason_code = "DT01";
-  std::string reason = "created_at is older than the duplicate window; nothing was paid";
+  std::string reason = "created_at is older than the duplicate window";
   std::string transaction_id;
   std::string ledger_time;
 };

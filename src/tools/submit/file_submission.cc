@@ -3,9 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <xxhash.h>
 
-#include <fstream>
-
 #include "common/codec.h"
+#include "common/file.h"
 #include "tools/common/progress_line.h"
 #include "tools/payments/status_report.h"
 #include "tools/submit/instruction_spool.h"
@@ -33,10 +32,7 @@ std::string format_receipt_file_name(const TransferBody& transfer) {
 class ResultWriter {
  public:
   ResultWriter(PaymentFormat format, const Configuration& configuration, SubmissionSummary& summary)
-      : report_writer_(format, configuration),
-        summary_(summary),
-        partial_report_path_(summary.report_path.string() + ".partial"),
-        report_file_(partial_report_path_, "we") {
+      : report_writer_(format, configuration), summary_(summary), report_file_(summary.report_path) {
     report_writer_.append_header(text_, get_current_timestamp());
   }
 
@@ -44,7 +40,7 @@ class ResultWriter {
   void write_result(const PaymentInstruction& instruction, const Receipt* receipt) {
     const auto leaf = receipt != nullptr ? std::optional(receipt->get_leaf()) : std::nullopt;
     report_writer_.append_status(text_, instruction, leaf);
-    report_file_.write_bytes(to_byte_view(text_));
+    report_file_.write_text(text_);
     text_.clear();
     count_outcome(instruction.transfer.reference, leaf);
     if (receipt != nullptr && !summary_.receipt_directory.empty()) {
@@ -60,9 +56,8 @@ class ResultWriter {
 
   void finish_report() {
     report_writer_.append_footer(text_);
-    report_file_.write_bytes(to_byte_view(text_));
-    report_file_.sync_data();
-    std::filesystem::rename(partial_report_path_, summary_.report_path);
+    report_file_.write_text(text_);
+    report_file_.publish_file();
   }
 
  private:
@@ -88,8 +83,7 @@ class ResultWriter {
   StatusReportWriter report_writer_;
   ReceiptFormatter receipt_formatter_;
   SubmissionSummary& summary_;
-  std::filesystem::path partial_report_path_;
-  BufferedFile report_file_;
+  AtomicOutputFile report_file_;
   ProgressLine progress_;
   std::string text_;
   size_t result_count_ = 0;
@@ -135,8 +129,7 @@ size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Clien
 PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
                                  const InstructionHandler& handler) {
   const std::string path = options.input_path.string();
-  std::ifstream input(path, std::ios::binary);
-  if (!input) throw_error(ErrorCode::io_failure, "cannot open {}", path);
+  std::ifstream input = open_input_file(path);
   PaymentFileSummary summary;
   try {
     ProgressLine progress;

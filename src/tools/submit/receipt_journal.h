@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/context.h"
-#include "tools/submit/buffered_file.h"
+#include "tools/common/buffered_file.h"
 
 namespace lemark {
 

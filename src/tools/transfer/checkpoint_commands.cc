@@ -4,6 +4,7 @@
 #include "receipt/line_reader.h"
 #include "tools/common/connect.h"
 #include "tools/common/formats.h"
+#include "tools/common/offline_options.h"
 
 namespace lemark {
 namespace {
@@ -17,8 +18,7 @@ struct CheckpointOptions {
   std::filesystem::path second_path;
   std::filesystem::path output_path;
   std::filesystem::path proof_path;
-  std::filesystem::path genesis_path;
-  std::filesystem::path history_path;
+  OfflineOptions offline;
   bool use_json = false;
 };
 
@@ -27,20 +27,9 @@ struct CheckpointPair {
   Checkpoint newer;
 };
 
-// The file is a signed checkpoint or a receipt.
-Checkpoint load_checkpoint(const ConfigurationHistory& history, const std::filesystem::path& path) {
-  const std::string text = normalize_text_file(read_text_file(path, max_receipt_bytes));
-  try {
-    return text.starts_with(receipt_header) ? verify_receipt(history, text).certificate.checkpoint
-                                            : verify_signed_note(history, text).checkpoint;
-  } catch (const Error& error) {
-    throw_error(error.get_code(), "{} does not verify: {}", path.string(), error.what());
-  }
-}
-
 CheckpointPair load_checkpoints(const ConfigurationHistory& history, const CheckpointOptions& options) {
-  CheckpointPair pair{load_checkpoint(history, options.first_path),
-                      load_checkpoint(history, options.second_path)};
+  CheckpointPair pair{load_certificate(history, options.first_path).checkpoint,
+                      load_certificate(history, options.second_path).checkpoint};
   if (pair.older.id.index > pair.newer.id.index) std::swap(pair.older, pair.newer);
   return pair;
 }
@@ -104,11 +93,7 @@ void run_prove_command(const CheckpointOptions& options) {
 
 void run_verify_command(const CheckpointOptions& options) {
   try {
-    const Configuration genesis = load_genesis(options.genesis_path);
-    const CheckpointPair pair =
-        load_checkpoints(options.history_path.empty() ? ConfigurationHistory(genesis)
-                                                      : load_history_file(genesis, options.history_path),
-                         options);
+    const CheckpointPair pair = load_checkpoints(load_offline_history(options.offline), options);
     verify_proof(pair, parse_proof(normalize_text_file(read_text_file(options.proof_path, max_proof_bytes))));
     print_consistency(pair, options.use_json);
   } catch (const Error& error) {
@@ -140,8 +125,7 @@ void add_checkpoint_commands(CLI::App& parent) {
   CLI::App& verify = *parent.add_subcommand("verify", "Verify such a proof offline");
   add_file_arguments(verify, *options);
   verify.add_option("--proof", options->proof_path, "The output of `lemark checkpoint prove`")->required();
-  verify.add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
-  verify.add_option("--history", options->history_path, "The output of `lemark history export`");
+  add_offline_options(verify, options->offline);
   verify.callback([options] { run_verify_command(*options); });
 
   for (CLI::App* command : {&get, &prove, &verify}) add_json_option(*command, options->use_json);

@@ -1,55 +1,15 @@
 #include "tools/transfer/query_commands.h"
 
 #include "tools/common/connect.h"
+#include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
 namespace {
 
-struct ReadOptions {
-  ConnectionOptions connection;
-  std::string replica_name;
-  bool use_json = false;
-
-  ReplicaId get_replica() const {
-    return replica_name.empty() ? no_replica : parse_replica_name(replica_name);
-  }
-};
-
 struct BalanceOptions : ReadOptions {
   BalanceQuery query;
 };
-
-struct LookupOptions : ReadOptions {
-  std::string member;
-  std::string reference;
-  std::string created_at;
-  std::string date;
-  std::string transaction_id;
-  std::filesystem::path receipt_path;
-};
-
-void add_read_options(CLI::App& command, ReadOptions& options) {
-  command.add_option("--replica", options.replica_name, "Replica to ask, such as r0 (default: any)");
-  add_connection_options(command, options.connection);
-  add_json_option(command, options.use_json);
-}
-
-void add_lookup_options(CLI::App& command, LookupOptions& options) {
-  command.add_option("--member", options.member, "Member that submitted the transfer");
-  CLI::App* key = command.add_option_group("Transfer", "Which transfer to look up");
-  CLI::Option* reference = key->add_option("--reference", options.reference, "The member's reference");
-  key->add_option("--transaction-id", options.transaction_id, "TERM.INDEX");
-  key->require_option(1);
-  command
-      .add_option("--created-at", options.created_at, "The transfer's RFC 3339 time, to narrow the search")
-      ->needs(reference);
-  command
-      .add_option("--date", options.date, "The UTC date of its creation, YYYY-MM-DD, to narrow the search")
-      ->needs(reference)
-      ->excludes("--created-at");
-  add_read_options(command, options);
-}
 
 void run_balance_command(const BalanceOptions& options) {
   const auto& [account, currency, min_commit_index] = options.query;
@@ -71,38 +31,10 @@ void run_balance_command(const BalanceOptions& options) {
              answer.commit_index);
 }
 
-uint32_t parse_day(const std::string& date) {
-  const auto start = capture_error([&] { return Duration(parse_timestamp(date + "T00:00:00Z")); });
-  if (start.index() != 0) {
-    throw_error(ErrorCode::invalid_argument, "--date {} is not a date of the form YYYY-MM-DD",
-                quote_text(date));
-  }
-  return std::chrono::floor<std::chrono::days>(std::get<Duration>(start)).count();
-}
-
-// Without --member, a lookup by transaction ID in a cluster directory acts as the auditor.
-TransferAnswer look_up_transfer(const LookupOptions& options, bool include_receipt) {
-  StatusQuery query{.include_receipt = include_receipt};
-  const bool is_by_id = !options.transaction_id.empty();
-  const ConnectionOptions& connection = options.connection;
-  if (!is_by_id && options.member.empty() && connection.party.empty() && connection.config_path.empty()) {
-    throw_error(ErrorCode::invalid_argument, "--reference with --directory requires --member");
-  }
-  const auto client = connect_client(connection, options.member.empty() ? "auditor" : options.member);
-  if (is_by_id) {
-    query.key = parse_transaction_id(options.transaction_id);
-  } else {
-    ReferenceKey key{options.member.empty() ? client->get_name() : options.member, options.reference};
-    if (!options.created_at.empty()) key.created_at = parse_timestamp(options.created_at);
-    if (!options.date.empty()) key.created_day = parse_day(options.date);
-    query.key = std::move(key);
-  }
-  return client->get_status(std::move(query), options.get_replica());
-}
-
 void run_status_command(const LookupOptions& options) {
   // An ID may name an entry that the caller is not party to, whose status it may read but not its receipt.
-  const TransferAnswer answer = look_up_transfer(options, options.transaction_id.empty());
+  const TransferAnswer answer =
+      look_up_transfer(*connect_for_lookup(options), options, options.transaction_id.empty());
   Json report = {{"status", format_status(answer.status)}};
   if (answer.id) report["transaction_id"] = format_transaction_id(*answer.id);
   if (answer.receipt) report.update(save_and_describe_receipt(*answer.receipt, {}));
@@ -113,12 +45,8 @@ void run_status_command(const LookupOptions& options) {
 }
 
 void run_receipt_get_command(const LookupOptions& options) {
-  const TransferAnswer answer = look_up_transfer(options, true);
-  if (!answer.receipt) {
-    throw_error(ErrorCode::not_found, "transfer {} has no receipt: its status is {}",
-                quote_text(options.reference + options.transaction_id), format_status(answer.status));
-  }
-  print_receipt_report(save_and_describe_receipt(*answer.receipt, options.receipt_path), options.use_json);
+  const Receipt receipt = look_up_receipt(*connect_for_lookup(options), options);
+  print_receipt_report(save_and_describe_receipt(receipt, options.receipt_path), options.use_json);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "tools/transfer/verify_command.h"
 
 #include "common/file.h"
+#include "tools/common/offline_options.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -8,8 +9,7 @@ namespace {
 
 struct VerifyOptions {
   std::filesystem::path receipt_path;
-  std::filesystem::path genesis_path;
-  std::filesystem::path history_path;
+  OfflineOptions offline;
   std::filesystem::path payload_path;
   bool use_json = false;
 };
@@ -24,10 +24,7 @@ void check_payload(const Leaf& leaf, const std::filesystem::path& payload_path) 
 }
 
 Json verify_receipt_file(const VerifyOptions& options) {
-  const Configuration genesis = load_genesis(options.genesis_path);
-  const ConfigurationHistory history = options.history_path.empty()
-                                           ? ConfigurationHistory(genesis)
-                                           : load_history_file(genesis, options.history_path);
+  const ConfigurationHistory history = load_offline_history(options.offline);
   const VerifiedReceipt receipt =
       verify_receipt(history, read_text_file(options.receipt_path, max_receipt_bytes));
   const Leaf leaf = parse_leaf(receipt.leaf);
@@ -40,12 +37,8 @@ Json verify_receipt_file(const VerifyOptions& options) {
 }
 
 void run_verify_command(const VerifyOptions& options) {
-  try {
-    print_receipt_report(verify_receipt_file(options), options.use_json);
-  } catch (const Error& error) {
-    if (options.use_json) print_json({{"valid", false}, {"error", error.what()}});
-    throw_error(error.get_code(), "{} does not verify: {}", options.receipt_path.string(), error.what());
-  }
+  run_verification(options.receipt_path, options.use_json,
+                   [&options] { print_receipt_report(verify_receipt_file(options), options.use_json); });
 }
 
 }  // namespace
@@ -54,9 +47,7 @@ void add_receipt_verify_command(CLI::App& parent) {
   auto options = std::make_shared<VerifyOptions>();
   CLI::App& command = *parent.add_subcommand("verify", "Verify a receipt offline");
   command.add_option("file", options->receipt_path, "The receipt")->required();
-  command.add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
-  command.add_option("--history", options->history_path,
-                     "The output of `lemark history export`, for receipts after a configuration change");
+  add_offline_options(command, options->offline);
   command.add_option("--payload-file", options->payload_path,
                      "Also check that this is the transfer's payload");
   add_json_option(command, options->use_json);

@@ -1,6 +1,6 @@
 // SHA-256, Ed25519 and RFC 6962 proofs, on the browser's Web Crypto API.
 
-import { concatenateBytes } from "./encoding.js";
+import { areBytesEqual, concatenateBytes } from "./encoding.js";
 
 export async function computeSha256(...parts) {
   return new Uint8Array(await crypto.subtle.digest("SHA-256", concatenateBytes(parts)));
@@ -15,7 +15,7 @@ export async function isSignatureValid(publicKey, message, signature) {
 }
 
 // Returns the largest power of two below `size`, a BigInt above 1.
-export const getLeftSubtreeSize = (size) => 1n << BigInt((size - 1n).toString(2).length - 1);
+const getLeftSubtreeSize = (size) => 1n << BigInt((size - 1n).toString(2).length - 1);
 
 // Returns the root that `proof` gives for the leaf at `index`. `index` and `treeSize` are BigInts.
 export async function computeRootFromInclusion(leafHash, index, treeSize, proof) {
@@ -34,4 +34,27 @@ export async function computeRootFromInclusion(leafHash, index, treeSize, proof)
     node = await (isLeftChild[level] ? hashNode(node, sibling) : hashNode(sibling, node));
   }
   return node;
+}
+
+// The sizes are BigInts, with 1 <= oldSize <= newSize.
+export async function isConsistencyProofValid(oldSize, oldRoot, newSize, newRoot, proof) {
+  const unusedHashes = [...proof];
+  const takeHash = () => {
+    if (unusedHashes.length === 0) throw new Error("the consistency proof has too few hashes");
+    return unusedHashes.pop();
+  };
+  // Returns the roots of the first `prefixSize` leaves of a subtree, and of all its leaves.
+  async function computeRoots(prefixSize, size, isLeftmost) {
+    if (prefixSize === size) return Array(2).fill(isLeftmost ? oldRoot : takeHash());
+    const leftSize = getLeftSubtreeSize(size);
+    const sibling = takeHash();
+    if (prefixSize <= leftSize) {
+      const [prefixRoot, leftRoot] = await computeRoots(prefixSize, leftSize, isLeftmost);
+      return [prefixRoot, await hashNode(leftRoot, sibling)];
+    }
+    const rightRoots = await computeRoots(prefixSize - leftSize, size - leftSize, false);
+    return Promise.all(rightRoots.map((root) => hashNode(sibling, root)));
+  }
+  const roots = await computeRoots(oldSize, newSize, true);
+  return unusedHashes.length === 0 && areBytesEqual(roots[0], oldRoot) && areBytesEqual(roots[1], newRoot);
 }

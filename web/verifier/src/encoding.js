@@ -49,8 +49,8 @@ export function normalizeTextFile(text) {
 export class LineReader {
   #lines;
 
-  // `text` ends with a newline.
   constructor(text) {
+    if (!text.endsWith("\n")) throw new Error("the last line has no newline");
     this.#lines = text.split("\n").slice(0, -1).reverse();
   }
 

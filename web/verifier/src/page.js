@@ -2,11 +2,13 @@
 
 import { parseGenesis } from "./configuration.js";
 import { computeSha256 } from "./crypto.js";
-import { decodeText, normalizeTextFile, toHex } from "./encoding.js";
+import { LineReader, decodeText, normalizeTextFile, toHex } from "./encoding.js";
+import { evidenceHeader, verifyEvidence } from "./evidence.js";
 import { createElement, createErrorReport, createReceiptReport } from "./report.js";
-import { Verifier, historyHeader } from "./verifier.js";
+import { Verifier, areCheckpointsEqual, historyHeader } from "./verifier.js";
 
 const maxFileBytes = 64 << 20;
+const maxPrefixLength = 400;
 const resultPanel = document.getElementById("result");
 const fileInput = document.getElementById("files");
 // The keys are the IDs of the slot elements.
@@ -22,7 +24,9 @@ class FileError extends Error {
 
 // Any other file counts as a receipt, so that a damaged receipt replaces the previous verdict.
 function selectSlot(name, text) {
-  if (normalizeTextFile(text.slice(0, 100)).startsWith(`${historyHeader}\n`)) return "history";
+  const prefix = normalizeTextFile(text.slice(0, maxPrefixLength));
+  if (prefix.startsWith(`${historyHeader}\n`)) return "history";
+  if (/^\S+\n\d+\n\S{44}\nterm /.test(prefix)) return "checkpoint";
   return name.toLowerCase().endsWith(".toml") || text.includes("[[replicas]]") ? "genesis" : "receipt";
 }
 
@@ -53,15 +57,27 @@ async function processSlot(slot, processText) {
   }
 }
 
+function verifyProof(verifier, text) {
+  if (text.startsWith("lemark/statement/"))
+    throw new Error("this is a statement; use `lemark statement verify`");
+  return text.startsWith(evidenceHeader) ? verifyEvidence(verifier, text) : verifier.verifyReceipt(text);
+}
+
 async function createReport() {
   const genesis = await processSlot("genesis", parseGenesis);
   if (!genesis) return [createElement("p", "hint", "Now add the ledger's genesis.toml.")];
   const verifier = new Verifier(genesis);
   await processSlot("history", (text) => verifier.addHistory(text));
-  const report = await processSlot("receipt", async (text) =>
-    createReceiptReport(await verifier.verifyReceipt(text)),
-  );
-  return report ?? [createElement("p", "hint", "Now add a receipt.")];
+  const proof = await processSlot("receipt", (text) => verifyProof(verifier, normalizeTextFile(text)));
+  if (!proof) return [createElement("p", "hint", "Now add a receipt or an evidence file.")];
+  const isCheckpointMatched = await processSlot("checkpoint", async (text) => {
+    const { checkpoint } = await verifier.readCertificate(new LineReader(normalizeTextFile(text)));
+    if (!proof.linkedCheckpoint || !areCheckpointsEqual(checkpoint, proof.linkedCheckpoint)) {
+      throw new Error("there is no consistency proof to it; ask for `lemark evidence export --checkpoint`");
+    }
+    return true;
+  });
+  return createReceiptReport(proof, isCheckpointMatched);
 }
 
 async function updateResult(files) {

@@ -1,6 +1,6 @@
 // Builds the result panel. Text enters the page only through Element.append, never as markup.
 
-import { toHex } from "./encoding.js";
+import { decodeText, toHex } from "./encoding.js";
 import { operationNames, rejectionReasons } from "./leaf.js";
 
 const duplicateOutcome = 4;
@@ -95,8 +95,19 @@ function createSignerList({ configuration, signers }) {
   return createElement("ul", "signers", ...items);
 }
 
-// `receipt` is a result of Verifier.verifyReceipt.
-export function createReceiptReport(receipt) {
+function createEvidenceSection({ leaf, payload, linkedCheckpoint }, isCheckpointMatched) {
+  const source = isCheckpointMatched ? "your checkpoint" : "a checkpoint that the evidence itself supplies";
+  return [
+    createElement("h3", "", `Authorised: signed by the key of ${leaf.body.fields.member}`),
+    createDetailList([
+      ["Consistent with", linkedCheckpoint && `${source}, of ${linkedCheckpoint.index + 1n} entries`],
+      ["Payload", payload.length > 0 ? createElement("pre", "", decodeText(payload)) : "empty"],
+    ]),
+  ];
+}
+
+// `receipt` is a result of Verifier.verifyReceipt or of verifyEvidence.
+export function createReceiptReport(receipt, isCheckpointMatched) {
   const { leaf, checkpoint, configuration, signers } = receipt;
   const isTransfer = leaf.kind === "transfer";
   const voters = configuration.replicas.filter((replica) => replica.isVoter);
@@ -110,6 +121,7 @@ export function createReceiptReport(receipt) {
       ["Ledger time", formatTime(leaf.ledgerTime)],
       ["Transaction ID", `${leaf.term}.${leaf.index}`],
     ]),
+    ...(receipt.payload ? createEvidenceSection(receipt, isCheckpointMatched) : []),
     createElement("h3", "", `Authentic: signed by ${signerCount} of ${voters.length} voting replicas`),
     createSignerList(receipt),
     createDetailList([

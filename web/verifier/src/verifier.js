@@ -21,6 +21,9 @@ const linkStart = /(?<=\n)(?=(?:c2sp\.org\/tlog-proof@v1|lemark\/recovery\/v1)\n
 const keyIdSize = 4;
 const maxSignatureLineCount = 100;
 
+export const areCheckpointsEqual = (left, right) =>
+  areBytesEqual(checkpointCodec.encode(left), checkpointCodec.encode(right));
+
 // Reads a note up to its signature lines. Returns the checkpoint and the signed text.
 function readCheckpoint(origin, reader) {
   reader.expectLine("origin", origin);
@@ -71,6 +74,10 @@ export class Verifier {
     return this.#proposals.at(-1).configuration;
   }
 
+  getConfigurations() {
+    return this.#proposals.map(({ configuration }) => configuration);
+  }
+
   // Requires that no link has been added yet.
   async addHistory(text) {
     const [header, ...links] = normalizeTextFile(text).split(linkStart);
@@ -78,14 +85,14 @@ export class Verifier {
       throw new Error(`the history starts with ${quoteText(header)}, expected ${historyHeader}`);
     for (const link of links) {
       try {
-        await this.#addLink(link);
+        await this.addLink(link);
       } catch (error) {
         throw new Error(`history link to configuration ${this.#proposals.length}: ${error.message}`);
       }
     }
   }
 
-  async #addLink(link) {
+  async addLink(link) {
     const base = this.getLatestConfiguration();
     const isRecovery = link.startsWith(`${recoveryHeader}\n`);
     let signedProposal;
@@ -116,7 +123,7 @@ export class Verifier {
     }
     for (const { configuration, resumeCheckpoint } of this.#proposals.slice(number + 1)) {
       if (resumeCheckpoint === null || checkpoint.index < resumeCheckpoint.index) continue;
-      if (!areBytesEqual(checkpointCodec.encode(checkpoint), checkpointCodec.encode(resumeCheckpoint))) {
+      if (!areCheckpointsEqual(checkpoint, resumeCheckpoint)) {
         throw new Error(`the recovery to configuration ${configuration.number} revoked this checkpoint`);
       }
     }

@@ -37,4 +37,23 @@ class BufferedFile {
   std::unique_ptr<FILE, decltype(&fclose)> file_;
 };
 
+// Streams into a temporary file beside `path`, which replaces `path` only at publish_file.
+class AtomicOutputFile {
+ public:
+  explicit AtomicOutputFile(std::filesystem::path path);
+  AtomicOutputFile(const AtomicOutputFile&) = delete;
+  AtomicOutputFile& operator=(const AtomicOutputFile&) = delete;
+  // Removes an unpublished file.
+  ~AtomicOutputFile();
+
+  void write_text(std::string_view text) { file_.write_bytes(to_byte_view(text)); }
+  void flush_buffer() { file_.flush_buffer(); }
+  void publish_file();
+  std::filesystem::path get_temporary_path() const { return path_.string() + ".partial"; }
+
+ private:
+  std::filesystem::path path_;
+  BufferedFile file_;
+};
+
 }  // namespace lemark

@@ -1,4 +1,4 @@
-#include "tools/submit/buffered_file.h"
+#include "tools/common/buffered_file.h"
 
 #include <sys/file.h>
 #include <unistd.h>
@@ -8,11 +8,17 @@
 #include <system_error>
 
 #include "common/error.h"
+#include "common/file.h"
 
 namespace lemark {
 namespace {
 
 constexpr uint32_t max_record_bytes = 16 << 20;
+
+std::filesystem::path require_replaceable_path(std::filesystem::path path) {
+  check_replaceable_path(path);
+  return path;
+}
 
 }  // namespace
 
@@ -65,6 +71,16 @@ void BufferedFile::check_result(bool is_successful, std::string_view operation) 
     throw_error(ErrorCode::io_failure, "cannot {} {}: {}", operation, path_.string(),
                 std::generic_category().message(errno));
   }
+}
+
+AtomicOutputFile::AtomicOutputFile(std::filesystem::path path)
+    : path_(require_replaceable_path(std::move(path))), file_(get_temporary_path(), "we") {}
+
+AtomicOutputFile::~AtomicOutputFile() { unlink(get_temporary_path().c_str()); }
+
+void AtomicOutputFile::publish_file() {
+  file_.sync_data();
+  std::filesystem::rename(get_temporary_path(), path_);
 }
 
 }  // namespace lemark

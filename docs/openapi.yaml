@@ -1,0 +1,237 @@
+openapi: 3.1.0
+info:
+  title: Lemark gateway
+  version: "1"
+  description: >-
+    The HTTP API of `lemark gateway`, which acts for one member. The gateway verifies every receipt before it
+    answers. An unknown field or query parameter is an error.
+servers:
+  - url: http://127.0.0.1:8480
+security:
+  - token: []
+paths:
+  /v1/transfers:
+    post:
+      operationId: submitTransfers
+      summary: Submit up to 10,000 transfers, and wait for their final status
+      description: >-
+        Nothing is sent if any transfer is malformed. Status 200 does not mean paid: read each `outcome`.
+        Repeating a request never pays twice.
+      parameters:
+        - $ref: "#/components/parameters/receipt"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Transfer"
+                - {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/Transfer"}}
+          application/xml:
+            schema: {type: string, description: pacs.008 or pacs.009}
+          text/csv:
+            schema: {type: string, description: The CSV format of `lemark submit`}
+      responses:
+        "200":
+          description: One answer per transfer, in the order and the format of the request
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Answer"
+                  - {type: array, items: {$ref: "#/components/schemas/Answer"}}
+            application/xml:
+              schema: {type: string, description: pacs.002.001.10}
+            text/csv:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/transfers/{reference}:
+    get:
+      operationId: getTransfer
+      summary: Read the status of one of the member's transfers
+      parameters:
+        - $ref: "#/components/parameters/reference"
+        - $ref: "#/components/parameters/createdAt"
+        - $ref: "#/components/parameters/receipt"
+      responses:
+        "200":
+          description: The status. Only `committed` and `expired` are final
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts/{reference}:
+    get:
+      operationId: getReceipt
+      summary: Download the receipt of one of the member's transfers
+      parameters:
+        - $ref: "#/components/parameters/reference"
+        - $ref: "#/components/parameters/createdAt"
+      responses:
+        "200":
+          description: A C2SP tlog-proof file
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/transactions/{transaction_id}:
+    get:
+      operationId: getTransaction
+      summary: Read the status of an entry that the member is party to
+      parameters:
+        - $ref: "#/components/parameters/transactionId"
+        - $ref: "#/components/parameters/receipt"
+      responses:
+        "200":
+          description: The status. Only `committed` and `invalid` are final
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/transactions/{transaction_id}/payload:
+    get:
+      operationId: getPayload
+      summary: Download the payload of a transfer, such as the pacs.008 of an incoming payment
+      parameters:
+        - $ref: "#/components/parameters/transactionId"
+      responses:
+        "200":
+          description: The bytes that the submitting member signed
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/balances/{currency}:
+    get:
+      operationId: getBalance
+      summary: Read a committed balance
+      parameters:
+        - {name: currency, in: path, required: true, schema: {type: string, examples: [EUR]}}
+        - {name: account, in: query, description: Defaults to the settlement account, schema: {type: string}}
+      responses:
+        "200":
+          description: A balance that includes every transfer receipted before the request
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Balance"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incoming-payments:
+    get:
+      operationId: listIncomingPayments
+      summary: Read one page of the settled payments from other members, in ledger order
+      parameters:
+        - name: cursor
+          in: query
+          description: A `next_cursor`, the `index` of a payment, 0 for the start, or `now`
+          schema: {type: string, default: "0", pattern: "^([0-9]+|now)$"}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2048, default: 1000}}
+        - name: wait
+          in: query
+          description: Holds the request for up to a second while the member has no new entry
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/receipt"
+      responses:
+        "200":
+          description: A page, which can be empty even if `is_at_end` is false
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [payments, next_cursor, is_at_end]
+                additionalProperties: false
+                properties:
+                  payments: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+                  next_cursor: {type: integer}
+                  is_at_end: {type: boolean}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: The content of the gateway's token file}
+  parameters:
+    reference: {name: reference, in: path, required: true, schema: {type: string, maxLength: 64}}
+    transactionId: {name: transaction_id, in: path, required: true, schema: {type: string, examples: ["2.1045"]}}
+    createdAt:
+      name: created_at
+      in: query
+      description: Narrows the search of history, and permits the status `expired`
+      schema: {type: string, format: date-time}
+    receipt:
+      name: receipt
+      in: query
+      description: Adds the receipt to each committed JSON answer
+      schema: {type: boolean, default: false}
+  responses:
+    Error:
+      description: >-
+        400 malformed, 401 wrong token, 403 another member's data, 404 not found, 405 wrong method, 413 body over
+        16 MiB, 415 wrong Content-Type, 429 overloaded, 503 no answer within the timeout. Repeat the request
+        unchanged after 429 or 503.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Transfer:
+      type: object
+      required: [reference, creditor_account, amount, currency]
+      additionalProperties: false
+      properties:
+        reference: {type: string, pattern: "^[ -~]{1,64}$", description: Executes at most once per member}
+        created_at:
+          type: string
+          format: date-time
+          description: Defaults to the time of the reference's first use, which costs a lookup, or else to now
+        debtor_account: {type: string, description: Defaults to the settlement account}
+        creditor_account: {type: string, examples: [bank02]}
+        amount: {type: [string, number], description: A decimal that is read exactly, examples: ["12.50"]}
+        currency: {type: string, examples: [EUR]}
+        payload: {type: string, description: "At most 61,440 bytes as UTF-8"}
+    Answer:
+      type: object
+      description: A committed answer has the fields of its ledger entry
+      required: [status]
+      additionalProperties: false
+      properties:
+        status: {enum: [unknown, pending, committed, invalid, expired]}
+        outcome: {enum: [settled, rejected]}
+        reason_code: {type: string, description: ISO 20022, examples: [AM04]}
+        reason: {type: string}
+        original_index: {type: integer, description: For AM05}
+        transaction_id: {type: string}
+        index: {type: integer}
+        kind: {type: string}
+        ledger_time: {type: string, format: date-time}
+        operation: {enum: [transfer, open_account, close_statement]}
+        member: {type: string}
+        reference: {type: string}
+        created_at: {type: string, format: date-time}
+        debtor_account: {type: string}
+        creditor_account: {type: string}
+        amount: {type: string}
+        amount_minor: {type: integer, format: int64}
+        currency: {type: string}
+        debtor_sequence: {type: integer}
+        creditor_sequence: {type: integer}
+        balance_minor: {type: integer, format: int64, description: For close_statement}
+        payload_sha256: {type: string}
+        receipt: {type: string, description: A C2SP tlog-proof file}
+    Balance:
+      type: object
+      required: [account, currency, balance, balance_minor, debit_cap_minor, sequence, commit_index]
+      additionalProperties: false
+      properties:
+        account: {type: string}
+        currency: {type: string}
+        balance: {type: string}
+        balance_minor: {type: integer, format: int64}
+        debit_cap_minor: {type: integer, format: int64}
+        sequence: {type: integer, description: The number of settled transfers of the account}
+        commit_index: {type: integer}
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error:
+          type: object
+          required: [code, message]
+          properties:
+            code: {type: string, examples: [invalid_argument]}
+            message: {type: string}

@@ -1,0 +1,115 @@
+"""A member's feed: the entries that it submitted, and the settled transfers that credit it."""
+
+from dataclasses import dataclass
+
+from .authorization import Authorization, verify_authorization
+from .configuration import Replica
+from .connections import Connections
+from .errors import UnavailableError, VerificationError
+from .leaf import ExecutedTransfer
+from .reader import read_with_retries
+from .receipt import Receipt
+from .transfer import Operation
+from .v1 import ledger_pb2
+
+
+@dataclass(frozen=True)
+class TransferPage:
+    receipts: list[Receipt]  # The index of each is a valid cursor too.
+    next_cursor: int
+    is_at_end: bool
+
+
+def _get_owner(account: str) -> str:
+    return account.partition("/")[0]
+
+
+def is_incoming_payment(member: str, receipt: Receipt) -> bool:
+    return (
+        receipt.is_settled
+        and _get_owner(receipt.transfer.creditor_account) == member != receipt.transfer.member
+    )
+
+
+def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadline: float) -> TransferPage:
+    request.min_commit_index = connections.commit_index
+
+    def read_replica(replica: Replica, timeout: float) -> TransferPage:
+        response = connections.call_replica(
+            replica, "Watch", request, ledger_pb2.WatchResponse, timeout + request.wait_ms / 1000
+        )
+        receipts = [
+            receipt for message in response.receipts for receipt in connections.verify_range(replica, message)
+        ]
+        previous_index = request.cursor
+        for receipt in receipts:
+            transfer = receipt.leaf.body
+            is_own = isinstance(transfer, ExecutedTransfer) and transfer.member == request.member
+            if receipt.index <= previous_index or not (
+                is_own or is_incoming_payment(request.member, receipt)
+            ):
+                raise VerificationError(f"entry {receipt.index} is out of order, or is not in the feed")
+            previous_index = receipt.index
+        if not previous_index <= response.next_cursor <= response.commit_index:
+            raise UnavailableError(
+                f"next_cursor {response.next_cursor} is outside {previous_index} to {response.commit_index}"
+            )
+        if response.commit_index < request.min_commit_index:
+            raise UnavailableError(
+                f"commit_index {response.commit_index} is below {request.min_commit_index}"
+            )
+        return TransferPage(receipts, response.next_cursor, response.next_cursor == response.commit_index)
+
+    return read_with_retries(connections, deadline, read_replica)
+
+
+def read_payload(connections: Connections, index: int, deadline: float) -> bytes:
+    request = ledger_pb2.GetSignedTransferRequest(index=index)
+
+    def read_replica(replica: Replica, timeout: float) -> bytes:
+        response = connections.call_replica(
+            replica, "GetSignedTransfer", request, ledger_pb2.GetSignedTransferResponse, timeout
+        )
+        receipt = connections.verify_range(replica, response.receipt)[0]
+        if receipt.index != index:
+            raise VerificationError(f"the receipt is that of entry {receipt.index}, expected {index}")
+        authorization = Authorization(
+            response.public_key,
+            response.signature,
+            response.transfer_count,
+            response.offset,
+            response.batch_root,
+            response.proof,
+        )
+        verify_authorization(connections.verifier.configurations, receipt, response.payload, authorization)
+        return response.payload
+
+    return read_with_retries(connections, deadline, read_replica)
+
+
+class SequenceChecker:
+    """Detects an entry that a replica omitted between two entries of one of the member's accounts."""
+
+    def __init__(self, member: str) -> None:
+        self._member = member
+        self._positions: dict[tuple[str, str], tuple[int, int]] = {}  # The latest sequence number and index.
+
+    def check_entry(self, receipt: Receipt) -> None:
+        transfer = receipt.transfer
+        if not receipt.is_settled or transfer.operation != Operation.TRANSFER:
+            return
+        for account, sequence in (
+            (transfer.debtor_account, transfer.debtor_sequence),
+            (transfer.creditor_account, transfer.creditor_sequence),
+        ):
+            if _get_owner(account) != self._member:
+                continue
+            previous_sequence, previous_index = self._positions.get(
+                (account, transfer.currency), (sequence - 1, 0)
+            )
+            if sequence != previous_sequence + 1:
+                raise VerificationError(
+                    f"a replica omitted a transfer of {account} in {transfer.currency}: sequence {sequence} "
+                    f"follows {previous_sequence}; read again from cursor {previous_index}"
+                )
+            self._positions[account, transfer.currency] = (sequence, receipt.index)

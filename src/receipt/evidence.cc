@@ -1,0 +1,61 @@
+#include "receipt/evidence.h"
+
+#include "common/codec.h"
+#include "receipt/proof_file.h"
+
+namespace lemark {
+namespace {
+
+constexpr std::string_view evidence_header = "lemark/evidence/v1";
+
+Checkpoint verify_checkpoint_link(const ConfigurationHistory& history, const Checkpoint& receipt_checkpoint,
+                                  const CheckpointLink& link) {
+  const Checkpoint linked = verify_signed_note(history, to_string_view(link.signed_note)).checkpoint;
+  const bool is_older = linked.id.index < receipt_checkpoint.id.index;
+  const Checkpoint& older = is_older ? linked : receipt_checkpoint;
+  const Checkpoint& newer = is_older ? receipt_checkpoint : linked;
+  try {
+    verify_consistency(older.get_tree_size(), older.root, newer.get_tree_size(), newer.root,
+                       link.consistency_proof);
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "the consistency proof does not verify: {}", error.what());
+  }
+  return linked;
+}
+
+}  // namespace
+
+std::string format_evidence(const ConfigurationHistory& history, std::string_view receipt_text,
+                            ByteView payload, const Authorization& authorization,
+                            const std::optional<CheckpointLink>& link) {
+  return fmt::format("{}\n{}{}{}{}", evidence_header, format_link_lines(history, 0),
+                     format_proof_line("receipt", to_byte_view(receipt_text)),
+                     format_proof_line("authorization", encode_fields(payload, authorization)),
+                     link ? format_proof_line("consistency", encode_fields(*link)) : "");
+}
+
+VerifiedEvidence verify_evidence(ConfigurationHistory& history, std::istream& input) {
+  // Every link is read before anything is verified, since a later one may revoke a certificate.
+  ProofFileReader reader(input, evidence_header, history);
+  const Bytes receipt_text = reader.read_value("receipt");
+  const Bytes encoded_authorization = reader.read_value("authorization");
+  const std::optional<Bytes> encoded_link = reader.read_optional_value("consistency");
+  reader.expect_end();
+
+  VerifiedEvidence evidence{verify_receipt(history, to_string_view(receipt_text))};
+  const Leaf leaf = parse_leaf(evidence.receipt.leaf);
+  if (leaf.kind != EntryKind::transfer)
+    throw_error(ErrorCode::invalid_argument, "the entry is not a transfer");
+  Authorization authorization;
+  ByteReader fields(encoded_authorization);
+  fields.read_fields(evidence.payload, authorization);
+  fields.expect_end();
+  verify_authorization(history, std::get<TransferBody>(leaf.body), evidence.payload, authorization);
+  if (encoded_link) {
+    evidence.linked_checkpoint = verify_checkpoint_link(history, evidence.receipt.certificate.checkpoint,
+                                                        decode_value<CheckpointLink>(*encoded_link));
+  }
+  return evidence;
+}
+
+}  // namespace lemark

@@ -1,0 +1,134 @@
+#include "receipt/statement.h"
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+constexpr std::string_view statement_header = "lemark/statement/v1";
+
+struct EntryRange {
+  LogIndex first_index = 0;
+  std::vector<ByteView> leaves;
+  MerkleProof range_proof;
+
+  static auto tie_fields(auto& self) { return std::tie(self.first_index, self.leaves, self.range_proof); }
+};
+
+}  // namespace
+
+BalanceEntry verify_balance_entry(const ConfigurationHistory& history, std::string_view receipt_text) {
+  const VerifiedReceipt receipt = verify_receipt(history, receipt_text);
+  const Leaf leaf = parse_leaf(receipt.leaf);
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  if (body == nullptr || body->fields.operation != Operation::close_statement ||
+      body->result.outcome != Outcome::settled) {
+    throw_error(ErrorCode::invalid_argument, "transaction {} does not record a balance",
+                format_transaction_id(leaf.id));
+  }
+  return {std::string(body->fields.debtor_account),
+          std::string(body->fields.currency),
+          leaf.id,
+          leaf.ledger_time,
+          body->result.detail,
+          body->result.debtor_sequence,
+          std::string(receipt_text)};
+}
+
+std::string StatementFormatter::format_new_links(const ConfigurationHistory& history) {
+  return format_link_lines(history, std::exchange(configuration_number_, history.get_latest().number));
+}
+
+std::string StatementFormatter::format_header(const ConfigurationHistory& history,
+                                              const BalanceEntry& opening, const BalanceEntry& closing) {
+  std::string text = fmt::format("{}\n{}", statement_header, format_new_links(history));
+  if (!opening.receipt_text.empty()) text += format_proof_line("opening", to_byte_view(opening.receipt_text));
+  return text + format_proof_line("closing", to_byte_view(closing.receipt_text));
+}
+
+std::string StatementFormatter::format_entries(const ConfigurationHistory& history,
+                                               const ReceiptRange& range) {
+  std::string text = format_new_links(history);
+  const CommitCertificate& certificate = *range.certificate;
+  if (std::exchange(checkpoint_, certificate.checkpoint) != certificate.checkpoint) {
+    const Configuration& configuration = history.get_certifying_configuration(certificate.checkpoint);
+    text += format_proof_line("checkpoint", to_byte_view(format_signed_note(configuration, certificate)));
+  }
+  EntryRange entries{range.first_index, {}, range.range_proof};
+  for (size_t offset = 0; offset < range.leaves.size(); ++offset)
+    entries.leaves.push_back(range.leaves.get_leaf(offset));
+  return text + format_proof_line("entries", encode_fields(entries));
+}
+
+StatementVerifier::StatementVerifier(std::istream& input, ConfigurationHistory& history)
+    : history_(history), reader_(input, statement_header, history) {
+  const std::optional<Bytes> opening_text = reader_.read_optional_value("opening");
+  closing_ = verify_balance_entry(history, to_string_view(reader_.read_value("closing")));
+  if (!opening_text) return;
+  opening_ = verify_balance_entry(history, to_string_view(*opening_text));
+  if (opening_.account != closing_.account || opening_.currency != closing_.currency ||
+      opening_.id.index >= closing_.id.index) {
+    throw_error(ErrorCode::invalid_argument, "the opening balance is not an earlier one of {} in {}",
+                closing_.account, closing_.currency);
+  }
+}
+
+void StatementVerifier::verify_entries(const EntryHandler& handler) {
+  position_ = {.id = opening_.id, .sequence = opening_.sequence, .balance_minor = opening_.balance_minor};
+  try {
+    while (const auto note = reader_.read_optional_value("checkpoint")) {
+      const CommitCertificate certificate = verify_signed_note(history_, to_string_view(*note));
+      while (const auto range = reader_.read_optional_value("entries"))
+        verify_range_line(*range, certificate, handler);
+    }
+    reader_.expect_end();
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "line {}: {}", reader_.get_line_number(), error.what());
+  }
+  if (position_.sequence != closing_.sequence) {
+    throw_error(ErrorCode::bad_signature,
+                "the statement is incomplete: it ends with sequence number {}, but the closing balance "
+                "follows number {}",
+                position_.sequence, closing_.sequence);
+  }
+  if (position_.balance_minor != closing_.balance_minor) {
+    throw_error(ErrorCode::bad_signature, "the entries give balance_minor {}, but the closing balance is {}",
+                position_.balance_minor, closing_.balance_minor);
+  }
+}
+
+void StatementVerifier::verify_range_line(ByteView encoded, const CommitCertificate& certificate,
+                                          const EntryHandler& handler) {
+  const auto range = decode_value<EntryRange>(encoded);
+  std::vector<Digest> leaf_hashes;
+  std::ranges::transform(range.leaves, std::back_inserter(leaf_hashes), hash_leaf);
+  verify_range(leaf_hashes, range.first_index, certificate.checkpoint.get_tree_size(), range.range_proof,
+               certificate.checkpoint.root);
+  for (const ByteView leaf : range.leaves) {
+    advance_position(parse_leaf(leaf));
+    handler(position_);
+  }
+}
+
+void StatementVerifier::advance_position(const Leaf& leaf) {
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  if (!is_settled_transfer(leaf) || !names_account(body->fields, closing_.account, closing_.currency) ||
+      leaf.id.index <= position_.id.index || leaf.id.index >= closing_.id.index) {
+    throw_error(ErrorCode::bad_signature,
+                "transaction {} is repeated, or is not a settled transfer of this account and period",
+                format_transaction_id(leaf.id));
+  }
+  const bool is_credit = body->fields.creditor_account == closing_.account;
+  const uint64_t sequence = is_credit ? body->result.creditor_sequence : body->result.debtor_sequence;
+  if (sequence != position_.sequence + 1) {
+    throw_error(ErrorCode::bad_signature, "the statement is incomplete: sequence number {} follows {}",
+                sequence, position_.sequence);
+  }
+  // Unsigned arithmetic has no undefined overflow.
+  const uint64_t change = is_credit ? body->fields.amount_minor : -body->fields.amount_minor;
+  position_ = {leaf.id,      leaf.ledger_time,
+               body->fields, is_credit,
+               sequence,     static_cast<int64_t>(static_cast<uint64_t>(position_.balance_minor) + change)};
+}
+
+}  // namespace lemark

@@ -1,0 +1,1 @@
+lemark_add_commands(evidence lemark_tools_transfer)

@@ -1,0 +1,118 @@
+#include "tools/evidence/commands.h"
+
+#include <CLI/CLI.hpp>
+#include <sstream>
+
+#include "common/file.h"
+#include "receipt/evidence.h"
+#include "tools/common/offline_options.h"
+#include "tools/transfer/lookup_options.h"
+#include "tools/transfer/receipt_report.h"
+
+namespace lemark {
+namespace {
+
+struct EvidenceOptions {
+  LookupOptions lookup;
+  OfflineOptions offline;
+  std::filesystem::path evidence_path;
+  std::filesystem::path checkpoint_path;
+  std::filesystem::path payload_path;
+};
+
+CheckpointLink fetch_checkpoint_link(Client& client, const Checkpoint& receipt_checkpoint,
+                                     const std::filesystem::path& path) {
+  client.get_consistency_proof({});  // Learns the configuration that the file may name.
+  const auto history = client.get_context().get_history();
+  const CommitCertificate certificate = load_certificate(*history, path);
+  ConsistencyQuery query{certificate.checkpoint, receipt_checkpoint};
+  if (certificate.checkpoint.id.index > receipt_checkpoint.id.index)
+    std::swap(query.old_checkpoint, query.new_checkpoint);
+  const std::string note =
+      format_signed_note(history->get_certifying_configuration(certificate.checkpoint), certificate);
+  return {to_bytes(to_byte_view(note)), client.get_consistency_proof(query).proof};
+}
+
+void verify_and_print(ConfigurationHistory history, std::istream& input, const EvidenceOptions& options) {
+  const VerifiedEvidence evidence = verify_evidence(history, input);
+  const bool has_own_checkpoint = !options.checkpoint_path.empty();
+  if (has_own_checkpoint &&
+      evidence.linked_checkpoint != load_certificate(history, options.checkpoint_path).checkpoint) {
+    throw_error(ErrorCode::bad_signature,
+                "it has no consistency proof to {}; export it again with that --checkpoint",
+                options.checkpoint_path.string());
+  }
+  if (!options.payload_path.empty()) replace_file(options.payload_path, to_string_view(evidence.payload));
+
+  const CommitCertificate& certificate = evidence.receipt.certificate;
+  const Leaf leaf = parse_leaf(evidence.receipt.leaf);
+  Json report = {{"valid", true}};
+  report.update(
+      describe_receipt(history.get_certifying_configuration(certificate.checkpoint), leaf, certificate));
+  report["payload_bytes"] = evidence.payload.size();
+  if (evidence.linked_checkpoint)
+    report["consistent_tree_size"] = evidence.linked_checkpoint->get_tree_size();
+  print_receipt_report(report, options.lookup.use_json);
+  if (options.lookup.use_json) return;
+  fmt::print("  {:<16}by the key of {}, with a payload of {} bytes\n", "signed",
+             std::get<TransferBody>(leaf.body).fields.member, evidence.payload.size());
+  if (evidence.linked_checkpoint) {
+    fmt::print("  {:<16}with {} checkpoint of {} entries\n", "consistent",
+               has_own_checkpoint ? "your" : "the file's own", evidence.linked_checkpoint->get_tree_size());
+  }
+}
+
+void run_export(const EvidenceOptions& options) {
+  const auto client = connect_for_lookup(options.lookup);
+  const auto [receipt, payload, authorization] =
+      client->get_signed_transfer(look_up_receipt(*client, options.lookup).get_index());
+  std::optional<CheckpointLink> link;
+  if (!options.checkpoint_path.empty()) {
+    link = fetch_checkpoint_link(*client, receipt.get_range().receipts.certificate->checkpoint,
+                                 options.checkpoint_path);
+  }
+  const auto history = client->get_context().get_history();
+  const std::string text = format_evidence(*history, receipt.format_text(), payload, authorization, link);
+  replace_file(options.evidence_path, text);
+  std::istringstream input(text);
+  verify_and_print(ConfigurationHistory(history->get_genesis()), input, options);
+}
+
+void run_verify(const EvidenceOptions& options) {
+  run_verification(options.evidence_path, options.lookup.use_json, [&options] {
+    std::ifstream input = open_input_file(options.evidence_path);
+    verify_and_print(load_offline_history(options.offline), input, options);
+  });
+}
+
+}  // namespace
+
+void register_evidence_commands(CLI::App& app) {
+  const auto options = std::make_shared<EvidenceOptions>();
+  CLI::App& group =
+      get_command_group(app, "evidence", "Export and verify the evidence of a disputed transfer");
+
+  CLI::App& export_command =
+      *group.add_subcommand("export", "Save a transfer's receipt, payload and signature in one file");
+  add_lookup_options(export_command, options->lookup);
+  export_command.add_option("--output", options->evidence_path, "Evidence file to write")->required();
+  export_command.add_option(
+      "--checkpoint", options->checkpoint_path,
+      "Include a consistency proof to this checkpoint or receipt, which the verifier obtained");
+  export_command.callback([options] { run_export(*options); });
+
+  CLI::App& verify_command = *group.add_subcommand("verify", "Verify an evidence file offline");
+  verify_command.add_option("file", options->evidence_path, "The evidence file")->required();
+  add_offline_options(verify_command, options->offline);
+  verify_command.add_option(
+      "--checkpoint", options->checkpoint_path,
+      "Require a consistency proof to this independently obtained checkpoint or receipt");
+  verify_command.add_option("--payload-output", options->payload_path,
+                            "Save the verified payload to this file");
+  add_json_option(verify_command, options->lookup.use_json);
+  verify_command.footer(
+      "Exit status: 0 if the evidence is valid, whether its transfer settled or was rejected.");
+  verify_command.callback([options] { run_verify(*options); });
+}
+
+}  // namespace lemark

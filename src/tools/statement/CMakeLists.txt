@@ -1,0 +1,1 @@
+lemark_add_commands(statement lemark_payments)

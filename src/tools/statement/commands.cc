@@ -1,0 +1,138 @@
+#include "tools/statement/commands.h"
+
+#include <CLI/CLI.hpp>
+
+#include "common/file.h"
+#include "tools/common/connect.h"
+#include "tools/common/formats.h"
+#include "tools/common/offline_options.h"
+#include "tools/statement/statement_export.h"
+#include "tools/statement/statement_reports.h"
+
+namespace lemark {
+namespace {
+
+struct StatementOptions {
+  ConnectionOptions connection;
+  OfflineOptions offline;
+  StatementRequest request;  // Its output_path is also the file to verify.
+  std::filesystem::path camt_path;
+  std::filesystem::path csv_path;
+  std::string reference;
+  bool use_json = false;
+};
+
+Json describe_balance(const BalanceEntry& balance, uint8_t minor_digits) {
+  const bool is_recorded = !balance.receipt_text.empty();
+  return {{"balance", format_amount(balance.balance_minor, minor_digits)},
+          {"balance_minor", balance.balance_minor},
+          {"sequence", balance.sequence},
+          {"transaction_id", is_recorded ? Json(format_transaction_id(balance.id)) : Json()},
+          {"ledger_time", is_recorded ? Json(format_timestamp(balance.ledger_time)) : Json()}};
+}
+
+Json describe_match(const StatementEntry& entry, uint8_t minor_digits) {
+  return {{"transaction_id", format_transaction_id(entry.id)},
+          {"debtor_account", entry.fields.debtor_account},
+          {"creditor_account", entry.fields.creditor_account},
+          {"amount", format_amount(static_cast<int64_t>(entry.fields.amount_minor), minor_digits)}};
+}
+
+// Verifies the statement file, and writes the requested reports.
+Json verify_statement_file(ConfigurationHistory history, const StatementOptions& options) {
+  std::ifstream input = open_input_file(options.request.output_path);
+  StatementVerifier verifier(input, history);
+  const BalanceEntry& opening = verifier.get_opening();
+  const BalanceEntry& closing = verifier.get_closing();
+  const uint8_t minor_digits = get_minor_digits(history.get_latest(), closing.currency);
+  StatementReports reports(options.camt_path, options.csv_path, history.get_latest(), opening, closing);
+  Json matches = Json::array();
+  verifier.verify_entries([&](const StatementEntry& entry) {
+    reports.write_entry(entry);
+    if (entry.fields.reference == options.reference) matches.push_back(describe_match(entry, minor_digits));
+  });
+  reports.finish_reports();
+  Json report = {{"valid", true},
+                 {"account", closing.account},
+                 {"currency", closing.currency},
+                 {"entry_count", closing.sequence - opening.sequence},
+                 {"opening", describe_balance(opening, minor_digits)},
+                 {"closing", describe_balance(closing, minor_digits)}};
+  if (!options.reference.empty()) report["matches"] = matches;
+  return report;
+}
+
+void print_statement_report(const Json& report, const StatementOptions& options) {
+  if (options.use_json) return print_json(report);
+  const auto get_text = [](const Json& object, const char* key) { return object[key].get<std::string>(); };
+  const std::string currency = get_text(report, "currency");
+  fmt::print("COMPLETE: {} settled transfers of {} in {}\n", report["entry_count"].get<uint64_t>(),
+             get_text(report, "account"), currency);
+  for (const char* name : {"opening", "closing"}) {
+    const Json& balance = report[name];
+    fmt::print("  {} balance  {} {} {}\n", name, get_text(balance, "balance"), currency,
+               balance["ledger_time"].is_null()
+                   ? "before the account's first transfer"
+                   : fmt::format("at {} (transaction {})", get_text(balance, "ledger_time"),
+                                 get_text(balance, "transaction_id")));
+  }
+  if (!report.contains("matches")) return;
+  if (report["matches"].empty()) {
+    fmt::print("ABSENT: no transfer with reference {} settled on this account in this period\n",
+               quote_text(options.reference));
+  }
+  for (const Json& match : report["matches"]) {
+    fmt::print("FOUND: {} {} from {} to {} (transaction {})\n", get_text(match, "amount"), currency,
+               get_text(match, "debtor_account"), get_text(match, "creditor_account"),
+               get_text(match, "transaction_id"));
+  }
+}
+
+void run_export(const StatementOptions& options) {
+  const auto client = connect_client(options.connection, get_account_owner(options.request.account));
+  get_minor_digits(*client->get_context().get_configuration(), options.request.currency);
+  export_statement(*client, options.request);
+  print_statement_report(verify_statement_file(*client->get_context().get_history(), options), options);
+}
+
+void run_verify(const StatementOptions& options) {
+  run_verification(options.request.output_path, options.use_json, [&options] {
+    print_statement_report(verify_statement_file(load_offline_history(options.offline), options), options);
+  });
+}
+
+}  // namespace
+
+void register_statement_commands(CLI::App& app) {
+  const auto options = std::make_shared<StatementOptions>();
+  StatementRequest& request = options->request;
+  CLI::App& group =
+      get_command_group(app, "statement", "Export and verify provably complete account statements");
+
+  CLI::App& export_command =
+      *group.add_subcommand("export", "Record an account's balance, and save its statement");
+  export_command.add_option("--account", request.account, "MEMBER or MEMBER/LABEL")->required();
+  add_currency_option(export_command, request.currency);
+  export_command.add_option("--output", request.output_path, "Statement file to write")->required();
+  export_command.add_option("--previous", request.previous_path,
+                            "Start at the closing balance of this statement (default: the account's start)");
+  export_command.add_option("--closing", request.closing_id,
+                            "End at this recorded balance, a transaction ID, instead of recording a new one");
+  add_connection_options(export_command, options->connection);
+  export_command.callback([options] { run_export(*options); });
+
+  CLI::App& verify_command = *group.add_subcommand("verify", "Prove offline that a statement is complete");
+  verify_command.add_option("file", request.output_path, "The statement")->required();
+  add_offline_options(verify_command, options->offline);
+  verify_command.add_option("--reference", options->reference,
+                            "Also prove or disprove a transfer with this reference");
+  verify_command.callback([options] { run_verify(*options); });
+
+  for (CLI::App* command : {&export_command, &verify_command}) {
+    command->add_option("--camt053", options->camt_path, "Also write the statement to this file as camt.053");
+    command->add_option("--csv", options->csv_path, "Also write the statement to this file as CSV");
+    add_json_option(*command, options->use_json);
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,73 @@
+#include "tools/transfer/lookup_options.h"
+
+#include "tools/common/connect.h"
+#include "tools/common/formats.h"
+
+namespace lemark {
+namespace {
+
+uint32_t parse_day(const std::string& date) {
+  const auto start = capture_error([&] { return Duration(parse_timestamp(date + "T00:00:00Z")); });
+  if (start.index() != 0) {
+    throw_error(ErrorCode::invalid_argument, "--date {} is not a date of the form YYYY-MM-DD",
+                quote_text(date));
+  }
+  return std::chrono::floor<std::chrono::days>(std::get<Duration>(start)).count();
+}
+
+}  // namespace
+
+void add_read_options(CLI::App& command, ReadOptions& options) {
+  command.add_option("--replica", options.replica_name, "Replica to ask, such as r0 (default: any)");
+  add_connection_options(command, options.connection);
+  add_json_option(command, options.use_json);
+}
+
+void add_lookup_options(CLI::App& command, LookupOptions& options) {
+  command.add_option("--member", options.member, "Member that submitted the transfer");
+  CLI::App* key = command.add_option_group("Transfer", "Which transfer to look up");
+  CLI::Option* reference = key->add_option("--reference", options.reference, "The member's reference");
+  key->add_option("--transaction-id", options.transaction_id, "TERM.INDEX");
+  key->require_option(1);
+  command
+      .add_option("--created-at", options.created_at, "The transfer's RFC 3339 time, to narrow the search")
+      ->needs(reference);
+  command
+      .add_option("--date", options.date, "The UTC date of its creation, YYYY-MM-DD, to narrow the search")
+      ->needs(reference)
+      ->excludes("--created-at");
+  add_read_options(command, options);
+}
+
+std::unique_ptr<Client> connect_for_lookup(const LookupOptions& options) {
+  const ConnectionOptions& connection = options.connection;
+  if (options.transaction_id.empty() && options.member.empty() && connection.party.empty() &&
+      connection.config_path.empty()) {
+    throw_error(ErrorCode::invalid_argument, "--reference with --directory requires --member");
+  }
+  return connect_client(connection, options.member.empty() ? "auditor" : options.member);
+}
+
+TransferAnswer look_up_transfer(Client& client, const LookupOptions& options, bool include_receipt) {
+  StatusQuery query{.include_receipt = include_receipt};
+  if (!options.transaction_id.empty()) {
+    query.key = parse_transaction_id(options.transaction_id);
+  } else {
+    ReferenceKey key{options.member.empty() ? client.get_name() : options.member, options.reference};
+    if (!options.created_at.empty()) key.created_at = parse_timestamp(options.created_at);
+    if (!options.date.empty()) key.created_day = parse_day(options.date);
+    query.key = std::move(key);
+  }
+  return client.get_status(std::move(query), options.get_replica());
+}
+
+Receipt look_up_receipt(Client& client, const LookupOptions& options) {
+  const TransferAnswer answer = look_up_transfer(client, options, true);
+  if (!answer.receipt) {
+    throw_error(ErrorCode::not_found, "transfer {} has no receipt: its status is {}",
+                quote_text(options.reference + options.transaction_id), format_status(answer.status));
+  }
+  return *answer.receipt;
+}
+
+}  // namespace lemark

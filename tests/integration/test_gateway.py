@@ -1,0 +1,236 @@
+"""`lemark gateway` against a running cluster. Every JSON response is checked against docs/openapi.yaml."""
+
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote
+from xml.etree import ElementTree
+
+import jsonschema
+import pytest
+import yaml
+
+from lemark import Verifier
+from support.gateway import Gateway
+from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
+from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS
+
+OPENAPI = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
+
+
+class CheckedGateway(Gateway):
+    def send_request(self, method, path, *arguments, **options):
+        status, body = super().send_request(method, path, *arguments, **options)
+        if status != 200:
+            schema = {"$ref": "#/components/schemas/Error"}
+        else:
+            (operations,) = (
+                value
+                for pattern, value in OPENAPI["paths"].items()
+                if re.fullmatch(re.sub("{.*?}", "[^/]+", pattern), path.partition("?")[0])
+            )
+            content = operations[method.lower()]["responses"]["200"]["content"]
+            schema = {"type": "string"} if isinstance(body, str) else content["application/json"]["schema"]
+        jsonschema.validate(body, {**schema, "components": OPENAPI["components"]})
+        return status, body
+
+    def read_resource(self, path):
+        status, body = self.send_request("GET", path)
+        assert status == 200, body
+        return body
+
+    def post_transfers(self, body, query="", **options):
+        status, answer = self.send_request("POST", f"/v1/transfers{query}", body, **options)
+        assert status == 200, answer
+        return answer
+
+
+@pytest.fixture(scope="module")
+def gateway(shared_cluster, tmp_path_factory):
+    return CheckedGateway(shared_cluster, "bank01", tmp_path_factory.mktemp("gateway") / "token")
+
+
+def create_transfer(reference, **fields):
+    return {
+        "reference": reference,
+        "creditor_account": "bank02",
+        "amount": "12.50",
+        "currency": "EUR",
+        **fields,
+    }
+
+
+@pytest.mark.sanitizer
+def test_repeated_request_pays_once_and_has_a_valid_receipt(gateway, shared_cluster):
+    reference = "a/b c+%?"
+    transfer = create_transfer(reference, currency="GBP", payload="<b>é</b>")
+    answer = gateway.post_transfers(transfer)
+    assert answer["outcome"] == "settled" and gateway.post_transfers(transfer) == answer
+    assert gateway.read_resource("/v1/balances/GBP")["balance"] == "-12.50"
+    assert gateway.read_resource(f"/v1/transfers/{quote(reference, '')}") == answer
+    assert gateway.read_resource(f"/v1/transactions/{answer['transaction_id']}") == answer
+    assert gateway.read_resource(f"/v1/transactions/{answer['transaction_id']}/payload") == "<b>é</b>"
+    receipt = Verifier.load_files(shared_cluster.genesis_path).verify_receipt(
+        gateway.read_resource(f"/v1/receipts/{quote(reference, '')}")
+    )
+    assert receipt.transfer.reference == reference
+    assert gateway.post_transfers({**transfer, "amount": "13"})["reason_code"] == "AM05"
+
+
+def test_array_has_an_answer_and_a_receipt_per_transfer(gateway, shared_cluster):
+    transfers = [create_transfer(f"array{index}") for index in range(50)]
+    transfers += [
+        create_transfer("unknown", creditor_account="nobody"),
+        create_transfer("old", created_at="2020-01-01T00:00:00Z"),
+    ]
+    answers = gateway.post_transfers(transfers, "?receipt=true")
+    assert [answer["reference"] for answer in answers] == [transfer["reference"] for transfer in transfers]
+    assert answers[-2]["reason_code"] == "AC01" and answers[-1]["status"] == "expired"
+    verifier = Verifier.load_files(shared_cluster.genesis_path)
+    assert all(
+        verifier.verify_receipt(answer["receipt"]).transfer.reference == answer["reference"]
+        for answer in answers[:-1]
+    )
+
+
+def test_json_number_is_read_without_floating_point(gateway):
+    body = '{"reference": "number", "creditor_account": "bank02", "currency": "USD", "amount": 9007199254740993.01}'
+    assert gateway.post_transfers(body)["amount_minor"] == 900719925474099301
+
+
+def test_iso20022_and_csv_bodies(gateway, shared_cluster):
+    bics = load_bics(shared_cluster)
+    report = gateway.post_transfers(
+        format_pacs008(bics["bank01"], bics["bank02"], {"xml": "1"}), content_type="application/xml"
+    )
+    assert ElementTree.fromstring(report).findtext(".//{*}TxSts") == "ACSC"
+    report = gateway.post_transfers(
+        f"{CSV_HEADER}@csv,{get_current_time():%F},bank01,bank02,1,EUR",
+        content_type="Text/CSV; charset=utf-8",
+    )
+    assert report.splitlines()[1].startswith("'@csv,settled,")
+
+
+def test_incoming_payments_are_paged_by_cursor(gateway, shared_cluster, tmp_path):
+    creditor = CheckedGateway(shared_cluster, "bank04", tmp_path / "token")
+    cursor = creditor.read_resource("/v1/incoming-payments?cursor=now")["next_cursor"]
+    creditor.post_transfers(create_transfer("outgoing"))
+    for index, amount in enumerate(["1", "0", "2", "3"]):
+        gateway.post_transfers(create_transfer(f"incoming{index}", creditor_account="bank04", amount=amount))
+    amounts, page = [], {"next_cursor": cursor, "is_at_end": False}
+    while not page["is_at_end"]:
+        page = creditor.read_resource(
+            f"/v1/incoming-payments?cursor={page['next_cursor']}&limit=2&receipt=true&wait=true"
+        )
+        amounts += [payment["amount"] for payment in page["payments"]]
+    assert amounts == ["1.00", "2.00", "3.00"]
+
+
+@pytest.mark.parametrize(
+    "body, cause",
+    [
+        (create_transfer("bad", amount="1,250"), "amount"),
+        (create_transfer("bad", amount="1.005"), "decimal places"),
+        (create_transfer("bad", amount=-1), "amount"),
+        (create_transfer("bad", ammount="1"), 'field "ammount"'),
+        (create_transfer("bad", currency="CHF"), "CHF"),
+        (create_transfer("bad", created_at="2999-01-01T00:00:00Z"), "in the future"),
+        (create_transfer("bad", payload="x" * 70_000), "payload has 70000 bytes"),
+        (create_transfer("b\u00e4d"), "printable ASCII"),
+        ([create_transfer("bad"), {"reference": "other"}], "array index 1: creditor_account is missing"),
+        ([create_transfer("bad")] * 2, "is repeated"),
+        ([create_transfer(f"bad{index}") for index in range(10_001)], "at most 10000"),
+        ('{"amount": "1", "amount": "1000"}', "amount is repeated"),
+        pytest.param("[" * 100_000, "expected a transfer object", id="nested"),
+        (b'{"reference": "\xff', "malformed JSON"),
+        ([], "no transfers"),
+    ],
+)
+def test_bad_json_is_refused_with_its_cause(gateway, body, cause):
+    status, answer = gateway.send_request("POST", "/v1/transfers", body)
+    assert status == 400 and cause in answer["error"]["message"]
+    assert gateway.read_resource("/v1/transfers/bad") == {"status": "unknown"}
+
+
+@pytest.mark.parametrize(
+    "method, path, options, expected_status",
+    [
+        ("GET", "/v1/balances/EUR", {"headers": {"Authorization": ""}}, 401),
+        ("GET", "/v1/balances/EUR", {"headers": {"Authorization": "Bearer wrong"}}, 401),
+        ("GET", "/v1/balances/EUR?account=bank02", {}, 403),
+        ("GET", "/v1/balances/EUR?account=bank01/absent", {}, 404),
+        ("GET", "/v1/balances/EUR?acount=bank02", {}, 400),
+        ("GET", "/v1/receipts/absent", {}, 404),
+        ("GET", "/v1/transfers/%zz", {}, 400),
+        ("GET", "/v1/incoming-payments?cursor=999999999", {}, 400),
+        ("GET", "/", {}, 404),
+        ("DELETE", "/v1/transfers/a", {}, 405),
+        ("POST", "/v1/transfers", {"body": "a=1", "content_type": "text/plain"}, 415),
+        (
+            "POST",
+            "/v1/transfers",
+            {"body": "<!DOCTYPE a [<!ENTITY b 'c'>]><a>&b;</a>", "content_type": "text/xml"},
+            400,
+        ),
+        ("POST", "/v1/transfers", {"headers": {"Content-Length": str(1 << 30)}}, 413),
+        (
+            "POST",
+            "/v1/transfers",
+            {"body": b" " * (1 << 20), "headers": {"Authorization": "Bearer wrong"}},
+            401,
+        ),
+    ],
+)
+def test_error_statuses(gateway, method, path, options, expected_status):
+    assert gateway.send_request(method, path, **options)[0] == expected_status
+
+
+def test_other_addresses_require_tls(shared_cluster, tmp_path):
+    token_path, key_path, certificate_path = (
+        tmp_path / "token",
+        tmp_path / "key.pem",
+        tmp_path / "certificate.pem",
+    )
+    result = shared_cluster.run_command(
+        "gateway", "--member", "bank01", "--token-file", token_path, "--address", "0.0.0.0", check=False
+    )
+    assert result.returncode == 1 and "--tls-certificate" in result.stderr
+    assert token_path.stat().st_mode & 0o077 == 0
+    request = "req -x509 -newkey ed25519 -nodes -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1".split()
+    subprocess.run(
+        ["openssl", *request, "-keyout", key_path, "-out", certificate_path], check=True, capture_output=True
+    )
+    gateway = Gateway(
+        shared_cluster, "bank01", token_path, "--tls-certificate", certificate_path, "--tls-key", key_path
+    )
+    arguments = [
+        "--noproxy",
+        "*",
+        "--cacert",
+        certificate_path,
+        "--oauth2-bearer",
+        gateway.token,
+        f"{gateway.url}/v1/balances/JPY",
+    ]
+    assert (
+        '"balance":"0"'
+        in subprocess.run(["curl", "-sS", *arguments], check=True, capture_output=True, text=True).stdout
+    )
+    gateway.process.terminate()
+    assert gateway.process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_requests_survive_the_loss_of_the_leader_but_not_of_the_majority(cluster, tmp_path):
+    gateway = CheckedGateway(cluster, "bank01", tmp_path / "token", "--timeout", TIMEOUT_SECONDS)
+    leader = cluster.wait_for_leader()
+    with ThreadPoolExecutor(8) as executor:
+        futures = [
+            executor.submit(gateway.post_transfers, create_transfer(f"r{index}")) for index in range(200)
+        ]
+        futures[20].result()
+        cluster.kill_replicas(leader)
+    assert {future.result()["outcome"] for future in futures} == {"settled"}
+    assert gateway.read_resource("/v1/balances/EUR")["balance_minor"] == -200 * 1250
+    cluster.kill_replicas(cluster.wait_for_leader([leader]))
+    short_timeout_gateway = CheckedGateway(cluster, "bank01", tmp_path / "token", "--timeout", 0.2)
+    assert short_timeout_gateway.send_request("POST", "/v1/transfers", create_transfer("late"))[0] == 503

@@ -1,0 +1,181 @@
+"""`lemark statement` against a running cluster, and offline against edited statements."""
+
+import base64
+import csv
+from decimal import Decimal
+from xml.etree import ElementTree
+
+import pytest
+
+from lemark import Operation, Transfer
+from support.payments import create_transfers
+from support.programs import run_lemark, run_lemark_json
+
+MARKUP_REFERENCE = '=HYPERLINK("x")</Ustrd>&'
+
+
+def export_statement(cluster, path, *options, account="bank02", **run_options):
+    return cluster.run_json(
+        "statement",
+        "export",
+        "--account",
+        account,
+        "--currency",
+        "EUR",
+        "--output",
+        path,
+        *options,
+        **run_options,
+    )
+
+
+@pytest.fixture(scope="module")
+def statement_directory(shared_cluster, tmp_path_factory):
+    """Holds the consecutive statements `first` and `second` of bank02, and `other` of bank03."""
+    directory = tmp_path_factory.mktemp("statements")
+    payer, owner = shared_cluster.connect_client("bank01"), shared_cluster.connect_client("bank02")
+    payer.submit_transfers(create_transfers("first", 2))
+    export_statement(shared_cluster, directory / "first")
+    for transfer in create_transfers("second", 3):
+        payer.submit_transfers(
+            [transfer, Transfer(f"other {transfer.reference}", "bank01", "bank03", 5, "EUR")]
+        )
+    payer.submit_transfer(Transfer("yen", "bank01", "bank02", 7, "JPY"))
+    owner.submit_transfers(
+        [
+            Transfer("rejected", "bank02", "nobody", 1, "EUR"),
+            Transfer(MARKUP_REFERENCE, "bank02", "bank04", 1250, "EUR"),
+        ]
+    )
+    export_statement(shared_cluster, directory / "second", "--previous", directory / "first")
+    export_statement(shared_cluster, directory / "other", account="bank03")
+    return directory
+
+
+@pytest.mark.sanitizer
+def test_statement_exports_as_camt053_and_csv(shared_cluster, statement_directory, tmp_path):
+    report = run_lemark_json(
+        "statement",
+        "verify",
+        statement_directory / "second",
+        "--genesis",
+        shared_cluster.genesis_path,
+        "--camt053",
+        tmp_path / "camt.xml",
+        "--csv",
+        tmp_path / "statement.csv",
+    )
+    assert (report["entry_count"], report["opening"]["balance"], report["closing"]["balance"]) == (
+        4,
+        "0.03",
+        "-12.41",
+    )
+    with open(tmp_path / "statement.csv", newline="") as file:
+        rows = [(row["reference"], row["amount"], row["balance"]) for row in csv.DictReader(file)]
+    assert rows == [
+        ("second0", "0.01", "0.04"),
+        ("second1", "0.02", "0.06"),
+        ("second2", "0.03", "0.09"),
+        ("'" + MARKUP_REFERENCE, "-12.50", "-12.41"),
+    ]
+
+    camt = ElementTree.parse(tmp_path / "camt.xml")
+
+    def list_amounts(name):
+        return [
+            Decimal(item.findtext("{*}Amt")) * (1 if item.findtext("{*}CdtDbtInd") == "CRDT" else -1)
+            for item in camt.iterfind(f".//{{*}}{name}")
+        ]
+
+    assert list_amounts("Bal") == [Decimal("0.03"), Decimal("-12.41")]
+    assert list_amounts("Ntry") == [Decimal(row[1]) for row in rows]
+    assert camt.findall(".//{*}Ustrd")[-1].text == MARKUP_REFERENCE
+
+
+@pytest.mark.parametrize(
+    "reference, verdict",
+    [("second1", "FOUND: 0.02 EUR from bank01"), ("rejected", "ABSENT"), ("first0", "ABSENT")],
+)
+def test_statement_proves_or_disproves_a_transfer(shared_cluster, statement_directory, reference, verdict):
+    assert (
+        verdict
+        in run_lemark(
+            "statement",
+            "verify",
+            statement_directory / "second",
+            "--genesis",
+            shared_cluster.genesis_path,
+            "--reference",
+            reference,
+        ).stdout
+    )
+
+
+def list_edited_statements(directory):
+    first, lines, other = (
+        (directory / name).read_text().splitlines() for name in ("first", "second", "other")
+    )
+    entry_indexes = [index for index, line in enumerate(lines) if line.startswith("entries ")]
+    assert len(entry_indexes) == 4
+    for index in entry_indexes:
+        yield lines[:index] + lines[index + 1 :], "incomplete"
+        yield lines[: index + 1] + lines[index:], "is repeated"
+    index = entry_indexes[1]
+    altered = base64.b64decode(lines[index].split()[1]).replace(b"second1", b"second9")
+    yield [
+        *lines[:index],
+        f"entries {base64.b64encode(altered).decode()}",
+        *lines[index + 1 :],
+    ], "Merkle proof"
+    yield lines + other[2:], "not a settled transfer of this account"
+    yield lines[:3] + first[2:] + lines[3:], "not a settled transfer of this account and period"
+    yield lines[:1] + lines[2:], "incomplete: sequence number 3 follows 0"
+    yield lines[:3], "incomplete"
+    yield lines[:2] + other[1:2] + lines[3:], "the opening balance is not an earlier one"
+    yield lines[:3] + lines[4:], "unexpected line"
+
+
+def test_statement_with_an_entry_removed_added_or_altered_fails(
+    shared_cluster, statement_directory, tmp_path
+):
+    for lines, cause in list_edited_statements(statement_directory):
+        (tmp_path / "edited").write_text("\n".join(lines) + "\n")
+        report = run_lemark_json(
+            "statement",
+            "verify",
+            tmp_path / "edited",
+            "--genesis",
+            shared_cluster.genesis_path,
+            "--csv",
+            tmp_path / "out.csv",
+            check=False,
+        )
+        assert not report["valid"] and cause in report["error"]
+        assert [path.name for path in tmp_path.iterdir()] == ["edited"]
+
+
+def test_auditor_exports_up_to_a_recorded_balance(shared_cluster, statement_directory, tmp_path):
+    closing = run_lemark_json(
+        "statement", "verify", statement_directory / "first", "--genesis", shared_cluster.genesis_path
+    )["closing"]
+    report = export_statement(
+        shared_cluster, tmp_path / "statement", "--as", "auditor", "--closing", closing["transaction_id"]
+    )
+    assert (report["entry_count"], report["closing"]) == (2, closing)
+
+
+def test_statement_spans_pages_segments_and_internal_transfers(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"history.segment_entry_count": 1024})
+    client = cluster.connect_client("bank02")
+    client.submit_transfer(Transfer("open", "bank02/savings", "", 0, "EUR", operation=Operation.OPEN_ACCOUNT))
+    assert export_statement(cluster, tmp_path / "empty", account="bank02/savings")["entry_count"] == 0
+    interleaved = zip(
+        create_transfers("a", 3000, "bank02", "bank02/savings"),
+        create_transfers("b", 3000, "bank02", "bank01"),
+    )
+    client.submit_transfers(transfer for pair in interleaved for transfer in pair)
+    report = export_statement(
+        cluster, tmp_path / "statement", "--previous", tmp_path / "empty", account="bank02/savings"
+    )
+    assert (report["entry_count"], report["closing"]["balance_minor"]) == (3000, 3000 * 3001 // 2)
+    assert export_statement(cluster, tmp_path / "statement")["entry_count"] == 6000

@@ -1,0 +1,130 @@
+// The files that `lemark evidence export` writes.
+
+import {
+  computeRootFromInclusion,
+  computeSha256,
+  hashLeaf,
+  isConsistencyProofValid,
+  isSignatureValid,
+} from "./crypto.js";
+import * as codec from "./encoding.js";
+import {
+  LineReader,
+  areBytesEqual,
+  concatenateBytes,
+  decodeText,
+  decodeValue,
+  parseBase64,
+  quoteText,
+} from "./encoding.js";
+import { transferFieldsCodec } from "./leaf.js";
+
+export const evidenceHeader = "lemark/evidence/v1";
+
+const { bytes, digest, publicKey, signature, string, u32 } = codec;
+const proof = codec.defineList(digest);
+const authorizationCodec = codec.defineRecord({
+  payload: bytes,
+  publicKey,
+  signature,
+  transferCount: u32,
+  offset: u32,
+  batchRoot: digest,
+  proof,
+});
+const checkpointLinkCodec = codec.defineRecord({ signedNote: bytes, proof });
+
+// Adds the file's new links to `verifier`, and returns the values of the other lines by name.
+async function readValues(verifier, text) {
+  const reader = new LineReader(codec.normalizeTextFile(text));
+  reader.expectLine("evidence header", evidenceHeader);
+  const entries = [];
+  for (let linkCount = 0; reader.hasLines();) {
+    const line = reader.readLine("evidence");
+    if (line === "") continue;
+    const [name, ...rest] = line.split(" ");
+    const value = parseBase64(`the value of line ${quoteText(name)}`, rest.join(" "));
+    if (name !== "link") {
+      entries.push([name, value]);
+    } else if (++linkCount > verifier.getLatestConfiguration().number) {
+      await verifier.addLink(decodeText(value));
+    }
+  }
+  const names = entries.map(([name]) => name).join(" ");
+  if (names !== "receipt authorization" && names !== "receipt authorization consistency") {
+    throw new Error(
+      `the lines are named ${quoteText(names)}, expected receipt, authorization and optionally consistency`,
+    );
+  }
+  return Object.fromEntries(entries);
+}
+
+// The member may have had its key in any of `configurations`.
+async function verifyAuthorization(configurations, { fields, commitment }, authorization) {
+  const { payload, publicKey, signature, transferCount, offset, batchRoot, proof } = authorization;
+  const { member } = fields;
+  if (!areBytesEqual(await computeSha256(payload), fields.payloadDigest)) {
+    throw new Error("the payload does not match the digest in the ledger entry");
+  }
+  const members = configurations.flatMap((configuration) => configuration.members);
+  if (!members.some((record) => record.name === member && areBytesEqual(record.publicKey, publicKey))) {
+    throw new Error(`the signing key is not a key of ${member}`);
+  }
+  const batch = [u32.encode(transferCount), batchRoot];
+  const message = concatenateBytes([
+    ...["lemark/batch/v1", configurations[0].origin, member].map(string.encode),
+    ...batch,
+  ]);
+  if (!(await isSignatureValid(publicKey, message, signature)))
+    throw new Error(`the signature of ${member} does not verify`);
+  if (
+    !areBytesEqual(
+      await computeSha256(string.encode("lemark/signature/v1"), publicKey, ...batch, signature),
+      commitment,
+    )
+  ) {
+    throw new Error(`the signature of ${member} is not the one in the ledger entry`);
+  }
+  const transferDigest = await hashLeaf(
+    concatenateBytes([string.encode("lemark/transfer/v1"), transferFieldsCodec.encode(fields)]),
+  );
+  if (
+    !areBytesEqual(
+      await computeRootFromInclusion(transferDigest, BigInt(offset), BigInt(transferCount), proof),
+      batchRoot,
+    )
+  ) {
+    throw new Error("the transfer is not in the signed batch");
+  }
+}
+
+async function verifyCheckpointLink(verifier, receiptCheckpoint, link) {
+  const { checkpoint } = await verifier.readCertificate(new LineReader(decodeText(link.signedNote)));
+  const [older, newer] =
+    checkpoint.index < receiptCheckpoint.index
+      ? [checkpoint, receiptCheckpoint]
+      : [receiptCheckpoint, checkpoint];
+  if (
+    !(await isConsistencyProofValid(older.index + 1n, older.root, newer.index + 1n, newer.root, link.proof))
+  ) {
+    throw new Error("the consistency proof does not verify");
+  }
+  return checkpoint;
+}
+
+// Returns the fields of Verifier.verifyReceipt, the payload, and the linked checkpoint or null.
+export async function verifyEvidence(verifier, text) {
+  const values = await readValues(verifier, text);
+  const receipt = await verifier.verifyReceipt(decodeText(values.receipt));
+  if (receipt.leaf.kind !== "transfer") throw new Error("the entry is not a transfer");
+  const authorization = decodeValue(authorizationCodec, values.authorization);
+  await verifyAuthorization(verifier.getConfigurations(), receipt.leaf.body, authorization);
+  const linkedCheckpoint = values.consistency
+    ? await verifyCheckpointLink(
+        verifier,
+        receipt.checkpoint,
+        decodeValue(checkpointLinkCodec, values.consistency),
+      )
+    : null;
+  return { ...receipt, payload: authorization.payload, linkedCheckpoint };
+}
