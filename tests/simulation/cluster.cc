@@ -4,6 +4,7 @@
 
 #include "simulation/messages.h"
 #include "testing/test_genesis.h"
+#include "testing/test_history.h"
 
 namespace lemark::simulation {
 
@@ -18,23 +19,61 @@ ClusterOptions make_cluster_options(size_t replica_count) {
 
 SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
     : options_(options),
+      history_(options.replica.genesis),
       context_(options.seed, options.is_verbose),
       network_(context_, options.network, [this](const Packet& packet) { deliver_packet(packet); }),
       checker_(context_, options.replica.genesis),
       trace_monitor_(context_, options.loses_trace_tails) {
   spdlog::set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::off);
-  HostObserver& observer = *this;
+  for (SimulatedFileSystem& disk : archive_disks_) disk.create_directories(archive_directory);
   for (const ReplicaId id : list_replica_ids(get_replicas())) {
-    ReplicaOptions replica_options = options.replica;
-    replica_options.id = id;
-    for (SimulatedFileSystem& disk : std::span(archive_disks_).first(options.has_archives ? 2 : 0)) {
-      disk.create_directories(archive_directory);
-      replica_options.history.archives.push_back(
-          make_directory_archive(disk, archive_directory, format_replica_name(id)));
-    }
-    hosts_[id] = std::make_unique<SimulatedHost>(context_, observer, replica_options, options.latencies);
-    hosts_[id]->start_process();
+    add_host(id);
+    get_host(id).start_process();
   }
+}
+
+void SimulatedCluster::add_host(ReplicaId id) {
+  HostObserver& observer = *this;
+  ReplicaOptions replica_options = options_.replica;
+  replica_options.id = id;
+  replica_options.configuration_history = history_;
+  for (SimulatedFileSystem& disk : std::span(archive_disks_).first(options_.has_archives ? 2 : 0)) {
+    replica_options.history.archives.push_back(
+        make_directory_archive(disk, archive_directory, format_replica_name(id)));
+  }
+  hosts_[id] = std::make_unique<SimulatedHost>(context_, observer, replica_options, options_.latencies);
+}
+
+void SimulatedCluster::adopt_history(const ConfigurationHistory& history) {
+  for (uint64_t number = history_.get_latest().number + 1; number <= history.get_latest().number; ++number) {
+    checker_.record_configuration(*history.find_configuration(number));
+  }
+  history_ = history;
+  for (const ReplicaId id : list_replica_ids(get_replicas())) {
+    if (hosts_.contains(id)) continue;
+    add_host(id);
+    context_.schedule_event(0us, [this, id] { get_host(id).start_process(); });
+  }
+}
+
+std::vector<ReplicaSet> SimulatedCluster::list_voter_sets() const {
+  const Configuration& latest = history_.get_latest();
+  std::vector<ReplicaSet> voter_sets = {latest.get_voters()};
+  if (latest.number > 0) voter_sets.push_back(history_.find_configuration(latest.number - 1)->get_voters());
+  if (proposed_voters_ != 0) voter_sets.push_back(proposed_voters_);
+  return voter_sets;
+}
+
+bool SimulatedCluster::contains_all_majorities(ReplicaSet replicas) const {
+  return std::ranges::all_of(list_voter_sets(),
+                             [replicas](ReplicaSet voters) { return contains_majority(replicas, voters); });
+}
+
+void SimulatedCluster::submit_proposal(ReplicaId replica, const Proposal& proposal,
+                                       Callback<std::string> callback) {
+  proposed_voters_ = proposal.configuration.get_voters();
+  send_request(replica, [signed_proposal = sign_test_proposal(proposal), callback = std::move(callback)](
+                            Replica& target) { target.submit_proposal(signed_proposal, callback); });
 }
 
 ReplicaId SimulatedCluster::find_leader(ReplicaSet candidates) {
@@ -92,7 +131,7 @@ void SimulatedCluster::read_status(ReplicaId replica, const StatusQuery& query,
 void SimulatedCluster::deliver_packet(const Packet& packet) {
   if (context_.is_verbose()) context_.log_line("    {}", describe_packet(packet));
   const auto host = hosts_.find(packet.receiver);
-  if (host == hosts_.end()) return;
+  if (host == hosts_.end() || !host->second->accepts_peer(packet.sender)) return;
   host->second->post_call(
       [packet](Replica& replica) { replica.handle_message(packet.sender, packet.bytes); });
 }
@@ -107,13 +146,11 @@ void SimulatedCluster::handle_trace_event(ReplicaId replica, const TraceEvent& e
   if (event_observer_) event_observer_(replica, event);
 }
 
-void SimulatedCluster::handle_configuration(const Configuration& configuration) {
-  checker_.record_configuration(configuration);
-}
-
 // A restart replays the log, so after a power loss these checks compare receipts with the disk's content.
 void SimulatedCluster::handle_finished_task(ReplicaId replica) {
   const ReplicaStatus status = get_host(replica).get_status();
+  if (status.configuration_number > history_.get_latest().number)
+    adopt_history(*get_host(replica).get_history());
   if (status.role == "leader" && leaders_.try_emplace(status.term, replica).first->second != replica) {
     context_.report_failure("P2: r{} is the second leader of term {}", replica, status.term);
   }

@@ -11,7 +11,7 @@ constexpr const char* archive_directory = "/archive";
 
 struct ClusterOptions {
   uint64_t seed = 1;
-  // Shared by all replicas, which are those of `genesis`. The ID and the directories are set per replica.
+  // Shared by all replicas, at first those of `genesis`. The ID is set per replica.
   ReplicaOptions replica;
   HostLatencies latencies;
   NetworkConditions network;
@@ -19,6 +19,8 @@ struct ClusterOptions {
   bool has_archives = false;
   // A power loss also discards the replica's latest trace events.
   bool loses_trace_tails = false;
+  // The random simulation adds, promotes, demotes and removes replicas.
+  bool changes_replicas = false;
   bool is_verbose = false;
 };
 
@@ -41,7 +43,13 @@ class SimulatedCluster final : private HostObserver {
   const ClusterOptions& get_options() const { return options_; }
   SimulatedHost& get_host(ReplicaId replica) { return *hosts_.at(replica); }
   SimulatedFileSystem& get_archive_disk(size_t archive_index) { return archive_disks_.at(archive_index); }
-  ReplicaSet get_replicas() const { return options_.replica.genesis.get_voters(); }
+  // The longest history that any replica has known. Each replica that it adds gets a running host.
+  const ConfigurationHistory& get_history() const { return history_; }
+  // The voters and learners of the latest configuration. A removed replica's host runs on until it crashes.
+  ReplicaSet get_replicas() const { return history_.get_latest().get_replica_set(); }
+  // The voters that progress may depend on: those of the latest two configurations and of the last proposal.
+  std::vector<ReplicaSet> list_voter_sets() const;
+  bool contains_all_majorities(ReplicaSet replicas) const;
   // The running leader with the highest term among `candidates`, or no_replica.
   ReplicaId find_leader(ReplicaSet candidates = ~ReplicaSet{0});
 
@@ -49,21 +57,26 @@ class SimulatedCluster final : private HostObserver {
   void submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback);
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
   void read_status(ReplicaId replica, const StatusQuery& query, Callback<StatusAnswer> callback);
+  // The governors sign `proposal`. The callback may never run.
+  void submit_proposal(ReplicaId replica, const Proposal& proposal, Callback<std::string> callback);
 
   void set_event_observer(EventObserver observer) { event_observer_ = std::move(observer); }
 
  private:
   void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel, SharedBytes bytes) override;
   void handle_trace_event(ReplicaId replica, const TraceEvent& event) override;
-  void handle_configuration(const Configuration& configuration) override;
   void handle_finished_task(ReplicaId replica) override;
   void handle_process_end(ReplicaId replica, CrashKind kind) override;
   void handle_halt(ReplicaId replica, const Error& error) override;
 
+  void add_host(ReplicaId id);
+  void adopt_history(const ConfigurationHistory& history);
   void deliver_packet(const Packet& packet);
   void send_request(ReplicaId replica, std::function<void(Replica&)> call);
 
   ClusterOptions options_;
+  ConfigurationHistory history_;
+  ReplicaSet proposed_voters_ = 0;
   SimulationContext context_;
   SimulatedNetwork network_;
   PromiseChecker checker_;

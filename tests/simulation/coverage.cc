@@ -7,10 +7,13 @@ namespace lemark::simulation {
 namespace {
 
 // Each is frequent enough to occur in a few hundred seeds. Scenarios cover the rarer paths.
-constexpr std::array required_counters{"client.status_expired",
+constexpr std::array required_counters{"barrier_repeated_for_new_quorum",
+                                       "client.status_expired",
                                        "client.status_invalid",
                                        "client.status_pending",
                                        "client.transfer_expired",
+                                       "configuration_change_finished_by_later_leader",
+                                       "configuration_received_from_peer",
                                        "fault.crash_inside_job",
                                        "fault.crash_inside_step",
                                        "fault.stop_on_disk_failure",
@@ -52,7 +55,7 @@ std::string format_step_counter(Step step) { return "step." + format_step_name(s
 Counters collect_counters(SimulatedCluster& cluster) {
   Counters counters = cluster.get_context().get_counters();
   for (const Step step : list_steps()) {
-    for (const ReplicaId replica : list_replica_ids(cluster.get_replicas())) {
+    for (const ReplicaId replica : list_replica_ids(cluster.get_history().get_used_replicas())) {
       if (const uint64_t count = cluster.get_host(replica).get_step_count(step))
         counters[format_step_counter(step)] += count;
     }
@@ -64,8 +67,7 @@ std::vector<std::string> list_uncovered_counters(const Counters& counters) {
   std::vector<std::string> names(required_counters.begin(), required_counters.end());
   for (const Step step : list_steps()) {
     // Correct replicas send nothing to reject.
-    if (step != Step::reject_message && step != Step::stage_quorum)
-      names.push_back(format_step_counter(step));
+    if (step != Step::reject_message) names.push_back(format_step_counter(step));
   }
   std::erase_if(names, [&](const std::string& name) { return counters.contains(name); });
   return names;

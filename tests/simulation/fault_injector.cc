@@ -4,9 +4,9 @@ namespace lemark::simulation {
 namespace {
 
 // A fault directly after one of these steps is far likelier to find a bug than one at a random time.
-constexpr std::array trigger_steps{Step::restart,       Step::grant_vote,     Step::send_vote,
-                                   Step::become_leader, Step::lower_mark,     Step::truncate_log,
-                                   Step::find_nonce,    Step::restore_signer, Step::install_snapshot};
+constexpr std::array trigger_steps{
+    Step::restart,      Step::grant_vote, Step::send_vote,      Step::become_leader,    Step::lower_mark,
+    Step::truncate_log, Step::find_nonce, Step::restore_signer, Step::install_snapshot, Step::stage_quorum};
 
 constexpr std::array all_lanes{Lane::log,     Lane::log,      Lane::signer,      Lane::signer, Lane::pool,
                                Lane::history, Lane::snapshot, Lane::maintenance, Lane::archive};
@@ -61,7 +61,7 @@ void FaultInjector::protect_replicas(ReplicaSet replicas) {
   network.unblock_links(replicas, replicas);
   network.set_filter(nullptr);
   network.set_conditions(cluster_.get_options().network);
-  for (const ReplicaId replica : list_replica_ids(replicas)) {
+  for (const ReplicaId replica : list_replica_ids(replicas & cluster_.get_replicas())) {
     cluster_.get_host(replica).clear_faults();
     cluster_.get_host(replica).start_process();
   }
@@ -96,7 +96,8 @@ void FaultInjector::schedule_next_fault() {
 }
 
 void FaultInjector::inject_fault(ReplicaId replica) {
-  if (contains_replica(protected_replicas_, replica)) return;
+  // A new replica is exempt until restart_stopped_replicas has copied its directories.
+  if (contains_replica(protected_replicas_, replica) || !signer_copies_.contains(replica)) return;
   const FaultKind& kind = random_.draw_element(enabled_kinds_);
   context_.log_line("{} on r{}", kind.counter_name, replica);
   context_.increment_counter(kind.counter_name);
@@ -142,7 +143,8 @@ CrashKind FaultInjector::draw_crash_kind() {
 
 bool FaultInjector::stop_for_damage(ReplicaId replica) {
   const ReplicaSet intact = get_undamaged_replicas() & ~to_replica_set(replica);
-  if (!contains_majority(intact, cluster_.get_replicas())) return false;
+  if (!contains_replica(cluster_.get_replicas(), replica) || !cluster_.contains_all_majorities(intact))
+    return false;
   cluster_.get_host(replica).crash_process(draw_crash_kind());
   return true;
 }

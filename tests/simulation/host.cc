@@ -102,6 +102,10 @@ void SimulatedHost::limit_available_bytes(uint64_t available_bytes) {
 
 ReplicaStatus SimulatedHost::get_status() const { return process_->replica->get_status(); }
 
+std::shared_ptr<const ConfigurationHistory> SimulatedHost::get_history() const {
+  return process_->replica->get_history();
+}
+
 JobLanes& SimulatedHost::get_lanes() { return process_->lanes; }
 
 void SimulatedHost::post_call(std::function<void(Replica&)> call) {
@@ -201,7 +205,7 @@ void SimulatedHost::send_message(ReplicaId peer, Channel channel, Bytes head, Sh
 }
 
 void SimulatedHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
-  observer_.handle_configuration(*configuration);
+  peers_ = configuration->get_replica_set();
 }
 
 TraceSink& SimulatedHost::get_trace_sink() { return process_->trace_sink; }

@@ -15,7 +15,6 @@ class HostObserver {
   virtual void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel,
                                    SharedBytes bytes) = 0;
   virtual void handle_trace_event(ReplicaId replica, const TraceEvent& event) = 0;
-  virtual void handle_configuration(const Configuration& configuration) = 0;
   virtual void handle_finished_task(ReplicaId replica) = 0;
   virtual void handle_process_end(ReplicaId replica, CrashKind kind) = 0;
   // An Error stopped the process, although the disk had no fault.
@@ -42,13 +41,20 @@ class SimulatedHost final : private Environment, private TraceSink {
   void clear_faults();
 
   bool is_running() const { return process_ != nullptr; }
-  // Both require is_running().
+  // As in the peer transport, only a replica of the announced configuration can connect.
+  bool accepts_peer(ReplicaId peer) const { return contains_replica(peers_, peer); }
+  // These require is_running().
+  std::shared_ptr<const ConfigurationHistory> get_history() const;
   ReplicaStatus get_status() const;
   JobLanes& get_lanes();
   // Runs `call` on the replica thread, unless the process is down or ends first.
   void post_call(std::function<void(Replica&)> call);
 
   const ReplicaOptions& get_options() const { return options_; }
+  // Takes effect at the next start.
+  void set_configuration_history(const ConfigurationHistory& history) {
+    options_.configuration_history = history;
+  }
   SimulatedFileSystem& get_disk() { return disk_; }
   void limit_available_bytes(uint64_t available_bytes);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
@@ -96,6 +102,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   Duration wall_clock_offset_{};
   Duration monotonic_clock_offset_{};
   std::optional<ScheduledCrash> scheduled_crash_;
+  ReplicaSet peers_ = 0;
   bool is_damaged_ = false;
   bool was_disk_limited_ = false;
   bool was_data_corrupted_ = false;

@@ -3,6 +3,7 @@
 #include "simulation/client.h"
 #include "simulation/cluster_operations.h"
 #include "simulation/fault_injector.h"
+#include "simulation/reconfiguration.h"
 
 namespace lemark::simulation {
 namespace {
@@ -46,7 +47,8 @@ void require_majority_progress(SimulatedCluster& cluster, ReplicaSet majority) {
                       "no progress: new transfers expire");
   }
   for (const ReplicaId replica : list_replica_ids(majority)) {
-    while (std::holds_alternative<Error>(query_balance(cluster, replica, {"bank01", "EUR"}))) {
+    while (contains_replica(cluster.get_replicas(), replica) &&
+           std::holds_alternative<Error>(query_balance(cluster, replica, {"bank01", "EUR"}))) {
       context.run_for(50ms);
       require_condition(context.get_time() < start_time + 2 * progress_timeout,
                         "no progress: r{} answers no read, although the majority {:b} is healthy", replica,
@@ -74,6 +76,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
     options.network.reorder_percent = random.draw_in_range(0, 5);
   }
   options.loses_trace_tails = random.draw_percent(25);
+  options.changes_replicas = random.draw_percent(35);
   return options;
 }
 
@@ -88,18 +91,24 @@ void run_random_simulation(SimulatedCluster& cluster) {
   for (size_t member_index = 0; member_index < 3; ++member_index)
     clients.emplace_back(cluster, member_index, workload);
   FaultInjector injector(cluster);
+  ReconfigurationWorkload reconfiguration(cluster, injector);
   context.run_for(random.draw_duration(2s, 10s));
 
-  const int replica_count = std::popcount(cluster.get_replicas());
-  context.increment_counter(fmt::format("run.replicas_{}", replica_count));
-  const bool is_new_cluster = !contains_majority(injector.get_undamaged_replicas(), cluster.get_replicas());
-  const ReplicaSet candidates = is_new_cluster ? cluster.get_replicas() : injector.get_undamaged_replicas();
-  const ReplicaSet majority = random.draw_subset(candidates, replica_count / 2 + 1);
+  reconfiguration.stop_new_changes();
+  context.increment_counter(
+      fmt::format("run.replicas_{}", cluster.get_options().replica.genesis.replicas.size()));
+  const bool is_new_cluster = !cluster.contains_all_majorities(injector.get_undamaged_replicas());
+  const ReplicaSet majority =
+      draw_quorum(cluster, is_new_cluster ? cluster.get_replicas() : injector.get_undamaged_replicas());
   injector.protect_replicas(majority);
+  supply_missing_histories(cluster, majority);
   if (is_new_cluster || random.draw_percent(50)) injector.isolate_unprotected_replicas();
   require_majority_progress(cluster, majority);
 
-  injector.protect_replicas(cluster.get_replicas());
+  injector.protect_replicas(~ReplicaSet{0});
+  supply_missing_histories(cluster, cluster.get_replicas());
+  wait_until(
+      cluster, [&] { return reconfiguration.is_idle(); }, "the end of the last configuration change");
   for (SimulatedClient& client : clients) client.stop_new_requests();
   const auto is_resolved = [](const SimulatedClient& client) { return client.get_unresolved_count() == 0; };
   wait_until(
