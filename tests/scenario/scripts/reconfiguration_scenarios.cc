@@ -130,8 +130,10 @@ LEMARK_SCENARIO(barrier_is_repeated_across_change, 5) {
   script.heal_network();
   script.drop_messages<BarrierReply>(old_voters);
   commit_change(script, new_voters, old_voters);
+  script.heal_network();
   script.wait_until([&] { return answer->has_value(); });
-  LEMARK_REQUIRE(std::get<BalanceAnswer>(**answer).balance_minor == 2);
+  const auto* balance = std::get_if<BalanceAnswer>(&**answer);
+  LEMARK_REQUIRE(balance != nullptr && balance->balance_minor == 2);
   LEMARK_REQUIRE(script.get_counter("barrier_repeated_for_new_quorum") > 0);
 }
 
