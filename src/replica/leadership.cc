@@ -36,16 +36,22 @@ void Leadership::start_term(const ElectionCertificate& election, const Cause& ca
 }
 
 void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
-  followers_.at(peer).clock_offset =
-      static_cast<int64_t>(std::min(wall_time, max_wall_time)) - context_.get_time().count();
+  Follower& follower = followers_.at(peer);
+  follower.wall_time = std::min(wall_time, max_wall_time);
+  follower.wall_time_arrival = context_.get_time();
 }
 
 Timestamp Leadership::get_supported_time() const {
   std::vector<std::pair<Timestamp, ReplicaId>> clocks = {
       {context_.environment.get_wall_time(), context_.get_self()}};
-  const int64_t now = context_.get_time().count();
+  const Duration now = context_.get_time();
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
-    if (const auto& offset = followers_[peer].clock_offset) clocks.emplace_back(*offset + now, peer);
+    // Extrapolating an old report would let this replica's monotonic clock speak for the majority.
+    const Follower& follower = followers_[peer];
+    const Duration age = now - follower.wall_time_arrival;
+    if (follower.wall_time != 0 && age <= context_.options.election_timeout * check_quorum_timeout) {
+      clocks.emplace_back(follower.wall_time + age.count(), peer);
+    }
   }
   std::ranges::sort(clocks, std::greater());
   ReplicaSet supporters = 0;

@@ -31,7 +31,8 @@ class Leadership {
   struct Follower {
     HeartbeatReply reply;
     Duration reply_time{};
-    std::optional<int64_t> clock_offset;  // Its wall time minus this replica's monotonic time.
+    Timestamp wall_time = 0;       // The latest that it has reported, or 0.
+    Duration wall_time_arrival{};  // On this replica's monotonic clock.
   };
   struct TransferRequest {
     Callback<ReplicaId> callback;

@@ -132,4 +132,16 @@ LEMARK_SCENARIO(leader_clock_does_not_advance_ledger_time, 3) {
   LEMARK_REQUIRE(get_first_leaf(update).ledger_time <= script.get_cluster().get_context().get_wall_time());
 }
 
+// The jump falls between the followers' clock reports and the next frame.
+LEMARK_SCENARIO(leader_monotonic_clock_does_not_advance_ledger_time, 5) {
+  start_cluster(script);
+  const SharedBatch batch = script.make_batch();
+  script.get_host(0).advance_monotonic_clock(240h);
+  script.get_host(0).post_call(
+      [&](Replica& leader) { leader.submit_batch(batch, [](const SubmitUpdate&) {}); });
+  script.run_for(50ms);
+  LEMARK_REQUIRE(script.get_status(0).commit_index == script.get_status(0).last_index);
+  LEMARK_REQUIRE(script.read_status(0, get_reference_key(batch)) == TransferStatus::committed);
+}
+
 }  // namespace lemark::simulation
