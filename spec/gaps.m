@@ -11,6 +11,7 @@ var
     open: ReplicaSet;       -- The replicas that may have sent anything.
     -- What each replica may have sent in gaps that have ended, from its signer state at the restart.
     ended: array [Replica] of record term: Term; signed_term: Term; signed_index: Index; end;
+    ended_replicas: ReplicaSet;
     -- Each replica's barrier that was replayed after the answers to it.
     late_barrier_nonces: array [Replica] of Nonce;
     terms: array [Term] of record is_base_guessed: boolean; end;
@@ -23,6 +24,7 @@ end;
 
 procedure end_gap(replica: Replica; term: Term; signed_term: Term; signed_index: Index);
 begin
+  gaps.ended_replicas := add_replica(gaps.ended_replicas, replica);
   if term > gaps.ended[replica].term then
     gaps.ended[replica].term := term;
   end;
@@ -106,6 +108,7 @@ begin
   end;
   -- Only a snapshot can show a term before its first frame does.
   if !history.terms[term].has_leader & term > history.certified_term then
+    history.first_known_index := index;
     rebuild_term(term, history.certified_term, history.certified_index);
     gaps.terms[term].is_base_guessed := true;
   end;
@@ -148,7 +151,9 @@ end;
 
 function assume_superseded(term: Term; index: Index; leader_term: Term): boolean;
 begin
-  return !history.terms[leader_term].has_leader & has_leader_gap(leader_term);
+  return index < history.first_known_index
+    | ((!history.terms[leader_term].has_leader | gaps.terms[leader_term].is_base_guessed)
+       & has_leader_gap(leader_term));
 end;
 
 function assume_nonce_appended(requester: Replica; nonce: Nonce; term: Term; index: Index): boolean;
@@ -156,12 +161,12 @@ begin
   return has_leader_gap(term);
 end;
 
+-- An answer can name a mark that was never saved, so the signer state at the restart does not bound it.
 function assume_barrier_answered(requester: Replica; responder: Replica; nonce: Nonce; term: Term;
                                  index: Index): boolean;
 begin
   if nonce != gaps.late_barrier_nonces[requester] & !contains_replica(gaps.open, responder)
-    & (gaps.ended[responder].term = 0
-       | !is_at_least(gaps.ended[responder].signed_term, gaps.ended[responder].signed_index, term, index)) then
+    & !contains_replica(gaps.ended_replicas, responder) then
     return false;
   end;
   -- Without the answer, nothing orders the barrier's start before the responder's later co-signatures.

@@ -126,6 +126,8 @@ type
     -- The highest checkpoint that a majority has co-signed, whether or not any replica knows it.
     certified_term: Term;
     certified_index: Index;
+    -- The terms of the entries below this index are unknown. Only gaps.m raises it above 0.
+    first_known_index: Index;
     -- Each replica's latest read barrier, and the first answer of each peer to it.
     barriers: array [Replica] of record
       nonce: Nonce;
@@ -359,7 +361,8 @@ begin
     run_last_index := history.terms[run_term].base_index;
     run_term := history.terms[run_term].base_term;
   end;
-  return run_term = term & index <= run_last_index & (term = 0 | index > history.terms[term].base_index);
+  return (run_term = term & index <= run_last_index & (term = 0 | index > history.terms[term].base_index))
+    | index < history.first_known_index;
 end;
 
 function was_committed(term: Term; index: Index): boolean;
@@ -551,7 +554,7 @@ end;
 procedure record_status(term: Term; index: Index; status: Status);
 begin
   assert status != COMMITTED | was_committed(term, index) "P4: an entry reported committed is committed";
-  assert status != INVALID
+  assert status != INVALID | index < history.first_known_index
     | (!was_committed(term, index) & (index <= history.certified_index | term < history.certified_term))
     "P4: an entry reported invalid can never commit";
 end;
@@ -637,6 +640,12 @@ end;
 function is_explored_nonce_request(requester: Replica; nonce: Nonce): boolean;
 begin
   return nonce > 0 & nonce <= replicas[requester].nonce;
+end;
+
+-- Barriers of different replicas do not interact, so only one replica reads.
+function is_explored_reader(self: Replica): boolean;
+begin
+  return forall replica: Replica do replica = self | history.barriers[replica].nonce = 0 end;
 end;
 
 function is_explored_barrier_request(requester: Replica; nonce: Nonce): boolean;
@@ -994,7 +1003,7 @@ ruleset self: Replica; term: Term; index: Index; certified_term: Term; certified
   end;
 end;
 
--- A follower replaces its log by a snapshot of a committed checkpoint that it lacks, from a peer or
+-- A follower replaces its log by a snapshot of a certified checkpoint that it lacks, from a peer or
 -- from its own disk.
 ruleset self: Replica; term: Term; index: Index; root: Root do
   rule "install_snapshot"
@@ -1005,6 +1014,7 @@ ruleset self: Replica; term: Term; index: Index; root: Root do
     & !holds_entry(self, term, index)
     & was_proposed(term, index, root)
     & was_quorum_proposed(self, term, index, true)
+    & was_certified(term, index)
     & was_committed(term, index)
   ==> begin
     reset_log(self, term, index, root);
@@ -1070,6 +1080,7 @@ end;
 ruleset self: Replica; nonce: Nonce do
   rule "start_barrier"
     is_explored_feature(ENABLE_READS)
+    & is_explored_reader(self)
     & is_explored_nonce(nonce, replicas[self].barrier_nonce)
     & nonce != replicas[self].barrier_nonce
     & !is_recovering(self)

@@ -27,6 +27,16 @@ struct OpenCitation {
   static auto tie_fields(auto& self) { return std::tie(self.receiver, self.event); }
 };
 
+// The position of a lost tail. Its sends may be rebuilt only once the events before it have been replayed,
+// which keeps each replica's steps in their order.
+struct LostTail {
+  uint64_t next_event_number = 0;
+  // The first intact signer state after it, which bounds what the lost events can have sent.
+  std::optional<model::SignerState> next_signer;
+
+  static auto tie_fields(auto& self) { return std::tie(self.next_event_number, self.next_signer); }
+};
+
 enum class CitationStatus : uint8_t {
   replayed,  // The cited event has been replayed.
   pending,   // It, or the events before a lost tail, await replay.
@@ -37,8 +47,9 @@ enum class CitationStatus : uint8_t {
 
 // What the validator knows of one replica.
 struct ReplicaTrace {
-  // Whether the replica's sends can be absent from the history.
-  bool has_open_gap() const { return is_silent || is_after_lost_tail || is_charged; }
+  void add_lost_tail();
+  // Whether, at the position of the replay, the replica may have sent anything without a trace of it.
+  bool has_open_gap() const;
   // Appends an event that has passed its local check.
   void enqueue_record(const TraceRecord& record, uint64_t arrival_poll);
   // Returns nullptr if there is none.
@@ -56,14 +67,14 @@ struct ReplicaTrace {
   EventQueue queue;
   std::vector<Incarnation> incarnations;  // The last is the current one.
   std::vector<OpenCitation> open_citations;
-  uint64_t event_count = 0;  // Includes those after a violation.
+  std::vector<LostTail> lost_tails;  // Those that the history does not have yet.
+  uint64_t event_count = 0;          // Includes those after a violation.
   uint64_t last_order_time = 0;
   // Events up to this Lamport time may be replayed after their effects.
   uint64_t late_lamport_time = 0;
   // Every event that preceded the start of this poll has arrived.
   uint64_t complete_poll = 0;
   bool has_lost_tail = false;
-  bool is_after_lost_tail = false;  // Until the signer state bounds what the tail can have sent.
   bool is_silent = false;
   bool is_charged = false;   // A violation is charged to the replica.
   bool is_rejected = false;  // Its own trace is illegal, and its later events are ignored.
@@ -71,7 +82,7 @@ struct ReplicaTrace {
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
                     self.event_count, self.last_order_time, self.late_lamport_time, self.complete_poll,
-                    self.has_lost_tail, self.is_after_lost_tail, self.is_charged, self.is_rejected);
+                    self.has_lost_tail, self.lost_tails, self.is_charged, self.is_rejected);
   }
 };
 

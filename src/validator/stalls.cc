@@ -16,6 +16,15 @@ bool assume_messages(model::HistoryState& history, ReplicaSet open_gaps, const R
   return model::assume_history_guard(history, event.step, trace.id, event.arguments.data());
 }
 
+void end_replayed_gaps(model::HistoryState& history, ReplicaTrace& trace) {
+  std::erase_if(trace.lost_tails, [&](const LostTail& tail) {
+    const auto& signer = tail.next_signer;
+    if (!signer || tail.next_event_number > trace.queue.get_replayed_count()) return false;
+    model::end_gap(history, trace.id, signer->term, signer->signed_term, signer->signed_index);
+    return true;
+  });
+}
+
 }  // namespace
 
 bool Validator::resolve_stall() {
@@ -33,6 +42,7 @@ bool Validator::resolve_stall() {
     if (trace->queue.get_pending_count() == 0) return false;
     can_reject &= trace->queue.get_pending_count() >= max_pending_event_count;
   }
+  for (ReplicaTrace* trace : traces_) end_replayed_gaps(history_, *trace);
   std::vector<ReplicaTrace*> stalled_traces = traces_;
   std::erase_if(stalled_traces,
                 [](const ReplicaTrace* trace) { return trace->queue.get_pending_count() == 0; });

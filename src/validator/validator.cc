@@ -9,9 +9,7 @@ void Validator::add_event(ReplicaId replica, const TraceEvent& event) {
 
 void Validator::report_lost_tail(ReplicaId replica) {
   ReplicaTrace& trace = get_trace(replica);
-  if (!trace.incarnations.empty()) trace.incarnations.back().is_tail_lost = true;
-  trace.has_lost_tail = true;
-  trace.is_after_lost_tail = true;
+  trace.add_lost_tail();
   trace.checker.forget_state();
 }
 
@@ -49,15 +47,10 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
       throw model::ConditionFailure("a process starts only once", "", {});
     }
     // A trace that starts with a used signer has lost its beginning, with the disk.
-    if (trace.event_count == 1 && (state.signer.term > 0 || state.is_signer_lost)) {
-      trace.has_lost_tail = true;
-      trace.is_after_lost_tail = true;
-    }
+    if (trace.event_count == 1 && (state.signer.term > 0 || state.is_signer_lost)) trace.add_lost_tail();
   }
-  if (trace.is_after_lost_tail && !state.is_signer_lost) {
-    trace.is_after_lost_tail = false;
-    model::end_gap(history_, trace.id, state.signer.term, state.signer.signed_term,
-                   state.signer.signed_index);
+  if (!trace.lost_tails.empty() && !trace.lost_tails.back().next_signer && !state.is_signer_lost) {
+    trace.lost_tails.back().next_signer = state.signer;
   }
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <random>
 #include <thread>
+#include <utility>
 
 #include "model/step.h"
 
@@ -53,8 +54,8 @@ class GuidedWalk {
 
  private:
   static constexpr uint64_t attempt_count = 4000 * replica_count;
-  static constexpr std::array<std::string_view, 5> fault_rule_names{"start_election", "step_down", "restart",
-                                                                    "lose_signer", "start_barrier"};
+  static constexpr std::array<std::string_view, 6> fault_rule_names{
+      "truncate_log", "start_election", "step_down", "restart", "lose_signer", "start_barrier"};
 
   double draw_log_uniform(double minimum, double maximum) {
     return std::exp(std::uniform_real_distribution(std::log(minimum), std::log(maximum))(random_));
@@ -85,6 +86,36 @@ class GuidedWalk {
   std::vector<Value> active_replicas_;
 };
 
+// Returns the failure that `steps` lead to, and removes the steps that are not enabled or follow the failure.
+inline std::optional<std::string> replay_steps(std::vector<RuleInstance>& steps) {
+  State state = create_start_state();
+  for (const RuleInstance& step : std::exchange(steps, {})) {
+    bool is_enabled = false;
+    visit_arguments(state, step.rule_index, step.self,
+                    [&](const Arguments& arguments) { is_enabled |= arguments == step.arguments; });
+    if (!is_enabled) continue;
+    steps.push_back(step);
+    try {
+      state = compute_successor(state, step);
+      check_invariants(state);
+    } catch (const ConditionFailure& failure) {
+      return failure.what();
+    }
+  }
+  return std::nullopt;
+}
+
+// Removes steps while the failure remains.
+inline void shrink_counterexample(Counterexample& counterexample) {
+  for (size_t index = counterexample.steps.size(); index-- > 0;) {
+    std::vector<RuleInstance> steps = counterexample.steps;
+    steps.erase(steps.begin() + static_cast<ptrdiff_t>(index));
+    if (replay_steps(steps) != counterexample.failure) continue;
+    counterexample.steps = std::move(steps);
+    index = std::min(index, counterexample.steps.size());
+  }
+}
+
 // Runs the walks with the seeds from 0 to walk_count - 1, until one fails.
 inline ExplorationResult run_walks(uint64_t walk_count, unsigned thread_count) {
   ExplorationResult total;
@@ -106,6 +137,7 @@ inline ExplorationResult run_walks(uint64_t walk_count, unsigned thread_count) {
     });
   }
   threads.clear();
+  if (total.counterexample) shrink_counterexample(*total.counterexample);
   return total;
 }
 
