@@ -12,7 +12,7 @@ from generator.parser import parse_specification
 from generator.search_output import emit_search_header
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[2]
-CORE_COUNT = int(os.environ.get("LEMARK_JOB_COUNT") or len(os.sched_getaffinity(0)))
+THREAD_COUNT = min(8, len(os.sched_getaffinity(0)))
 
 
 @dataclass
@@ -46,7 +46,7 @@ def add_reduction(specification):
     return re.sub(r'^(  rule "\w+")(.*?)==> begin(.*?)^  end;', rule_template, text, flags=re.M | re.S)
 
 
-def run_rumur(specification, thread_count=CORE_COUNT):
+def run_rumur(specification, thread_count=THREAD_COUNT):
     with tempfile.TemporaryDirectory() as directory:
         source, verifier = Path(directory, "verifier.c"), Path(directory, "verifier")
         run_program(
@@ -54,7 +54,7 @@ def run_rumur(specification, thread_count=CORE_COUNT):
             *("--value-type=uint32_t", "--pack-state=off", f"--threads={thread_count}", f"--output={source}"),
             input_text=add_reduction(specification),
         )
-        run_program("cc", "-std=c11", "-O2", "-march=native", "-mcx16", "-o", verifier, source, "-lpthread")
+        run_program("cc", "-std=c11", "-O1", "-mcx16", "-o", verifier, source, "-lpthread")
         output = subprocess.run([verifier], stdout=subprocess.PIPE, text=True, check=False).stdout
     report = ElementTree.fromstring(output)
     summary = report.find("summary")
@@ -66,7 +66,7 @@ def run_rumur(specification, thread_count=CORE_COUNT):
     )
 
 
-def run_explorer(specification, mode, count, thread_count=CORE_COUNT):
+def run_explorer(specification, mode, count, thread_count=THREAD_COUNT):
     """`count` is the maximum state count of a "search", or the number of walks of a "walk"."""
     with tempfile.TemporaryDirectory() as directory:
         header = "\n".join(emit_search_header(parse_specification(specification)))

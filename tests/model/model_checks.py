@@ -1,0 +1,76 @@
+"""Model-checks spec/lemark.m and its mutants. CTest runs this file as the test `model`."""
+
+import pytest
+from generator.configuration import load_specification, load_toml
+from generator.parser import parse_specification
+
+from model.checkers import run_explorer, run_rumur
+
+CONFIGURATIONS = load_toml("configurations.toml")
+MUTANTS = load_toml("mutants.toml")
+MAX_STATE_COUNTS = {"rumur": 1_000_000, "explorer": 25_000_000}
+WALK_COUNT = 5_000
+# A mutant's walks stop at the first failure.
+MAX_MUTANT_WALK_COUNT = 200_000
+
+
+def load_configuration(kind, name):
+    defaults = CONFIGURATIONS["walk_defaults" if kind == "walk" else "search_defaults"]
+    return load_specification(defaults | CONFIGURATIONS[kind][name])
+
+
+def apply_edits(specification, edits):
+    for scope, old_text, new_text in edits:
+        scope_offset = specification.index(scope)
+        offset = specification.index(old_text, scope_offset, specification.index("\nend;", scope_offset))
+        specification = specification[:offset] + specification[offset:].replace(old_text, new_text, 1)
+    return specification
+
+
+def assert_no_failure(name, result):
+    print(f"{name}: {result.state_count} states, {result.transition_count} transitions")
+    assert not result.failure, result.format_counterexample()
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS["explorer"])
+def test_exhaustive_search_finds_no_failure(name):
+    result = run_explorer(load_configuration("explorer", name), "search", MAX_STATE_COUNTS["explorer"])
+    assert_no_failure(name, result)
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS["rumur"])
+def test_rumur_finds_no_failure_and_agrees_with_the_generated_code(name):
+    specification = load_configuration("rumur", name)
+    expected = run_rumur(specification)
+    assert_no_failure(name, expected)
+    actual = run_explorer(specification, "search", MAX_STATE_COUNTS["rumur"])
+    assert not actual.failure
+    assert (actual.state_count, actual.transition_count) == (expected.state_count, expected.transition_count)
+
+
+@pytest.mark.parametrize("name", CONFIGURATIONS["walk"])
+def test_guided_walks_find_no_failure_and_fire_every_rule(name):
+    specification = load_configuration("walk", name)
+    result = run_explorer(specification, "walk", WALK_COUNT)
+    assert_no_failure(name, result)
+    unfired_rules = {rule.name for rule in parse_specification(specification).rules} - result.fired_rules
+    assert unfired_rules == (set() if name == "reconfiguration" else {"stage_quorum"})
+
+
+@pytest.mark.parametrize("name", MUTANTS)
+def test_mutant_breaks_a_property(name):
+    mutant = MUTANTS[name]
+    kind, configuration_name = mutant["configuration"].split(".")
+    specification = apply_edits(load_configuration(kind, configuration_name), mutant["edits"])
+    if kind == "walk":
+        result = run_explorer(specification, "walk", MAX_MUTANT_WALK_COUNT)
+    else:
+        result = run_explorer(specification, "search", MAX_STATE_COUNTS[kind])
+    print(f"{name}: {result.state_count} states, {len(result.steps)} steps, {result.format_counterexample()}")
+    assert result.failure.startswith(mutant["failure"])
+
+
+def test_rumur_reports_a_mutant():
+    edits = MUTANTS["step_down_erases_the_vote"]["edits"]
+    result = run_rumur(apply_edits(load_configuration("rumur", "split_votes"), edits))
+    assert "P2: a term has one leader" in result.failure
