@@ -1,6 +1,9 @@
 """Restart and catch-up from snapshots, and exactly-once execution across both."""
 
+import json
 import shutil
+import subprocess
+import sys
 import time
 import uuid
 from datetime import datetime, timezone
@@ -8,7 +11,7 @@ from datetime import datetime, timezone
 import pytest
 
 from lemark import Transfer
-from support.programs import wait_until
+from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, wait_until
 
 SETTINGS = {
     "snapshot_interval_entry_count": 100,
@@ -123,3 +126,27 @@ def test_edited_run_stops_the_replica_and_a_restart_repairs_it(start_cluster):
     assert count_events(cluster, "r2", "stored_snapshot_invalid") == 1
     elect_r2(cluster, client)
     assert_retry_pays_nothing(cluster, client, transfer, receipt)
+
+
+def run_benchmark(script, directory, *options):
+    """Returns the JSON lines. The script itself checks the receipts, the balances and the traces."""
+    command = [sys.executable, SOURCE_DIRECTORY / "benchmarks/snapshots" / script, "--directory", directory]
+    command += ["--program", BIN_DIRECTORY / "lemark", "--repeats", 1, "--fill-rate", 5000, *options]
+    result = subprocess.run([str(part) for part in command], capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    return [json.loads(line) for line in result.stdout.splitlines()]
+
+
+def test_catch_up_benchmark_rejoins_a_replica_under_load(tmp_path):
+    sizes = ["--transfers", 3000, "--accounts", 100, "--rate", 200, "--load-seconds", 1]
+    settings = ["--set=snapshot_interval_entry_count=2000", "--set=snapshot_catch_up_entry_count=1000"]
+    (result,) = run_benchmark("catch_up.py", tmp_path / "cluster", *sizes, *settings)
+    assert result["transfer_count"] >= 3000
+    assert result["voting_seconds"] <= result["healthy_seconds"]
+
+
+def test_long_history_benchmark_measures_every_replica(tmp_path):
+    options = ["--archive-directory", tmp_path / "archives", "--sizes", 1000, "--peak-transfers", 1000]
+    (result,) = run_benchmark("long_history.py", tmp_path / "cluster", *options)
+    assert result["transfer_count"] >= 1000
+    assert len(result["restart_seconds"]) == 3

@@ -1,0 +1,126 @@
+"""A three-replica cluster on this host, for the benchmarks of this directory."""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+REPLICAS = ("r0", "r1", "r2")
+TIMEOUT_SECONDS = 1800
+# The load generator keeps a record per transfer, so a long fill is split into runs of this size.
+FILL_RUN_TRANSFER_COUNT = 10_000_000
+
+
+def create_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--directory", type=Path, required=True, help="new directory, removed afterwards")
+    parser.add_argument(
+        "--program", type=Path, default=Path(__file__).parents[2] / "build/release/bin/lemark", help="lemark"
+    )
+    parser.add_argument("--fill-rate", type=int, default=250_000, help="transfers per second while filling")
+    parser.add_argument("--repeats", type=int, default=3, help="repetitions of each measurement")
+    return parser
+
+
+def measure_wait_seconds(is_done: Callable[[], bool]) -> float:
+    start = time.monotonic()
+    while not is_done():
+        if time.monotonic() - start > TIMEOUT_SECONDS:
+            raise TimeoutError(f"the condition is still false after {TIMEOUT_SECONDS} s")
+        time.sleep(0.05)
+    return time.monotonic() - start
+
+
+def measure_disk_bytes(directory: Path) -> int:
+    if not directory.exists():
+        return 0
+    # du fails if a file vanishes during the scan, but still prints the total.
+    result = subprocess.run(["du", "--summarize", "--block-size=1", directory], capture_output=True)
+    return int(result.stdout.split()[0])
+
+
+class LocalCluster:
+    def __init__(self, program: Path, directory: Path) -> None:
+        self.program = program
+        self.directory = directory
+        self.transfer_count = 0
+
+    def run_command(self, *arguments: object) -> Any:
+        command = [str(part) for part in (self.program, *arguments, "--directory", self.directory, "--json")]
+        result = subprocess.run(command, capture_output=True, text=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"{' '.join(command)}\n{result.stdout}{result.stderr[-2000:]}")
+        return json.loads(result.stdout)
+
+    def run_load(self, rate: int, seconds: float, *options: object) -> dict[str, Any]:
+        """Fails unless every receipt verifies, the balances match, and the live validator agrees."""
+        report: dict[str, Any] = self.run_command(
+            "bench", "--rate", rate, "--duration", seconds, "--timeout", 300, *options
+        )
+        self.transfer_count += report["receipted_count"]
+        return report
+
+    def fill_ledger(self, transfer_count: int, rate: int, *options: object) -> None:
+        while self.transfer_count < transfer_count:
+            run_count = min(transfer_count - self.transfer_count, FILL_RUN_TRANSFER_COUNT)
+            self.run_load(rate, (run_count + 1) / rate, "--read-fraction", 0, *options)
+
+    def get_replicas(self) -> dict[str, dict[str, Any]]:
+        return {replica["id"]: replica for replica in self.run_command("cluster", "status")["replicas"]}
+
+    def is_healthy(self, replica: str) -> bool:
+        return bool(self.get_replicas()[replica]["is_healthy"])
+
+    def read_memory_bytes(self, replica: str, field: str) -> int:
+        """`field` is a line of /proc/PID/status, such as VmRSS."""
+        status = Path(f"/proc/{self.get_replicas()[replica]['pid']}/status").read_text()
+        return 1024 * int(re.findall(rf"{field}:\s+(\d+) kB", status)[0])
+
+    def read_cpu_seconds(self) -> float:
+        """The user and system time of all replicas."""
+        tick_count = 0
+        for replica in self.get_replicas().values():
+            fields = Path(f"/proc/{replica['pid']}/stat").read_text().rpartition(")")[2].split()
+            tick_count += int(fields[11]) + int(fields[12])
+        return tick_count / os.sysconf("SC_CLK_TCK")
+
+    def kill_replica(self, replica: str) -> None:
+        os.kill(self.get_replicas()[replica]["pid"], signal.SIGKILL)
+        measure_wait_seconds(lambda: not self.get_replicas()[replica].get("pid"))
+
+    def measure_restart_seconds(self, replica: str) -> float:
+        """The time from the start of a killed replica until it is healthy."""
+        self.kill_replica(replica)
+        start = time.monotonic()
+        self.run_command("cluster", "start", "--replica", replica)
+        measure_wait_seconds(lambda: self.is_healthy(replica))
+        return time.monotonic() - start
+
+    def validate_traces(self) -> None:
+        command = [str(self.program), "trace", "validate", str(self.directory / "traces"), "--json"]
+        report = json.loads(subprocess.run(command, capture_output=True).stdout)
+        if not report["valid"] or report["lost_event_count"] > 0:
+            raise RuntimeError(f"the traces do not validate: {report}")
+
+
+@contextmanager
+def start_cluster(program: Path, directory: Path, *settings: str) -> Iterator[LocalCluster]:
+    """Validates the traces and removes `directory` afterwards. After a failure, the files stay."""
+    if directory.exists():
+        raise FileExistsError(directory)
+    cluster = LocalCluster(program, directory)
+    try:
+        cluster.run_command("cluster", "up", "--replicas", 3, *(f"--set={setting}" for setting in settings))
+        yield cluster
+    finally:
+        cluster.run_command("cluster", "down")
+    cluster.validate_traces()
+    shutil.rmtree(directory)

@@ -1,0 +1,131 @@
+#!/usr/bin/python3
+"""Measures a replica's cost as the history grows, with empty payloads. Prints one JSON line per size."""
+
+import argparse
+import json
+import shutil
+from pathlib import Path
+from statistics import median
+from typing import Any
+
+from local_cluster import REPLICAS, LocalCluster, create_parser, measure_disk_bytes, start_cluster
+
+LOAD_OPTIONS = ("--accounts", 1000, "--payload", "random", "--payload-bytes", 0)
+FIRST_TRANSFER = ("transfer", "--from", "bank01", "--to", "bank02", "--amount", "1", "--currency", "JPY")
+# Title, then the label and the key of each series, then the unit's divisor.
+PANELS = (
+    ("Resident memory, MB", {"after load": "memory_bytes", "after restart": "restarted_memory_bytes"}, 1e6),
+    ("Local disk, GB", {"data directory": "disk_bytes", "of it snapshots": "snapshot_bytes"}, 1e9),
+    ("Restart until healthy, s", {"after kill -9": "restart_seconds"}, 1),
+    (
+        "Peak transfers/s, thousands",
+        {"this history": "transfers_per_second", "empty": "empty_transfers_per_second"},
+        1e3,
+    ),
+)
+
+
+def create_archive_settings(directory: Path) -> list[str]:
+    roots = [directory.absolute() / name for name in ("first", "second")]
+    for root in roots:
+        root.mkdir(parents=True)
+    archives = ", ".join(f"{{directory = {json.dumps(str(root))}}}" for root in roots)
+    return [f"archives=[{archives}]", f"history.local_retention_bytes={256 << 20}"]
+
+
+def measure_peak(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, float]:
+    """Offers more than the cluster can take, so that the receipt rate is its capacity."""
+    start_cpu_seconds = cluster.read_cpu_seconds()
+    seconds = arguments.peak_transfers / arguments.peak_rate
+    report = cluster.run_load(arguments.peak_rate, seconds, "--read-fraction", 0, *LOAD_OPTIONS)
+    return {
+        "transfers_per_second": report["transfers_per_second"],
+        "cpu_us_per_transfer": 1e6
+        * (cluster.read_cpu_seconds() - start_cpu_seconds)
+        / report["receipted_count"],
+    }
+
+
+def compare_peak_with_empty_cluster(
+    cluster: LocalCluster, arguments: argparse.Namespace
+) -> dict[str, list[float]]:
+    samples: dict[str, list[float]] = {}
+    for _ in range(arguments.repeats):
+        archive_directory = arguments.archive_directory / "empty"
+        settings = create_archive_settings(archive_directory)
+        with start_cluster(arguments.program, cluster.directory / "empty", *settings) as empty_cluster:
+            for key, value in measure_peak(empty_cluster, arguments).items():
+                samples.setdefault(f"empty_{key}", []).append(value)
+        shutil.rmtree(archive_directory)
+        for key, value in measure_peak(cluster, arguments).items():
+            samples.setdefault(key, []).append(value)
+    return samples
+
+
+def measure_replicas(cluster: LocalCluster) -> dict[str, list[float]]:
+    data_directory = cluster.directory / "data"
+    return {
+        "memory_bytes": [cluster.read_memory_bytes(replica, "VmRSS") for replica in REPLICAS],
+        "peak_memory_bytes": [cluster.read_memory_bytes(replica, "VmHWM") for replica in REPLICAS],
+        "disk_bytes": [measure_disk_bytes(data_directory / replica) for replica in REPLICAS],
+        "snapshot_bytes": [
+            measure_disk_bytes(data_directory / replica / "snapshots") for replica in REPLICAS
+        ],
+        "restart_seconds": [cluster.measure_restart_seconds(replica) for replica in REPLICAS],
+        "restarted_memory_bytes": [cluster.read_memory_bytes(replica, "VmRSS") for replica in REPLICAS],
+    }
+
+
+def retry_first_transfer(cluster: LocalCluster, original: Any) -> None:
+    retry = cluster.run_command(*FIRST_TRANSFER, "--reference", "first")
+    balance = cluster.run_command("balance", "--account", "bank02", "--currency", "JPY")["balance_minor"]
+    if retry["transaction_id"] != original["transaction_id"] or balance != 1:
+        raise RuntimeError(f"the retry got {retry}, expected {original}; balance_minor is {balance}")
+
+
+def plot_results(results: list[dict[str, Any]], path: Path) -> None:
+    from matplotlib.figure import Figure
+
+    figure = Figure(figsize=(9, 6), layout="constrained")
+    millions = [result["transfer_count"] / 1e6 for result in results]
+    for axes, (title, series, divisor) in zip(figure.subplots(2, 2).flat, PANELS):
+        for label, key in series.items():
+            samples = [[value / divisor for value in result[key]] for result in results]
+            axes.plot(millions, [median(values) for values in samples], marker="o", label=label)
+            axes.fill_between(millions, list(map(min, samples)), list(map(max, samples)), alpha=0.2)
+        axes.set(title=title, xscale="log", xlabel="Transfers in the ledger, millions", ylim=(0, None))
+        axes.legend()
+    figure.savefig(path, metadata={"Date": None})
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument(
+        "--archive-directory", type=Path, required=True, help="new directory for two archives"
+    )
+    parser.add_argument(
+        "--sizes", type=int, nargs="+", default=[10**6, 10**7, 10**8], help="transfer counts"
+    )
+    parser.add_argument("--peak-rate", type=int, default=1_000_000, help="offered rate of a throughput run")
+    parser.add_argument("--peak-transfers", type=int, default=2_000_000, help="transfers of a throughput run")
+    parser.add_argument("--plot", type=Path, help="SVG file to write; needs Matplotlib")
+    arguments = parser.parse_args()
+
+    arguments.archive_directory.mkdir(parents=True)
+    settings = create_archive_settings(arguments.archive_directory)
+    results = []
+    with start_cluster(arguments.program, arguments.directory, *settings) as cluster:
+        original = cluster.run_command(*FIRST_TRANSFER, "--reference", "first")
+        for size in arguments.sizes:
+            cluster.fill_ledger(size, arguments.fill_rate, *LOAD_OPTIONS)
+            result: dict[str, Any] = {"transfer_count": cluster.transfer_count, **measure_replicas(cluster)}
+            retry_first_transfer(cluster, original)
+            results.append({**result, **compare_peak_with_empty_cluster(cluster, arguments)})
+            print(json.dumps(results[-1]), flush=True)
+    shutil.rmtree(arguments.archive_directory)
+    if arguments.plot:
+        plot_results(results, arguments.plot)
+
+
+if __name__ == "__main__":
+    main()
