@@ -112,7 +112,9 @@ class LocalCluster:
 
 
 @contextmanager
-def start_cluster(program: Path, directory: Path, *settings: str) -> Iterator[LocalCluster]:
+def start_cluster(
+    program: Path, directory: Path, *settings: str, keep_files: bool = False
+) -> Iterator[LocalCluster]:
     """Validates the traces and removes `directory` afterwards. After a failure, the files stay."""
     if directory.exists():
         raise FileExistsError(directory)
@@ -123,4 +125,5 @@ def start_cluster(program: Path, directory: Path, *settings: str) -> Iterator[Lo
     finally:
         cluster.run_command("cluster", "down")
     cluster.validate_traces()
-    shutil.rmtree(directory)
+    if not keep_files:
+        shutil.rmtree(directory)

@@ -109,12 +109,15 @@ def main() -> None:
     parser.add_argument("--peak-rate", type=int, default=1_000_000, help="offered rate of a throughput run")
     parser.add_argument("--peak-transfers", type=int, default=2_000_000, help="transfers of a throughput run")
     parser.add_argument("--plot", type=Path, help="SVG file to write; needs Matplotlib")
+    parser.add_argument("--keep", action="store_true", help="keep the stopped cluster and its archives")
     arguments = parser.parse_args()
 
     arguments.archive_directory.mkdir(parents=True)
     settings = create_archive_settings(arguments.archive_directory)
     results = []
-    with start_cluster(arguments.program, arguments.directory, *settings) as cluster:
+    with start_cluster(
+        arguments.program, arguments.directory, *settings, keep_files=arguments.keep
+    ) as cluster:
         original = cluster.run_command(*FIRST_TRANSFER, "--reference", "first")
         for size in arguments.sizes:
             cluster.fill_ledger(size, arguments.fill_rate, *LOAD_OPTIONS)
@@ -122,7 +125,8 @@ def main() -> None:
             retry_first_transfer(cluster, original)
             results.append({**result, **compare_peak_with_empty_cluster(cluster, arguments)})
             print(json.dumps(results[-1]), flush=True)
-    shutil.rmtree(arguments.archive_directory)
+    if not arguments.keep:
+        shutil.rmtree(arguments.archive_directory)
     if arguments.plot:
         plot_results(results, arguments.plot)
 

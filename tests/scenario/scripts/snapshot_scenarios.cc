@@ -77,6 +77,27 @@ LEMARK_SCENARIO(power_loss_at_any_step_of_snapshot_transfer, 30) {
   LEMARK_REQUIRE(script.read_settled_count(2) == 801);
 }
 
+// Pieces that arrived before a crash do not travel again.
+LEMARK_SCENARIO(snapshot_transfer_resumes_with_missing_pieces, 3) {
+  start_cluster(script);
+  start_lagging_replica(script);
+  script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") >= 2; });
+  script.hold_messages<ChunkRequest>(all_replicas);
+  script.run_for(100ms);
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  script.clear_message_rules();
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_counter("snapshot_installed") > 0; });
+  const uint64_t resumed_piece_count = script.get_counter("snapshot_piece_fetched");
+
+  script.crash_replicas(make_set({2}));
+  script.get_host(2).restore_data_directory({});
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_counter("snapshot_installed") > 1; });
+  LEMARK_REQUIRE(script.get_counter("snapshot_piece_fetched") == 2 * resumed_piece_count);
+}
+
 // CCF issue 4557. No peer supplies history, so the old receipt can only come from the replica's own files.
 LEMARK_SCENARIO(snapshot_install_keeps_committed_history, 3) {
   start_cluster(script);
