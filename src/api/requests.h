@@ -105,6 +105,11 @@ struct HistoryStatus {
   std::string archive_error;         // The latest failure, until a step succeeds.
 };
 
+// Several reads in one call.
+constexpr size_t max_read_query_count = 256;
+using ReadQuery = std::variant<BalanceQuery, StatusQuery>;
+using ReadAnswer = std::variant<BalanceAnswer, StatusAnswer, Error>;
+
 struct ReplicaStatus {
   ReplicaId id = 0;
   std::string role;  // leader, follower, candidate, learner or recovering.

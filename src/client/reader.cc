@@ -41,6 +41,14 @@ struct ReadCall<ConsistencyQuery> {
   static constexpr auto method = &Connections::Stub::AsyncGetConsistencyProof;
 };
 
+template <typename Answer>
+Result<Answer> extract_answer(ReplicaId replica, ReadAnswer answer) {
+  if (auto* value = std::get_if<Answer>(&answer)) return std::move(*value);
+  if (const auto* error = std::get_if<Error>(&answer)) return *error;
+  return create_bad_answer_error(replica,
+                                 Error(ErrorCode::invalid_argument, "it is for another kind of query"));
+}
+
 void check_leaf_matches_key(const Leaf& leaf, const StatusQuery& query) {
   bool is_match = false;
   if (const auto* key = std::get_if<ReferenceKey>(&query.key)) {
@@ -91,14 +99,13 @@ void Reader::read_status(StatusQuery query, StatusOptions options, Callback<Tran
 
 void Reader::read_transfers(WatchQuery query, Callback<TransferPage> callback) {
   query.wait = std::min({query.wait, max_watch_wait, connections_.get_options().timeout / 2});
-  auto read = std::make_shared<FeedRead>(std::move(query), StatusOptions{}, std::move(callback));
+  auto read = std::make_shared<FeedRead>(FeedRead{std::move(query), {}, std::move(callback)});
   read->attempt_timeout += read->query.wait;
   admit_read(std::move(read));
 }
 
 void Reader::read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback) {
-  admit_read(
-      std::make_shared<SignedTransferRead>(SignedTransferQuery{index}, StatusOptions{}, std::move(callback)));
+  admit_read(std::make_shared<SignedTransferRead>(SignedTransferRead{{index}, {}, std::move(callback)}));
 }
 
 void Reader::read_consistency(ConsistencyQuery query, ReplicaId replica,
@@ -115,7 +122,14 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
   read->deadline = Clock::now() + connections_.get_options().timeout;
   read->query.min_commit_index =
       std::max(read->query.min_commit_index, connections_.get_context().get_commit_index());
-  connections_.get_executor().post_task([this, read] { start_attempt(read); });
+  connections_.get_executor().post_task([this, read] {
+    if constexpr (std::is_convertible_v<decltype(read->query), ReadQuery>) {
+      const StatusOptions& options = read->options;
+      if (options.replica == no_replica && options.unconfirmed_replica == no_replica)
+        return start_batched_attempt(read);
+    }
+    start_attempt(read);
+  });
 }
 
 template <typename ReadType>
@@ -127,33 +141,50 @@ void Reader::start_attempt(std::shared_ptr<ReadType> read) {
                                 ? read->options.replica
                                 : tracker.select_replica(read->options.unconfirmed_replica, now);
   const TimePoint deadline = std::min(read->deadline, now + read->attempt_timeout);
-  auto handle_result = [this, read, replica, deadline, &tracker](Result<typename Call::Answer> result) {
-    if (auto* answer = std::get_if<0>(&result)) {
-      try {
-        if (answer->commit_index < read->query.min_commit_index) {
-          throw_error(ErrorCode::unavailable, "commit_index {} is below min_commit_index {}",
-                      answer->commit_index, read->query.min_commit_index);
-        }
-        accept_answer(read, replica, std::move(*answer));
-        return tracker.record_success(replica);
-      } catch (const Error& error) {
-        result = create_bad_answer_error(replica, error);
+  connections_.start_call<typename Call::Answer>(
+      replica, Call::method, to_proto(read->query), deadline,
+      [this, read, replica, deadline](Result<typename Call::Answer> result) {
+        handle_result(read, replica, deadline, std::move(result));
+      });
+}
+
+// Only a first attempt is batched, so that a slow query delays the others of its batch at most once.
+template <typename ReadType>
+void Reader::start_batched_attempt(std::shared_ptr<ReadType> read) {
+  using Answer = typename ReadCall<decltype(ReadType::query)>::Answer;
+  const TimePoint deadline = std::min(read->deadline, Clock::now() + read->attempt_timeout);
+  batcher_.add_read(read->query, deadline, [this, read, deadline](ReplicaId replica, ReadAnswer answer) {
+    handle_result(read, replica, deadline, extract_answer<Answer>(replica, std::move(answer)));
+  });
+}
+
+template <typename ReadType, typename Answer>
+void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId replica,
+                           TimePoint attempt_deadline, Result<Answer> result) {
+  ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  if (auto* answer = std::get_if<0>(&result)) {
+    try {
+      if (answer->commit_index < read->query.min_commit_index) {
+        throw_error(ErrorCode::unavailable, "commit_index {} is below min_commit_index {}",
+                    answer->commit_index, read->query.min_commit_index);
       }
+      accept_answer(read, replica, std::move(*answer));
+      return tracker.record_success(replica);
+    } catch (const Error& error) {
+      result = create_bad_answer_error(replica, error);
     }
-    const auto& error = std::get<Error>(result);
-    if (!is_retryable(error)) return finish_read(*read, error);
-    if (error.get_code() == ErrorCode::unavailable) {
-      tracker.record_failure(replica, Clock::now());
-      // The answer may name a new configuration, or a new configuration may have removed the replica.
-      connections_.refresh_history(replica);
-      connections_.refresh_history(tracker.select_replica(replica, Clock::now()));
-    }
-    if (Clock::now() >= deadline)
-      read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
-    retry_read(read, error);
-  };
-  connections_.start_call<typename Call::Answer>(replica, Call::method, to_proto(read->query), deadline,
-                                                 std::move(handle_result));
+  }
+  const auto& error = std::get<Error>(result);
+  if (!is_retryable(error)) return finish_read(*read, error);
+  if (error.get_code() == ErrorCode::unavailable) {
+    tracker.record_failure(replica, Clock::now());
+    // The answer may name a new configuration, or a new configuration may have removed the replica.
+    connections_.refresh_history(replica);
+    connections_.refresh_history(tracker.select_replica(replica, Clock::now()));
+  }
+  if (Clock::now() >= attempt_deadline)
+    read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
+  retry_read(read, error);
 }
 
 template <typename ReadType>

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/connections.h"
+#include "client/read_batcher.h"
 #include "client/transfer_page.h"
 
 namespace lemark {
@@ -15,7 +15,7 @@ class Reader {
     bool wait_while_pending = false;
   };
 
-  explicit Reader(Connections& connections) : connections_(connections) {}
+  explicit Reader(Connections& connections) : connections_(connections), batcher_(connections) {}
 
   void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
@@ -37,6 +37,11 @@ class Reader {
   template <typename ReadType>
   void start_attempt(std::shared_ptr<ReadType> read);
   template <typename ReadType>
+  void start_batched_attempt(std::shared_ptr<ReadType> read);
+  template <typename ReadType, typename Answer>
+  void handle_result(const std::shared_ptr<ReadType>& read, ReplicaId replica, TimePoint attempt_deadline,
+                     Result<Answer> result);
+  template <typename ReadType>
   void retry_read(std::shared_ptr<ReadType> read, const Error& error);
   template <typename ReadType, typename Value>
   void finish_read(ReadType& read, Value result);
@@ -52,6 +57,7 @@ class Reader {
                      SignedTransferAnswer answer);
 
   Connections& connections_;
+  ReadBatcher batcher_;
   std::atomic<size_t> read_count_ = 0;
 };
 

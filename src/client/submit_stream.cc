@@ -6,6 +6,7 @@ SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers
     : connections_(connections), replica_(replica), handlers_(std::move(handlers)) {}
 
 void SubmitStream::start_stream() {
+  request_.set_omit_pending(!connections_.get_options().on_pending);
   call_ = connections_.get_stub(replica_)->AsyncSubmit(&context_, connections_.get_executor().get_queue(),
                                                        create_tag(&SubmitStream::handle_start));
 }

@@ -43,6 +43,11 @@ ConsistencyQuery from_proto(const v1::GetConsistencyProofRequest& message);
 v1::GetConsistencyProofResponse to_proto(const ConsistencyAnswer& answer);
 ConsistencyAnswer from_proto(const v1::GetConsistencyProofResponse& message);
 
+v1::ReadRequest to_proto(const std::vector<ReadQuery>& queries);
+std::vector<ReadQuery> from_proto(const v1::ReadRequest& message);
+v1::ReadResponse to_proto(const std::vector<ReadAnswer>& answers);
+std::vector<ReadAnswer> from_proto(const v1::ReadResponse& message);
+
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status);
 ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message);
 

@@ -1,43 +1,11 @@
 #include "common/codec.h"
 #include "server/member_reads.h"
+#include "server/point_reads.h"
 #include "server/services.h"
 #include "server/submit_session.h"
 
 namespace lemark {
 namespace {
-
-void handle_get_balance(ServiceContext& context,
-                        UnaryCall<v1::GetBalanceRequest, v1::GetBalanceResponse>& call) {
-  call.begin_client_request();
-  BalanceQuery query = from_proto(call.get_request());
-  call.get_caller().require_account_access(query.account);
-  auto callback =
-      call.create_callback<BalanceAnswer>([](const BalanceAnswer& answer) { return to_proto(answer); });
-  context.host.post_request(
-      [query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
-        replica.read_balance(std::move(query), std::move(callback));
-      });
-}
-
-void handle_get_status(ServiceContext& context,
-                       UnaryCall<v1::GetStatusRequest, v1::GetStatusResponse>& call) {
-  call.begin_client_request();
-  StatusQuery query = from_proto(call.get_request());
-  const Caller& caller = call.get_caller();
-  caller.require_status_access(query);
-  auto callback = call.create_callback<StatusAnswer>([&caller, query](StatusAnswer& answer) {
-    caller.require_answer_access(query, answer);
-    if (!query.include_receipt) answer.receipt.reset();
-    return to_proto(answer);
-  });
-  // Only the leaf shows whether the caller is party to another member's transfer.
-  const auto* key = std::get_if<ReferenceKey>(&query.key);
-  if (key != nullptr && !caller.can_read_member(key->member)) query.include_receipt = true;
-  context.host.post_request(
-      [query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
-        replica.read_status(std::move(query), std::move(callback));
-      });
-}
 
 void handle_get_consistency_proof(
     ServiceContext& context,
@@ -92,8 +60,7 @@ void add_ledger_service(RpcServer& server) {
   server.add_listener([&](grpc::ServerCompletionQueue& queue) {
     SubmitSession::accept_stream(server.get_context(), service, queue);
   });
-  server.add_unary_method(service, &Service::RequestGetBalance, handle_get_balance);
-  server.add_unary_method(service, &Service::RequestGetStatus, handle_get_status);
+  add_point_read_methods(server, service);
   add_member_read_methods(server, service);
   server.add_unary_method(service, &Service::RequestGetConsistencyProof, handle_get_consistency_proof);
   server.add_unary_method(service, &Service::RequestGetReplicaStatus, handle_get_replica_status);

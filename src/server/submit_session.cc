@@ -94,7 +94,7 @@ void SubmitSession::advance_stream() {
 void SubmitSession::handle_read(bool is_ok) {
   if (is_ok) {
     const Ticket ticket{request_.request_id(), request_.batch().size() + request_overhead_bytes,
-                        std::chrono::steady_clock::now()};
+                        std::chrono::steady_clock::now(), request_.omit_pending()};
     usage_->submit_bytes += ticket.charged_bytes;
     ++context_.active_request_count;
     {
@@ -164,7 +164,7 @@ void SubmitSession::submit_verified_batches() {
     Verification& next = verifications_.front();
     if (!next.batch) continue;
     SubmitCallback callback = [self = shared_from_this(), ticket = next.ticket](SubmitUpdate update) {
-      self->queue_response(ticket, std::move(update));
+      if (update.is_final || !ticket.omit_pending) self->queue_response(ticket, std::move(update));
     };
     context_.host.post_request(
         [batch = std::move(next.batch), callback = std::move(callback)](Replica& replica) mutable {

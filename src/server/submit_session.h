@@ -24,6 +24,7 @@ class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
     uint64_t request_id = 0;
     size_t charged_bytes = 0;
     std::chrono::steady_clock::time_point arrival_time;
+    bool omit_pending = false;
   };
   struct Verification {
     Ticket ticket;

@@ -59,6 +59,22 @@ class MockCluster::Service final : public v1::Ledger::Service {
     return grpc::Status::OK;
   }
 
+  grpc::Status Read(grpc::ServerContext* context, const v1::ReadRequest* request,
+                    v1::ReadResponse* response) override {
+    for (const auto& query : request->queries()) {
+      auto& answer = *response->add_answers();
+      const grpc::Status status = query.has_balance()
+                                      ? GetBalance(context, &query.balance(), answer.mutable_balance())
+                                      : GetStatus(context, &query.status(), answer.mutable_status());
+      if (status.ok()) continue;
+      answer.mutable_failure()->set_code(status.error_code());
+      answer.mutable_failure()->set_message(status.error_message());
+    }
+    const std::lock_guard lock(cluster_.mutex_);
+    if (behavior.edit_read_response) behavior.edit_read_response(*response);
+    return grpc::Status::OK;
+  }
+
   grpc::Status GetReplicaStatus(grpc::ServerContext* context, const v1::GetReplicaStatusRequest* /*request*/,
                                 v1::GetReplicaStatusResponse* response) override {
     const auto lock = wait_while_silent(*context);

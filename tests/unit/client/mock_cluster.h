@@ -18,6 +18,7 @@ struct MockBehavior {
   std::function<void(v1::SubmitResponse&)> edit_submit_response;
   std::function<void(v1::GetBalanceResponse&)> edit_balance_response;
   std::function<void(v1::GetStatusResponse&)> edit_status_response;
+  std::function<void(v1::ReadResponse&)> edit_read_response;
 };
 
 struct MockLog {

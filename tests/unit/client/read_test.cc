@@ -1,3 +1,5 @@
+#include <latch>
+
 #include "testing/error_matchers.h"
 #include "unit/client/mock_cluster.h"
 
@@ -38,6 +40,31 @@ TEST_F(ReadTest, StaleAnswerIsRejected) {
   cluster_.set_behavior(
       1, {.edit_balance_response = [](v1::GetBalanceResponse& response) { response.Clear(); }});
   expect_every_balance_read_correct();
+}
+
+TEST_F(ReadTest, MissingAnswerAndAnswerOfAnotherKindAreRejected) {
+  cluster_.set_behavior(0, {.edit_read_response = [](auto& response) { response.clear_answers(); }});
+  cluster_.set_behavior(
+      1, {.edit_read_response = [](auto& response) { response.mutable_answers(0)->mutable_status(); }});
+  expect_every_balance_read_correct();
+}
+
+TEST_F(ReadTest, ConcurrentReadsEachGetTheirOwnAnswer) {
+  constexpr size_t read_count = 3 * max_read_query_count;
+  const std::array<std::string, 3> accounts = {"bank01", "bank02", "bank01/none"};
+  std::vector<std::optional<int64_t>> balances(read_count);
+  std::latch unanswered_reads(read_count);
+  for (size_t index = 0; index < read_count; ++index) {
+    client_->get_balance_async({accounts[index % 3], "EUR"}, [&, index](const Result<BalanceAnswer>& result) {
+      if (const auto* answer = std::get_if<BalanceAnswer>(&result)) balances[index] = answer->balance_minor;
+      unanswered_reads.count_down();
+    });
+  }
+  unanswered_reads.wait();
+  client_.reset();
+  const std::array<std::optional<int64_t>, 3> expected_balances = {-100, 100, std::nullopt};
+  for (size_t index = 0; index < read_count; ++index)
+    ASSERT_EQ(balances[index], expected_balances[index % 3]);
 }
 
 TEST_F(ReadTest, SelectedReplicaIsTheOnlyOneAsked) {

@@ -184,6 +184,41 @@ class GetStatusResponse(_message.Message):
     transaction_id: TransactionId
     def __init__(self, status: _Optional[_Union[GetStatusResponse.Status, str]] = ..., transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
+class ReadRequest(_message.Message):
+    __slots__ = ["queries"]
+    class Query(_message.Message):
+        __slots__ = ["balance", "status"]
+        BALANCE_FIELD_NUMBER: _ClassVar[int]
+        STATUS_FIELD_NUMBER: _ClassVar[int]
+        balance: GetBalanceRequest
+        status: GetStatusRequest
+        def __init__(self, balance: _Optional[_Union[GetBalanceRequest, _Mapping]] = ..., status: _Optional[_Union[GetStatusRequest, _Mapping]] = ...) -> None: ...
+    QUERIES_FIELD_NUMBER: _ClassVar[int]
+    queries: _containers.RepeatedCompositeFieldContainer[ReadRequest.Query]
+    def __init__(self, queries: _Optional[_Iterable[_Union[ReadRequest.Query, _Mapping]]] = ...) -> None: ...
+
+class ReadResponse(_message.Message):
+    __slots__ = ["answers"]
+    class Answer(_message.Message):
+        __slots__ = ["balance", "failure", "status"]
+        BALANCE_FIELD_NUMBER: _ClassVar[int]
+        FAILURE_FIELD_NUMBER: _ClassVar[int]
+        STATUS_FIELD_NUMBER: _ClassVar[int]
+        balance: GetBalanceResponse
+        failure: ReadResponse.Failure
+        status: GetStatusResponse
+        def __init__(self, balance: _Optional[_Union[GetBalanceResponse, _Mapping]] = ..., status: _Optional[_Union[GetStatusResponse, _Mapping]] = ..., failure: _Optional[_Union[ReadResponse.Failure, _Mapping]] = ...) -> None: ...
+    class Failure(_message.Message):
+        __slots__ = ["code", "message"]
+        CODE_FIELD_NUMBER: _ClassVar[int]
+        MESSAGE_FIELD_NUMBER: _ClassVar[int]
+        code: int
+        message: str
+        def __init__(self, code: _Optional[int] = ..., message: _Optional[str] = ...) -> None: ...
+    ANSWERS_FIELD_NUMBER: _ClassVar[int]
+    answers: _containers.RepeatedCompositeFieldContainer[ReadResponse.Answer]
+    def __init__(self, answers: _Optional[_Iterable[_Union[ReadResponse.Answer, _Mapping]]] = ...) -> None: ...
+
 class ReceiptRange(_message.Message):
     __slots__ = ["certificate", "first_index", "leaves", "range_proof"]
     CERTIFICATE_FIELD_NUMBER: _ClassVar[int]
@@ -228,12 +263,14 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "request_id"]
+    __slots__ = ["batch", "omit_pending", "request_id"]
     BATCH_FIELD_NUMBER: _ClassVar[int]
+    OMIT_PENDING_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     batch: bytes
+    omit_pending: bool
     request_id: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
     __slots__ = ["error", "expired_offsets", "is_final", "pending", "receipts", "request_id"]
