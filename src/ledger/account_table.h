@@ -31,7 +31,7 @@ inline void apply_movement(const Movement& movement, AccountBalance& debtor, Acc
   ++creditor.sequence;
 }
 
-// The first cache line holds all that a transfer reads, for names of up to 19 bytes.
+// Two cache lines.
 struct alignas(64) Account {
   static constexpr size_t currency_bytes = 3;
 
@@ -65,7 +65,9 @@ class AccountTable {
   void prefetch_slot(uint64_t hash) const { index_.prefetch_slot(hash); }
   void prefetch_account(uint64_t hash) const {
     const AccountId id = index_.find_position(hash, [](AccountId) { return true; });
-    if (id != no_account) prefetch_address(&accounts_[id]);
+    if (id == no_account) return;
+    prefetch_address(&accounts_[id]);
+    prefetch_address(&accounts_[id].name.back());
   }
 
   // Requires that the account does not exist.

@@ -9,9 +9,8 @@
 namespace lemark {
 namespace {
 
-// How many transfers ahead each of the two dependent cache misses of a lookup is started.
-constexpr size_t account_prefetch_distance = 4;
-constexpr size_t slot_prefetch_distance = 8;
+// Prefetches are issued back to back for this many transfers, so that their page walks overlap.
+constexpr size_t prefetch_group_size = 32;
 constexpr size_t typical_leaf_bytes = 256;
 
 Timestamp compute_window_start(Timestamp ledger_time, uint64_t window_seconds) {
@@ -107,21 +106,19 @@ void FrameExecutor::finish_frame() {
 }
 
 void FrameExecutor::execute_transfers() {
-  const size_t count = transfers_.size();
-  for (size_t step = 0; step < count + slot_prefetch_distance; ++step) {
-    if (step < count) {
-      state_.references.prefetch_slot(transfers_[step].identity_hash);
-      state_.accounts.prefetch_slot(transfers_[step].account_hashes.debtor);
-      state_.accounts.prefetch_slot(transfers_[step].account_hashes.creditor);
+  for (size_t offset = 0; offset < transfers_.size(); offset += prefetch_group_size) {
+    const auto group =
+        std::span(transfers_).subspan(offset, std::min(prefetch_group_size, transfers_.size() - offset));
+    for (const PreparedTransfer& transfer : group) {
+      state_.references.prefetch_slot(transfer.identity_hash);
+      state_.accounts.prefetch_slot(transfer.account_hashes.debtor);
+      state_.accounts.prefetch_slot(transfer.account_hashes.creditor);
     }
-    // Both offsets wrap around to values above `count` during the first steps.
-    if (const size_t offset = step - (slot_prefetch_distance - account_prefetch_distance); offset < count) {
-      state_.accounts.prefetch_account(transfers_[offset].account_hashes.debtor);
-      state_.accounts.prefetch_account(transfers_[offset].account_hashes.creditor);
+    for (const PreparedTransfer& transfer : group) {
+      state_.accounts.prefetch_account(transfer.account_hashes.debtor);
+      state_.accounts.prefetch_account(transfer.account_hashes.creditor);
     }
-    if (const size_t offset = step - slot_prefetch_distance; offset < count) {
-      output_.results.push_back(execute_transfer(transfers_[offset]));
-    }
+    for (const PreparedTransfer& transfer : group) output_.results.push_back(execute_transfer(transfer));
   }
 }
 
