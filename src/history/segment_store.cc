@@ -197,7 +197,9 @@ void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, c
     } catch (const Error& error) {
       causes += fmt::format("; {}: {}", archive != nullptr ? archive->get_location() : "local", error.what());
       const std::lock_guard lock(mutex_);
-      if (error.get_code() != ErrorCode::unavailable && suspect_indexes_.size() < max_suspect_count) {
+      // Checking a damaged segment again would starve its successor, which its repair may need first.
+      if (error.get_code() != ErrorCode::unavailable && suspect_indexes_.size() < max_suspect_count &&
+          !damaged_ranges_.contains(record.range.first_index)) {
         suspect_indexes_.insert(record.range.first_index);
       }
       return false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/history_keeper.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
 
@@ -11,6 +12,15 @@ namespace {
 constexpr size_t stored_read_bytes = size_t{2} << 20;
 // In election timeouts.
 constexpr int subscription_timeout = 3;
+
+// The log can be archived past a snapshot while a peer still fetches that snapshot. Without the history,
+// such a peer would need a later snapshot, again and again.
+Result<std::vector<SharedFrame>> read_committed_frames(const LogStore& store, const History& history,
+                                                       LogIndex index) {
+  auto frames = capture_error([&] { return store.read_frames(index, stored_read_bytes); });
+  if (!std::holds_alternative<Error>(frames)) return frames;
+  return capture_error([&] { return history.read_frames(index); });
+}
 
 }  // namespace
 
@@ -102,11 +112,11 @@ void FrameSender::send_frame(ReplicaId peer, Subscription& subscription, const F
 void FrameSender::read_stored_frames(ReplicaId peer, const Subscription& subscription) {
   reading_peers_ |= to_replica_set(peer);
   const LogStore& store = context_.log_writer->get_store();
+  const History& history = context_.history->get_history();
   context_.submit_job(
       Lane::history,
-      [this, &store, peer, id = subscription.id, index = subscription.next_index]() -> Completion {
-        auto frames = capture_error([&] { return store.read_frames(index, stored_read_bytes); });
-        return [this, peer, id, index, frames = std::move(frames)] {
+      [this, &store, &history, peer, id = subscription.id, index = subscription.next_index]() -> Completion {
+        return [this, peer, id, index, frames = read_committed_frames(store, history, index)] {
           reading_peers_ &= ~to_replica_set(peer);
           Subscription* current = find_subscription(peer, id);
           if (current != nullptr && current->next_index == index) send_stored_frames(peer, *current, frames);

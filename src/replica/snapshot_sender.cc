@@ -26,11 +26,14 @@ void SnapshotSender::handle_message(const Cause& cause, const SnapshotRequest& m
 
 void SnapshotSender::handle_message(const Cause& cause, const ChunkRequest& message) {
   const auto lease = leases_.find(cause.sender);
-  if (lease == leases_.end() || lease->second.transfer_id != message.transfer_id) {
+  // After a repeated SnapshotRequest, the lease can be for a later snapshot than the one that the peer
+  // fetches.
+  if (lease == leases_.end() || lease->second.transfer_id != message.transfer_id ||
+      !lease->second.pieces.contains(message.piece)) {
     return context_.send_message(cause.sender, SnapshotChunk{message.transfer_id});
   }
-  if (!lease->second.pieces.contains(message.piece) || message.size > max_chunk_bytes ||
-      message.offset > message.piece.size || message.size > message.piece.size - message.offset) {
+  if (message.size > max_chunk_bytes || message.offset > message.piece.size ||
+      message.size > message.piece.size - message.offset) {
     throw_error(ErrorCode::invalid_argument, "{} bytes at offset {} are not a chunk of the offered snapshot",
                 message.size, message.offset);
   }

@@ -15,9 +15,10 @@ constexpr std::string_view key_file_name = "key.pem";
 constexpr std::string_view state_file_name = "state";
 constexpr uint8_t format_version = 1;
 constexpr size_t slot_count = 2;
-constexpr size_t slot_bytes = 4096;
+constexpr size_t slot_bytes = 8192;
 // A slot holds its record twice. With one copy, damage to the newer slot would be indistinguishable
-// from a torn write, and the signer would resume from the older slot's promises.
+// from a torn write, and the signer would resume from the older slot's promises. Each copy has its
+// own 4 KiB block, because a disk loses whole blocks.
 constexpr size_t copy_bytes = slot_bytes / 2;
 
 struct StateRecord {

@@ -54,7 +54,7 @@ TEST_F(SignerTest, CopyFromAnEarlierStartWrittenInPlaceIsLost) {
 }
 
 TEST_F(SignerTest, OneCorruptByteNeverRollsTheStateBack) {
-  for (uint64_t offset = 0; offset < 8192; offset += 61) {
+  for (uint64_t offset = 0; offset < 16384; offset += 61) {
     {
       Signer signer(file_system_, "/signer");
       signer.save_state(make_state(offset));
