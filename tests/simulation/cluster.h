@@ -19,6 +19,8 @@ struct ClusterOptions {
   bool has_archives = false;
   // A power loss also discards the replica's latest trace events.
   bool loses_trace_tails = false;
+  // The random simulation may damage any number of replicas, and then checks safety but not progress.
+  bool damages_majority = false;
   // The random simulation adds, promotes, demotes and removes replicas.
   bool changes_replicas = false;
   bool is_verbose = false;

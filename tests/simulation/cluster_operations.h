@@ -8,7 +8,7 @@
 
 namespace lemark::simulation {
 
-constexpr Duration progress_timeout = 60s;
+constexpr Duration progress_timeout = 30s;
 
 void wait_until(SimulatedCluster& cluster, const std::function<bool()>& condition,
                 std::string_view description);

@@ -41,6 +41,11 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
                                      {"fault.corrupt_data", &FaultInjector::corrupt_data},
                                      {"fault.missing_signer_state", &FaultInjector::remove_signer_state},
                                      {"fault.copied_signer_state", &FaultInjector::restore_signer_copy},
+                                     {"fault.mixed_data_files", &FaultInjector::mix_data_files},
+                                     {"fault.data_of_peer", &FaultInjector::restore_data_of_peer},
+                                     {"fault.corrupt_signer_state", &FaultInjector::corrupt_signer_state},
+                                     {"fault.false_disconnect", &FaultInjector::report_false_disconnect},
+                                     {"fault.replayed_packets", &FaultInjector::replay_old_packets},
                                      {"fault.archive_outage", &FaultInjector::fail_archive},
                                      {"fault.leader_transfer", &FaultInjector::transfer_leadership}};
   const uint64_t enabled_percent = random_.draw_in_range(15, 90);
@@ -141,14 +146,6 @@ CrashKind FaultInjector::draw_crash_kind() {
   return random_.draw_percent(70) ? CrashKind::power_loss : CrashKind::kill;
 }
 
-bool FaultInjector::stop_for_damage(ReplicaId replica) {
-  const ReplicaSet intact = get_undamaged_replicas() & ~to_replica_set(replica);
-  if (!contains_replica(cluster_.get_replicas(), replica) || !cluster_.contains_all_majorities(intact))
-    return false;
-  cluster_.get_host(replica).crash_process(draw_crash_kind());
-  return true;
-}
-
 void FaultInjector::block_links(ReplicaSet senders, ReplicaSet receivers, bool is_symmetric) {
   SimulatedNetwork& network = cluster_.get_network();
   network.block_links(senders, receivers);
@@ -238,7 +235,7 @@ void FaultInjector::jump_clock(ReplicaId replica) {
   const Duration size =
       random_.draw_log_duration(10ms, is_forward && replica != 0 ? Duration(4s) : Duration(240h));
   host.set_wall_clock_offset(is_forward ? size : -size);
-  if (random_.draw_percent(50)) host.advance_monotonic_clock(random_.draw_log_duration(1ms, 60s));
+  if (random_.draw_percent(50)) host.advance_monotonic_clock(random_.draw_log_duration(1ms, 240h));
   schedule_host_repair(replica);
 }
 
@@ -254,51 +251,19 @@ void FaultInjector::delay_completions(ReplicaId replica) {
   schedule_host_repair(replica);
 }
 
-void FaultInjector::fill_disk(ReplicaId replica) {
-  SimulatedHost& host = cluster_.get_host(replica);
-  host.limit_available_bytes(random_.draw_in_range(0, host.get_options().min_available_disk_bytes));
-  schedule_host_repair(replica);
+void FaultInjector::report_false_disconnect(ReplicaId replica) {
+  const ReplicaId peer = random_.draw_replica(cluster_.get_replicas());
+  if (peer == replica) return;
+  cluster_.get_host(peer).post_call([replica](Replica& target) { target.handle_disconnect(replica); });
 }
 
-void FaultInjector::fail_disk_calls(ReplicaId replica) {
-  const auto draw_rate = [this] { return random_.draw_percent(50) ? 0.2 : 0.0; };
-  cluster_.get_host(replica).get_disk().set_failure_rates({draw_rate(), draw_rate(), draw_rate()});
-  schedule_host_repair(replica);
-}
-
-void FaultInjector::restore_stale_data(ReplicaId replica) {
-  if (stop_for_damage(replica)) cluster_.get_host(replica).restore_data_directory(data_copies_.at(replica));
-}
-
-void FaultInjector::empty_data(ReplicaId replica) {
-  if (stop_for_damage(replica)) cluster_.get_host(replica).restore_data_directory({});
-}
-
-void FaultInjector::corrupt_data(ReplicaId replica) {
-  if (stop_for_damage(replica)) cluster_.get_host(replica).corrupt_data_byte();
-}
-
-void FaultInjector::remove_signer_state(ReplicaId replica) {
-  if (!stop_for_damage(replica)) return;
-  cluster_.get_host(replica).remove_signer_state();
-  if (random_.draw_percent(50)) cluster_.get_host(replica).restore_data_directory({});
-}
-
-void FaultInjector::restore_signer_copy(ReplicaId replica) {
-  if (!stop_for_damage(replica)) return;
-  SimulatedHost& host = cluster_.get_host(replica);
-  host.restore_signer_directory(signer_copies_.at(replica));
-  if (random_.draw_percent(50)) host.restore_data_directory(data_copies_.at(replica));
-}
-
-// The second archive only has outages, and the first may also lose all its objects.
-void FaultInjector::fail_archive(ReplicaId /*replica*/) {
-  if (!cluster_.get_options().has_archives) return;
-  if (random_.draw_percent(20)) return cluster_.get_archive_disk(0).restore_directory(archive_directory, {});
-  SimulatedFileSystem& disk = cluster_.get_archive_disk(random_.draw_in_range(0, 1));
-  const double rate = random_.draw_percent(50) ? 1.0 : 0.2;
-  disk.set_failure_rates({rate, rate, rate});
-  schedule_repair([&disk] { disk.set_failure_rates({}); });
+// The host of `replica` repeats messages that it has received at any earlier time.
+void FaultInjector::replay_old_packets(ReplicaId replica) {
+  for (const Packet& packet : cluster_.get_network().get_sent_packets()) {
+    if (packet.receiver != replica || !random_.draw_percent(20)) continue;
+    context_.schedule_event(random_.draw_duration(0us, 200ms),
+                            [this, packet] { cluster_.get_network().inject_packet(packet); });
+  }
 }
 
 void FaultInjector::transfer_leadership(ReplicaId replica) {

@@ -5,8 +5,8 @@
 namespace lemark::simulation {
 
 // Injects random faults into a cluster. Each run enables a random subset of the kinds, so that some runs
-// concentrate on a few. At most a minority of the replicas is damaged at a time, and other faults are
-// unlimited.
+// concentrate on a few. Only damage to directories is limited: to a minority of the replicas at a time,
+// unless the cluster's options have damages_majority.
 class FaultInjector {
  public:
   explicit FaultInjector(SimulatedCluster& cluster);
@@ -33,7 +33,8 @@ class FaultInjector {
   void schedule_repair(std::function<void()> action);
   void schedule_host_repair(ReplicaId replica);
   CrashKind draw_crash_kind();
-  // Stops the process and returns true, unless damage to `replica` would exceed a minority.
+  bool can_damage(ReplicaId replica);
+  // Returns can_damage, and stops the process if that is true.
   bool stop_for_damage(ReplicaId replica);
   void block_links(ReplicaSet senders, ReplicaSet receivers, bool is_symmetric);
 
@@ -58,6 +59,11 @@ class FaultInjector {
   void corrupt_data(ReplicaId replica);
   void remove_signer_state(ReplicaId replica);
   void restore_signer_copy(ReplicaId replica);
+  void mix_data_files(ReplicaId replica);
+  void restore_data_of_peer(ReplicaId replica);
+  void corrupt_signer_state(ReplicaId replica);
+  void report_false_disconnect(ReplicaId replica);
+  void replay_old_packets(ReplicaId replica);
   void fail_archive(ReplicaId replica);
   void transfer_leadership(ReplicaId replica);
 

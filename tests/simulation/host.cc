@@ -147,8 +147,7 @@ void SimulatedHost::corrupt_data_byte() {
   const auto& [path, file] = context_.get_random().draw_element(image.files);
   const uint64_t offset = context_.get_random().draw_in_range(0, file.prefix.size() - 1);
   context_.log_line("r{} has byte {} of {} corrupted", options_.id, offset, path.string());
-  mark_damaged();
-  was_data_corrupted_ = true;
+  mark_data_corrupted();
   disk_.corrupt_byte(options_.data_directory / path, offset);
 }
 

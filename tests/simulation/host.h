@@ -64,7 +64,10 @@ class SimulatedHost final : private Environment, private TraceSink {
   void restore_data_directory(const DirectoryImage& image);
   void restore_signer_directory(const DirectoryImage& image);
   void remove_signer_state();
+  void mark_damaged();
+  // These two also work while the process runs.
   void corrupt_data_byte();
+  void mark_data_corrupted() { was_data_corrupted_ = true; }
   // True from such an alteration until the replica is healthy and has co-signed again. Corruption can stay
   // undetected, so it counts for the rest of the run.
   bool is_damaged() const { return is_damaged_ || was_data_corrupted_; }
@@ -92,7 +95,6 @@ class SimulatedHost final : private Environment, private TraceSink {
 
   // Runs `task` in the process, and ends the process if the task fails or a scheduled crash is due.
   void run_task(const Completion& task);
-  void mark_damaged();
 
   SimulationContext& context_;
   HostObserver& observer_;

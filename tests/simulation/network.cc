@@ -5,6 +5,7 @@ namespace lemark::simulation {
 void SimulatedNetwork::send_packet(const Packet& packet) {
   RandomSource& random = context_.get_random();
   context_.update_fingerprint(packet.bytes.get_view());
+  sent_packets_.push_back(packet);
   if (random.draw_percent(conditions_.loss_percent)) return context_.increment_counter("fault.packet_lost");
 
   const Duration latency = random.draw_duration(conditions_.min_latency, conditions_.max_latency);

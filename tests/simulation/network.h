@@ -47,6 +47,8 @@ class SimulatedNetwork {
     return contains_replica(blocked_receivers_.at(sender), receiver);
   }
 
+  const std::vector<Packet>& get_sent_packets() const { return sent_packets_; }
+
   void set_filter(PacketFilter filter) { filter_ = std::move(filter); }
   // Returns the packets that the filter has held, in order of arrival.
   std::vector<Packet> take_held_packets() { return std::exchange(held_packets_, {}); }
@@ -63,6 +65,7 @@ class SimulatedNetwork {
   std::map<std::tuple<ReplicaId, ReplicaId, Channel>, Duration> last_arrival_times_;
   PacketFilter filter_;
   std::vector<Packet> held_packets_;
+  std::vector<Packet> sent_packets_;
 };
 
 }  // namespace lemark::simulation

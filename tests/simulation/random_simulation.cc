@@ -77,6 +77,7 @@ ClusterOptions draw_cluster_options(uint64_t seed) {
   }
   options.loses_trace_tails = random.draw_percent(25);
   options.changes_replicas = random.draw_percent(35);
+  options.damages_majority = random.draw_percent(10);
   return options;
 }
 
@@ -97,6 +98,13 @@ void run_random_simulation(SimulatedCluster& cluster) {
   reconfiguration.stop_new_changes();
   context.increment_counter(
       fmt::format("run.replicas_{}", cluster.get_options().replica.genesis.replicas.size()));
+  if (cluster.get_options().damages_majority &&
+      !cluster.contains_all_majorities(injector.get_undamaged_replicas())) {
+    context.increment_counter("run.damaged_majority");
+    injector.protect_replicas(~ReplicaSet{0});
+    context.run_for(3s);
+    return cluster.get_trace_monitor().finish_validation();
+  }
   const bool is_new_cluster = !cluster.contains_all_majorities(injector.get_undamaged_replicas());
   const ReplicaSet majority =
       draw_quorum(cluster, is_new_cluster ? cluster.get_replicas() : injector.get_undamaged_replicas());
