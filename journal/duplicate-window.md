@@ -1,0 +1,55 @@
+# The duplicate window on disk
+
+## Problem
+
+Five days at 25,000 transfers/s are 10.8 billion references. Nearly every lookup is for an absent key, and memory may grow by at
+most 3 bytes per reference. The host may edit the files, and must not be able to hide a reference. A snapshot must cover the
+window with a digest that all replicas compute alike, in pieces that rarely change.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| One run per snapshot, never merged | 27,000 filter probes per lookup at full size |
+| Unmerged runs and one global cuckoo filter from fingerprint to run | 15 bits for the run alone exceed the budget with any useful fingerprint, and each start would rebuild it |
+| Runs merged by size tier over the whole key space | A merge grows with the window, to hundreds of GB, and a snapshot's digest would wait for it |
+| RocksDB | Measured below |
+| **Runs in a tree over key prefixes** | Chosen. Each compaction reads 8 runs and writes 8 of the same size |
+
+The first three were rejected by calculation and not built.
+
+A Bloom filter says only that a run may hold a key, and needs a block index beside it. Since keys are hashes and runs are sorted,
+an array of 16-bit fingerprints in record order with one 32-bit offset per 16 records gives the exact position for 18 bits per
+record. A SHA-256 per 128 records adds 2 bits, and makes the filter the trust anchor of its run.
+
+## RocksDB against the run tree
+
+`reference_benchmark --tables 64`: 25.6 million random records in tables of 400,000, with the files in the page cache, while other
+builds ran. Times are CPU time of all threads. RocksDB 7.8 got its best case: each table ingested as a sorted file, no compression,
+a 16-bit Bloom filter, all filters in memory, and `MultiGet` of 512 keys. Compactions finished before the next table.
+
+| | Runs | Insert, us | Bytes written | Absent key, us | Present key, us | Memory, bytes |
+|---|---|---|---|---|---|---|
+| Run tree | 4 | 0.57 to 0.79 | 85 | 0.42 to 0.62 | 10.5 to 14.0 | 2.50 |
+| RocksDB, levelled | 2 | 3.09 to 3.29 | 259 to 262 | 1.19 to 1.37 | 13.7 to 15.7 | 2.19 |
+| RocksDB, universal with 12 files | 3 | 1.40 to 1.44 | 129 | 0.95 to 1.38 | 9.5 to 13.1 | 2.19 |
+
+The run tree's figures include SHA-256 of all that it reads and writes; RocksDB's include only CRC32C. RocksDB needs less memory and
+is as fast for present keys. It would still have needed a second, deterministic representation for the snapshot digest and for
+checking against edits, and it does not run on the simulator's file system without an adapter.
+
+The variant is in commits cf37cf3 (levelled) and eef24ac (universal). Commit af45a1a removes it.
+
+## Lookups ahead of execution
+
+The pool job that compresses a frame (leader) or verifies it (follower) also looks up its references, in an immutable tree. If a
+snapshot replaces the tree before the frame executes, the job runs again. Repeating the lookup on the replica thread would be
+simpler, but its read errors would then be indistinguishable from an invalid frame, and the follower would blame the leader.
+
+## Known limits
+
+- A start hashes every filter: 2.5 bytes per retained reference at about 1 GB/s.
+- Record keys are unkeyed hashes, because all replicas must agree on them. A member that grinds references can crowd one bucket,
+  which makes the scan of that bucket linear, or one subtree, which makes its runs larger.
+- A corrupt run stops the replica, and the next start replays the local log from genesis or fetches the piece. Fetching it while
+  running would be faster on a long log.
