@@ -16,7 +16,7 @@ def inject_fault(cluster: Cluster, fault: str) -> list[int]:
     """Returns the processes that it paused."""
     leader = cluster.get_leader()
     if fault == "handover":
-        cluster.run_command("replica", "handover", "--replica", leader["id"])
+        cluster.run_command("replica", "transfer-leadership")
         return []
     scope, action = fault.split("-")
     pids = [replica["pid"] for replica in cluster.get_replicas()
