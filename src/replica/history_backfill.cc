@@ -56,6 +56,12 @@ void HistoryBackfill::handle_tick() {
   for (const IndexRange range : missing) ranges.emplace_back(range, false);
   for (const IndexRange range : damaged) ranges.emplace_back(range, true);
   std::ranges::sort(ranges, std::greater(), [](const auto& entry) { return entry.first.last_index; });
+  // A range is verified against its successor, so it gets no turn while that is absent too.
+  for (size_t position = ranges.size() - 1; position > 0; --position) {
+    if (ranges[position].first.last_index + 1 == ranges[position - 1].first.first_index) {
+      ranges.erase(ranges.begin() + static_cast<ptrdiff_t>(position));
+    }
+  }
   const auto [range, is_repair] = ranges[failed_round_count_ % ranges.size()];
   start_attempt(range, is_repair);
 }
