@@ -98,9 +98,7 @@ def encode_leaf(kind, body, index=5, term=TERM):
 def encode_transfer_leaf(
     outcome=Outcome.SETTLED, reference="INV-2027-0042", amount_minor=1250050, **position
 ):
-    fields = encode_transfer(
-        "bank01", Transfer(reference, "bank01", "bank02", amount_minor, "EUR"), TIME
-    ).fields
+    fields = encode_transfer("bank01", Transfer(reference, "bank01", "bank02", amount_minor, "EUR"), TIME)[1]
     return encode_leaf(
         EntryKind.TRANSFER, fields + bytes(32) + struct.pack("<BQQq", outcome, 1, 1, 0), **position
     )
@@ -340,7 +338,7 @@ def format_evidence(signer="bank01", linked_size=None, links=(), configuration_n
     """The transfer is at offset 1 of a batch of 3. `changes` replaces parts of the file after the signing."""
     fields = encode_transfer(
         "bank01", Transfer("INV-2027-0042", "bank01", "bank02", 1250050, "EUR", payload=MARKUP_PAYLOAD), TIME
-    ).fields
+    )[1]
     batch = RangeTree([bytes(32), compute_transfer_digest(fields), bytes(32)], 0, 3, [])
     key = get_public_key(create_key(signer))
     signature = create_key(signer).sign(encode_batch_statement(ORIGIN, "bank01", 3, batch.root))

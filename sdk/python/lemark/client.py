@@ -5,7 +5,6 @@ import tomllib
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from datetime import datetime, timezone
-from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -95,14 +94,14 @@ class Client:
         future: Future[Answer] = Future()
         future.set_running_or_notify_cancel()
 
-        def deliver_result(result: Answer | Exception) -> None:
+        def deliver_result(_key: int, result: Answer | Exception) -> None:
             if isinstance(result, Exception):
                 future.set_exception(result)
             else:
                 future.set_result(result)
 
         validate_transfer(transfer)
-        self._submitter.add_submissions([self._create_submission(transfer, deliver_result)])
+        self._submitter.add_submissions([self._create_submission(transfer, deliver_result, 0)])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -128,7 +127,7 @@ class Client:
         while sent_count < len(transfers) and not errors:
             self._submitter.add_submissions(
                 [
-                    self._create_submission(transfer, partial(deliver_result, index))
+                    self._create_submission(transfer, deliver_result, index)
                     for index, transfer in enumerate(
                         transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT], sent_count
                     )
@@ -201,10 +200,14 @@ class Client:
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout
 
-    def _create_submission(self, transfer: Transfer, deliver_result: ResultCallback) -> Submission:
+    def _create_submission(self, transfer: Transfer, deliver_result: ResultCallback, key: int) -> Submission:
         created_at = transfer.created_at or self._resolve_created_at(transfer.reference)
         return Submission(
-            transfer.reference, created_at, encode_transfer(self.name, transfer, created_at), deliver_result
+            transfer.reference,
+            created_at,
+            *encode_transfer(self.name, transfer, created_at),
+            deliver_result,
+            key,
         )
 
     def _resolve_created_at(self, reference: str) -> datetime:

@@ -21,17 +21,19 @@ from .errors import (
     UnavailableError,
     VerificationError,
 )
-from .leaf import BODY_OFFSET, KIND_OFFSET, EntryKind
+from .leaf import BODY_OFFSET, LEAF_TAG, EntryKind
 from .reader import read_status
-from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, EncodedTransfer, sign_batch
+from .receipt import Receipt
+from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, sign_batch
 from .v1 import ledger_pb2
 
-# Called once, on a thread of the submitter.
-ResultCallback = Callable[[Answer | Exception], object]
+# Called once per submission, with its `key`, on a thread of the submitter.
+ResultCallback = Callable[[int, Answer | Exception], object]
 
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
 _MAX_QUEUE_BYTES = 16 << 20
 _BATCH_HEADER_BYTES = 256
+_TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
     ledger_pb2.SubmitError.BAD_SIGNATURE: PermissionDeniedError,
@@ -43,14 +45,22 @@ _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
 class Submission:
     reference: str
     created_at: datetime
-    encoded: EncodedTransfer
+    record: bytes
+    fields: bytes
     deliver_result: ResultCallback
+    key: int
+    deadline: float = 0.0
     is_answered: bool = False
 
     def set_result(self, result: Answer | Exception) -> None:
         if not self.is_answered:
             self.is_answered = True
-            self.deliver_result(result)
+            self.deliver_result(self.key, result)
+
+    def matches_receipt(self, receipt: Receipt) -> bool:
+        return receipt.leaf_bytes.startswith(_TRANSFER_LEAF_PREFIX) and receipt.leaf_bytes.startswith(
+            self.fields, BODY_OFFSET
+        )
 
 
 class _SendTurn:
@@ -75,7 +85,7 @@ class Submitter:
         self._key = key
         self._timeout = timeout
         self._leader: Replica | None = None
-        self._queue: deque[tuple[Submission, float]] = deque()  # With each submission's deadline.
+        self._queue: deque[Submission] = deque()
         self._queue_bytes = 0
         self._queue_changed = threading.Condition(threading.Lock())
         self._send_lock = threading.Lock()
@@ -94,8 +104,9 @@ class Submitter:
                 raise UnavailableError("the client is closed")
             deadline = time.monotonic() + self._timeout
             for submission in submissions:
-                self._queue.append((submission, deadline))
-                self._queue_bytes += len(submission.encoded.record)
+                submission.deadline = deadline
+                self._queue.append(submission)
+                self._queue_bytes += len(submission.record)
             self._queue_changed.notify_all()
 
     def join_workers(self) -> None:
@@ -105,30 +116,29 @@ class Submitter:
         for worker in self._workers:
             worker.join()
 
-    def _take_batch(self) -> tuple[list[Submission], float]:
-        """Returns the batch and its deadline. The batch is empty once the client is closed."""
+    def _take_batch(self) -> list[Submission]:
+        """The batch is empty once the client is closed."""
         batch: list[Submission] = []
-        batch_bytes, deadline = _BATCH_HEADER_BYTES, 0.0
+        record_bytes = 0
         with self._queue_changed:
             self._queue_changed.wait_for(lambda: self._queue or self._connections.is_closed.is_set())
-            while self._queue and len(batch) < MAX_BATCH_TRANSFER_COUNT:
-                record_bytes = len(self._queue[0][0].encoded.record)
-                if (batch_bytes := batch_bytes + record_bytes) > MAX_BATCH_BYTES:
+            for _ in range(min(len(self._queue), MAX_BATCH_TRANSFER_COUNT)):
+                if record_bytes + len(self._queue[0].record) > MAX_BATCH_BYTES - _BATCH_HEADER_BYTES:
                     break
-                submission, deadline = self._queue.popleft()
-                batch.append(submission)
-                self._queue_bytes -= record_bytes
+                record_bytes += len(self._queue[0].record)
+                batch.append(self._queue.popleft())
+            self._queue_bytes -= record_bytes
             self._queue_changed.notify_all()
-        return batch, deadline
+        return batch
 
     def _run_worker(self) -> None:
         while True:
             turn = _SendTurn(self._send_lock)
-            batch, deadline = self._take_batch()
+            batch = self._take_batch()
             try:
                 if not batch:
                     return
-                self._submit_batch(batch, deadline, turn)
+                self._submit_batch(batch, batch[-1].deadline, turn)
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for submission in batch:
                     submission.set_result(error)
@@ -163,7 +173,8 @@ class Submitter:
         """Returns the final response."""
         origin = self._connections.verifier.configuration.origin
         request = ledger_pb2.SubmitRequest(
-            request_id=1, batch=sign_batch(origin, self._member, self._key, [item.encoded for item in batch])
+            request_id=1,
+            batch=sign_batch(origin, self._member, self._key, [(item.record, item.fields) for item in batch]),
         )
         submit = self._connections.get_method(leader, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
@@ -183,10 +194,7 @@ class Submitter:
             for submission, receipt in zip(
                 batch[run.first_offset :], self._connections.verify_range(source, run.receipts)
             ):
-                leaf = receipt.leaf_bytes
-                if leaf[KIND_OFFSET] != EntryKind.TRANSFER or not leaf.startswith(
-                    submission.encoded.fields, BODY_OFFSET
-                ):
+                if not submission.matches_receipt(receipt):
                     raise VerificationError(
                         f"the receipt for {submission.reference!r} is that of another transfer"
                     )
@@ -204,9 +212,7 @@ class Submitter:
             )
         )
         answer = read_status(self._connections, request, deadline, source)
-        if answer.receipt and not answer.receipt.leaf_bytes.startswith(
-            submission.encoded.fields, BODY_OFFSET
-        ):
+        if answer.receipt and not submission.matches_receipt(answer.receipt):
             # The reference belongs to a transfer with other content, so this one has never executed.
             answer = Answer(Status.EXPIRED)
         if answer.status in (Status.COMMITTED, Status.EXPIRED):

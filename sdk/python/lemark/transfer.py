@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from enum import IntEnum
+from functools import lru_cache
 from hashlib import sha256
-from typing import NamedTuple
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -22,8 +22,8 @@ MAX_PAYLOAD_BYTES = 60 * 1024
 MAX_AMOUNT_MINOR = 10**18 - 1
 
 _TRANSFER_TAG = encode_string("lemark/transfer/v1")
-_match_name = re.compile("[ -~]{1,64}").fullmatch
 _match_currency = re.compile("[A-Z]{3}").fullmatch
+_pack_u32 = struct.Struct("<I").pack
 _pack_u64 = struct.Struct("<Q").pack
 
 
@@ -48,20 +48,32 @@ class Transfer:
     operation: Operation = Operation.TRANSFER
 
 
-class EncodedTransfer(NamedTuple):
-    record: bytes  # As a batch holds it.
-    fields: bytes  # As the signature covers it and the leaf repeats it.
+# A transfer as a batch holds it, and its fields as the signature covers them and the leaf repeats them.
+# The garbage collector does not track a plain tuple of bytes.
+EncodedTransfer = tuple[bytes, bytes]
+
+
+@lru_cache(maxsize=4096)
+def _encode_accounts(operation: Operation, debtor_account: str, creditor_account: str) -> bytes:
+    """Also validates them, which the cache then skips."""
+    _validate_name("debtor_account", debtor_account)
+    if operation == Operation.TRANSFER:
+        _validate_name("creditor_account", creditor_account)
+    elif creditor_account:
+        raise InvalidArgumentError(f"{operation.name} requires an empty creditor_account")
+    return encode_string(debtor_account) + encode_string(creditor_account)
+
+
+def _validate_name(field_name: str, name: str) -> None:
+    if not (0 < len(name) <= 64 and name.isascii() and name.isprintable()):
+        raise InvalidArgumentError(f"{field_name} {name[:80]!r} must have 1 to 64 printable ASCII characters")
 
 
 def validate_transfer(transfer: Transfer) -> None:
-    is_transfer = transfer.operation == Operation.TRANSFER
-    for name in ("reference", "debtor_account", "creditor_account")[: 3 if is_transfer else 2]:
-        if not _match_name(value := getattr(transfer, name)):
-            raise InvalidArgumentError(f"{name} {value[:80]!r} must have 1 to 64 printable ASCII characters")
-    if not is_transfer and (transfer.creditor_account or transfer.amount_minor):
-        raise InvalidArgumentError(
-            f"{transfer.operation.name} requires an empty creditor_account and amount_minor 0"
-        )
+    _validate_name("reference", transfer.reference)
+    _encode_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account)
+    if not transfer.creditor_account and transfer.amount_minor:
+        raise InvalidArgumentError(f"{transfer.operation.name} requires amount_minor 0")
     if not _match_currency(transfer.currency):
         raise InvalidArgumentError(f"currency {transfer.currency!r} must be three upper-case letters")
     if type(transfer.amount_minor) is not int or not 0 <= transfer.amount_minor <= MAX_AMOUNT_MINOR:
@@ -78,20 +90,19 @@ def validate_transfer(transfer: Transfer) -> None:
 
 def encode_transfer(member: str, transfer: Transfer, created_at: datetime) -> EncodedTransfer:
     """Requires that `transfer` has passed validate_transfer."""
-    shared_fields = b"".join(
-        (
-            transfer.operation.to_bytes(),
-            encode_string(transfer.reference),
-            _pack_u64(to_microseconds(created_at)),
-            encode_string(transfer.debtor_account),
-            encode_string(transfer.creditor_account),
-            _pack_u64(transfer.amount_minor),
-            encode_string(transfer.currency),
-        )
+    reference, payload = transfer.reference.encode(), transfer.payload
+    shared_fields = b"%c%c%b%b%b%b\x03%b" % (
+        transfer.operation,
+        len(reference),
+        reference,
+        _pack_u64(to_microseconds(created_at)),
+        _encode_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account),
+        _pack_u64(transfer.amount_minor),
+        transfer.currency.encode(),
     )
-    return EncodedTransfer(
-        shared_fields + encode_integer(len(transfer.payload), 4) + transfer.payload,
-        encode_string(member) + shared_fields + sha256(transfer.payload).digest(),
+    return (
+        shared_fields + _pack_u32(len(payload)) + payload,
+        encode_string(member) + shared_fields + sha256(payload).digest(),
     )
 
 
@@ -109,7 +120,7 @@ def encode_batch_statement(origin: str, member: str, transfer_count: int, root: 
 def sign_batch(
     origin: str, member: str, key: Ed25519PrivateKey, transfers: Sequence[EncodedTransfer]
 ) -> bytes:
-    root = compute_root([compute_transfer_digest(transfer.fields) for transfer in transfers])
+    root = compute_root([compute_transfer_digest(fields) for _, fields in transfers])
     signature = key.sign(encode_batch_statement(origin, member, len(transfers), root))
     return b"".join(
         [
@@ -118,6 +129,6 @@ def sign_batch(
             get_public_key(key),
             signature,
             encode_integer(len(transfers), 4),
-            *(transfer.record for transfer in transfers),
+            *(record for record, _ in transfers),
         ]
     )

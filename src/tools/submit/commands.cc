@@ -14,6 +14,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_previewed_transfer_count = 20;
+constexpr int rejected_exit_status = 3;
 
 struct SubmitCommandOptions {
   ConnectionOptions connection;
@@ -116,7 +117,7 @@ void run_submit(SubmitCommandOptions& options) {
   const SubmissionSummary summary = submit_payment_file(submission, *client);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   print_submission_summary(summary, elapsed.count(), options.use_json);
-  if (summary.settled_count != summary.transfer_count) throw CLI::RuntimeError(2);
+  if (summary.settled_count != summary.transfer_count) throw CLI::RuntimeError(rejected_exit_status);
 }
 
 void run_extract(const ExtractOptions& options) {
@@ -152,7 +153,7 @@ void register_submit_command(CLI::App& app) {
   add_json_option(command, options->use_json);
   command.footer(
       "CSV columns: reference,created_at,debtor_account,creditor_account,amount,currency[,payload]\n"
-      "Sending a file again never pays twice. Exit status: 0 if all settled, 2 if any is rejected or\n"
+      "Sending a file again never pays twice. Exit status: 0 if all settled, 3 if any is rejected or\n"
       "expired, 1 if the file is refused or the run is incomplete.");
   command.callback([options] { run_submit(*options); });
 }

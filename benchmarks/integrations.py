@@ -1,0 +1,289 @@
+#!/usr/bin/python3
+"""Measures `lemark submit`, the gateway, the Python client, feeds and statements against 7 replicas on this host."""
+
+import argparse
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+import uuid
+from collections.abc import Callable
+from datetime import datetime, timezone
+from functools import partial
+from pathlib import Path
+
+from harness.cluster import LEMARK, Cluster, start_cluster
+from harness.common import Report, create_parser, print_run, print_summary, run_json_command, summarize_runs
+
+BENCHMARK_DIRECTORY = Path(__file__).resolve().parent
+CREDITOR_COUNT = 39
+
+
+def require_condition(condition: bool, description: str) -> None:
+    if not condition:
+        raise RuntimeError(f"expected that {description}")
+
+
+def read_balance(cluster: Cluster) -> Report:
+    return run_json_command(
+        LEMARK,
+        "balance",
+        "--directory",
+        cluster.directory,
+        "--account",
+        "bank01",
+        "--currency",
+        "EUR",
+        "--json",
+    )
+
+
+def write_csv_file(cluster: Cluster, path: Path, amounts: list[int]) -> None:
+    created_at = datetime.now(timezone.utc).isoformat()
+    with path.open("w") as file:
+        file.write("reference,created_at,debtor_account,creditor_account,amount,currency\n")
+        for index, amount in enumerate(amounts):
+            file.write(
+                f"{uuid.uuid4()},{created_at},bank01,bank{2 + index % CREDITOR_COUNT:02},{amount // 100}.{amount % 100:02},EUR\n"
+            )
+
+
+def write_xml_file(cluster: Cluster, path: Path, amounts: list[int]) -> None:
+    bics = [
+        member["bic"] for member in tomllib.loads((cluster.directory / "genesis.toml").read_text())["members"]
+    ]
+
+    def format_party(name: str) -> str:
+        return (
+            f"<{name}><Nm>Company {random.getrandbits(24)}</Nm><PstlAdr><StrtNm>Street {random.getrandbits(12)}</StrtNm>"
+            f"<TwnNm>Town</TwnNm><Ctry>DE</Ctry></PstlAdr></{name}>"
+            f"<{name}Acct><Id><IBAN>DE{random.getrandbits(64):020}</IBAN></Id></{name}Acct>"
+        )
+
+    with path.open("w") as file:
+        file.write(
+            '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf><GrpHdr>'
+            f"<MsgId>M</MsgId><CreDtTm>{datetime.now(timezone.utc).isoformat()}</CreDtTm>"
+            f"<NbOfTxs>{len(amounts)}</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n"
+        )
+        for index, amount in enumerate(amounts):
+            file.write(
+                f"<CdtTrfTxInf><PmtId><EndToEndId>{index}</EndToEndId><UETR>{uuid.uuid4()}</UETR></PmtId>"
+                f'<IntrBkSttlmAmt Ccy="EUR">{amount // 100}.{amount % 100:02}</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>'
+                f"{format_party('Dbtr')}<DbtrAgt><FinInstnId><BICFI>{bics[0]}</BICFI></FinInstnId></DbtrAgt>"
+                f"<CdtrAgt><FinInstnId><BICFI>{bics[1 + index % CREDITOR_COUNT]}</BICFI></FinInstnId></CdtrAgt>"
+                f"{format_party('Cdtr')}</CdtTrfTxInf>\n"
+            )
+        file.write("</FIToFICstmrCdtTrf></Document>\n")
+
+
+def run_with_peak_memory(command: list[object]) -> tuple[Report, int]:
+    """GNU time is the parent, because a child's peak includes the memory of the process that forked it."""
+    result = subprocess.run(["time", "-f", "%M", *map(str, command)], capture_output=True, text=True)
+    require_condition(result.returncode == 0, f"{command} succeeds: {result.stderr}")
+    return json.loads(result.stdout), int(result.stderr.split()[-1]) // 1024
+
+
+def interrupt_submission(cluster: Cluster, command: list[object], transfer_count: int) -> None:
+    """Kills the client and the leader once about 40% of the receipts are saved."""
+    leader_pid = cluster.get_leader()["pid"]
+    with subprocess.Popen(
+        list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+    ) as process:
+        while (
+            sum(path.stat().st_size for path in cluster.directory.glob("*.results/*.journal"))
+            < 90 * transfer_count
+        ):
+            require_condition(process.poll() is None, "the submission runs until it is killed")
+            time.sleep(0.01)
+        process.kill()
+        os.kill(leader_pid, signal.SIGKILL)
+
+
+def measure_submit(
+    write_file: Callable[[Cluster, Path, list[int]], None], cluster: Cluster, options: argparse.Namespace
+) -> Report:
+    amounts = [random.randint(1, 100_000) for _ in range(options.count)]
+    path = cluster.directory / "payments"
+    write_file(cluster, path, amounts)
+    command: list[object] = [
+        LEMARK,
+        "submit",
+        path,
+        "--directory",
+        cluster.directory,
+        "--member",
+        "bank01",
+        "--json",
+    ]
+    if options.interrupt:
+        interrupt_submission(cluster, command, options.count)
+    summary, memory_mb = run_with_peak_memory(command)
+    balance = read_balance(cluster)
+    require_condition(
+        (summary["settled_count"], balance["sequence"], balance["balance_minor"])
+        == (options.count, options.count, -sum(amounts)),
+        "each transfer is paid once",
+    )
+    return {
+        "transfers_per_second": options.count / summary["elapsed_seconds"],
+        "new_transfers_per_second": (options.count - summary["resumed_count"]) / summary["elapsed_seconds"],
+        "memory_mb": memory_mb,
+        "file_mb": path.stat().st_size / 1e6,
+    }
+
+
+def measure_gateway(cluster: Cluster, options: argparse.Namespace) -> Report:
+    token_path = cluster.directory / "token"
+    command = [
+        LEMARK,
+        "gateway",
+        "--directory",
+        cluster.directory,
+        "--member",
+        "bank01",
+        "--token-file",
+        token_path,
+        "--port",
+        0,
+    ]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as gateway:
+        try:
+            assert gateway.stdout is not None
+            (url,) = re.findall("http://[^,]+", gateway.stdout.readline())
+            created_at = "none" if options.omit_time else datetime.now(timezone.utc).isoformat()
+            load = [
+                "wrk",
+                "-t4",
+                f"-c{options.connections}",
+                f"-d{options.duration:.0f}",
+                "--timeout",
+                "30",
+                "-s",
+                BENCHMARK_DIRECTORY / "gateway_load.lua",
+                url,
+                "--",
+                token_path.read_text().strip(),
+                created_at,
+                options.request_size,
+            ]
+            report: Report = json.loads(subprocess.check_output(list(map(str, load))).splitlines()[-1])
+        finally:
+            gateway.terminate()
+    # Requests that were unanswered at the end may have settled too.
+    require_condition(
+        report["settled_count"] <= read_balance(cluster)["sequence"] <= report["sent_count"],
+        "each transfer is paid once",
+    )
+    return {key: report[key] for key in ("transfers_per_second", "p50_ms", "p99_ms", "failed_count")}
+
+
+def measure_python(cluster: Cluster, options: argparse.Namespace) -> Report:
+    sys.path.insert(0, str(BENCHMARK_DIRECTORY.parent / "sdk/python"))
+    import lemark
+
+    created_at = datetime.now(timezone.utc)
+    transfers = [
+        lemark.Transfer(
+            str(uuid.uuid4()),
+            "bank01",
+            f"bank{2 + index % CREDITOR_COUNT:02}",
+            1,
+            "EUR",
+            created_at,
+            os.urandom(512).hex().encode(),
+        )
+        for index in range(options.count // 4)
+    ]
+    half_count = len(transfers) // 2
+    with lemark.Client.from_directory(cluster.directory, "bank01") as client:
+        start_time = time.monotonic()
+        answers = client.submit_transfers(transfers[:half_count])
+        middle_time = time.monotonic()
+        answers += [
+            future.result() for future in list(map(client.submit_transfer_async, transfers[half_count:]))
+        ]
+        end_time = time.monotonic()
+    require_condition(
+        all(answer.is_settled for answer in answers) and read_balance(cluster)["sequence"] == len(transfers),
+        "each transfer is paid once",
+    )
+    return {
+        "list_transfers_per_second": half_count / (middle_time - start_time),
+        "async_transfers_per_second": half_count / (end_time - middle_time),
+    }
+
+
+def measure_reads(cluster: Cluster, options: argparse.Namespace) -> Report:
+    """bank01 pays 39 members in turn, so its entries are consecutive and those of bank02 are scattered."""
+    measure_submit(write_csv_file, cluster, options)
+    report = {}
+    for label, member in (("consecutive", "bank01"), ("scattered", "bank02")):
+        path = cluster.directory / "statement"
+        commands: dict[str, list[object]] = {
+            "export": [
+                "statement",
+                "export",
+                "--account",
+                member,
+                "--currency",
+                "EUR",
+                "--output",
+                path,
+                "--directory",
+                cluster.directory,
+            ],
+            "verify": ["statement", "verify", path, "--genesis", cluster.directory / "genesis.toml"],
+            "watch": ["watch", "--member", member, "--no-follow", "--json", "--directory", cluster.directory],
+        }
+        entry_count = options.count if member == "bank01" else len(range(0, options.count, CREDITOR_COUNT))
+        for name, arguments in commands.items():
+            start_time = time.monotonic()
+            subprocess.run(
+                [LEMARK, *map(str, arguments)],
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.DEVNULL,
+                check=True,
+            )
+            report[f"{label}_{name}_per_second"] = entry_count / (time.monotonic() - start_time)
+        report[f"{label}_bytes_per_entry"] = path.stat().st_size / entry_count
+    return report
+
+
+CASES: dict[str, Callable[[Cluster, argparse.Namespace], Report]] = {
+    "submit-csv": partial(measure_submit, write_csv_file),
+    "submit-xml": partial(measure_submit, write_xml_file),
+    "gateway": measure_gateway,
+    "python": measure_python,
+    "reads": measure_reads,
+}
+
+
+def main() -> None:
+    parser = create_parser(__doc__, 10)
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("--count", type=int, default=1_000_000, help="transfers; `python` sends a quarter")
+    parser.add_argument(
+        "--interrupt", action="store_true", help="submit: kill the client and the leader first"
+    )
+    parser.add_argument("--connections", type=int, default=1024, help="gateway: HTTP connections of wrk")
+    parser.add_argument("--request-size", type=int, default=1, help="gateway: transfers per request")
+    parser.add_argument("--omit-time", action="store_true", help="gateway: send no created_at")
+    options = parser.parse_args()
+    runs = []
+    for _ in range(options.runs):
+        with start_cluster() as cluster:
+            runs.append(CASES[options.case](cluster, options))
+        print_run(options.case, runs[-1])
+    rates = [key for key in runs[0] if key.endswith("per_second")]
+    summary = summarize_runs(runs, rates, [key for key in runs[0] if key not in rates])
+    print_summary(options, {"case": options.case, "median_and_worst": summary})
+
+
+if __name__ == "__main__":
+    main()
