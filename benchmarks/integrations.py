@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures `lemark submit`, the gateway, the Python client, feeds and statements against 7 replicas on this host."""
+"""Measures `lemark submit`, the gateway, the Python client, feeds and statements  on 7 local replicas."""
 
 import argparse
 import json
@@ -49,7 +49,8 @@ def write_csv_file(cluster: Cluster, path: Path, amounts: list[int]) -> None:
         file.write("reference,created_at,debtor_account,creditor_account,amount,currency\n")
         for index, amount in enumerate(amounts):
             file.write(
-                f"{uuid.uuid4()},{created_at},bank01,bank{2 + index % CREDITOR_COUNT:02},{amount // 100}.{amount % 100:02},EUR\n"
+                f"{uuid.uuid4()},{created_at},bank01,bank{2 + index % CREDITOR_COUNT:02},"
+                f"{amount // 100}.{amount % 100:02},EUR\n"
             )
 
 
@@ -60,7 +61,8 @@ def write_xml_file(cluster: Cluster, path: Path, amounts: list[int]) -> None:
 
     def format_party(name: str) -> str:
         return (
-            f"<{name}><Nm>Company {random.getrandbits(24)}</Nm><PstlAdr><StrtNm>Street {random.getrandbits(12)}</StrtNm>"
+            f"<{name}><Nm>Company {random.getrandbits(24)}</Nm><PstlAdr>"
+            f"<StrtNm>Street {random.getrandbits(12)}</StrtNm>"
             f"<TwnNm>Town</TwnNm><Ctry>DE</Ctry></PstlAdr></{name}>"
             f"<{name}Acct><Id><IBAN>DE{random.getrandbits(64):020}</IBAN></Id></{name}Acct>"
         )
@@ -74,9 +76,11 @@ def write_xml_file(cluster: Cluster, path: Path, amounts: list[int]) -> None:
         for index, amount in enumerate(amounts):
             file.write(
                 f"<CdtTrfTxInf><PmtId><EndToEndId>{index}</EndToEndId><UETR>{uuid.uuid4()}</UETR></PmtId>"
-                f'<IntrBkSttlmAmt Ccy="EUR">{amount // 100}.{amount % 100:02}</IntrBkSttlmAmt><ChrgBr>SLEV</ChrgBr>'
+                f'<IntrBkSttlmAmt Ccy="EUR">{amount // 100}.{amount % 100:02}</IntrBkSttlmAmt>'
+                "<ChrgBr>SLEV</ChrgBr>"
                 f"{format_party('Dbtr')}<DbtrAgt><FinInstnId><BICFI>{bics[0]}</BICFI></FinInstnId></DbtrAgt>"
-                f"<CdtrAgt><FinInstnId><BICFI>{bics[1 + index % CREDITOR_COUNT]}</BICFI></FinInstnId></CdtrAgt>"
+                f"<CdtrAgt><FinInstnId><BICFI>{bics[1 + index % CREDITOR_COUNT]}</BICFI>"
+                "</FinInstnId></CdtrAgt>"
                 f"{format_party('Cdtr')}</CdtTrfTxInf>\n"
             )
         file.write("</FIToFICstmrCdtTrf></Document>\n")

@@ -1,5 +1,6 @@
 """`lemark gateway` against a running cluster. Every JSON response is checked against docs/openapi.yaml."""
 
+import json
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -64,8 +65,9 @@ def create_transfer(reference, **fields):
 def test_repeated_request_pays_once_and_has_a_valid_receipt(gateway, shared_cluster):
     reference = "a/b c+%?"
     transfer = create_transfer(reference, currency="GBP", payload="<b>é</b>")
-    answer = gateway.post_transfers(transfer)
-    assert answer["outcome"] == "settled" and gateway.post_transfers(transfer) == answer
+    with ThreadPoolExecutor(8) as executor:
+        answer, *other_answers = executor.map(gateway.post_transfers, [transfer] * 16)
+    assert answer["outcome"] == "settled" and other_answers == [answer] * 15
     assert gateway.read_resource("/v1/balances/GBP")["balance"] == "-12.50"
     assert gateway.read_resource(f"/v1/transfers/{quote(reference, '')}") == answer
     assert gateway.read_resource(f"/v1/transactions/{answer['transaction_id']}") == answer
@@ -94,7 +96,7 @@ def test_array_has_an_answer_and_a_receipt_per_transfer(gateway, shared_cluster)
 
 
 def test_json_number_is_read_without_floating_point(gateway):
-    body = '{"reference": "number", "creditor_account": "bank02", "currency": "USD", "amount": 9007199254740993.01}'
+    body = json.dumps(create_transfer("number", currency="USD")).replace('"12.50"', "9007199254740993.01")
     assert gateway.post_transfers(body)["amount_minor"] == 900719925474099301
 
 

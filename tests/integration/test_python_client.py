@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from datetime import timedelta
 from decimal import Decimal
@@ -35,8 +36,11 @@ def test_receipts_of_a_batch_verify_in_the_cpp_verifier(client, shared_cluster, 
 
 def test_retry_without_a_time_returns_the_original(client):
     transfer = Transfer("no time", "bank01", "bank02", 1250, "EUR")
-    receipt = client.submit_transfer(transfer).receipt
-    assert receipt.is_settled and client.submit_transfer_async(transfer).result().receipt.leaf == receipt.leaf
+    with ThreadPoolExecutor(8) as executor:
+        receipt, *other_receipts = (
+            answer.receipt for answer in executor.map(client.submit_transfer, [transfer] * 16)
+        )
+    assert receipt.is_settled and {other.leaf for other in other_receipts} == {receipt.leaf}
     assert client.get_status("no time").receipt.leaf == receipt.leaf
     assert client.get_transaction_status(receipt.leaf.transaction_id).receipt.leaf == receipt.leaf
     assert (

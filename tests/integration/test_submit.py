@@ -48,11 +48,13 @@ def test_spreadsheet_copy_of_a_file_gets_the_same_receipts_and_pays_nothing(shar
     time = get_current_time()
     clean_path, spreadsheet_path = tmp_path / "clean.csv", tmp_path / "spreadsheet.csv"
     clean_path.write_text(
-        f"{CSV_HEADER}a/1,{time:%FT%TZ},bank01,bank03,1234.50,GBP\n=1+2,{time:%FT%TZ},bank01,bank03,0.05,GBP\n"
+        f"{CSV_HEADER}a/1,{time:%FT%TZ},bank01,bank03,1234.50,GBP\n"
+        f"=1+2,{time:%FT%TZ},bank01,bank03,0.05,GBP\n"
     )
     spreadsheet_path.write_text(
         "\ufeffPayments;;;;;\r\n\r\nReference;Created At;Debtor Account;Creditor Account;AMOUNT;Currency\r\n"
-        f"a/1;{time:%d.%m.%Y %T};BANK01;Bank03;1.234,50;gbp\r\n;;;;;\r\n=1+2;{time:%d.%m.%Y %T};bank01;bank03;0,05;GBP\r\n"
+        f"a/1;{time:%d.%m.%Y %T};BANK01;Bank03;1.234,50;gbp\r\n;;;;;\r\n"
+        f"=1+2;{time:%d.%m.%Y %T};bank01;bank03;0,05;GBP\r\n"
     )
     summary = submit_file(shared_cluster, clean_path)
     report = read_report(summary)
@@ -80,7 +82,8 @@ def test_one_bad_row_stops_the_whole_file(shared_cluster, tmp_path):
 def test_rejected_expired_and_changed_transfers_are_reported(shared_cluster, tmp_path):
     time, path = get_current_time().isoformat(), tmp_path / "payments.csv"
     path.write_text(
-        f"{CSV_HEADER}old,2020-01-01,bank01,bank04,1,USD\nlarge,{time},bank01,bank04,99999999999,USD\nsmall,{time},bank01,bank04,2,USD\n"
+        f"{CSV_HEADER}old,2020-01-01,bank01,bank04,1,USD\n"
+        f"large,{time},bank01,bank04,99999999999,USD\nsmall,{time},bank01,bank04,2,USD\n"
     )
     for resumed_count in (0, 2):
         summary = submit_file(shared_cluster, path, check=False)

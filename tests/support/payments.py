@@ -39,6 +39,7 @@ def format_pacs008(debtor_bic, creditor_bic, amounts_by_reference):
     return (
         '<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>\n'
         f"<GrpHdr><MsgId>M1</MsgId><CreDtTm>{get_current_time().isoformat()}</CreDtTm>"
-        f"<NbOfTxs>{len(amounts_by_reference)}</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n"
+        f"<NbOfTxs>{len(amounts_by_reference)}</NbOfTxs>"
+        "<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n"
         f"{transactions}</FIToFICstmrCdtTrf></Document>\n"
     )

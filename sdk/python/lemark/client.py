@@ -4,6 +4,7 @@ import time
 import tomllib
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
+from dataclasses import replace
 from datetime import datetime, timezone
 from pathlib import Path
 from queue import SimpleQueue
@@ -17,7 +18,7 @@ from .encoding import parse_decimal, to_microseconds
 from .errors import InvalidArgumentError
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .keys import load_signing_key
-from .leaf import TransactionId
+from .leaf import Outcome, TransactionId
 from .reader import read_balance, read_status
 from .receipt import Receipt
 from .submitter import ResultCallback, Submission, Submitter
@@ -90,7 +91,9 @@ class Client:
         return self.submit_transfers([transfer])[0]
 
     def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
-        """Blocks to look up a missing created_at, and while the queue is full. Callbacks must not block."""
+        """Requires created_at. Blocks only while the queue is full. The future's callbacks must not block."""
+        if transfer.created_at is None:
+            raise InvalidArgumentError("submit_transfer_async requires created_at")
         future: Future[Answer] = Future()
         future.set_running_or_notify_cancel()
 
@@ -138,7 +141,10 @@ class Client:
             completions.get()
         if errors:
             raise errors[0]
-        return answers
+        return [
+            answer if transfer.created_at else self._repeat_after_race(transfer, answer)
+            for transfer, answer in zip(transfers, answers)
+        ]
 
     def get_balance(self, account: str, currency: str) -> Balance:
         return read_balance(self._connections, account, currency, self._get_deadline())
@@ -209,6 +215,15 @@ class Client:
             deliver_result,
             key,
         )
+
+    def _repeat_after_race(self, transfer: Transfer, answer: Answer) -> Answer:
+        """A concurrent retry can use the reference first with another time, which causes a spurious AM05."""
+        if answer.receipt is None or answer.receipt.transfer.outcome != Outcome.DUPLICATE:
+            return answer
+        created_at = self._resolve_created_at(transfer.reference)
+        if created_at == answer.receipt.transfer.created_at:
+            return answer
+        return self.submit_transfer(replace(transfer, created_at=created_at))
 
     def _resolve_created_at(self, reference: str) -> datetime:
         """A retry must repeat the original's time, or it would be rejected as a different transfer."""
