@@ -11,7 +11,9 @@ constexpr uint64_t probe_request_id = 0;
 // After this long without a response, the client asks the other replicas who leads.
 constexpr Duration suspicion_timeout = 100ms;
 // After this long, it presumes that the connection is broken although the replica may still lead.
-constexpr Duration connection_timeout = 3s;
+// The timeout doubles, since reconnecting only adds work if the cause is a backlog of TLS handshakes.
+constexpr Duration initial_connection_timeout = 3s;
+constexpr Duration max_connection_timeout = 24s;
 
 }  // namespace
 
@@ -19,7 +21,8 @@ LeaderStream::LeaderStream(Connections& connections, Handlers handlers)
     : connections_(connections),
       tracker_(connections.get_context().get_tracker()),
       handlers_(std::move(handlers)),
-      reconnect_backoff_(4ms, 250ms) {}
+      reconnect_backoff_(4ms, 250ms),
+      connection_timeout_(initial_connection_timeout) {}
 
 void LeaderStream::maintain_stream(TimePoint now) {
   if (stream_ && unanswered_count_ > 0) check_silence(now);
@@ -43,7 +46,8 @@ void LeaderStream::check_silence(TimePoint now) {
   const ReplicaId leader = tracker_.get_leader();
   if (leader != no_replica && leader != replica) {
     close_stream();
-  } else if (silence >= connection_timeout) {
+  } else if (silence >= connection_timeout_) {
+    connection_timeout_ = std::min(2 * connection_timeout_, max_connection_timeout);
     connections_.reset_channel(replica);
     handle_failure(attribute_error(replica, Error(ErrorCode::unavailable, "no response")));
   }
@@ -87,6 +91,7 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
     handlers_.on_update(response.request_id(), std::move(update));
     if (!error) {
       reconnect_backoff_.reset_delay();
+      connection_timeout_ = initial_connection_timeout;
       failed_replicas_ = 0;
       failure_message_.clear();
     } else if (error->get_code() == ErrorCode::not_leader) {

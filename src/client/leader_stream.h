@@ -51,6 +51,7 @@ class LeaderStream {
   Term failure_term_ = 0;  // An election clears failed_replicas_.
   TimePoint reconnect_time_;
   Backoff reconnect_backoff_;
+  Duration connection_timeout_;
   std::string failure_message_;
 };
 

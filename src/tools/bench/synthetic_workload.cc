@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t max_transfer_amount_minor = 10'000;
 constexpr double requests_per_thread_second = 120'000;
+constexpr size_t connect_window_size = 40;
 constexpr size_t setup_window_size = 16'384;
 
 // Sampling takes constant time. The weight of index i is 1 / (i + 1).
@@ -63,14 +64,19 @@ class SyntheticWorkload final : public Workload {
   }
 
   void prepare_accounts(LoadRunner& /*runner*/) override {
-    submit_per_account("opening accounts", [this](size_t index) {
+    const auto build_opening = [this](size_t index) {
       return TransferRequest{.operation = Operation::open_account,
                              .reference = fmt::format("{}-open-{}", run_id_, index),
                              .debtor_account = accounts_[index].name};
-    });
+    };
+    // These open every connection, a few at a time, so that no TLS handshake times out in a queue.
+    const size_t connection_count = members_.get_connection_count();
+    submit_per_account("connecting", 0, connection_count, connect_window_size, build_opening);
+    submit_per_account("opening accounts", connection_count, accounts_.size(), setup_window_size,
+                       build_opening);
     const std::vector<double> member_shares = member_distribution_.probabilities();
     const std::vector<double> rank_shares = rank_distribution_.probabilities();
-    submit_per_account("funding accounts", [&](size_t index) {
+    submit_per_account("funding accounts", 0, accounts_.size(), setup_window_size, [&](size_t index) {
       TrackedAccount& account = accounts_[index];
       // A balance is a random walk. This funding is about ten standard deviations of it.
       const double share = member_shares[account.member_index] * rank_shares[index / member_shares.size()];
@@ -127,10 +133,11 @@ class SyntheticWorkload final : public Workload {
     return (account_count + members_.get_member_count() - 1) / members_.get_member_count();
   }
 
-  void submit_per_account(std::string_view activity,
+  void submit_per_account(std::string_view activity, size_t first_index, size_t end_index, size_t window_size,
                           const std::function<TransferRequest(size_t)>& build_request) {
     run_parallel_requests(
-        activity, accounts_.size(), setup_window_size, [&](size_t index, RequestCompletion complete) {
+        activity, end_index - first_index, window_size, [&](size_t offset, RequestCompletion complete) {
+          const size_t index = first_index + offset;
           TransferRequest request = build_request(index);
           request.created_at = get_current_timestamp();
           request.currency = currency_.code;
