@@ -1,7 +1,6 @@
 """`lemark submit` against a running cluster."""
 
 import csv
-import os
 import re
 from pathlib import Path
 from xml.etree import ElementTree
@@ -33,14 +32,6 @@ def write_rows(path, prefix, row_count, creditor="bank02"):
         + "".join(f"{prefix}{index},{created_at},bank01,{creditor},0.01,EUR\n" for index in range(row_count))
     )
     return path
-
-
-@pytest.fixture
-def sample_directory():
-    directory = Path(os.environ.get("LEMARK_TEST_DATA", "absent"), "iso20022")
-    if not directory.exists():
-        pytest.skip("LEMARK_TEST_DATA has no iso20022 directory")
-    return directory
 
 
 @pytest.mark.sanitizer
@@ -128,12 +119,14 @@ def test_pacs008_is_answered_with_pacs002(shared_cluster, tmp_path):
     ],
 )
 def test_public_sample_settles_with_a_current_date(
-    shared_cluster, sample_directory, tmp_path, name, debtor_bic, creditor_bic, reference, amount
+    shared_cluster, public_data_directory, tmp_path, name, debtor_bic, creditor_bic, reference, amount
 ):
     path = tmp_path / name
     path.write_text(
         re.sub(
-            "<CreDtTm>[^<]*", f"<CreDtTm>{get_current_time():%FT%T}", (sample_directory / name).read_text()
+            "<CreDtTm>[^<]*",
+            f"<CreDtTm>{get_current_time():%FT%T}",
+            (public_data_directory / "iso20022" / name).read_text(),
         )
     )
     assert debtor_bic in shared_cluster.run_command("submit", path, "--member", "bank01", check=False).stderr
@@ -155,9 +148,14 @@ def test_public_sample_settles_with_a_current_date(
     ]
 
 
-def test_public_statement_sample_is_named_and_refused(shared_cluster, sample_directory):
+def test_public_statement_sample_is_named_and_refused(shared_cluster, public_data_directory):
     result = shared_cluster.run_command(
-        "submit", sample_directory / "camt.053.001.07.xml", "--member", "bank01", "--check", check=False
+        "submit",
+        public_data_directory / "iso20022" / "camt.053.001.07.xml",
+        "--member",
+        "bank01",
+        "--check",
+        check=False,
     )
     assert 'the message type is "camt.053.001.07", expected pacs.008 or pacs.009' in result.stderr
 

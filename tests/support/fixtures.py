@@ -1,6 +1,8 @@
 """The pytest fixtures of tests that start real processes."""
 
+import os
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -38,3 +40,11 @@ def shared_cluster(tmp_path_factory):
     """The same, for those tests of a module that stop nothing and assume no balances."""
     with create_cluster_factory(tmp_path_factory) as factory:
         yield factory()
+
+
+@pytest.fixture
+def public_data_directory():
+    directory = os.environ.get("LEMARK_TEST_DATA")
+    if not directory or not Path(directory).is_dir():
+        pytest.skip("LEMARK_TEST_DATA does not name the directory of the public test data")
+    return Path(directory)

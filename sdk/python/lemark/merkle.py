@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from hashlib import sha256
 
+from .encoding import DIGEST_SIZE
 from .errors import VerificationError
 
 
@@ -30,6 +31,8 @@ def _split_range(begin: int, end: int) -> int:
 def compute_root_from_inclusion(
     leaf_hash: bytes, index: int, tree_size: int, proof: Sequence[bytes]
 ) -> bytes:
+    if len(leaf_hash) != DIGEST_SIZE:
+        raise VerificationError(f"leaf_hash has {len(leaf_hash)} bytes, expected {DIGEST_SIZE}")
     if index >= tree_size:
         raise VerificationError(f"index {index} is outside the tree of size {tree_size}")
     is_left_child = []
