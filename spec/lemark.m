@@ -80,6 +80,7 @@ type
     nonce_term: Term;
     nonce_index: Index;
 
+    resume_index: Index;        -- The checkpoint from which the latest disaster recovery resumed, or 0.
     base_index: Index;          -- The log starts at this snapshot.
     runs: array [Term] of TermRun;
     checkpoints: array [Index] of record term: Term; root: Root; quorum: Quorum; end;
@@ -99,6 +100,7 @@ type
 
   History: record
     genesis_voters: ReplicaSet;
+    resume_term: Term;          -- The traces begin after this term's disaster recovery, unless it is 0.
     staged_quorums: array [Replica] of Quorum;
     -- Signed votes by term, candidate and the index of the candidate's last checkpoint.
     ballots: array [Term] of array [Replica] of array [Index] of record
@@ -228,7 +230,8 @@ end;
 function is_recovering(self: Replica): boolean;
 begin
   return replicas[self].is_signer_lost
-    | !reaches_mark(self, replicas[self].durable_term, replicas[self].durable_index);
+    | !reaches_mark(self, replicas[self].durable_term, replicas[self].durable_index)
+    | replicas[self].durable_index < replicas[self].resume_index;
 end;
 
 -- An entry is invalid once the committed log has another term at its index, or a later term before it.
@@ -349,6 +352,12 @@ end;
 -- History: what was sent
 ----------------------------------------------------------------------------------------------------
 
+-- Governors vouch for the terms before a disaster recovery, whose replicas and traces are gone.
+function precedes_recovery(term: Term): boolean;
+begin
+  return term > 0 & term <= history.resume_term;
+end;
+
 -- Whether the log that ends with (last_term, last_index) contains the entry (term, index).
 function was_entry_in_log(term: Term; index: Index; last_term: Term; last_index: Index): boolean;
 var
@@ -367,7 +376,8 @@ end;
 
 function was_committed(term: Term; index: Index): boolean;
 begin
-  return was_entry_in_log(term, index, history.certified_term, history.certified_index);
+  return precedes_recovery(term)
+    | was_entry_in_log(term, index, history.certified_term, history.certified_index);
 end;
 
 function was_voted(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
@@ -386,12 +396,16 @@ end;
 
 function was_proposed(term: Term; index: Index; root: Root): boolean;
 begin
-  return history.proposals[term][index].is_proposed & history.proposals[term][index].root = root;
+  return precedes_recovery(term)
+    | (history.proposals[term][index].is_proposed & history.proposals[term][index].root = root);
 end;
 
 function was_appended(term: Term; previous_term: Term; first_index: Index; last_index: Index;
                       is_checkpoint: boolean; root: Root): boolean;
 begin
+  if precedes_recovery(term) then
+    return true;
+  end;
   return history.terms[term].has_leader
     & first_index > history.terms[term].base_index
     & last_index <= history.terms[term].last_index
@@ -402,17 +416,18 @@ end;
 -- Whether the leader gave the checkpoint the quorum that `replica` has staged.
 function was_quorum_proposed(replica: Replica; term: Term; index: Index; is_checkpoint: boolean): boolean;
 begin
-  return !is_checkpoint | is_same_quorum(history.proposals[term][index].quorum, history.staged_quorums[replica]);
+  return !is_checkpoint | precedes_recovery(term)
+    | is_same_quorum(history.proposals[term][index].quorum, history.staged_quorums[replica]);
 end;
 
 function was_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
 begin
-  return intersect_sets(history.proposals[term][index].signers, signers) = signers;
+  return precedes_recovery(term) | intersect_sets(history.proposals[term][index].signers, signers) = signers;
 end;
 
 function was_certified(term: Term; index: Index): boolean;
 begin
-  return (term = 0 & index = 0)
+  return (term = 0 & index = 0) | precedes_recovery(term)
     | contains_quorum(history.proposals[term][index].signers, history.proposals[term][index].quorum);
 end;
 
@@ -459,6 +474,16 @@ procedure record_proposed_quorum(replica: Replica; term: Term; index: Index; is_
 begin
   if is_checkpoint then
     history.proposals[term][index].quorum := history.staged_quorums[replica];
+  end;
+end;
+
+procedure record_recovery(term: Term; index: Index);
+begin
+  if history.resume_term != term then
+    assert history.certified_index = 0 "the traces of a recovered ledger exclude those from before the recovery";
+    history.resume_term := term;
+    history.certified_term := term;
+    history.certified_index := index;
   end;
 end;
 
@@ -554,7 +579,7 @@ end;
 procedure record_status(term: Term; index: Index; status: Status);
 begin
   assert status != COMMITTED | was_committed(term, index) "P4: an entry reported committed is committed";
-  assert status != INVALID | index < history.first_known_index
+  assert status != INVALID | precedes_recovery(term) | index < history.first_known_index
     | (!was_committed(term, index) & (index <= history.certified_index | term < history.certified_term))
     "P4: an entry reported invalid can never commit";
 end;
@@ -743,6 +768,18 @@ ruleset self: Replica; voters: ReplicaSet do
     adopt_genesis_quorum(self);
     replicas[self].staged_quorum := replicas[self].quorum;
     record_configuration(self, voters);
+  end;
+end;
+
+-- Governors have resumed the ledger from the checkpoint (term, index) with new replicas, of which this is
+-- one. That decision may discard committed entries, so the promises hold only from it on.
+ruleset self: Replica; term: Term; index: Index do
+  rule "load_recovery"
+    is_explored_feature(false)
+    & replicas[self].last_index = 0
+  ==> begin
+    replicas[self].resume_index := index;
+    record_recovery(term, index);
   end;
 end;
 
@@ -1029,6 +1066,7 @@ end;
 ruleset self: Replica; term: Term; index: Index do
   rule "raise_mark"
     term = replicas[self].signer.term
+    & index > replicas[self].resume_index
     & !is_recovering(self)
     & holds_checkpoint(self, term, index)
     & index <= replicas[self].durable_index
@@ -1083,6 +1121,7 @@ ruleset self: Replica; nonce: Nonce do
     & is_explored_reader(self)
     & is_explored_nonce(nonce, replicas[self].barrier_nonce)
     & nonce != replicas[self].barrier_nonce
+    & replicas[self].commit_index >= replicas[self].resume_index
     & !is_recovering(self)
   ==> begin
     replicas[self].barrier_phase := WAITING;

@@ -9,6 +9,7 @@
 #include "tools/evidence/commands.h"
 #include "tools/gateway/commands.h"
 #include "tools/governance/commands.h"
+#include "tools/recovery/commands.h"
 #include "tools/statement/commands.h"
 #include "tools/submit/commands.h"
 #include "tools/trace/commands.h"
@@ -24,6 +25,7 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_cluster_commands(app);
   lemark::register_transfer_commands(app);
   lemark::register_governance_commands(app);
+  lemark::register_recovery_commands(app);
   lemark::register_trace_commands(app);
   lemark::register_audit_commands(app);
   lemark::register_bench_commands(app);

@@ -4,7 +4,7 @@ namespace lemark {
 
 bool Consensus::is_durable_checkpoint_of_term(EntryId checkpoint) const {
   return !is_recovering() && checkpoint.term == signer_.term && checkpoint.index <= durable_id_.index &&
-         checkpoint.index > get_commit_id().index;
+         checkpoint.index > std::max(get_commit_id().index, resume_index_);
 }
 
 bool Consensus::can_raise_mark(EntryId checkpoint) const {

@@ -67,6 +67,11 @@ void Consensus::load_configuration(ReplicaSet voters) {
   record_step(Step::load_configuration, {voters});
 }
 
+void Consensus::load_recovery(EntryId resume_checkpoint) {
+  resume_index_ = resume_checkpoint.index;
+  record_step(Step::load_recovery, {resume_checkpoint.term, resume_checkpoint.index});
+}
+
 void Consensus::save_signer() {
   saved_signer_ = signer_;
   record_step(Step::save_signer, {});

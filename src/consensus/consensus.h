@@ -37,7 +37,11 @@ class Consensus {
   // Returns 0 unless the log holds the current nonce.
   LogIndex get_nonce_index() const { return terms_.holds_entry(nonce_id_) ? nonce_id_.index : 0; }
   // A recovering replica does not vote, stand, co-sign or answer.
-  bool is_recovering() const { return is_signer_lost_ || durable_id_ < signer_.mark; }
+  bool is_recovering() const {
+    return is_signer_lost_ || durable_id_ < signer_.mark || durable_id_.index < resume_index_;
+  }
+  // The checkpoint from which the latest disaster recovery resumed, or 0.
+  LogIndex get_resume_index() const { return resume_index_; }
 
   const TermHistory& get_terms() const { return terms_; }
   EntryId get_last_id() const { return terms_.get_last_id(); }
@@ -69,6 +73,7 @@ class Consensus {
   void restart(const SignerState& state);
   void lose_signer(uint64_t nonce, bool is_restart, const Cause& cause);
   void load_configuration(ReplicaSet voters);
+  void load_recovery(EntryId resume_checkpoint);
   void save_signer();
   void append_nonce(ReplicaId requester, uint64_t nonce, LogIndex index, const Cause& cause);
   void find_nonce(EntryId id, const Cause& cause);
@@ -111,7 +116,9 @@ class Consensus {
   void advance_commit(const Checkpoint& checkpoint, ReplicaSet signers, const Cause& cause);
 
   // Reads and answers.
-  bool can_answer() const { return !is_recovering() && !is_signer_unused(); }
+  bool can_answer() const {
+    return !is_recovering() && !is_signer_unused() && get_commit_id().index >= resume_index_;
+  }
   void start_barrier(uint64_t nonce);
   // True if the quorum has changed since start_barrier. The barrier must then start again.
   bool is_barrier_void() const { return is_barrier_void_; }
@@ -151,6 +158,7 @@ class Consensus {
   TermHistory terms_;
   std::deque<Checkpoint> checkpoints_;
   EntryId durable_id_;
+  LogIndex resume_index_ = 0;
 
   uint64_t barrier_nonce_ = 0;
   ReplicaSet barrier_responders_ = 0;

@@ -26,9 +26,10 @@ void check_rules_version(const Configuration& configuration) {
 SharedConfigurationState apply_recovery(const ConfigurationState& state, const SignedProposal& recovery,
                                         EntryId id, const MerkleTree& tree) {
   const Checkpoint& resume = *recovery.proposal.resume_checkpoint;
-  if (resume.get_tree_size() != id.index || id.index != tree.get_size() || resume.id.term >= id.term ||
+  if (resume.get_tree_size() != tree.get_size() || resume.id.term >= id.term ||
       resume.root != compute_root(tree.get_node_reader(), tree.get_size())) {
-    throw_error(ErrorCode::invalid_argument, "the recovery does not directly follow its resume_checkpoint {}",
+    throw_error(ErrorCode::invalid_argument,
+                "the frame of the recovery does not follow its resume_checkpoint {}",
                 format_transaction_id(resume.id));
   }
   check_rules_version(recovery.proposal.configuration);

@@ -13,16 +13,6 @@ constexpr std::string_view recovery_header = "lemark/recovery/v1";
 constexpr size_t page_target_bytes = size_t{2} << 20;
 constexpr size_t max_history_bytes = size_t{1} << 30;
 
-SignedProposal parse_recovery_link(std::string_view link) {
-  LineReader reader(link);
-  reader.expect_line("recovery header", recovery_header);
-  auto recovery = decode_value<SignedProposal>(parse_base64(reader.read_line("recovery proposal")));
-  if (!reader.get_remaining().empty() || !recovery.proposal.resume_checkpoint) {
-    throw_error(ErrorCode::invalid_argument, "a recovery link must be one proposal with a resume_checkpoint");
-  }
-  return recovery;
-}
-
 SignedProposal verify_governance_receipt(const ConfigurationHistory& history, std::string_view link) {
   const VerifiedReceipt receipt = verify_receipt(history, link);
   const Leaf leaf = parse_leaf(receipt.leaf);
@@ -85,6 +75,22 @@ const Configuration& ConfigurationHistory::get_certifying_configuration(const Ch
   return records_[checkpoint.configuration_number].configuration;
 }
 
+const Checkpoint* ConfigurationHistory::find_resume_checkpoint(uint64_t number) const {
+  if (number >= get_latest().number) return nullptr;
+  const std::optional<Checkpoint>& resume = records_[number + 1].resume_checkpoint;
+  return resume ? &*resume : nullptr;
+}
+
+bool ConfigurationHistory::is_resume_checkpoint(const Checkpoint& checkpoint) const {
+  const Checkpoint* resume = find_resume_checkpoint(checkpoint.configuration_number);
+  return resume != nullptr && *resume == checkpoint;
+}
+
+const Configuration& ConfigurationHistory::get_electing_configuration(const Checkpoint& checkpoint) const {
+  return is_resume_checkpoint(checkpoint) ? records_[checkpoint.configuration_number + 1].configuration
+                                          : get_certifying_configuration(checkpoint);
+}
+
 void ConfigurationHistory::validate_proposal(const Proposal& proposal) const {
   validate_transition(get_latest(), proposal);
   for (const ReplicaRecord& replica : proposal.configuration.replicas) {
@@ -129,6 +135,16 @@ void ConfigurationHistory::append_page(uint64_t first_number, const HistoryPage&
 
 std::string format_recovery_link(const SignedProposal& recovery) {
   return fmt::format("{}\n{}\n", recovery_header, to_base64(encode_fields(recovery)));
+}
+
+SignedProposal parse_recovery_link(std::string_view link) {
+  LineReader reader(link);
+  reader.expect_line("recovery header", recovery_header);
+  auto recovery = decode_value<SignedProposal>(parse_base64(reader.read_line("recovery proposal")));
+  if (!reader.get_remaining().empty() || !recovery.proposal.resume_checkpoint) {
+    throw_error(ErrorCode::invalid_argument, "a recovery link must be one proposal with a resume_checkpoint");
+  }
+  return recovery;
 }
 
 std::string format_history(const ConfigurationHistory& history) {

@@ -29,16 +29,17 @@ class ConfigurationHistory {
   const Configuration& get_genesis() const { return records_.front().configuration; }
   // The link that proves configuration `number`, which is from 1 to get_latest().number.
   std::string_view get_link(uint64_t number) const { return to_string_view(records_.at(number).link); }
-  // Set if a disaster recovery created configuration `number`.
-  const std::optional<Checkpoint>& get_resume_checkpoint(uint64_t number) const {
-    return records_.at(number).resume_checkpoint;
-  }
+  // If a disaster recovery ended configuration `number`, returns the checkpoint that it resumed from.
+  const Checkpoint* find_resume_checkpoint(uint64_t number) const;
+  bool is_resume_checkpoint(const Checkpoint& checkpoint) const;
   // Every replica of every configuration.
   ReplicaSet get_used_replicas() const;
 
   // Returns the configuration whose voters can certify `checkpoint`. Throws Error(not_found) if the history
   // does not reach it, and Error(bad_signature) if a disaster recovery has discarded the checkpoint.
   const Configuration& get_certifying_configuration(const Checkpoint& checkpoint) const;
+  // The configuration whose voters elect a leader at `checkpoint`. It differs at a resume checkpoint.
+  const Configuration& get_electing_configuration(const Checkpoint& checkpoint) const;
 
   // Throws an Error unless `proposal` is a permitted successor of the latest configuration. No
   // replica ID or replica key is ever reused. Does not check signatures.
@@ -68,6 +69,8 @@ class ConfigurationHistory {
 };
 
 std::string format_recovery_link(const SignedProposal& recovery);
+// Does not check the signatures.
+SignedProposal parse_recovery_link(std::string_view link);
 
 // The history file holds the links, without genesis.
 std::string format_history(const ConfigurationHistory& history);

@@ -1,6 +1,7 @@
 #include "replica/replica.h"
 
 #include "replica/components.h"
+#include "replica/disaster_recovery.h"
 #include "replica/log_replay.h"
 
 namespace lemark {
@@ -60,6 +61,12 @@ std::string describe_health_problem(const ReplicaContext& context) {
   if (consensus.is_signer_lost()) {
     return "the signer state is lost; waiting for the other replicas to certify this replica's nonce";
   }
+  if (consensus.get_durable_id().index < consensus.get_resume_index()) {
+    return fmt::format(
+        "the log ends before index {}, from which the disaster recovery resumes; waiting for a peer that has "
+        "it",
+        consensus.get_resume_index());
+  }
   if (consensus.is_recovering()) {
     return fmt::format(
         "the log ends at {}, before the co-signed checkpoint {}; waiting for a peer that has it",
@@ -79,6 +86,7 @@ std::string describe_health_problem(const ReplicaContext& context) {
 Replica::Replica(ReplicaOptions options, Environment& environment)
     : context_(std::make_unique<ReplicaContext>(std::move(options), environment)) {
   context_->consensus.load_configuration(context_->options.genesis.get_voters());
+  load_latest_recovery(*context_);
   context_->snapshot_keeper->restore_snapshot();
   replay_log(*context_);
   context_->configuration_keeper->make_progress();

@@ -6,6 +6,7 @@
 #include "ledger/frame_check.h"
 #include "replica/certifier.h"
 #include "replica/configuration_keeper.h"
+#include "replica/disaster_recovery.h"
 #include "replica/frame_sender.h"
 #include "replica/governance.h"
 #include "replica/history_keeper.h"
@@ -58,6 +59,7 @@ void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_ti
   FrameDraft draft{.control_entries = {{EntryKind::term_start, encode_fields(election)}},
                    .ledger_time = ledger_time,
                    .ends_with_checkpoint = true};
+  if (auto recovery = find_recovery_entry(context_)) draft.control_entries.push_back(std::move(*recovery));
   append_frame(std::move(draft), std::make_shared<const ElectionCertificate>(std::move(election)));
 }
 
@@ -108,12 +110,13 @@ void ReplicatedLog::accept_frame(const SharedFrame& frame, std::span<const Share
                                  std::span<const BatchLookup> lookups, const Cause& cause) {
   Consensus& consensus = context_.consensus;
   const FrameHeader& header = frame->header;
+  reject_discarded_frame(context_, *frame);
   SharedElection election = verify_leadership(*frame);
   if (frame->proposal) verify_proposal(context_, *election, *frame->proposal);
   LeafList leaves = reexecute_frame(context_.ledger, *frame, batches, lookups);
 
   if (header.term > consensus.get_term()) consensus.observe_term(header.term, cause);
-  if (frame->proposal) consensus.stage_quorum(get_ledger_quorum(context_.ledger));
+  if (frame->proposal) consensus.stage_quorum(get_checkpoint_quorum(context_, frame->proposal->checkpoint));
   consensus.accept_frame(header.get_previous_id(), header.get_last_id(), find_frame_checkpoint(*frame),
                          cause);
   store_frame({frame, std::make_shared<const LeafList>(std::move(leaves)), std::move(election)});

@@ -7,7 +7,7 @@ namespace {
 
 // Throws Error(not_found) if the replica does not know the configuration yet.
 const Configuration& get_signing_configuration(const ReplicaContext& context, const Checkpoint& checkpoint) {
-  return context.configuration_keeper->get_history()->get_certifying_configuration(checkpoint);
+  return context.configuration_keeper->get_history()->get_electing_configuration(checkpoint);
 }
 
 // The voters of an earlier configuration have no say about what follows the commit.
@@ -55,6 +55,7 @@ void verify_proposal(const ReplicaContext& context, const ElectionCertificate& e
     throw_error(ErrorCode::bad_signature, "the proposal has term {}, but the election has term {}",
                 proposal.checkpoint.id.term, election.ballot.term);
   }
+  if (context.configuration_keeper->get_history()->is_resume_checkpoint(proposal.checkpoint)) return;
   verify_replica_signature(context, election.ballot.checkpoint, election.ballot.candidate,
                            encode_proposal_statement(context.get_origin(), proposal.checkpoint),
                            proposal.signature);

@@ -30,7 +30,8 @@ SignerKeeper::SignerKeeper(ReplicaContext& context)
 void SignerKeeper::check_freshness(const CommitCertificate& certificate, ReplicaSet signers,
                                    const Cause& cause) {
   Consensus& consensus = context_.consensus;
-  if (consensus.is_signer_lost()) return;
+  // Every replica is new after a disaster recovery, so an earlier certificate says nothing about its state.
+  if (consensus.is_signer_lost() || certificate.checkpoint.id.index <= consensus.get_resume_index()) return;
   const bool is_behind_own_signature =
       contains_replica(signers, context_.get_self()) &&
       certificate.checkpoint.id > consensus.get_signer_state().highest_signed;

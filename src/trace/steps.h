@@ -37,6 +37,7 @@ enum class Step : uint8_t {
   issue_receipts,
   reject_message,
   stage_quorum,
+  load_recovery,
 };
 
 }  // namespace lemark

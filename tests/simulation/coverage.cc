@@ -66,8 +66,9 @@ Counters collect_counters(SimulatedCluster& cluster) {
 std::vector<std::string> list_uncovered_counters(const Counters& counters) {
   std::vector<std::string> names(required_counters.begin(), required_counters.end());
   for (const Step step : list_steps()) {
-    // Correct replicas send nothing to reject.
-    if (step != Step::reject_message) names.push_back(format_step_counter(step));
+    // Correct replicas send nothing to reject, and only real clusters go through a disaster recovery.
+    if (step != Step::reject_message && step != Step::load_recovery)
+      names.push_back(format_step_counter(step));
   }
   std::erase_if(names, [&](const std::string& name) { return counters.contains(name); });
   return names;

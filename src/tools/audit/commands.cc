@@ -21,29 +21,6 @@ struct AuditOptions {
   bool use_json = false;
 };
 
-// A directory of data directories, such as D/data, stands for its children.
-Paths expand_directories(const Paths& arguments) {
-  Paths directories;
-  for (const std::filesystem::path& argument : arguments) {
-    const std::filesystem::path directory = (argument / "").lexically_normal().parent_path();
-    Paths children;
-    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-      if (std::filesystem::is_directory(entry.path() / "log")) children.push_back(entry.path());
-    }
-    std::sort(children.begin(), children.end());
-    if (children.empty()) {
-      if (!std::filesystem::is_directory(directory / "log") &&
-          list_files(directory, get_object_extension(ObjectKind::frames)).empty()) {
-        throw_error(ErrorCode::invalid_argument, "{} is neither a replica's data directory nor an archive",
-                    directory.string());
-      }
-      children = {directory};
-    }
-    directories.insert(directories.end(), children.begin(), children.end());
-  }
-  return directories;
-}
-
 // An upper bound, since log segments are preallocated.
 uint64_t estimate_frame_bytes(const std::filesystem::path& directory, Paths archives) {
   uint64_t byte_count = 0;

@@ -123,11 +123,18 @@ class LedgerReplay {
                   "with --archive",
                   format_transaction_id(terms_.get_last_id()), header.first_index);
     }
-    if (auto election = parse_term_start(*frame, get_last_checkpoint())) {
+    auto election = parse_term_start(*frame, get_last_checkpoint());
+    const LeafList leaves = reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups);
+    if (std::exchange(expects_recovery_, false) &&
+        !ledger_.get_configuration_state()->history.is_resume_checkpoint(get_last_checkpoint())) {
+      throw_error(ErrorCode::bad_signature,
+                  "checkpoint {} has neither a leader's signature nor a disaster recovery",
+                  format_transaction_id(get_last_checkpoint().id));
+    }
+    if (election) {
       check_election(*election);
       result_.elections[header.term] = std::move(*election);
     }
-    const LeafList leaves = reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups);
     terms_.extend_to(header.get_last_id());
     result_.last_index = header.get_last_id().index;
     result_.transfer_count += leaves.size() - frame->control_entries.size() - (frame->proposal ? 1 : 0);
@@ -146,14 +153,9 @@ class LedgerReplay {
   void apply_checkpoint(const CheckpointProposal& proposal) {
     const Checkpoint& checkpoint = proposal.checkpoint;
     const ElectionCertificate& election = result_.elections.at(checkpoint.id.term);
-    start_check(get_last_checkpoint().id.index + 1, std::nullopt,
-                [proposal, ballot = election.ballot](const ConfigurationHistory& history) {
-                  const Configuration& configuration =
-                      history.get_certifying_configuration(ballot.checkpoint);
-                  return verify_replica_signatures(
-                      configuration, encode_proposal_statement(configuration.origin, proposal.checkpoint),
-                      {{ballot.candidate, proposal.signature}});
-                });
+    // `lemark recovery prepare` leaves the signature zero, and the next frame must hold the governors'.
+    expects_recovery_ = proposal.signature == Signature{};
+    if (!expects_recovery_) check_proposal(proposal, election);
     result_.checkpoints.push_back({checkpoint});
     // The replay never rolls back, so it commits without waiting for certificates.
     ledger_.commit_through(checkpoint.id.index);
@@ -164,9 +166,19 @@ class LedgerReplay {
     ledger_.prune_tree_below(checkpoint.get_tree_size());
   }
 
+  void check_proposal(const CheckpointProposal& proposal, const ElectionCertificate& election) {
+    start_check(get_last_checkpoint().id.index + 1, std::nullopt,
+                [proposal, ballot = election.ballot](const ConfigurationHistory& history) {
+                  const Configuration& configuration = history.get_electing_configuration(ballot.checkpoint);
+                  return verify_replica_signatures(
+                      configuration, encode_proposal_statement(configuration.origin, proposal.checkpoint),
+                      {{ballot.candidate, proposal.signature}});
+                });
+  }
+
   void check_election(const ElectionCertificate& election) {
     start_check(result_.last_index + 1, std::nullopt, [election](const ConfigurationHistory& history) {
-      const Configuration& configuration = history.get_certifying_configuration(election.ballot.checkpoint);
+      const Configuration& configuration = history.get_electing_configuration(election.ballot.checkpoint);
       const ReplicaSet voters = verify_replica_signatures(
           configuration, encode_vote_statement(configuration.origin, election.ballot), election.votes);
       if (!contains_majority(voters, configuration.get_voters())) {
@@ -217,6 +229,7 @@ class LedgerReplay {
   AuditedLedger result_;
   Ledger ledger_;
   TermHistory terms_;
+  bool expects_recovery_ = false;
   SnapshotRecomputation snapshots_;
   std::deque<std::future<PreparedRecord>> prepared_records_;
   std::deque<SignatureCheck> checks_;

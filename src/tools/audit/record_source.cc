@@ -59,6 +59,28 @@ std::vector<std::filesystem::path> list_files(const std::filesystem::path& direc
   return paths;
 }
 
+std::vector<std::filesystem::path> expand_directories(const std::vector<std::filesystem::path>& arguments) {
+  std::vector<std::filesystem::path> directories;
+  for (const std::filesystem::path& argument : arguments) {
+    const std::filesystem::path directory = (argument / "").lexically_normal().parent_path();
+    std::vector<std::filesystem::path> children;
+    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+      if (std::filesystem::is_directory(entry.path() / "log")) children.push_back(entry.path());
+    }
+    std::sort(children.begin(), children.end());
+    if (children.empty()) {
+      if (!std::filesystem::is_directory(directory / "log") &&
+          list_files(directory, get_object_extension(ObjectKind::frames)).empty()) {
+        throw_error(ErrorCode::invalid_argument, "{} is neither a replica's data directory nor an archive",
+                    directory.string());
+      }
+      children = {directory};
+    }
+    directories.insert(directories.end(), children.begin(), children.end());
+  }
+  return directories;
+}
+
 std::vector<std::string> read_ledger_records(const std::filesystem::path& directory,
                                              const std::vector<std::filesystem::path>& archives,
                                              const std::function<void(const LogRecord&)>& visit_record) {

@@ -8,6 +8,10 @@ namespace lemark {
 std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory,
                                               std::string_view extension);
 
+// A directory of data directories, such as D/data, stands for its children. Throws unless each of the
+// results is a data directory or an archive.
+std::vector<std::filesystem::path> expand_directories(const std::vector<std::filesystem::path>& arguments);
+
 // Passes the records of a data directory or an archive directory to `visit_record`, in index order and
 // once each. Where the log has a gap, it takes frames from sealed segments in `directory`, then in
 // `archives`. Returns a description of each torn or damaged range of the log.

@@ -1,0 +1,23 @@
+#pragma once
+
+// What the new replicas of a disaster recovery do differently. Their log is the old ledger through the
+// resume checkpoint, which governors vouch for in place of a leader. There the new voters elect a leader,
+// whose first frame holds the governors' proposal.
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// Takes the load_recovery step, if the known history has a disaster recovery.
+void load_latest_recovery(ReplicaContext& context);
+
+// Throws Error(invalid_argument) if `frame`, which follows the last entry, passes a resume checkpoint.
+void reject_discarded_frame(const ReplicaContext& context, const Frame& frame);
+
+// The quorum of `checkpoint`, which the ledger has just executed.
+Quorum get_checkpoint_quorum(const ReplicaContext& context, const Checkpoint& checkpoint);
+
+// The governance entry for the first frame of a term, if the last checkpoint is a resume checkpoint.
+std::optional<ControlEntry> find_recovery_entry(const ReplicaContext& context);
+
+}  // namespace lemark

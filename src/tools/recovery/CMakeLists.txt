@@ -1,0 +1,1 @@
+lemark_add_commands(recovery lemark_tools_audit lemark_tools_governance)

@@ -1,0 +1,105 @@
+#include "tools/recovery/commands.h"
+
+#include "common/file.h"
+#include "tools/audit/record_source.h"
+#include "tools/common/formats.h"
+#include "tools/governance/configuration_editor.h"
+#include "tools/governance/proposal_file.h"
+#include "tools/recovery/salvage.h"
+
+namespace lemark {
+namespace {
+
+using Paths = std::vector<std::filesystem::path>;
+
+struct RecoveryOptions {
+  std::filesystem::path genesis_path;
+  Paths sources;
+  Paths replica_paths;
+  Paths proposal_paths;
+  std::filesystem::path data_directory;
+  std::filesystem::path output_path;
+  bool allow_damage = false;
+  bool allow_site_majority = false;
+  bool use_json = false;
+};
+
+void run_prepare_command(const RecoveryOptions& options) {
+  for (const std::filesystem::path& path : {options.data_directory, options.output_path}) {
+    if (std::filesystem::exists(path))
+      throw_error(ErrorCode::invalid_argument, "{} already exists", path.string());
+  }
+  const std::vector<ReplicaRecord> replicas = load_public_files(options.replica_paths).replicas;
+  const Paths sources = expand_directories(options.sources);
+  const SalvagedLedger ledger =
+      select_ledger(load_genesis(options.genesis_path), sources, options.allow_damage);
+  for (const std::string& warning : ledger.warnings) fmt::print(stderr, "Warning: {}\n", warning);
+
+  // The new replicas are checked before the copy, which can be long.
+  Proposal proposal = start_proposal(ledger.history.get_latest());
+  proposal.configuration.replicas = replicas;
+  proposal.resume_checkpoint = Checkpoint{.configuration_number = ledger.history.get_latest().number};
+  ledger.history.validate_proposal(proposal);
+  if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
+
+  proposal.resume_checkpoint = copy_ledger(ledger, sources, options.data_directory);
+  const ProposalFile file = make_proposal_file(ledger.history, {proposal});
+  create_new_file(options.output_path, format_proposal_file(file));
+  if (!options.use_json)
+    fmt::print("Copied entries 1 to {} from {}\n", ledger.last_index, ledger.source.string());
+  print_proposal_file(file, options.use_json);
+}
+
+void run_finish_command(const RecoveryOptions& options) {
+  ProposalFile file = load_signed_proposal_files(load_genesis(options.genesis_path), options.proposal_paths);
+  const std::optional<Checkpoint>& resume = file.steps.front().proposal.resume_checkpoint;
+  if (!resume)
+    throw_error(ErrorCode::invalid_argument,
+                "the proposal is not a recovery; use `lemark governance submit`");
+  file.history.append_link(format_recovery_link(file.steps.front()));
+  replace_file(options.output_path, format_history(file.history));
+  const uint64_t number = file.history.get_latest().number;
+  if (options.use_json) {
+    return print_json({{"configuration_number", number},
+                       {"resume_checkpoint", format_transaction_id(resume->id)},
+                       {"root", to_base64(resume->root)}});
+  }
+  fmt::print("Configuration {} resumes from checkpoint {}. Give {} to every replica, client and auditor.\n",
+             number, format_transaction_id(resume->id), options.output_path.string());
+}
+
+}  // namespace
+
+void register_recovery_commands(CLI::App& app) {
+  auto options = std::make_shared<RecoveryOptions>();
+  CLI::App& group = get_command_group(app, "recovery",
+                                      "Resume the ledger after a majority of the replicas is lost for good");
+
+  CLI::App& prepare =
+      *group.add_subcommand("prepare", "Salvage the ledger, and write the proposal for governors to sign");
+  prepare.add_option("--source", options->sources, "Every surviving data directory and archive directory")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  prepare.add_option("--replica", options->replica_paths, "The public files of the new replicas")->required();
+  prepare.add_option("--data-directory", options->data_directory, "The new data directory to create")
+      ->required();
+  prepare.add_option("--output", options->output_path, "The proposal file to create")->required();
+  prepare.add_flag("--allow-damage", options->allow_damage,
+                   "Use a damaged source up to its first bad or missing entry");
+  prepare.add_flag("--allow-site-majority", options->allow_site_majority,
+                   "Permit one site to have a majority of the voters");
+  prepare.callback([options] { run_prepare_command(*options); });
+
+  CLI::App& finish = *group.add_subcommand("finish", "Write the history that ends with the signed recovery");
+  finish.add_option("files", options->proposal_paths, "The proposal file, or separately signed copies of it")
+      ->required();
+  finish.add_option("--output", options->output_path, "The history file to write")->required();
+  finish.callback([options] { run_finish_command(*options); });
+
+  for (CLI::App* command : {&prepare, &finish}) {
+    command->add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
+    add_json_option(*command, options->use_json);
+  }
+}
+
+}  // namespace lemark
