@@ -19,8 +19,9 @@ class SegmentFrames {
       : visit_record_(visit_record) {
     for (const auto& directory : directories) {
       for (auto& path : list_files(directory, get_object_extension(ObjectKind::frames))) {
+        std::string digits = path.filename().string().substr(0, index_digit_count);
         const LogIndex first_index =
-            parse_decimal(path.string(), path.filename().string().substr(0, index_digit_count));
+            parse_decimal(path.string(), digits.erase(0, digits.find_first_not_of('0')));
         unread_paths_.emplace(first_index, std::move(path));
       }
     }
