@@ -45,6 +45,7 @@ class DirectoryValidator {
         options_.report_progress(validator_.get_report().event_count);
       }
     }
+    reject_absent_traces();
     DirectoryValidation result{validator_.get_report(), checkpoint_event_count};
     for (const TraceSource& source : sources_) {
       result.is_authenticated &= options_.trusted_keys.replica_keys.contains(source.replica);
@@ -113,6 +114,16 @@ class DirectoryValidator {
     for (ReplicaSet absent = validator_.get_known_replicas() & ~present_replicas_; absent != 0;
          absent &= absent - 1) {
       validator_.mark_complete(static_cast<ReplicaId>(std::countr_zero(absent)), poll);
+    }
+  }
+
+  void reject_absent_traces() {
+    for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+      if (contains_replica(validator_.get_genesis_voters() & ~options_.lost_replicas, replica) &&
+          chunks_.get_decoder(replica).get_position().segment_number == 0) {
+        validator_.reject_trace(replica,
+                                "the trace is missing; if its machine was lost, name it with --lost");
+      }
     }
   }
 

@@ -34,6 +34,7 @@ bool Validator::resolve_stall() {
     newest_poll = std::max(newest_poll.value_or(0), trace->queue.get_next_event().arrival_poll);
   }
   if (!newest_poll) return false;
+  if (options_.is_live) add_silent_voters();
 
   // More events of a stalled replica cannot end the stall, but they can reveal a lost tail.
   bool can_reject = true;
@@ -55,6 +56,18 @@ bool Validator::resolve_stall() {
   }
   if (can_reject) reject_next_event(*stalled_traces.front());
   return can_reject;
+}
+
+// A new voter's signature can be in a certificate before its stream connects.
+void Validator::add_silent_voters() {
+  ReplicaSet voters = 0;
+  for (const ReplicaTrace* trace : traces_) {
+    const model::Quorum& quorum = history_.history.staged_quorums[trace->id];
+    voters |= quorum.voters | quorum.next_voters;
+  }
+  for (voters &= ~get_known_replicas(); voters != 0; voters &= voters - 1) {
+    set_silent(static_cast<ReplicaId>(std::countr_zero(voters)), true);
+  }
 }
 
 bool Validator::try_rebuild(ReplicaTrace& trace) {

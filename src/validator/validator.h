@@ -58,6 +58,7 @@ class Validator {
   uint64_t get_pending_count(ReplicaId replica) { return get_trace(replica).queue.get_pending_count(); }
   // The replicas that have a trace, or are cited.
   ReplicaSet get_known_replicas() const;
+  ReplicaSet get_genesis_voters() const { return history_.history.genesis_voters; }
   // The wall time of the oldest event that awaits replay.
   std::optional<Timestamp> get_oldest_pending_time() const;
 
@@ -74,8 +75,9 @@ class Validator {
   bool is_history_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const;
   void replay_next_event(ReplicaTrace& trace);
 
-  // These are in stalls.cc, and return whether the replay can go on.
+  // These are in stalls.cc. A result of true means that the replay can go on.
   bool resolve_stall();
+  void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
   bool try_excuse_cause(ReplicaTrace& trace);
   void reject_next_event(ReplicaTrace& trace);

@@ -9,6 +9,7 @@ void TraceMonitor::record_event(ReplicaId replica, const TraceEvent& event) {
   context_.update_fingerprint(
       {reinterpret_cast<const uint8_t*>(event.arguments.data()), sizeof event.arguments});
   last_stamps_.at(replica) = event.stamp;
+  recording_.push_back({replica, event});
   if (loses_trace_tails_) {
     unsynced_events_[replica].push_back(event);
     if (context_.get_random().draw_percent(3)) flush_events(replica);
@@ -34,6 +35,11 @@ void TraceMonitor::end_incarnation(ReplicaId replica, bool is_power_loss) {
   context_.increment_counter("fault.lost_trace_event", lost_count);
   events.resize(events.size() - lost_count);
   flush_events(replica);
+  validator_.report_lost_tail(replica);
+}
+
+void TraceMonitor::discard_trace(ReplicaId replica) {
+  recording_.push_back({replica, std::nullopt});
   validator_.report_lost_tail(replica);
 }
 

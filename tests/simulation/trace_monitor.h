@@ -5,6 +5,11 @@
 
 namespace lemark::simulation {
 
+struct RecordedEvent {
+  ReplicaId replica = 0;
+  std::optional<TraceEvent> event;  // Empty where the replica's trace directory was discarded.
+};
+
 // Feeds the replicas' trace events to the validator, and reports a violation to the context.
 class TraceMonitor {
  public:
@@ -15,10 +20,12 @@ class TraceMonitor {
   void record_event(ReplicaId replica, const TraceEvent& event);
   void end_incarnation(ReplicaId replica, bool is_power_loss);
   // The replica's next process starts a new trace directory.
-  void discard_trace(ReplicaId replica) { validator_.report_lost_tail(replica); }
+  void discard_trace(ReplicaId replica);
   // Throws SimulationFailure unless all traces are valid.
   void finish_validation();
 
+  // Every event so far, in the order in which they happened.
+  const std::vector<RecordedEvent>& get_recording() const { return recording_; }
   const Validator& get_validator() const { return validator_; }
   Stamp get_last_stamp(ReplicaId replica) const { return last_stamps_.at(replica); }
 
@@ -29,6 +36,7 @@ class TraceMonitor {
   SimulationContext& context_;
   bool loses_trace_tails_;
   Validator validator_;
+  std::vector<RecordedEvent> recording_;
   size_t reported_violation_count_ = 0;
   std::array<Stamp, max_replica_count> last_stamps_{};
   std::map<ReplicaId, std::vector<TraceEvent>> unsynced_events_;

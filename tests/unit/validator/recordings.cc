@@ -1,0 +1,51 @@
+#include "unit/validator/recordings.h"
+
+#include "common/text.h"
+#include "model/event_text.h"
+#include "simulation/random_simulation.h"
+
+namespace lemark {
+
+uint64_t get_seed_count(uint64_t default_count) {
+  const char* text = std::getenv("LEMARK_SEED_COUNT");
+  return text != nullptr ? parse_decimal("LEMARK_SEED_COUNT", text) : default_count;
+}
+
+Recording record_simulation(uint64_t seed) {
+  simulation::ClusterOptions options = simulation::draw_cluster_options(seed);
+  options.loses_trace_tails = false;
+  simulation::SimulatedCluster cluster(options);
+  simulation::run_random_simulation(cluster);
+  return cluster.get_trace_monitor().get_recording();
+}
+
+Recording record_complete_simulation(uint64_t seed) {
+  for (;; ++seed) {
+    Recording recording = record_simulation(seed);
+    if (std::ranges::all_of(recording,
+                            [](const RecordedEvent& recorded) { return recorded.event.has_value(); })) {
+      return recording;
+    }
+  }
+}
+
+void add_recorded_event(Validator& validator, const RecordedEvent& recorded) {
+  if (recorded.event) return validator.add_event(recorded.replica, *recorded.event);
+  validator.report_lost_tail(recorded.replica);
+}
+
+ValidationReport validate_recording(const Recording& recording) {
+  Validator validator;
+  for (const RecordedEvent& recorded : recording) add_recorded_event(validator, recorded);
+  validator.finish();
+  return validator.get_report();
+}
+
+size_t find_step(const Recording& recording, Step step, size_t skipped_count) {
+  for (size_t index = 0; index < recording.size(); ++index) {
+    if (recording[index].event && recording[index].event->step == step && skipped_count-- == 0) return index;
+  }
+  throw_error(ErrorCode::not_found, "the recording has too few {} steps", format_step_name(step));
+}
+
+}  // namespace lemark
