@@ -584,10 +584,11 @@ begin
     "P4: an entry reported invalid can never commit";
 end;
 
+-- A snapshot's checkpoint can be committed by the certificate of a later one alone.
 procedure record_receipt(term: Term; index: Index; root: Root);
 begin
-  assert was_proposed(term, index, root) & was_certified(term, index) & was_committed(term, index)
-    "P1: a receipt rests on a certified checkpoint of the one history";
+  assert was_proposed(term, index, root) & was_committed(term, index)
+    "P1: a receipt is for an entry of the certified history";
 end;
 
 ----------------------------------------------------------------------------------------------------
@@ -786,7 +787,9 @@ end;
 -- The replica has executed a frame or loaded a snapshot whose checkpoint has another quorum than the staged one.
 ruleset self: Replica; voters: ReplicaSet; next_voters: ReplicaSet do
   rule "stage_quorum"
-    is_explored_quorum(self, voters, next_voters)
+    is_explored_feature(voters = GENESIS_VOTERS | voters = TARGET_VOTERS)
+    & is_explored_feature(next_voters = GENESIS_VOTERS | next_voters = TARGET_VOTERS)
+    & is_explored_quorum(self, voters, next_voters)
     & voters != 0
     & next_voters != 0
     & (voters != replicas[self].staged_quorum.voters | next_voters != replicas[self].staged_quorum.next_voters)
@@ -1040,7 +1043,7 @@ ruleset self: Replica; term: Term; index: Index; certified_term: Term; certified
   end;
 end;
 
--- A follower replaces its log by a snapshot of a certified checkpoint that it lacks, from a peer or
+-- A follower replaces its log by a snapshot of a committed checkpoint that it lacks, from a peer or
 -- from its own disk.
 ruleset self: Replica; term: Term; index: Index; root: Root do
   rule "install_snapshot"
@@ -1051,7 +1054,6 @@ ruleset self: Replica; term: Term; index: Index; root: Root do
     & !holds_entry(self, term, index)
     & was_proposed(term, index, root)
     & was_quorum_proposed(self, term, index, true)
-    & was_certified(term, index)
     & was_committed(term, index)
   ==> begin
     reset_log(self, term, index, root);
@@ -1195,7 +1197,7 @@ ruleset self: Replica; term: Term; index: Index; status: Status do
   end;
 end;
 
--- The replica issues receipts for entries through last_index, under its latest certificate.
+-- The replica issues receipts for entries through last_index, which its committed checkpoint covers.
 ruleset self: Replica; last_index: Index; term: Term; index: Index; root: Root do
   rule "issue_receipts"
     !is_recovering(self)

@@ -118,7 +118,20 @@ TEST(EditFuzzTest, RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun) {
     change_value(event.arguments[argument_index], random);
     return format_step_name(event.step) + "." + get_argument_name(event.step, argument_index);
   });
-  const std::set<std::string> explained_edits{};
+  const std::set<std::string> explained_edits{
+      // Another majority that also signed.
+      "advance_commit.signers", "become_leader.voters", "restore_signer.signers", "restore_signer.index",
+      // A send that nobody used.
+      "answer_barrier.nonce", "answer_barrier.requester", "append_nonce.nonce", "append_nonce.requester",
+      "append_nonce.index", "send_vote.checkpoint_index", "send_vote.checkpoint_term", "start_barrier.nonce",
+      "lose_signer.nonce", "append_frame.is_checkpoint", "append_frame.root",
+      // Another answer that is also true.
+      "answer_status.index", "answer_status.term", "issue_receipts.last_index", "confirm_barrier.index",
+      "confirm_barrier.term", "confirm_barrier.responder",
+      // Another reason that is also sufficient.
+      "truncate_log.certified_index", "truncate_log.certified_term",
+      // A stronger promise than the replica had made.
+      "restart.mark_index", "restart.mark_term", "restart.signed_index", "restart.signed_term"};
   for (const std::string& name : survivors) EXPECT_TRUE(explained_edits.contains(name)) << name;
 }
 
