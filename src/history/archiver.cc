@@ -25,7 +25,8 @@ class SegmentCheck {
     if (!manifest) return false;
     manifest_ = parse_segment_manifest(manifest->get_view());
     return synchronize_object(ObjectKind::index, manifest_.index_object).has_value() &&
-           synchronize_object(ObjectKind::frames, manifest_.frames_object).has_value();
+           (manifest_.chunks.empty() ||
+            synchronize_object(ObjectKind::frames, manifest_.frames_object).has_value());
   }
 
   // The number of archives from which every object was read back and verified in this pass.
@@ -127,11 +128,11 @@ ArchiverStep Archiver::run_step(bool is_disk_low) {
 }
 
 ArchiverStep Archiver::scrub_segment() {
-  auto record = store_.get_catalog().find_record_from(scrub_index_);
-  if (!record) record = store_.get_catalog().find_record_from(0);
-  if (!record) return {};
-  scrub_index_ = record->range.last_index + 1;
-  return process_segment(*record, false);
+  const uint64_t segment_count = store_.get_catalog().get_totals().segment_count;
+  if (segment_count == 0) return {};
+  const uint64_t position = scrub_position_ % segment_count;
+  scrub_position_ = position + 1;
+  return process_segment(store_.get_catalog().get_record_at(position), false);
 }
 
 LogIndex Archiver::get_first_resident_index() const {
@@ -163,8 +164,7 @@ ArchiverStep Archiver::process_segment(const SegmentRecord& record, bool should_
       // An unreachable archive probably still has the segment. Fetching it again would fill the disk.
       const bool has_unreachable_archive = check.get_verified_archive_count() < archive_count;
       if (record.state == SegmentState::evicted && has_unreachable_archive) return step;
-      spdlog::error("entries {} to {} have no good copy; rebuilding them", record.range.first_index,
-                    record.range.last_index);
+      spdlog::error("segment {} has no good copy; rebuilding it", record.range.first_index);
       store_.mark_damaged(record);
       return step;
     }

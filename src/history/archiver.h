@@ -14,9 +14,9 @@ struct ArchiverStep {
 // One thread at a time calls it, and its methods block on the archives.
 class Archiver {
  public:
-  // Scrubbing starts at the segment that holds `scrub_index`.
-  Archiver(SegmentStore& store, uint64_t local_retention_bytes, LogIndex scrub_index)
-      : store_(store), local_retention_bytes_(local_retention_bytes), scrub_index_(scrub_index) {}
+  // `seed` selects where scrubbing starts, so that restarts and replicas do not repeat the same segments.
+  Archiver(SegmentStore& store, uint64_t local_retention_bytes, uint64_t seed)
+      : store_(store), local_retention_bytes_(local_retention_bytes), scrub_position_(seed) {}
 
   // Handles one segment, if any is suspect, due for eviction or not yet archived.
   ArchiverStep run_step(bool is_disk_low);
@@ -31,7 +31,7 @@ class Archiver {
 
   SegmentStore& store_;
   const uint64_t local_retention_bytes_;
-  LogIndex scrub_index_;
+  uint64_t scrub_position_;
   LogIndex upload_index_ = 0;
 };
 

@@ -113,6 +113,11 @@ void Catalog::insert_entry(size_t position, const SegmentRecord& record) {
   entries_.insert(entries_.begin() + static_cast<ptrdiff_t>(position), entry);
 }
 
+SegmentRecord Catalog::get_record_at(size_t position) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.at(position).record;
+}
+
 std::optional<SegmentRecord> Catalog::find_record_from(LogIndex index) const {
   const std::lock_guard lock(mutex_);
   const size_t position = find_position(index);
@@ -127,15 +132,23 @@ std::optional<SegmentRecord> Catalog::find_record_from(LogIndex index, SegmentSt
   return entries_[find_position(*last_index)].record;
 }
 
-std::vector<SegmentRecord> Catalog::find_records_created_in(TimeRange created_at, size_t max_count) const {
+std::optional<IndexRange> Catalog::find_range_created_in(TimeRange created_at) const {
   const std::lock_guard lock(mutex_);
   const auto begin = std::ranges::lower_bound(entries_, created_at.min_time, {}, &Entry::prefix_max_time);
-  auto end = std::ranges::upper_bound(entries_, created_at.max_time, {}, &Entry::suffix_min_time);
+  const auto end = std::ranges::upper_bound(entries_, created_at.max_time, {}, &Entry::suffix_min_time);
+  if (begin >= end) return std::nullopt;
+  return IndexRange{begin->record.range.first_index, std::prev(end)->record.range.last_index};
+}
+
+std::vector<SegmentRecord> Catalog::find_records_in(IndexRange range) const {
+  const std::lock_guard lock(mutex_);
   std::vector<SegmentRecord> records;
-  while (end > begin && records.size() < max_count) {
-    const SegmentRecord& record = (--end)->record;
-    if (record.created_at.overlaps_range(created_at)) records.push_back(record);
+  for (size_t position = find_position(range.first_index);
+       position < entries_.size() && entries_[position].record.range.first_index <= range.last_index;
+       ++position) {
+    records.push_back(entries_[position].record);
   }
+  std::ranges::reverse(records);
   return records;
 }
 

@@ -47,12 +47,16 @@ class Catalog {
   // Durably adds or replaces a record. Requires can_put_range.
   void put_record(const SegmentRecord& record);
 
+  // Requires position < get_totals().segment_count.
+  SegmentRecord get_record_at(size_t position) const;
   // Returns the first record that ends at or after `index`.
   std::optional<SegmentRecord> find_record_from(LogIndex index) const;
   // The same, among the records in `state`, which is not `evicted`.
   std::optional<SegmentRecord> find_record_from(LogIndex index, SegmentState state) const;
-  // Returns, newest first, up to `max_count` records with a transfer created in `created_at`.
-  std::vector<SegmentRecord> find_records_created_in(TimeRange created_at, size_t max_count) const;
+  // Returns a range outside of which no record has a transfer created in `created_at`.
+  std::optional<IndexRange> find_range_created_in(TimeRange created_at) const;
+  // Returns the records that overlap `range`, newest first.
+  std::vector<SegmentRecord> find_records_in(IndexRange range) const;
   // The ranges from index 1 on that no record covers. The last one ends at UINT64_MAX.
   std::vector<IndexRange> get_gaps() const;
   CatalogTotals get_totals() const;

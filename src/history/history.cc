@@ -7,7 +7,7 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_searched_segment_count = 65'536;
+constexpr size_t max_searched_segment_count = 4096;
 
 Digest derive_catalog_key(const Digest& genesis_leaf_hash, const SigningKey& replica_key) {
   return compute_sha256({to_byte_view("lemark/catalog-key/v1"), genesis_leaf_hash, replica_key.get_seed()});
@@ -65,10 +65,12 @@ History::History(FileSystem& file_system, const std::filesystem::path& directory
                  const HistoryOptions& options, const Configuration& genesis, const SigningKey& replica_key,
                  const LogStore& log)
     : options_(options),
-      genesis_frontier_{1, {hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis)))}},
+      genesis_leaf_hash_(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis)))),
       log_(log),
-      store_(file_system, directory, derive_catalog_key(genesis_frontier_.nodes[0], replica_key),
-             options.archives, log) {}
+      store_(file_system, directory, derive_catalog_key(genesis_leaf_hash_, replica_key), options.archives,
+             log),
+      reference_tree_(file_system, directory / "references",
+                      derive_catalog_key(genesis_leaf_hash_, replica_key), options, store_, log) {}
 
 History::UnsealedSegments History::get_unsealed_segments() const {
   const std::lock_guard lock(mutex_);
@@ -130,6 +132,25 @@ StoredTransfer History::read_transfer(LogIndex index) const {
   throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
 }
 
+std::vector<SegmentRecord> History::find_candidate_records(const ReferenceSearch& search) const {
+  std::vector<SegmentRecord> records;
+  const auto time_range = store_.get_catalog().find_range_created_in(search.created_at);
+  if (!time_range) return records;
+  const SearchKey key = compute_reference_key(search.member, search.reference);
+  for (const IndexRange range : reference_tree_.find_candidate_ranges(key, *time_range)) {
+    for (const SegmentRecord& record : store_.get_catalog().find_records_in(range)) {
+      const bool is_repeat = !records.empty() && records.back().range == record.range;
+      if (!is_repeat && record.created_at.overlaps_range(search.created_at)) records.push_back(record);
+    }
+    if (records.size() > max_searched_segment_count) {
+      throw_error(ErrorCode::unavailable,
+                  "more than {} segments are not in this replica's reference tree yet",
+                  max_searched_segment_count);
+    }
+  }
+  return records;
+}
+
 std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search) const {
   ReferenceFinder finder(search);
   const UnsealedSegments unsealed = get_unsealed_segments();
@@ -139,15 +160,8 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
     if (!builder->get_created_at_range().overlaps_range(search.created_at)) continue;
     if (finder.search_segment(*builder->open_reader(unsealed.certificate, log_))) return finder.take_result();
   }
-  const auto records =
-      store_.get_catalog().find_records_created_in(search.created_at, max_searched_segment_count);
-  for (const SegmentRecord& record : records) {
+  for (const SegmentRecord& record : find_candidate_records(search)) {
     if (finder.search_segment(*store_.open_reader(record))) return finder.take_result();
-  }
-  if (records.size() == max_searched_segment_count) {
-    throw_error(ErrorCode::invalid_argument,
-                "the reference is not in the newest {} segments; give its creation time or date",
-                max_searched_segment_count);
   }
   if (!missing_ranges.empty()) {
     throw_error(ErrorCode::unavailable, "entries {} to {} are not in this replica's history yet",
@@ -179,7 +193,7 @@ AccountEntries History::find_account_entries(std::string_view account, std::stri
 NodeReader History::open_node_reader() const {
   return [this, segment = std::shared_ptr<SegmentReader>()](unsigned level, uint64_t position) mutable {
     const LogIndex last_index = ((position + 1) << level) - 1;
-    if (last_index == 0) return genesis_frontier_.nodes[0];
+    if (last_index == 0) return genesis_leaf_hash_;
     if (!segment || !segment->get_range().contains_index(last_index)) segment = open_segment(last_index);
     return segment->get_node_reader()(level, position);
   };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "history/segment_store.h"
+#include "history/reference_tree.h"
 
 namespace lemark {
 
@@ -72,7 +72,7 @@ class History {
   std::vector<IndexRange> get_missing_ranges() const;
 
   SegmentStore& get_store() const { return store_; }
-  const MerkleFrontier& get_genesis_frontier() const { return genesis_frontier_; }
+  ReferenceTree& get_reference_tree() const { return reference_tree_; }
 
  private:
   struct UnsealedSegments {
@@ -82,11 +82,14 @@ class History {
 
   UnsealedSegments get_unsealed_segments() const;
   std::vector<IndexRange> find_missing_ranges(const UnsealedSegments& unsealed) const;
+  // Returns the sealed segments that may hold a match, newest first.
+  std::vector<SegmentRecord> find_candidate_records(const ReferenceSearch& search) const;
 
   const HistoryOptions options_;
-  const MerkleFrontier genesis_frontier_;
+  const Digest genesis_leaf_hash_;
   const LogStore& log_;
   mutable SegmentStore store_;
+  mutable ReferenceTree reference_tree_;
 
   mutable std::mutex mutex_;
   UnsealedSegments unsealed_;

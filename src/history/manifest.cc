@@ -5,7 +5,6 @@
 
 #include "common/codec.h"
 #include "common/text.h"
-#include "io/checksum.h"
 
 namespace lemark {
 namespace {
@@ -15,6 +14,8 @@ constexpr std::string_view manifest_tag = "lemark/segment/v1";
 // A manifest found in an archive is untrusted. This bounds what a reader indexes and allocates.
 bool is_consistent(const SegmentManifest& manifest) {
   const auto [first_index, last_index] = manifest.range;
+  if (!std::has_single_bit(manifest.buckets.size())) return false;
+  if (manifest.chunks.empty()) return manifest.frames_object.size == 0;
   LogIndex next_index = first_index;
   uint64_t next_offset = 0;
   for (const FrameChunk& chunk : manifest.chunks) {
@@ -24,7 +25,7 @@ bool is_consistent(const SegmentManifest& manifest) {
     next_offset += chunk.extent.size;
   }
   return first_index > 0 && first_index <= last_index && next_index == last_index + 1 &&
-         next_offset == manifest.frames_object.size && std::has_single_bit(manifest.buckets.size()) &&
+         next_offset == manifest.frames_object.size &&
          manifest.pages.size() == (last_index >> page_level) - (first_index >> page_level) + 1;
 }
 
@@ -35,6 +36,11 @@ void FrameChunk::add_frame(const Frame& frame) {
   range.last_index = frame.header.get_last_id().index;
   extent.size += sizeof(uint32_t) + frame.encoded.size();
   extent.digest = compute_sha256({extent.digest, frame.encoded.get_view()});
+}
+
+Extent make_extent(ByteView object, size_t begin, size_t end) {
+  return {static_cast<uint32_t>(begin), static_cast<uint32_t>(end - begin),
+          compute_sha256({object.subspan(begin, end - begin)})};
 }
 
 Bytes encode_segment_manifest(const SegmentManifest& manifest) {
@@ -96,17 +102,6 @@ const Digest* find_tree_node(const std::vector<TreeNode>& nodes, unsigned level,
     return entry.level != level ? entry.level < level : entry.position < position;
   });
   return node != nodes.end() && node->level == level && node->position == position ? &node->hash : nullptr;
-}
-
-// Members choose references freely, so this hash must make collisions expensive to find.
-SearchKey compute_reference_key(std::string_view member, std::string_view reference) {
-  const Digest digest = compute_sha256({to_byte_view(member), to_byte_view("/"), to_byte_view(reference)});
-  return ByteReader(digest).read_value<uint64_t>() & ~block_number_mask;
-}
-
-SearchKey compute_account_key(std::string_view account, std::string_view currency) {
-  return compute_checksum(to_byte_view(account), compute_checksum(to_byte_view(currency))) &
-         ~block_number_mask;
 }
 
 std::string_view get_object_extension(ObjectKind kind) {

@@ -74,6 +74,7 @@ struct BlockRecord {
   static auto tie_fields(auto& self) { return std::tie(self.extent, self.root); }
 };
 
+// That of a ReferenceTree table has only `range`, `buckets` and `index_object`.
 struct SegmentManifest {
   IndexRange range;
   TimeRange created_at;  // Of its transfers.
@@ -94,6 +95,14 @@ struct SegmentManifest {
   }
 };
 
+struct EncodedSegment {
+  SegmentManifest manifest;
+  Bytes index_object;
+};
+
+// Describes the bytes [begin, end) of `object`.
+Extent make_extent(ByteView object, size_t begin, size_t end);
+
 Bytes encode_segment_manifest(const SegmentManifest& manifest);
 // Throws Error(invalid_argument) if `encoded` is malformed or inconsistent.
 SegmentManifest parse_segment_manifest(ByteView encoded);
@@ -110,15 +119,6 @@ void append_covering_nodes(const NodeReader& read_node, uint64_t begin, uint64_t
                            std::vector<TreeNode>& nodes);
 // Searches the sorted `nodes`. Returns nullptr if there is no such node.
 const Digest* find_tree_node(const std::vector<TreeNode>& nodes, unsigned level, uint64_t position);
-
-// A key of the key table has 48 bits. Its low 16 bits are zero, and hold a block number in an entry.
-using SearchKey = uint64_t;
-constexpr uint64_t block_number_mask = 0xffff;
-SearchKey compute_reference_key(std::string_view member, std::string_view reference);
-SearchKey compute_account_key(std::string_view account, std::string_view currency);
-constexpr size_t get_bucket_index(SearchKey key, size_t bucket_count) {
-  return (key >> 48) * bucket_count >> 16;
-}
 
 enum class ObjectKind : uint8_t { manifest, index, frames };
 std::string_view get_object_extension(ObjectKind kind);

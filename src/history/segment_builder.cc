@@ -9,13 +9,10 @@ namespace lemark {
 namespace {
 
 constexpr size_t chunk_target_bytes = size_t{256} << 10;
-constexpr size_t bucket_target_entry_count = 1024;
 
 Extent append_extent(ByteView content, Bytes& object) {
-  const Extent extent{static_cast<uint32_t>(object.size()), static_cast<uint32_t>(content.size()),
-                      compute_sha256({content})};
   ByteWriter(object).write_raw(content);
-  return extent;
+  return make_extent(object, object.size() - content.size(), object.size());
 }
 
 MerkleFrontier get_block_frontier(MerkleFrontier frontier) {
@@ -103,11 +100,7 @@ class SegmentBuilder::Reader final : public SegmentReader {
 
   std::vector<uint16_t> find_key_blocks(SearchKey key) override {
     const std::lock_guard lock(builder_->mutex_);
-    std::vector<uint16_t> blocks;
-    for (const uint64_t entry : builder_->key_entries_) {
-      if ((entry & ~block_number_mask) == key) blocks.push_back(entry & block_number_mask);
-    }
-    return blocks;
+    return find_key_values(builder_->key_entries_, key);
   }
 
   std::shared_ptr<const SegmentBuilder> builder_;
@@ -148,13 +141,18 @@ void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
     const uint64_t block = blocks_.size();
     created_at_.add_time(fields.created_at);
     key_entries_.push_back(compute_reference_key(fields.member, fields.reference) | block);
-    key_entries_.push_back(compute_account_key(fields.debtor_account, fields.currency) | block);
-    key_entries_.push_back(compute_account_key(fields.creditor_account, fields.currency) | block);
+    add_account_entry(compute_account_key(fields.debtor_account, fields.currency) | block);
+    add_account_entry(compute_account_key(fields.creditor_account, fields.currency) | block);
   }
   partial_block_.append_encoded(encoded_leaf);
   if ((index + 1) >> block_level == index >> block_level) return;
   blocks_.push_back(compress_leaves(partial_block_));
   partial_block_.clear();
+}
+
+// Drops most repeats of a busy account within one block.
+void SegmentBuilder::add_account_entry(uint64_t entry) {
+  if (std::exchange(recent_account_entries_[entry >> 56], entry) != entry) key_entries_.push_back(entry);
 }
 
 void SegmentBuilder::close_before(SegmentReader& successor) {
@@ -183,12 +181,10 @@ EncodedSegment SegmentBuilder::encode_segment() const {
                           .nodes = collect_nodes(),
                           .chunks = chunks_}};
   size_t block_bytes = 0;
-  for (const SharedBytes& block : blocks_) block_bytes += block.size() + sizeof(BlockRecord);
+  for (const SharedBytes& block : blocks_) block_bytes += block.size() + 2 * sizeof(BlockRecord);
   segment.index_object.reserve(block_bytes + key_entries_.size() * sizeof(uint64_t));
   encode_blocks(segment);
-  encode_key_table(segment);
-  segment.manifest.index_object = {0, static_cast<uint32_t>(segment.index_object.size()),
-                                   compute_sha256({segment.index_object})};
+  append_key_table(key_entries_, 0, segment);
   segment.manifest.frames_object = {0, chunks_.back().extent.offset + chunks_.back().extent.size,
                                     compute_sha256({encode_fields(chunks_)})};
   return segment;
@@ -209,21 +205,6 @@ void SegmentBuilder::encode_blocks(EncodedSegment& segment) const {
       segment.manifest.pages.push_back(append_extent(encode_fields(page), segment.index_object));
       page.clear();
     }
-  }
-}
-
-void SegmentBuilder::encode_key_table(EncodedSegment& segment) const {
-  const size_t bucket_count = std::bit_ceil(key_entries_.size() / bucket_target_entry_count + 1);
-  std::vector<Bytes> buckets(bucket_count);
-  // Entries are in block order, so a repeat of a busy account's entry is usually still in this table.
-  std::vector<uint64_t> recent_entries(1024);
-  for (const uint64_t entry : key_entries_) {
-    if (std::exchange(recent_entries[(entry >> 16) % recent_entries.size()], entry) == entry) continue;
-    ByteWriter(buckets[get_bucket_index(entry, bucket_count)])
-        .write_fields(static_cast<uint16_t>(entry), static_cast<uint32_t>(entry >> 16));
-  }
-  for (const Bytes& bucket : buckets) {
-    segment.manifest.buckets.push_back(append_extent(bucket, segment.index_object));
   }
 }
 

@@ -20,11 +20,6 @@ struct CommittedFrame {
 CommittedFrame make_committed_frame(SharedFrame frame, std::shared_ptr<const LeafList> leaves,
                                     const MerkleTree& tree);
 
-struct EncodedSegment {
-  SegmentManifest manifest;
-  Bytes index_object;
-};
-
 // True if a segment ends with `frame`. `frame_bytes` is the size of its frames, including `frame`.
 bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t frame_bytes);
 
@@ -59,8 +54,8 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   class Reader;
 
   void index_leaf(LogIndex index, ByteView encoded_leaf);
+  void add_account_entry(uint64_t entry);
   void encode_blocks(EncodedSegment& segment) const;
-  void encode_key_table(EncodedSegment& segment) const;
   std::vector<TreeNode> collect_nodes() const;
 
   const LogIndex first_index_;
@@ -70,7 +65,8 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   MerkleFrontier end_frontier_;
   std::vector<SharedBytes> blocks_;
   LeafList partial_block_;
-  std::vector<uint64_t> key_entries_;
+  std::vector<uint64_t> key_entries_;  // Each value is a block number, relative to the first block.
+  std::array<uint64_t, 256> recent_account_entries_{};
   std::vector<FrameChunk> chunks_;
   uint64_t frame_bytes_ = 0;
   TimeRange created_at_;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "history/manifest.h"
+#include "history/key_table.h"
 #include "receipt/receipt.h"
 
 namespace lemark {

@@ -36,15 +36,7 @@ class SealedSegmentReader final : public SegmentReader {
   }
 
   std::vector<uint16_t> find_key_blocks(SearchKey key) override {
-    const Extent& extent = manifest_->buckets[get_bucket_index(key, manifest_->buckets.size())];
-    std::vector<uint16_t> blocks;
-    if (extent.size == 0) return blocks;
-    const Bytes bucket = store_.read_index_extent(record_, *manifest_, extent);
-    for (ByteReader reader(bucket); !reader.get_remaining().empty();) {
-      const auto block = reader.read_value<uint16_t>();
-      if (reader.read_value<uint32_t>() == static_cast<uint32_t>(key >> 16)) blocks.push_back(block);
-    }
-    return blocks;
+    return find_key_values(store_.read_key_entries(record_, *manifest_, 0, key, key), key);
   }
 
   const BlockRecord& read_block_record(uint64_t block) {
@@ -132,7 +124,11 @@ void SegmentStore::set_state(SegmentRecord record, SegmentState state) {
 }
 
 std::unique_ptr<SegmentReader> SegmentStore::open_reader(const SegmentRecord& record) {
-  return std::make_unique<SealedSegmentReader>(*this, record, load_manifest(record));
+  const auto manifest = load_manifest(record);
+  if (manifest->chunks.empty()) {
+    throw_error(ErrorCode::corrupt_data, "segment {} has no frames", record.range.first_index);
+  }
+  return std::make_unique<SealedSegmentReader>(*this, record, manifest);
 }
 
 std::shared_ptr<const SegmentManifest> SegmentStore::load_manifest(const SegmentRecord& record) {
@@ -158,6 +154,25 @@ std::shared_ptr<const SegmentManifest> SegmentStore::load_manifest(const Segment
 Bytes SegmentStore::read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest,
                                       const Extent& extent) {
   return read_verified_extent(record, ObjectKind::index, manifest.index_object.digest, extent);
+}
+
+std::vector<uint64_t> SegmentStore::read_key_entries(const SegmentRecord& record,
+                                                     const SegmentManifest& manifest,
+                                                     unsigned prefix_bit_count, SearchKey min_key,
+                                                     SearchKey max_key) {
+  const size_t first_bucket = get_bucket_index(min_key, prefix_bit_count, manifest.buckets.size());
+  const size_t last_bucket = get_bucket_index(max_key, prefix_bit_count, manifest.buckets.size());
+  const auto buckets = std::span(manifest.buckets).subspan(first_bucket, last_bucket + 1 - first_bucket);
+  const uint32_t offset = buckets.front().offset;
+  const Extent extent{offset, buckets.back().offset + buckets.back().size - offset};
+  std::vector<uint64_t> entries(extent.size / sizeof(uint64_t));
+  if (entries.empty()) return entries;
+  read_any_copy(record, ObjectKind::index, manifest.index_object.digest, extent, [&](const Bytes& content) {
+    ByteReader reader(content);
+    for (const Extent& bucket : buckets) verify_extent(reader.read_raw(bucket.size), bucket);
+    std::memcpy(entries.data(), content.data(), entries.size() * sizeof(uint64_t));
+  });
+  return entries;
 }
 
 Bytes SegmentStore::read_verified_extent(const SegmentRecord& record, ObjectKind kind,

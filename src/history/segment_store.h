@@ -31,6 +31,9 @@ class SegmentStore {
   std::unique_ptr<SegmentReader> open_reader(const SegmentRecord& record);
   std::shared_ptr<const SegmentManifest> load_manifest(const SegmentRecord& record);
   Bytes read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest, const Extent& extent);
+  // Returns the entries of the buckets from that of `min_key` to that of `max_key`, in one read.
+  std::vector<uint64_t> read_key_entries(const SegmentRecord& record, const SegmentManifest& manifest,
+                                         unsigned prefix_bit_count, SearchKey min_key, SearchKey max_key);
   std::vector<SharedFrame> read_chunk(const SegmentRecord& record, const SegmentManifest& manifest,
                                       const FrameChunk& chunk);
 

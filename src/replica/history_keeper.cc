@@ -16,10 +16,6 @@ constexpr uint64_t max_closed_entry_count = uint64_t{1} << 20;
 constexpr Duration retry_interval = std::chrono::milliseconds(500);
 constexpr Duration max_archive_backoff = std::chrono::seconds(8);
 
-LogIndex draw_scrub_index(const History& history, Environment& environment) {
-  return environment.draw_random_number() % (history.get_last_index() + 1);
-}
-
 }  // namespace
 
 HistoryKeeper::HistoryKeeper(ReplicaContext& context)
@@ -27,8 +23,8 @@ HistoryKeeper::HistoryKeeper(ReplicaContext& context)
       history_(context.environment.get_file_system(), context.options.data_directory / "history",
                context.options.history, context.options.genesis, context.signer->get_key(),
                context.log_writer->get_store()),
-      archiver_(history_.get_store(), context.options.history.local_retention_bytes,
-                draw_scrub_index(history_, context.environment)),
+      maintenance_(history_, context.options.history.local_retention_bytes,
+                   context.environment.draw_random_number()),
       indexed_index_(history_.get_last_index()),
       next_scrub_time_(context.get_time() + context.options.history.scrub_interval) {}
 
@@ -100,9 +96,9 @@ void HistoryKeeper::run_archiver() {
     const ReplicaOptions& options = context_.options;
     const bool is_disk_low =
         file_system.get_available_bytes(options.data_directory) / 2 < options.min_available_disk_bytes;
-    ArchiverStep step = is_scrub ? archiver_.scrub_segment() : archiver_.run_step(is_disk_low);
+    ArchiverStep step = is_scrub ? maintenance_.scrub_segment() : maintenance_.run_step(is_disk_low);
     const std::string removal_error = describe_failure(
-        [&] { log.remove_segments_below(std::min(limit, archiver_.get_first_resident_index())); });
+        [&] { log.remove_segments_below(std::min(limit, maintenance_.get_first_resident_index())); });
     if (!removal_error.empty()) step.error = removal_error;
     return [=, this] {
       is_disk_low_ = is_disk_low;

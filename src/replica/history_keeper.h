@@ -1,7 +1,6 @@
 #pragma once
 
-#include "history/archiver.h"
-#include "history/history.h"
+#include "history/maintenance.h"
 #include "replica/context.h"
 
 namespace lemark {
@@ -34,7 +33,7 @@ class HistoryKeeper {
 
   ReplicaContext& context_;
   History history_;
-  Archiver archiver_;
+  HistoryMaintenance maintenance_;
 
   LogIndex indexed_index_;
   LogIndex next_index_ = 0;   // After the last queued frame, or 0 before the first.

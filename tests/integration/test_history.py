@@ -85,9 +85,13 @@ def test_lookup_by_date_and_unreadable_history(start_cluster, archives):
         format_directories_option(archives), "--duplicate-window", 4, settings=SMALL_HISTORY
     )
     client = cluster.connect_client("bank01")
-    transfer, _ = submit_history(client, "old")[0]
-    wait_until_window_passes(cluster, client, transfer)
+    # These fill one table of the reference tree, which covers 1,024 entries here.
+    history = submit_history(client, "old", batch_count=28)
+    transfer = history[0][0]
+    wait_until_window_passes(cluster, client, history[-1][0])
     wait_until_evicted(cluster)
+    wait_until((cluster.directory / "data/r0/history/references/catalog").exists, "r0 has built the table")
+    check_receipts(cluster, "r0", history, stride=400)
     lookup = ("status", "--member", "bank01", "--reference", transfer.reference)
     date = transfer.created_at.date()
     assert cluster.run_json(*lookup, "--date", date)["status"] == "committed"
@@ -102,6 +106,9 @@ def test_lookup_by_date_and_unreadable_history(start_cluster, archives):
     assert result.returncode != 0 and "expired" not in result.stdout
     archives[1].with_suffix(".offline").rename(archives[1])
     assert cluster.run_json(*lookup)["status"] == "committed"
+    archives[0].with_suffix(".offline").rename(archives[0])
+    cluster.stop_all()
+    run_lemark("audit", "--genesis", cluster.genesis_path, *archives)
 
 
 def test_backfill_and_repair_from_peers(start_cluster):
@@ -119,7 +126,7 @@ def test_backfill_and_repair_from_peers(start_cluster):
     cluster.start_replica("r2")
     check_receipts(cluster, "r2", history, stride=40)
     cluster.wait_until_healthy("r2")
-    assert "have no good copy" in cluster.read_log("r2")
+    assert "has no good copy" in cluster.read_log("r2")
 
 
 def test_scrubbing_repairs_an_archive_from_the_other(start_cluster, archives):

@@ -29,6 +29,7 @@ std::filesystem::path get_index_path(std::filesystem::path manifest_path, const 
 
 void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_object) {
   verify_extent(index_object, manifest.index_object);
+  if (manifest.chunks.empty()) return;
   std::vector<Digest> leaf_hashes;
   for (const Extent& page : manifest.pages) {
     for (const BlockRecord& block :
@@ -52,18 +53,19 @@ void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_o
       checkpoint.root);
 }
 
-// Returns the segment's certificate with its signers.
-AuditedCheckpoint audit_segment(const ConfigurationHistory& history,
-                                const std::filesystem::path& manifest_path) {
+// Returns the segment's certificate with its signers, or nothing for a table of the reference tree.
+std::optional<AuditedCheckpoint> audit_segment(const ConfigurationHistory& history,
+                                               const std::filesystem::path& manifest_path) {
   FileSystem& file_system = get_posix_file_system();
   const SegmentManifest manifest = parse_segment_manifest(read_file(file_system, manifest_path));
   const std::filesystem::path index_path = get_index_path(manifest_path, manifest);
   if (file_system.has_path(index_path)) verify_segment_leaves(manifest, read_file(file_system, index_path));
+  if (manifest.chunks.empty()) return std::nullopt;
   const CommitCertificate& certificate = manifest.certificate;
   // The certificate may be beyond the directory's frames, and so beyond its configurations.
   if (history.find_configuration(certificate.checkpoint.configuration_number) == nullptr)
-    return {certificate.checkpoint};
-  return {
+    return AuditedCheckpoint{certificate.checkpoint};
+  return AuditedCheckpoint{
       certificate.checkpoint,
       verify_commit_certificate(history.get_certifying_configuration(certificate.checkpoint), certificate)};
 }
@@ -115,7 +117,7 @@ void record_problem(AuditedLedger& ledger, const std::filesystem::path& path,
 void audit_derived_files(const AuditContext& context, AuditedLedger& ledger) {
   const std::vector<std::filesystem::path> paths =
       list_files(ledger.directory, get_object_extension(ObjectKind::manifest));
-  std::vector<std::future<AuditedCheckpoint>> segments;
+  std::vector<std::future<std::optional<AuditedCheckpoint>>> segments;
   segments.reserve(paths.size());
   for (const std::filesystem::path& path : paths) {
     segments.push_back(run_on_pool(
@@ -126,7 +128,9 @@ void audit_derived_files(const AuditContext& context, AuditedLedger& ledger) {
     record_problem(ledger, snapshot_directory, [&] { audit_snapshot(context, ledger, snapshot_directory); });
   }
   for (size_t offset = 0; offset < paths.size(); ++offset) {
-    record_problem(ledger, paths[offset], [&] { add_certificate(ledger, segments[offset].get()); });
+    record_problem(ledger, paths[offset], [&] {
+      if (const auto certified = segments[offset].get()) add_certificate(ledger, *certified);
+    });
   }
 }
 

@@ -55,7 +55,7 @@ class ArchiverTest : public testing::Test {
 };
 
 TEST_F(ArchiverTest, KeepsLocalCopiesUpToTheRetentionLimitUnlessTheDiskIsLow) {
-  EXPECT_EQ(replica_.archive_segments(replica_.get_totals().resident_bytes - 1), "");
+  EXPECT_EQ(replica_.archive_segments(replica_.get_totals().resident_bytes), "");
   EXPECT_EQ(replica_.get_totals().evicted_count, 1);
   EXPECT_EQ(replica_.get_totals().unarchived_count, 0);
   replica_.archive_segments(UINT64_MAX, true);

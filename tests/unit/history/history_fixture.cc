@@ -97,7 +97,7 @@ void TestReplica::seal_segments() {
 }
 
 std::string TestReplica::archive_segments(uint64_t local_retention_bytes, bool is_disk_low) {
-  Archiver archiver(history->get_store(), local_retention_bytes, 0);
+  HistoryMaintenance archiver(*history, local_retention_bytes, 0);
   ArchiverStep step{.has_progressed = true};
   while (step.has_progressed) step = archiver.run_step(is_disk_low);
   log->remove_segments_below(archiver.get_first_resident_index());

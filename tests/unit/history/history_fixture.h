@@ -1,6 +1,6 @@
 #pragma once
 
-#include "history/archiver.h"
+#include "history/maintenance.h"
 #include "history/rebuild.h"
 #include "io/simulated_file_system.h"
 #include "ledger/ledger.h"

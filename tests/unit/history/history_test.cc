@@ -152,9 +152,17 @@ TEST(CatalogTest, FindsRecordsByTimeInAnyInsertionOrder) {
   EXPECT_THAT(catalog.get_gaps(), testing::ElementsAre(IndexRange{101, UINT64_MAX}));
   for (Timestamp time = 600; time < 2100; time += 3) {
     const TimeRange range{time, time + 2};
-    ASSERT_EQ(catalog.find_records_created_in(range, 100).size(),
-              std::ranges::count_if(
-                  records, [&](const auto& record) { return record.created_at.overlaps_range(range); }));
+    IndexRange expected{UINT64_MAX, 0};
+    for (const SegmentRecord& record : records) {
+      if (!record.created_at.overlaps_range(range)) continue;
+      expected = {std::min(expected.first_index, record.range.first_index),
+                  std::max(expected.last_index, record.range.last_index)};
+    }
+    const auto actual = catalog.find_range_created_in(range);
+    if (expected.last_index == 0) continue;
+    ASSERT_TRUE(actual && actual->first_index <= expected.first_index &&
+                actual->last_index >= expected.last_index);
+    ASSERT_LE(actual->get_entry_count(), 32);
   }
 }
 

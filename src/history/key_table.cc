@@ -1,0 +1,60 @@
+#include "history/key_table.h"
+
+#include <numeric>
+
+#include "common/codec.h"
+#include "io/checksum.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint64_t reference_flag = key_value_mask + 1;
+constexpr size_t bucket_target_entry_count = 1024;
+
+}  // namespace
+
+// Members choose references freely, so this hash must make collisions expensive to find.
+SearchKey compute_reference_key(std::string_view member, std::string_view reference) {
+  const Digest digest = compute_sha256({to_byte_view(member), to_byte_view("/"), to_byte_view(reference)});
+  return (ByteReader(digest).read_value<uint64_t>() & ~key_value_mask) | reference_flag;
+}
+
+SearchKey compute_account_key(std::string_view account, std::string_view currency) {
+  return compute_checksum(to_byte_view(account), compute_checksum(to_byte_view(currency))) &
+         ~(key_value_mask | reference_flag);
+}
+
+bool is_reference_entry(uint64_t entry) { return (entry & reference_flag) != 0; }
+
+std::vector<uint16_t> find_key_values(std::span<const uint64_t> entries, SearchKey key) {
+  std::vector<uint16_t> values;
+  for (const uint64_t entry : entries) {
+    if ((entry & ~key_value_mask) == key) values.push_back(entry & key_value_mask);
+  }
+  return values;
+}
+
+void append_key_table(std::span<const uint64_t> entries, unsigned prefix_bit_count, EncodedSegment& segment) {
+  const size_t bucket_count = std::bit_ceil(entries.size() / bucket_target_entry_count + 1);
+  Bytes& object = segment.index_object;
+  // A counting sort. Each offset moves from the start of its bucket to the end.
+  std::vector<size_t> offsets(bucket_count + 1);
+  offsets[0] = object.size();
+  for (const uint64_t entry : entries) {
+    offsets[get_bucket_index(entry, prefix_bit_count, bucket_count) + 1] += sizeof entry;
+  }
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  size_t bucket_offset = object.size();
+  object.resize(offsets.back());
+  for (const uint64_t entry : entries) {
+    size_t& offset = offsets[get_bucket_index(entry, prefix_bit_count, bucket_count)];
+    std::memcpy(&object[offset], &entry, sizeof entry);
+    offset += sizeof entry;
+  }
+  for (size_t bucket = 0; bucket < bucket_count; bucket_offset = offsets[bucket++]) {
+    segment.manifest.buckets.push_back(make_extent(object, bucket_offset, offsets[bucket]));
+  }
+  segment.manifest.index_object = make_extent(object, 0, object.size());
+}
+
+}  // namespace lemark

@@ -1,0 +1,29 @@
+#pragma once
+
+// A stored hash table from keys to 16-bit values. An entry is a u64: a key in the high 48 bits, and a
+// value. The high bits of a key select its bucket, so a range of keys is a range of buckets.
+
+#include "history/manifest.h"
+
+namespace lemark {
+
+// Its low 16 bits are zero.
+using SearchKey = uint64_t;
+constexpr uint64_t key_value_mask = 0xffff;
+
+SearchKey compute_reference_key(std::string_view member, std::string_view reference);
+SearchKey compute_account_key(std::string_view account, std::string_view currency);
+bool is_reference_entry(uint64_t entry);
+
+// Returns the values of `key` in `entries`.
+std::vector<uint16_t> find_key_values(std::span<const uint64_t> entries, SearchKey key);
+
+// All keys of a table share their first `prefix_bit_count` bits, so the next ones select the bucket.
+constexpr size_t get_bucket_index(SearchKey key, unsigned prefix_bit_count, size_t bucket_count) {
+  return (key << prefix_bit_count >> 48) * bucket_count >> 16;
+}
+
+// Appends the table to the end of the index object, and completes the manifest's record of that object.
+void append_key_table(std::span<const uint64_t> entries, unsigned prefix_bit_count, EncodedSegment& segment);
+
+}  // namespace lemark

@@ -1,0 +1,42 @@
+#include "history/maintenance.h"
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+// Reference tables get this fraction of the local retention and of the scrubs.
+constexpr uint64_t table_share_divisor = 8;
+
+void merge_step(const ArchiverStep& step, ArchiverStep& total) {
+  total.has_progressed = total.has_progressed || step.has_progressed;
+  total.repaired_copy_count += step.repaired_copy_count;
+  if (!step.error.empty()) total.error = step.error;
+}
+
+}  // namespace
+
+HistoryMaintenance::HistoryMaintenance(const History& history, uint64_t local_retention_bytes, uint64_t seed)
+    : reference_tree_(history.get_reference_tree()),
+      segment_archiver_(history.get_store(),
+                        local_retention_bytes - local_retention_bytes / table_share_divisor, seed),
+      table_archiver_(reference_tree_.get_store(), local_retention_bytes / table_share_divisor, seed) {}
+
+ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
+  ArchiverStep total;
+  // A table only speeds up searches, so it waits while space is short.
+  if (!is_disk_low) {
+    total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
+  }
+  merge_step(table_archiver_.run_step(is_disk_low), total);
+  merge_step(segment_archiver_.run_step(is_disk_low), total);
+  return total;
+}
+
+ArchiverStep HistoryMaintenance::scrub_segment() {
+  ArchiverStep total = segment_archiver_.scrub_segment();
+  if (++scrub_count_ % table_share_divisor == 0) merge_step(table_archiver_.scrub_segment(), total);
+  return total;
+}
+
+}  // namespace lemark

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "history/archiver.h"
+#include "history/history.h"
+
+namespace lemark {
+
+// The background work on sealed segments and on the reference tree. One thread at a time calls it, and
+// its methods block on the archives.
+class HistoryMaintenance {
+ public:
+  // `seed` selects where scrubbing starts.
+  HistoryMaintenance(const History& history, uint64_t local_retention_bytes, uint64_t seed);
+
+  // Builds a reference table if one is due, and runs a step of each archiver.
+  ArchiverStep run_step(bool is_disk_low);
+  // Checks and repairs all copies of the next segment, and after every few segments of the next table.
+  ArchiverStep scrub_segment();
+  // No sealed segment needs the log's frames before this index.
+  LogIndex get_first_resident_index() const { return segment_archiver_.get_first_resident_index(); }
+
+ private:
+  ReferenceTree& reference_tree_;
+  Archiver segment_archiver_;
+  Archiver table_archiver_;
+  uint64_t scrub_count_ = 0;
+};
+
+}  // namespace lemark
