@@ -7,10 +7,24 @@
 namespace lemark {
 namespace {
 
-constexpr size_t log_read_bytes = size_t{1} << 20;
+constexpr size_t read_target_bytes = size_t{1} << 20;
 // The limits of HistoryOptions, plus the frame that crosses them.
 constexpr uint64_t max_rebuilt_entry_count = 2 * max_segment_entry_count;
 constexpr uint64_t max_rebuilt_bytes = max_segment_frame_bytes + max_frame_bytes;
+
+// Several chunks per request keep a rebuild busy for longer than the next request takes.
+std::vector<SharedFrame> read_several_chunks(SegmentReader& segment, LogIndex index) {
+  std::vector<SharedFrame> frames;
+  for (size_t total_bytes = 0;
+       total_bytes < read_target_bytes && segment.get_range().contains_index(index);) {
+    for (SharedFrame& frame : segment.read_frames(index)) {
+      total_bytes += frame->encoded.size();
+      index = frame->header.get_last_id().index + 1;
+      frames.push_back(std::move(frame));
+    }
+  }
+  return frames;
+}
 
 CommittedFrame append_frame_to_tree(const SharedFrame& frame, MerkleTree& tree) {
   if (frame->header.first_index != tree.get_size()) {
@@ -34,7 +48,9 @@ class OwnHistorySource final : public HistorySource {
     return build_frontier(segment->get_node_reader(),
                           std::max(candidates.first_index, segment->get_range().first_index));
   }
-  std::vector<SharedFrame> read_frames(LogIndex index) override { return history_.read_frames(index); }
+  std::vector<SharedFrame> read_frames(LogIndex index) override {
+    return read_several_chunks(*history_.open_segment(index), index);
+  }
 
  private:
   const History& history_;
@@ -55,7 +71,7 @@ class LogSource final : public HistorySource {
     return std::prev(starts_.upper_bound(candidates.last_index))->second;
   }
   std::vector<SharedFrame> read_frames(LogIndex index) override {
-    return log_.read_frames(index, log_read_bytes);
+    return log_.read_frames(index, read_target_bytes);
   }
 
  private:
@@ -102,7 +118,7 @@ class ArchiveSource final : public HistorySource {
   }
 
   std::vector<SharedFrame> read_frames(LogIndex index) override {
-    return store_.open_reader(find_record(index))->read_frames(index);
+    return read_several_chunks(*store_.open_reader(find_record(index)), index);
   }
 
  private:
@@ -187,13 +203,17 @@ void SegmentRebuild::add_frames(std::span<const SharedFrame> frames) {
                   header.first_index, get_next_index(), last_index_);
     }
     builder_->append_frame(append_frame_to_tree(frame, tree_));
-    if (!is_in_log_) ByteWriter(frames_object_).write_fields(frame->encoded);
+    if (!is_in_log_) frames_.push_back(frame);
   }
 }
 
 void SegmentRebuild::install_segment(const History& history) {
   builder_->close_before(*history.open_successor(last_index_));
-  history.get_store().add_segment(builder_->encode_segment(), frames_object_);
+  const EncodedSegment segment = builder_->encode_segment();
+  Bytes frames_object;
+  frames_object.reserve(is_in_log_ ? 0 : segment.manifest.frames_object.size);
+  for (const SharedFrame& frame : frames_) ByteWriter(frames_object).write_fields(frame->encoded);
+  history.get_store().add_segment(segment, frames_object);
 }
 
 }  // namespace lemark

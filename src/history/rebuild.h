@@ -44,7 +44,7 @@ class SegmentRebuild {
   MerkleTree tree_;
   LogIndex last_index_;
   bool is_in_log_;
-  Bytes frames_object_;
+  std::vector<SharedFrame> frames_;  // Empty if is_in_log_.
 };
 
 }  // namespace lemark

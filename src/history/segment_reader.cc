@@ -55,6 +55,7 @@ std::vector<SharedFrame> SegmentReader::read_frames(LogIndex index) {
   std::erase_if(frames, [&](const SharedFrame& frame) {
     return frame->header.get_last_id().index < index || frame->header.first_index > range_.last_index;
   });
+  if (frames.empty()) throw_error(ErrorCode::corrupt_data, "no frame holds entry {}", index);
   return frames;
 }
 

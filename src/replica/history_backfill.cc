@@ -12,7 +12,7 @@ namespace lemark {
 namespace {
 
 // Each task uses about one core, and holds up to a segment in memory.
-constexpr size_t max_task_count = 3;
+constexpr size_t max_task_count = 5;
 constexpr Duration base_request_timeout = std::chrono::seconds(1);
 constexpr uint64_t max_timeout_multiple = 16;
 constexpr Duration round_interval = std::chrono::milliseconds(250);

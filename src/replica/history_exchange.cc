@@ -10,12 +10,13 @@ constexpr size_t max_serving_count_per_peer = 8;
 
 HistoryReply build_reply(const History& history, const HistoryRequest& request) {
   HistoryReply reply{request.request_id};
+  const auto source = make_history_source(history);
   if (request.min_start_index) {
-    reply.start = make_history_source(history)->find_segment_start({*request.min_start_index, request.index});
+    reply.start = source->find_segment_start({*request.min_start_index, request.index});
     return reply;
   }
   Bytes encoded;
-  for (const SharedFrame& frame : history.read_frames(request.index)) {
+  for (const SharedFrame& frame : source->read_frames(request.index)) {
     if (!encoded.empty() && encoded.size() + frame->encoded.size() > max_frame_bytes) break;
     ByteWriter(encoded).write_fields(frame->encoded);
   }
