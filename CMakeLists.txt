@@ -11,6 +11,7 @@ include(cmake/targets.cmake)
 add_subdirectory(proto)
 lemark_add_subdirectories(src)
 lemark_add_subdirectories(apps)
+add_subdirectory(packaging)
 
 if(LEMARK_BUILD_TESTS)
   enable_testing()

@@ -11,6 +11,7 @@
 #include "tools/governance/commands.h"
 #include "tools/recovery/commands.h"
 #include "tools/statement/commands.h"
+#include "tools/operations/commands.h"
 #include "tools/submit/commands.h"
 #include "tools/trace/commands.h"
 #include "tools/transfer/commands.h"
@@ -26,6 +27,7 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_transfer_commands(app);
   lemark::register_governance_commands(app);
   lemark::register_recovery_commands(app);
+  lemark::register_operations_commands(app);
   lemark::register_trace_commands(app);
   lemark::register_audit_commands(app);
   lemark::register_bench_commands(app);

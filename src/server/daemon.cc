@@ -66,7 +66,8 @@ class Daemon {
     rpc_server_.set_ready(false);
     start_handover();
     const auto deadline = SteadyClock::now() + shutdown_timeout;
-    while ((is_handing_over_ || context_.active_request_count > 0) && SteadyClock::now() < deadline) {
+    while ((is_handing_over_ || context_.active_request_count > 0) && is_majority_connected() &&
+           SteadyClock::now() < deadline) {
       std::this_thread::sleep_for(shutdown_poll_interval);
     }
     host_.stop_replica();
@@ -78,6 +79,12 @@ class Daemon {
  private:
   void flush_trace() {
     if (trace_streamer_) trace_streamer_->flush_events();
+  }
+
+  // Without a majority, neither a handover nor a request can finish.
+  bool is_majority_connected() const {
+    return contains_majority(host_.get_transport().get_connected_peers() | to_replica_set(config_.replica.id),
+                             host_.get_configuration()->get_voters());
   }
 
   void start_handover() {

@@ -55,7 +55,7 @@ void handle_submit_proposal(ServiceContext& context,
 }  // namespace
 
 void add_ledger_service(RpcServer& server) {
-  using Service = v1::Ledger::AsyncService;
+  using Service = LedgerService;
   auto& service = server.add_service<Service>();
   server.add_listener([&](grpc::ServerCompletionQueue& queue) {
     SubmitSession::accept_stream(server.get_context(), service, queue);

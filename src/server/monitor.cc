@@ -119,6 +119,7 @@ void Monitor::update_status_metrics() {
   set_gauge("history_missing_entries", "Entries that are still to be backfilled.",
             history.missing_entry_count);
   set_gauge("history_local_bytes", "The size of the sealed segments on the local disk.", history.local_bytes);
+  set_gauge("archives", "Configured archives.", context_.config.replica.history.archives.size());
   set_flag("has_archive_error", "1 if the latest archive operation failed.", !history.archive_error.empty());
   context_.metrics.set_counter("trace_events_total", "Trace events recorded.",
                                static_cast<double>(status.trace_event_count));

@@ -83,7 +83,9 @@ void raise_file_limit() {
 
 void block_signals() {
   sigset_t signals = get_stop_signals();
+  // These two then surface as errors of the failing write.
   sigaddset(&signals, SIGPIPE);
+  sigaddset(&signals, SIGXFSZ);
   // Operators send SIGHUP to reload certificates, which lemarkd does without it.
   sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);

@@ -30,9 +30,17 @@ SharedBatch parse_own_batch(std::string_view origin, const Caller& caller, const
   return batch;
 }
 
+grpc::ByteBuffer serialize_response(uint64_t request_id, const SubmitUpdate& update) {
+  v1::SubmitResponse message = to_proto(update);
+  message.set_request_id(request_id);
+  const grpc::Slice slice(grpc_slice_malloc(message.ByteSizeLong()), grpc::Slice::STEAL_REF);
+  message.SerializeWithCachedSizesToArray(const_cast<uint8_t*>(slice.begin()));
+  return {&slice, 1};
+}
+
 }  // namespace
 
-void SubmitSession::accept_stream(ServiceContext& context, v1::Ledger::AsyncService& service,
+void SubmitSession::accept_stream(ServiceContext& context, LedgerService& service,
                                   grpc::ServerCompletionQueue& queue) {
   const auto session = std::make_shared<SubmitSession>(context, queue);
   service.RequestSubmit(&session->server_context_, &session->stream_, &queue, &queue,
@@ -74,11 +82,11 @@ void SubmitSession::start_session() {
 void SubmitSession::advance_stream() {
   std::unique_lock lock(mutex_);
   if (is_reading_ || has_finished_) return;
-  if (has_input_ended_) {
+  if (final_status_) {
     if (ticket_count_ > 0) return;
     has_finished_ = true;
     lock.unlock();
-    return stream_.Finish(grpc::Status::OK, create_completion_tag([self = shared_from_this()](bool) {}));
+    return stream_.Finish(*final_status_, create_completion_tag([self = shared_from_this()](bool) {}));
   }
   // An idle stream always reads, so a stream waits only for its own responses, never for another stream.
   if (ticket_count_ > 0 && usage_->submit_bytes >= context_.config.limits.max_submit_bytes) return;
@@ -92,27 +100,37 @@ void SubmitSession::advance_stream() {
 }
 
 void SubmitSession::handle_read(bool is_ok) {
-  if (is_ok) {
-    const Ticket ticket{request_.request_id(), request_.batch().size() + request_overhead_bytes,
-                        std::chrono::steady_clock::now(), request_.omit_pending()};
-    usage_->submit_bytes += ticket.charged_bytes;
-    ++context_.active_request_count;
-    {
-      const std::scoped_lock lock(mutex_);
-      ++ticket_count_;
-    }
-    try {
-      admit_request(ticket, SharedBytes(std::move(*request_.mutable_batch())));
-    } catch (const Error& error) {
-      refuse_request(ticket, error);
-    }
+  v1::SubmitRequest request;
+  std::optional<grpc::Status> final_status;
+  if (!is_ok) {
+    final_status = grpc::Status::OK;
+  } else if (!grpc::SerializationTraits<v1::SubmitRequest>::Deserialize(&request_, &request).ok()) {
+    final_status = grpc::Status(grpc::INVALID_ARGUMENT, "the message is not a SubmitRequest");
+  } else {
+    accept_request(request);
   }
   {
     const std::scoped_lock lock(mutex_);
     is_reading_ = false;
-    has_input_ended_ = !is_ok;
+    final_status_ = std::move(final_status);
   }
   advance_stream();
+}
+
+void SubmitSession::accept_request(v1::SubmitRequest& request) {
+  const Ticket ticket{request.request_id(), request.batch().size() + request_overhead_bytes,
+                      std::chrono::steady_clock::now(), request.omit_pending()};
+  usage_->submit_bytes += ticket.charged_bytes;
+  ++context_.active_request_count;
+  {
+    const std::scoped_lock lock(mutex_);
+    ++ticket_count_;
+  }
+  try {
+    admit_request(ticket, SharedBytes(std::move(*request.mutable_batch())));
+  } catch (const Error& error) {
+    refuse_request(ticket, error);
+  }
 }
 
 void SubmitSession::admit_request(const Ticket& ticket, SharedBytes encoded) {
@@ -207,9 +225,8 @@ void SubmitSession::write_next_response() {
     self->handle_write(ticket, is_final, is_ok);
   };
   if (has_write_failed_) return context_.workers.submit_task([=] { handle_completion(false); });
-  v1::SubmitResponse message = to_proto(response.update);
-  message.set_request_id(response.ticket.request_id);
-  stream_.Write(message, options, create_completion_tag(std::move(handle_completion)));
+  stream_.Write(serialize_response(response.ticket.request_id, response.update), options,
+                create_completion_tag(std::move(handle_completion)));
 }
 
 void SubmitSession::handle_write(const Ticket& ticket, bool is_final, bool is_ok) {

@@ -7,12 +7,15 @@
 
 namespace lemark {
 
+// gRPC would report a malformed request as the end of the stream, so SubmitSession parses the bytes itself.
+using LedgerService = v1::Ledger::WithRawMethod_Submit<v1::Ledger::AsyncService>;
+
 // One Submit stream. An RPC thread reads batches, workers verify them in parallel, the replica gets
 // them in the order of arrival, and workers write the responses.
 class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
  public:
   // Accepts one stream on `queue`, and then the next.
-  static void accept_stream(ServiceContext& context, v1::Ledger::AsyncService& service,
+  static void accept_stream(ServiceContext& context, LedgerService& service,
                             grpc::ServerCompletionQueue& queue);
 
   SubmitSession(ServiceContext& context, grpc::CompletionQueue& queue) : context_(context), queue_(queue) {}
@@ -38,6 +41,7 @@ class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
 
   void start_session();
   void handle_read(bool is_ok);
+  void accept_request(v1::SubmitRequest& request);
   void admit_request(const Ticket& ticket, SharedBytes encoded);
   void answer_probe(const Ticket& ticket);
   void verify_batch(Verification& verification, const Caller& caller, const SharedBytes& encoded);
@@ -54,20 +58,20 @@ class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
   ServiceContext& context_;
   grpc::CompletionQueue& queue_;
   grpc::ServerContext server_context_;
-  grpc::ServerAsyncReaderWriter<v1::SubmitResponse, v1::SubmitRequest> stream_{&server_context_};
+  grpc::ServerAsyncReaderWriter<grpc::ByteBuffer, grpc::ByteBuffer> stream_{&server_context_};
   std::optional<PublicKey> caller_key_;
   std::shared_ptr<CallerUsage> usage_;
-  v1::SubmitRequest request_;
+  grpc::ByteBuffer request_;
 
   std::mutex mutex_;
   std::deque<Verification> verifications_;
   std::deque<Response> responses_;
   size_t ticket_count_ = 0;
   Duration read_delay_{};
+  std::optional<grpc::Status> final_status_;  // Set once the input has ended.
   bool is_reading_ = false;
   bool is_writing_ = false;
   bool has_sent_metadata_ = false;
-  bool has_input_ended_ = false;
   bool has_finished_ = false;
   std::atomic<bool> has_write_failed_ = false;
 };

@@ -58,8 +58,12 @@ class Cluster:
 
     def start_command(self, *arguments):
         """Starts `lemark ARGUMENTS --directory D` with piped output. Teardown kills it if it still runs."""
-        command = [str(part) for part in (BIN_DIRECTORY / "lemark", *arguments, "--directory", self.directory)]
-        self._commands.append(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True))
+        command = [
+            str(part) for part in (BIN_DIRECTORY / "lemark", *arguments, "--directory", self.directory)
+        ]
+        self._commands.append(
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        )
         return self._commands[-1]
 
     def connect_client(self, name, timeout=TIMEOUT_SECONDS):
@@ -112,7 +116,9 @@ class Cluster:
 
     def get_replica_names(self):
         """The replicas that have been started."""
-        return sorted((path.stem for path in self.directory.glob("run/r*.lock")), key=lambda name: int(name[1:]))
+        return sorted(
+            (path.stem for path in self.directory.glob("run/r*.lock")), key=lambda name: int(name[1:])
+        )
 
     def get_replicas(self):
         """The replicas of `cluster status`, by name. A paused replica delays this by two seconds."""
@@ -139,7 +145,9 @@ class Cluster:
 
     def fetch_page(self, name, path):
         config = tomllib.loads(self.get_config_path(name).read_text())
-        return fetch_page(config["metrics_address" if name == "validator" else "monitoring_listen_address"], path)
+        return fetch_page(
+            config["metrics_address" if name == "validator" else "monitoring_listen_address"], path
+        )
 
     def get_metric(self, name, metric_name, **labels):
         """The sum of the samples that have `labels`."""
@@ -170,7 +178,9 @@ class Cluster:
         self.stop_all()
         for name in names:
             log = self.read_log(name)
-            assert name not in exited_names and not CRASH_PATTERN.search(log), f"{name} crashed:\n{log[-8000:]}"
+            assert name not in exited_names and not CRASH_PATTERN.search(
+                log
+            ), f"{name} crashed:\n{log[-8000:]}"
         if not self.expect_violation:
             report = self.validate_traces()
             assert report["valid"] and report["event_count"] > 0, report

@@ -2,12 +2,17 @@
 
 import json
 import os
+import random
+import socket
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).parents[2]
-BIN_DIRECTORY = Path(os.environ.get("LEMARK_BIN_DIRECTORY", SOURCE_DIRECTORY / "build/release/bin")).absolute()
+BIN_DIRECTORY = Path(
+    os.environ.get("LEMARK_BIN_DIRECTORY", SOURCE_DIRECTORY / "build/release/bin")
+).absolute()
 # Only a hung test reaches this, even under a sanitizer on a busy machine.
 TIMEOUT_SECONDS = 120
 
@@ -35,3 +40,12 @@ def wait_until(get_value, description, timeout=TIMEOUT_SECONDS):
         assert time.monotonic() < deadline, f"timeout after {timeout} s waiting until {description}"
         time.sleep(0.02)
     return value
+
+
+def find_free_port():
+    """Returns a loopback port that is free now, below the kernel's ephemeral range."""
+    for port in random.sample(range(10_000, 32_768), 100):
+        with socket.socket() as probe, suppress(OSError):
+            probe.bind(("127.0.0.1", port))
+            return port
+    raise OSError("none of 100 random ports is free")

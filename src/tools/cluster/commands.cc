@@ -2,6 +2,7 @@
 
 #include "tools/cluster/local_cluster.h"
 #include "tools/cluster/replacement.h"
+#include "tools/common/table.h"
 #include "transport/socket_address.h"
 
 namespace lemark {
@@ -22,20 +23,9 @@ struct ClusterOptions {
 void print_status(const LocalCluster& cluster, bool use_json) {
   const Json report = cluster.describe_cluster();
   if (use_json) return print_json(report);
-  const auto format_cell = [](const Json& value) {
-    if (value.is_null()) return std::string("-");
-    return value.is_string() ? value.get<std::string>() : value.dump();
-  };
-  constexpr std::string_view row_format = "{:<8}{:<8}{:<9}{:<12}{:>5}{:>14}  {}\n";
-  fmt::print(row_format, "REPLICA", "SITE", "PID", "ROLE", "TERM", "COMMIT INDEX", "HEALTH");
-  for (const Json& replica : report["replicas"]) {
-    fmt::print(row_format, format_cell(replica["id"]), format_cell(replica["site"]),
-               format_cell(replica["pid"]), format_cell(replica["role"]), format_cell(replica["term"]),
-               format_cell(replica["commit_index"]),
-               replica["is_healthy"].get<bool>() ? "ok" : format_cell(replica["health_detail"]));
-  }
-  const Json& validator = report["validator"];
-  fmt::print("Validator: {}\n", validator["pid"].is_null() ? "down" : "pid " + validator["pid"].dump());
+  print_table(report["replicas"],
+              {"id", "site", "pid", "role", "term", "commit_index", "is_healthy", "health_detail"});
+  fmt::print("Validator: {}\n", report["validator"]["verdict"].get<std::string>());
 }
 
 // The layout options apply only to a new cluster, so a different value must not pass silently.

@@ -105,8 +105,7 @@ void LocalCluster::wait_until_healthy(ReplicaId id, Duration timeout) const {
 
 void LocalCluster::wait_for_validator(Duration timeout) const {
   wait_for_process("validator", timeout, [&] {
-    fetch_validator_status(directory_.load_validator_addresses().listen_address, *get_configuration(),
-                           load_signing_key(directory_.get_key_path("validator")));
+    fetch_validator_report();
     return "";
   });
 }
@@ -148,11 +147,26 @@ Json LocalCluster::describe_replica(const ReplicaRecord& record) const {
   return report;
 }
 
+Json LocalCluster::fetch_validator_report() const {
+  return fetch_validator_status(directory_.load_validator_addresses().listen_address, *get_configuration(),
+                                load_signing_key(directory_.get_key_path("validator")))
+      .report;
+}
+
 Json LocalCluster::describe_validator() const {
   const ValidatorAddresses addresses = directory_.load_validator_addresses();
-  return {{"pid", describe_pid("validator")},
-          {"address", addresses.listen_address},
-          {"monitoring_address", addresses.metrics_address}};
+  Json report = {{"pid", describe_pid("validator")},
+                 {"verdict", "down"},
+                 {"address", addresses.listen_address},
+                 {"monitoring_address", addresses.metrics_address}};
+  if (report["pid"].is_null()) return report;
+  try {
+    const Json status = fetch_validator_report();
+    for (const char* key : {"verdict", "event_count", "lag_ms"}) report[key] = status.at(key);
+  } catch (const Error&) {
+    report["verdict"] = "unreachable";
+  }
+  return report;
 }
 
 Json LocalCluster::describe_cluster() const {

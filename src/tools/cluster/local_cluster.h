@@ -35,6 +35,7 @@ class LocalCluster {
   void wait_for_process(const std::string& name, Duration timeout,
                         const std::function<std::string()>& find_obstacle) const;
   Json describe_replica(const ReplicaRecord& record) const;
+  Json fetch_validator_report() const;
   Json describe_validator() const;
   Json describe_pid(const std::string& process_name) const;
 

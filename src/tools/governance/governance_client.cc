@@ -3,8 +3,8 @@
 #include <future>
 #include <thread>
 
-#include "client/connections.h"
 #include "common/codec.h"
+#include "tools/common/call_replica.h"
 
 namespace lemark {
 namespace {
@@ -14,20 +14,6 @@ using namespace std::chrono_literals;
 constexpr auto history_call_timeout = 1s;
 constexpr auto submit_call_timeout = 3s;
 constexpr auto retry_delay = 50ms;
-
-template <typename Request, typename Response>
-Response call_replica(Client& client, ReplicaId replica, Duration timeout,
-                      grpc::Status (v1::Ledger::Stub::*method)(grpc::ClientContext*, const Request&,
-                                                               Response*),
-                      const Request& request) {
-  grpc::ClientContext context;
-  context.set_deadline(to_grpc_deadline(Clock::now() + timeout));
-  Response response;
-  const grpc::Status status =
-      (*v1::Ledger::NewStub(client.get_channel(replica)).*method)(&context, request, &response);
-  if (!status.ok()) throw attribute_error(replica, from_grpc_status(status));
-  return response;
-}
 
 }  // namespace
 

@@ -15,6 +15,8 @@ class GovernanceClient {
 
   // Extends the client's history until a majority of its latest voters have answered with nothing newer.
   ConfigurationHistory fetch_history();
+  // Extends it from `replica` alone. Returns true if that knows no later configuration.
+  bool fetch_page(ReplicaId replica);
 
   // Returns once the configuration of `step` is committed, at once if it already is. Calls report_delay
   // with each new reason for waiting, such as a learner that has not caught up.
@@ -22,8 +24,6 @@ class GovernanceClient {
                        const std::function<void(std::string_view)>& report_delay = {});
 
  private:
-  // Returns true if `replica` knows no configuration beyond the client's.
-  bool fetch_page(ReplicaId replica);
   void call_submit(ReplicaId replica, const SignedProposal& step);
   // Throws if the history has another configuration with the number of `step`.
   bool is_applied(const SignedProposal& step) const;

@@ -1,0 +1,83 @@
+# Prometheus alert rules. They expect the scrape jobs "lemarkd" and "lemark-validator" of one ledger.
+# Each `runbook` is a section of docs/operations.md.
+groups:
+  - name: lemark
+    rules:
+      - alert: LemarkViolation
+        expr: lemark_validator_violations > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The validator found a step that the specification does not allow.
+          runbook: operations.md#lemarkviolation
+      - alert: LemarkValidatorSilent
+        expr: absent(up{job="lemark-validator"} == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: No validator answers, so steps are checked only inside each replica.
+          runbook: operations.md#lemarkvalidatorsilent
+      - alert: LemarkTraceSilent
+        expr: lemark_validator_replica_silent == 1 and on (replica) lemark_replica_info
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.replica }} is running, but does not stream its trace."
+          runbook: operations.md#lemarktracesilent
+      - alert: LemarkValidatorLag
+        expr: lemark_validator_lag_seconds > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The validator is {{ $value | humanizeDuration }} behind."
+          runbook: operations.md#lemarkvalidatorlag
+      - alert: LemarkNoQuorum
+        # This also holds for a site that scrapes only its own replicas.
+        expr: absent(lemark_has_leader == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No replica knows a leader, so transfers and reads fail.
+          runbook: operations.md#lemarknoquorum
+      - alert: LemarkQuorumAtRisk
+        expr: lemark_is_leader == 1 and lemark_voters > 2 and lemark_connected_peers <= floor(lemark_voters / 2)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: One more failure stops the ledger.
+          runbook: operations.md#lemarkquorumatrisk
+      - alert: LemarkReplicaUnhealthy
+        expr: up{job="lemarkd"} == 0 or lemark_is_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not healthy."
+          runbook: operations.md#lemarkreplicaunhealthy
+      - alert: LemarkDiskFillingUp
+        expr: >-
+          predict_linear(lemark_disk_available_bytes[1h], 24 * 3600) < lemark_disk_reserve_bytes
+          or lemark_disk_available_bytes < 2 * lemark_disk_reserve_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will reach its reserve within 24 hours."
+          runbook: operations.md#lemarkdiskfillingup
+      - alert: LemarkArchiveBacklog
+        expr: (lemark_history_unarchived_segments > 64 or lemark_has_archive_error == 1) and lemark_archives > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not archiving its sealed segments in time."
+          runbook: operations.md#lemarkarchivebacklog
+      - alert: LemarkHistoryDamaged
+        expr: lemark_history_damaged_segments > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has sealed segments without a good copy."
+          runbook: operations.md#lemarkhistorydamaged
+      - alert: LemarkCertificateExpiry
+        expr: lemark_tls_certificate_expiry_time_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The client-facing certificate of {{ $labels.instance }} expires within 14 days."
+          runbook: operations.md#lemarkcertificateexpiry

@@ -1,0 +1,12 @@
+# The CMake package of the client library. Link the target lemark::client.
+include(CMakeFindDependencyMacro)
+find_dependency(Threads)
+find_dependency(PkgConfig)
+find_dependency(OpenSSL)
+find_dependency(fmt)
+find_dependency(tomlplusplus)
+find_dependency(Protobuf)
+find_dependency(absl)
+pkg_check_modules(Grpc REQUIRED IMPORTED_TARGET grpc++)
+pkg_check_modules(Sodium REQUIRED IMPORTED_TARGET libsodium)
+include(${CMAKE_CURRENT_LIST_DIR}/lemarkTargets.cmake)

@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# Installs missing packages, builds, and writes the Debian packages lemark and liblemark-dev to build/packages.
+set -euo pipefail
+source "$(dirname "$0")/common.sh"
+
+install_packages
+build_preset release lemark lemarkd
+cpack --config build/release/CPackConfig.cmake -B build/packages

@@ -1,0 +1,137 @@
+#include "common/file.h"
+#include "receipt/history.h"
+#include "server/server_config.h"
+#include "tools/cluster/cluster_directory.h"
+#include "tools/common/formats.h"
+#include "tools/operations/commands.h"
+
+namespace lemark {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct IncidentOptions {
+  fs::path cluster_directory;
+  fs::path replica_config_path;
+  fs::path validator_directory;
+  std::vector<fs::path> log_paths;
+  fs::path output_directory;
+  bool use_json = false;
+};
+
+// Copies evidence into a directory with the layout of a cluster directory. It takes no key, no signer
+// state and no ledger data, so the result can go to the other sites.
+class IncidentBundle {
+ public:
+  explicit IncidentBundle(fs::path directory) : directory_(std::move(directory)) {
+    if (!fs::create_directories(directory_)) {
+      throw_error(ErrorCode::invalid_argument, "--output {} already exists", directory_.string());
+    }
+  }
+
+  void add_genesis(const fs::path& genesis_path) {
+    add_file(genesis_path, "genesis.toml");
+    add_file(get_default_history_path(genesis_path), "history.txt");
+  }
+
+  void add_trace(ReplicaId id, const fs::path& trace_directory) {
+    const std::string name = format_replica_name(id);
+    add_directory(trace_directory, fs::path("traces") / name);
+    if (fs::exists(trace_directory / "halted")) halted_names_.push_back(name);
+  }
+
+  void add_directory(const fs::path& source, const fs::path& target) {
+    if (!fs::exists(source)) return;
+    for (const auto& entry : fs::directory_iterator(source))
+      add_file(entry, target / entry.path().filename());
+  }
+
+  // Skips a missing file, because a running process may prune its trace during the copy.
+  void add_file(const fs::path& source, const fs::path& target) {
+    if (!fs::is_regular_file(source) || digests_.contains(target)) return;
+    const auto content = capture_error([&] { return read_text_file(source, SIZE_MAX / 2); });
+    if (const auto* error = std::get_if<Error>(&content)) {
+      if (error->get_code() == ErrorCode::not_found) return;
+      throw Error(*error);
+    }
+    fs::create_directories((directory_ / target).parent_path());
+    create_new_file(directory_ / target, std::get<std::string>(content));
+    digests_[target] = compute_sha256({to_byte_view(std::get<std::string>(content))});
+  }
+
+  // Writes SHA256SUMS, in the format of sha256sum, and returns the command's report.
+  Json finish_bundle() const {
+    std::string manifest;
+    for (const auto& [path, digest] : digests_)
+      manifest += fmt::format("{}  {}\n", to_hex(digest), path.string());
+    create_new_file(directory_ / "SHA256SUMS", manifest);
+    return {{"directory", directory_.string()},
+            {"file_count", digests_.size()},
+            {"manifest_sha256", to_hex(compute_sha256({to_byte_view(manifest)}))},
+            {"halted_replicas", halted_names_}};
+  }
+
+ private:
+  fs::path directory_;
+  std::map<fs::path, Digest> digests_;
+  std::vector<std::string> halted_names_;
+};
+
+void add_local_cluster(const ClusterDirectory& cluster, IncidentBundle& bundle) {
+  bundle.add_genesis(cluster.get_genesis_path());
+  for (ReplicaId id = 0; id < max_replica_count; ++id) {
+    bundle.add_trace(id, cluster.get_path() / "traces" / format_replica_name(id));
+  }
+  bundle.add_directory(cluster.get_path() / "logs", "logs");
+}
+
+void collect_incident(IncidentOptions options) {
+  std::optional<ClusterDirectory> cluster;
+  if (!options.cluster_directory.empty()) {
+    cluster.emplace(options.cluster_directory).require_cluster();
+    options.validator_directory = cluster->get_path() / "traces" / "validator";
+  }
+  IncidentBundle bundle(options.output_directory);
+  // First, so that the traces reach at least as far as the validator's checkpoint.
+  if (!options.validator_directory.empty())
+    bundle.add_directory(options.validator_directory, "traces/validator");
+  if (cluster) add_local_cluster(*cluster, bundle);
+  if (!options.replica_config_path.empty()) {
+    const ServerConfig config = load_server_config(options.replica_config_path);
+    bundle.add_genesis(config.genesis_path);
+    bundle.add_trace(config.replica.id, config.trace_directory);
+  }
+  for (const fs::path& path : options.log_paths) bundle.add_file(path, "logs" / path.filename());
+
+  const Json report = bundle.finish_bundle();
+  if (options.use_json) return print_json(report);
+  fmt::print("Copied {} files to {}. SHA256SUMS has the digest {}.\n", report["file_count"].get<size_t>(),
+             options.output_directory.string(), report["manifest_sha256"].get<std::string>());
+  for (const Json& name : report["halted_replicas"]) {
+    fmt::print("{} has halted at an illegal step.\n", name.get<std::string>());
+  }
+  fmt::print(
+      "With the traces of all replicas in it, run: lemark trace validate {}/traces --diagram "
+      "violation.html\n",
+      options.output_directory.string());
+}
+
+}  // namespace
+
+void add_incident_commands(CLI::App& app) {
+  const auto options = std::make_shared<IncidentOptions>();
+  CLI::App& command = *get_command_group(app, "incident", "Preserve the evidence of a violation")
+                           .add_subcommand("collect", "Copy this host's traces, validator state and logs");
+  CLI::App& sources = *command.add_option_group("Sources")->require_option(1, 0);
+  sources.add_option("--directory", options->cluster_directory, "A local cluster's directory");
+  sources.add_option("--replica-config", options->replica_config_path, "The config file of lemarkd")
+      ->check(CLI::ExistingFile);
+  sources.add_option("--validator-state", options->validator_directory, "The validator's state directory")
+      ->check(CLI::ExistingDirectory);
+  command.add_option("--log", options->log_paths, "Log files to include")->check(CLI::ExistingFile);
+  command.add_option("--output", options->output_directory, "The directory to create")->required();
+  add_json_option(command, options->use_json);
+  command.callback([options] { collect_incident(*options); });
+}
+
+}  // namespace lemark

@@ -1,0 +1,98 @@
+#include <mutex>
+
+#include "http/page_server.h"
+#include "server/process.h"
+#include "tools/common/validator_address.h"
+#include "tools/operations/commands.h"
+#include "tools/operations/status_page_files.h"
+#include "tools/operations/status_sampler.h"
+#include "trace_stream/validator_status.h"
+
+namespace lemark {
+namespace {
+
+struct StatusPageOptions {
+  ConnectionOptions connection;
+  std::string listen_address = "127.0.0.1:8490";
+  std::string validator_address;
+  double interval_seconds = 1;
+};
+
+// Polls the replicas and the validator, and keeps the document that the page displays.
+class StatusDocument {
+ public:
+  explicit StatusDocument(const StatusPageOptions& options)
+      : client_(options.connection),
+        key_(load_identity(options.connection, "operator").key),
+        validator_address_(find_validator_address(options.connection, options.validator_address)) {}
+
+  void refresh_document() {
+    const auto reports = client_.fetch_reports();
+    const double now = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+    sampler_.add_reports(reports, now);
+    const auto configuration = client_.get_configuration();
+    const ReplicaReport* leader = find_leader(reports);
+    const Json document = {{"origin", configuration->origin},
+                           {"configuration_number", configuration->number},
+                           {"time", now},
+                           {"leader", leader != nullptr ? Json(format_replica_name(leader->record.id)) : Json()},
+                           {"commit_index", get_highest_commit_index(reports)},
+                           {"replicas", describe_replicas(reports)},
+                           {"validator", describe_validator(*configuration)},
+                           {"samples", sampler_.get_samples()}};
+    const std::scoped_lock lock(mutex_);
+    text_ = document.dump(-1, ' ', false, Json::error_handler_t::replace);
+  }
+
+  std::string get_text() const {
+    const std::scoped_lock lock(mutex_);
+    return text_;
+  }
+
+ private:
+  Json describe_validator(const Configuration& configuration) const {
+    if (validator_address_.empty()) return {{"verdict", "not configured"}};
+    try {
+      return fetch_validator_status(validator_address_, configuration, key_).report;
+    } catch (const Error&) {
+      return {{"verdict", "unreachable"}};
+    }
+  }
+
+  const OperatorClient client_;
+  const SigningKey key_;
+  const std::string validator_address_;
+  StatusSampler sampler_;
+  mutable std::mutex mutex_;
+  std::string text_;
+};
+
+void serve_status_page(const StatusPageOptions& options) {
+  block_signals();
+  StatusDocument document(options);
+  document.refresh_document();
+  const PageServer server(options.listen_address,
+                          {{"/", [] { return Page{status_page_html, "text/html; charset=utf-8"}; }},
+                           {"/status.css", [] { return Page{status_page_css, "text/css; charset=utf-8"}; }},
+                           {"/status.js", [] { return Page{status_page_js, "text/javascript; charset=utf-8"}; }},
+                           {"/status.json", [&] { return Page{document.get_text(), "application/json"}; }}});
+  fmt::print(stderr, "Serving the status page on http://{}/\n", options.listen_address);
+  while (!wait_for_stop_signal(to_duration(options.interval_seconds))) document.refresh_document();
+}
+
+}  // namespace
+
+void add_status_page_command(CLI::App& app) {
+  const auto options = std::make_shared<StatusPageOptions>();
+  CLI::App& command = *app.add_subcommand("status-page", "Serve a read-only status page, until SIGTERM");
+  add_connection_options(command, options->connection);
+  add_validator_option(command, options->validator_address);
+  command.add_option("--listen", options->listen_address, "host:port; the page has no authentication")
+      ->capture_default_str();
+  command.add_option("--interval", options->interval_seconds, "Seconds between samples; the plots show 600")
+      ->check(CLI::Range(0.05, 3600.0).description(""))
+      ->capture_default_str();
+  command.callback([options] { serve_status_page(*options); });
+}
+
+}  // namespace lemark

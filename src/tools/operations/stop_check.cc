@@ -1,0 +1,46 @@
+#include "tools/operations/stop_check.h"
+
+#include <thread>
+
+namespace lemark {
+namespace {
+
+// A follower that needs longer than this to sync a committed entry is not caught up.
+constexpr auto max_follower_lag = std::chrono::milliseconds(200);
+
+std::string find_obstacle(const ReplicaReport& report, uint64_t commit_index) {
+  if (!report.statistics) return "does not answer";
+  const v1::GetReplicaStatusResponse& status = report.statistics->status();
+  if (report.statistics->is_draining()) return "is draining";
+  if (!status.is_healthy()) return "is not healthy: " + status.health_detail();
+  if (status.durable_index() >= commit_index) return "";
+  return fmt::format("is {} entries behind", commit_index - status.durable_index());
+}
+
+}  // namespace
+
+StopCheck evaluate_stop(const std::vector<ReplicaReport>& reports, uint64_t commit_index, ReplicaSet stopping) {
+  StopCheck check;
+  size_t voter_count = 0;
+  for (const ReplicaReport& report : reports) {
+    if (!report.record.is_voter) continue;
+    ++voter_count;
+    if (contains_replica(stopping, report.record.id)) continue;
+    const std::string obstacle = find_obstacle(report, commit_index);
+    if (obstacle.empty()) {
+      ++check.remaining_count;
+    } else {
+      check.obstacles.push_back(fmt::format("r{} {}", report.record.id, obstacle));
+    }
+  }
+  check.majority_count = voter_count / 2 + 1;
+  return check;
+}
+
+StopCheck check_stop(const OperatorClient& client, ReplicaSet stopping) {
+  const uint64_t commit_index = get_highest_commit_index(client.fetch_reports());
+  std::this_thread::sleep_for(max_follower_lag);
+  return evaluate_stop(client.fetch_reports(), commit_index, stopping);
+}
+
+}  // namespace lemark

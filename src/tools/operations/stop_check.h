@@ -1,0 +1,20 @@
+#pragma once
+
+#include "tools/operations/operator_client.h"
+
+namespace lemark {
+
+// Whether the ledger keeps committing without some replicas.
+struct StopCheck {
+  size_t remaining_count = 0;  // The other voters that are healthy, caught up and not draining.
+  size_t majority_count = 0;
+  std::vector<std::string> obstacles;  // Why each further voter does not count.
+
+  bool is_safe() const { return remaining_count >= majority_count; }
+};
+
+// A voter is caught up if its disk holds `commit_index`, which was sampled a moment before `reports`.
+StopCheck evaluate_stop(const std::vector<ReplicaReport>& reports, uint64_t commit_index, ReplicaSet stopping);
+StopCheck check_stop(const OperatorClient& client, ReplicaSet stopping);
+
+}  // namespace lemark

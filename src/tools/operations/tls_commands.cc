@@ -1,0 +1,75 @@
+#include "common/error.h"
+#include "common/file.h"
+#include "server/daemon.h"
+#include "tls/certificates.h"
+#include "tools/operations/commands.h"
+
+namespace lemark {
+namespace {
+
+constexpr mode_t private_file_mode = 0600;
+
+struct TlsOptions {
+  ConnectionOptions connection;
+  std::filesystem::path replica_config_path;
+  std::filesystem::path output_directory;
+  unsigned lifetime_days = default_server_certificate_lifetime.count();
+};
+
+void write_identity(const std::filesystem::path& directory, const TlsIdentity& identity) {
+  std::filesystem::create_directories(directory);
+  replace_file(directory / "tls-key.pem", identity.private_key_pem, private_file_mode);
+  replace_file(directory / "certificate.pem", identity.certificate_pem);
+}
+
+void run_export(const TlsOptions& options) {
+  if (options.connection.config_path.empty() && options.connection.party.empty()) {
+    throw_error(ErrorCode::invalid_argument, "--directory requires --as");
+  }
+  const ConfigurationHistory history = load_history(options.connection);
+  const std::vector<ReplicaRecord>& replicas = history.get_latest().replicas;
+  write_identity(options.output_directory, create_party_identity(load_identity(options.connection, "").key));
+  std::string anchors;
+  for (const ReplicaRecord& replica : replicas) anchors += create_trust_anchor(replica.public_key);
+  replace_file(options.output_directory / "ca.pem", anchors);
+  fmt::print(
+      "Wrote ca.pem, certificate.pem and tls-key.pem, which is the party's private key. For example:\n"
+      "grpcurl -cacert {0}/ca.pem -cert {0}/certificate.pem -key {0}/tls-key.pem -authority {1} {2} list\n",
+      options.output_directory.string(), tls_server_name, replicas.front().client_address);
+}
+
+void run_issue(const TlsOptions& options) {
+  const SigningKey key = load_replica_key(load_server_config(options.replica_config_path));
+  write_identity(options.output_directory,
+                 issue_server_identity(key, std::chrono::days(options.lifetime_days)));
+  fmt::print("Wrote certificate.pem and tls-key.pem to {}, valid for {} days\n",
+             options.output_directory.string(), options.lifetime_days);
+}
+
+}  // namespace
+
+void add_tls_commands(CLI::App& app) {
+  constexpr unsigned max_lifetime_days = 3650;
+  CLI::App& group = get_command_group(app, "tls", "Write TLS certificates for the keys of the ledger");
+  const auto options = std::make_shared<TlsOptions>();
+
+  CLI::App& export_command =
+      *group.add_subcommand("export", "Write the PEM files that a generic gRPC client needs");
+  add_connection_options(export_command, options->connection);
+  export_command.callback([options] { run_export(*options); });
+
+  CLI::App& issue_command =
+      *group.add_subcommand("issue", "Issue a replica's client-facing certificate, on the replica's host");
+  issue_command.add_option("--replica-config", options->replica_config_path, "The config file of lemarkd")
+      ->required();
+  issue_command.add_option("--days", options->lifetime_days, "Lifetime of the certificate")
+      ->check(CLI::Range(1U, max_lifetime_days))
+      ->capture_default_str();
+  issue_command.callback([options] { run_issue(*options); });
+
+  for (CLI::App* command : {&export_command, &issue_command}) {
+    command->add_option("--output", options->output_directory, "The directory to write to")->required();
+  }
+}
+
+}  // namespace lemark

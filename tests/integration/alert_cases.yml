@@ -1,0 +1,45 @@
+# Unit tests of the alert rules, for `promtool test rules`.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy ledger raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lemark-validator"}', values: 1+0x60}
+      - {series: 'up{job="lemarkd"}', values: 1+0x60}
+      - {series: lemark_validator_violations, values: 0+0x60}
+      - {series: 'lemark_validator_replica_silent{replica="r9"}', values: 1+0x60}
+      - {series: lemark_has_leader, values: 1+0x60}
+      - {series: lemark_is_leader, values: 1+0x60}
+      - {series: lemark_voters, values: 7+0x60}
+      - {series: lemark_connected_peers, values: 4+0x60}
+      - {series: lemark_disk_available_bytes, values: 1000000-10x60}
+      - {series: lemark_disk_reserve_bytes, values: 1000+0x60}
+      - {series: lemark_history_unarchived_segments, values: 500+0x60}
+      - {series: lemark_archives, values: 0+0x60}
+      - {series: lemark_tls_certificate_expiry_time_seconds, values: 9000000+0x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 60m, exp_samples: []}
+  - name: every alert fires on its fault
+    interval: 1m
+    input_series:
+      - {series: 'up{job="lemark-validator"}', values: 0+0x60}
+      - {series: 'up{job="lemarkd"}', values: 0+0x60}
+      - {series: lemark_validator_violations, values: 1+0x60}
+      - {series: lemark_validator_lag_seconds, values: 6+0x60}
+      - {series: 'lemark_validator_replica_silent{replica="r0"}', values: 1+0x60}
+      - {series: 'lemark_replica_info{replica="r0"}', values: 1+0x60}
+      - {series: lemark_has_leader, values: 0+0x60}
+      - {series: lemark_is_leader, values: 1+0x60}
+      - {series: lemark_voters, values: 7+0x60}
+      - {series: lemark_connected_peers, values: 3+0x60}
+      - {series: lemark_disk_available_bytes, values: 1000000-1000x60}
+      - {series: lemark_disk_reserve_bytes, values: 1000+0x60}
+      - {series: lemark_history_unarchived_segments, values: 500+0x60}
+      - {series: lemark_history_damaged_segments, values: 1+0x60}
+      - {series: lemark_archives, values: 2+0x60}
+      - {series: lemark_tls_certificate_expiry_time_seconds, values: 90000+0x60}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 60m
+        exp_samples: [{labels: "{}", value: 11}]

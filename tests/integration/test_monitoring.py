@@ -1,0 +1,90 @@
+"""Metrics, health checks, logs, alert rules and the status page."""
+
+import json
+import re
+import socket
+import subprocess
+from pathlib import Path
+
+from lemark import Transfer
+from support.cluster import fetch_page
+from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_port, wait_until
+
+ALERTS_PATH = SOURCE_DIRECTORY / "packaging/alerts.yml"
+RUNBOOK_PATH = SOURCE_DIRECTORY / "docs/operations.md"
+
+
+def test_promtool_accepts_metrics_and_alerts_use_only_those(shared_cluster):
+    leader = shared_cluster.wait_for_leader()
+    client = shared_cluster.connect_client("bank01")
+    client.submit_transfers([Transfer(f"m{index}", "bank01", "bank02", 1, "EUR") for index in range(5)])
+    assert shared_cluster.get_metric(leader, "lemark_receipted_transfers_total") == 5
+    wait_until(lambda: shared_cluster.get_metric(leader, "lemark_commit_index") > 5, "the commit is sampled")
+    pages = [shared_cluster.fetch_page(name, "/metrics")[1] for name in (leader, "validator")]
+    for page in pages:
+        subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
+    exported_names = set(re.findall(r"(?m)^lemark_\w+", "".join(pages)))
+    assert set(re.findall(r"lemark_\w+", ALERTS_PATH.read_text())) <= exported_names
+
+
+def test_alert_rules_fire_and_have_runbook_entries():
+    subprocess.run(["promtool", "check", "rules", ALERTS_PATH], check=True)
+    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alert_cases.yml")], check=True)
+    alert_names = re.findall(r"alert: (\w+)", ALERTS_PATH.read_text())
+    assert alert_names == re.findall(r"(?m)^### (Lemark\w+)$", RUNBOOK_PATH.read_text())
+
+
+def test_log_lines_are_json(shared_cluster):
+    records = [json.loads(line) for line in shared_cluster.read_log("r0").splitlines()]
+    assert all(record.keys() == {"time", "level", "replica", "thread", "message"} for record in records)
+    assert any("serves clients" in record["message"] for record in records)
+
+
+def test_health_and_readiness_follow_the_quorum(cluster):
+    wait_until(lambda: cluster.fetch_page("r0", "/healthz") == (200, "ok\n"), "r0 is healthy")
+    assert cluster.fetch_page("r0", "/readyz") == (200, "ok\n")
+    assert cluster.fetch_page("r0", "/absent")[0] == 404
+    host, port = cluster.get_replicas()["r0"]["monitoring_address"].split(":")
+    with socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as connection:
+        connection.sendall(b"\x00 not HTTP\r\n\r\n")
+        assert connection.recv(100).startswith(b"HTTP/1.1 400")
+    cluster.kill_replicas("r1", "r2")
+    wait_until(
+        lambda: cluster.fetch_page("r0", "/readyz") == (503, "no leader is known\n"), "r0 is not ready"
+    )
+    assert cluster.fetch_page("r0", "/healthz")[0] == 503
+    assert cluster.get_metric("r0", "lemark_has_leader") == 0
+
+
+def get_text(browser, selector):
+    """Reads in one step, because the page replaces its elements every second."""
+    return browser.execute_script("return document.querySelector(arguments[0])?.innerText ?? ''", selector)
+
+
+def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):
+    address = f"127.0.0.1:{find_free_port()}"
+    server = cluster.start_command("status-page", "--listen", address, "--interval", 0.25)
+    assert address in server.stderr.readline()
+    bench = cluster.start_command("bench", "--rate", 300, "--duration", 3600, "--accounts", 40)
+    browser.get(f"http://{address}/")
+    wait_until(lambda: get_text(browser, "#latency strong").endswith("ms"), "the page shows a latency")
+    wait_until(lambda: get_text(browser, "#validator strong") == "valid", "the page shows the verdict")
+    wait_until(
+        lambda: get_text(browser, "#availability strong") == "healthy", "the page shows a healthy ledger"
+    )
+    assert re.findall(r"site\d", get_text(browser, "#sites")) == ["site1", "site2", "site3"]
+    assert (
+        browser.execute_script("return document.querySelector('#throughput-plot path').getBBox().height") > 0
+    )
+    assert "bank0" not in fetch_page(address, "/status.json")[1]
+    bench.kill()
+
+    cluster.kill_replicas("r0")
+    wait_until(lambda: get_text(browser, "#availability strong") == "degraded", "the page shows the failure")
+    assert "unreachable" in get_text(browser, "#r0")
+    browser.save_screenshot(str(tmp_path / "degraded.png"))
+    cluster.kill_replicas("r1")
+    wait_until(lambda: get_text(browser, "#availability strong") == "no leader", "the page shows the outage")
+    server.terminate()
+    assert server.wait(TIMEOUT_SECONDS) == 0
+    wait_until(lambda: "out of date" in get_text(browser, "#connection-error"), "the page notices")

@@ -1,0 +1,1 @@
+lemark_add_test(server lemark_server lemark_tools_operations lemark_testing)

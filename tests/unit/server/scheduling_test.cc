@@ -1,0 +1,64 @@
+#include <gmock/gmock.h>
+
+#include <latch>
+
+#include "server/callers.h"
+#include "server/task_loop.h"
+#include "server/worker_pool.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(WorkerPoolTest, BackloggedSharesGetEqualCost) {
+  std::latch is_queued(1);
+  std::latch is_done(9);
+  std::string order;
+  WorkerPool pool("test", 1);
+  pool.submit_task([&] { is_queued.wait(); });
+  const auto submit_tasks = [&](char name, size_t task_count, uint64_t cost) {
+    WorkerPool::FairShare share;
+    for (size_t index = 0; index < task_count; ++index) {
+      pool.submit_fair_task(share, cost, [&, name] {
+        order += name;
+        is_done.count_down();
+      });
+    }
+  };
+  submit_tasks('A', 5, 20);
+  submit_tasks('b', 4, 10);
+  is_queued.count_down();
+  is_done.wait();
+  EXPECT_EQ(order, "AbbAbbAAA");
+}
+
+TEST(TaskLoopTest, UrgentTasksAndTimersOvertakeBacklog) {
+  TaskLoop loop;
+  std::vector<std::string> order;
+  loop.post_task([&] {
+    loop.schedule_task({}, [&] {
+      order.emplace_back("zero delay");
+      loop.stop_loop();
+    });
+    loop.schedule_task(1ms, [&] { order.emplace_back("timer"); });
+    std::this_thread::sleep_for(2ms);
+    loop.post_urgent_task([&] { order.emplace_back("urgent"); });
+  });
+  loop.post_task([&] { order.emplace_back("backlog"); });
+  loop.run_loop();
+  EXPECT_THAT(order, testing::ElementsAre("urgent", "timer", "backlog", "zero delay"));
+}
+
+TEST(RateLimiterTest, AllowsBurstAndThenSpacesEvents) {
+  RateLimiter limiter(1000);
+  const auto now = std::chrono::steady_clock::now();
+  EXPECT_EQ(limiter.reserve_events(100, now), 0ms);
+  EXPECT_EQ(limiter.reserve_events(5, now), 0ms);
+  EXPECT_EQ(limiter.reserve_events(1, now), 5ms);
+  EXPECT_EQ(limiter.reserve_events(300, now + 1h), 0ms);
+  EXPECT_EQ(limiter.reserve_events(1, now + 1h), 200ms);
+}
+
+}  // namespace
+}  // namespace lemark
