@@ -15,13 +15,6 @@ constexpr std::string_view signature_tag = "lemark/signature/v1";
 // Bounds the encoding of a transfer without its payload, since a string has at most 256 bytes.
 constexpr size_t max_encoded_fields_bytes = 1536;
 
-void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes) {
-  if (text.empty() || text.size() > max_bytes || !is_printable_ascii(text)) {
-    throw_error(ErrorCode::invalid_argument, "{} {} must have 1 to {} printable ASCII characters", field_name,
-                quote_text(text), max_bytes);
-  }
-}
-
 void validate_transfer_count(size_t transfer_count) {
   if (transfer_count == 0 || transfer_count > max_batch_transfer_count) {
     throw_error(ErrorCode::invalid_argument, "batch has {} transfers, expected 1 to {}", transfer_count,
@@ -77,6 +70,13 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
 
 std::string_view get_account_owner(std::string_view account_name) {
   return account_name.substr(0, account_name.find('/'));
+}
+
+void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes) {
+  if (text.empty() || text.size() > max_bytes || !is_printable_ascii(text)) {
+    throw_error(ErrorCode::invalid_argument, "{} {} must have 1 to {} printable ASCII characters", field_name,
+                quote_text(text), max_bytes);
+  }
 }
 
 void validate_transfer(const Transfer& transfer) {

@@ -87,6 +87,8 @@ struct SignedBatch {
 };
 using SharedBatch = std::shared_ptr<const SignedBatch>;
 
+// Throws Error(invalid_argument) unless `text` is 1 to max_bytes printable ASCII characters.
+void validate_text_field(std::string_view field_name, std::string_view text, size_t max_bytes);
 // Throws Error(invalid_argument) if a field breaks a syntax or size limit.
 void validate_transfer(const Transfer& transfer);
 Digest compute_transfer_digest(const TransferFields& fields);

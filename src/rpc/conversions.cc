@@ -180,6 +180,8 @@ v1::GetBalanceRequest to_proto(const BalanceQuery& query) {
 }
 
 BalanceQuery from_proto(const v1::GetBalanceRequest& message) {
+  validate_text_field("account", message.account(), max_account_name_bytes);
+  validate_currency_code(message.currency());
   return {message.account(), message.currency(), message.min_commit_index()};
 }
 
@@ -217,6 +219,8 @@ StatusQuery from_proto(const v1::GetStatusRequest& message) {
                     .min_commit_index = message.min_commit_index()};
   if (message.has_reference()) {
     const auto& reference = message.reference();
+    validate_party_name("member", reference.member());
+    validate_text_field("reference", reference.reference(), max_reference_bytes);
     ReferenceKey key{reference.member(), reference.reference()};
     if (reference.has_created_at()) key.created_at = reference.created_at();
     if (reference.has_created_day()) key.created_day = reference.created_day();

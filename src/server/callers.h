@@ -29,6 +29,9 @@ class RateLimiter {
   std::chrono::steady_clock::time_point booked_until_;
 };
 
+// How many calls a request counts as, toward the limits on active calls and on the call rate.
+constexpr size_t get_call_weight(size_t request_bytes) { return 1 + request_bytes / (size_t{16} << 10); }
+
 // One party's use of this replica, over all of its connections and keys.
 struct CallerUsage {
   explicit CallerUsage(uint64_t calls_per_second) : rate_limiter(calls_per_second) {}

@@ -57,7 +57,9 @@ class RpcServer {
     const auto call = std::make_shared<UnaryCall<Request, Response>>(context_);
     void* tag = create_completion_tag([=, this, &service, &queue](bool is_ok) {
       accept_call(service, request_method, handle_call, queue);
-      if (is_ok) call->admit_call(queue, [=, this, &call = *call] { handle_call(context_, call); });
+      if (is_ok)
+        call->admit_call(queue, call->get_request().ByteSizeLong(),
+                         [=, this, &call = *call] { handle_call(context_, call); });
     });
     (service.*request_method)(&call->get_server_context(), &call->get_request(), &call->get_writer(), &queue,
                               &queue, tag);

@@ -11,8 +11,6 @@ namespace {
 constexpr size_t request_overhead_bytes = 2048;
 // One Ed25519 verification takes as long as parsing and hashing about this many bytes.
 constexpr uint64_t signature_cost_bytes = 40'000;
-// A refused request counts against its member's call rate: once, and once more per this many bytes.
-constexpr size_t refused_bytes_per_call = 16'384;
 
 // The client's fault, as opposed to a change of leader or an overload.
 bool is_invalid_request(ErrorCode code) {
@@ -193,8 +191,8 @@ void SubmitSession::submit_verified_batches() {
 
 void SubmitSession::refuse_request(const Ticket& ticket, const Error& error) {
   if (is_invalid_request(error.get_code())) {
-    const Duration delay = usage_->rate_limiter.reserve_events(
-        1 + ticket.charged_bytes / refused_bytes_per_call, std::chrono::steady_clock::now());
+    const Duration delay = usage_->rate_limiter.reserve_events(get_call_weight(ticket.charged_bytes),
+                                                               std::chrono::steady_clock::now());
     const std::scoped_lock lock(mutex_);
     read_delay_ = delay;
   }

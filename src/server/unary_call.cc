@@ -5,21 +5,22 @@
 namespace lemark {
 
 CallBase::~CallBase() {
-  if (caller_) --caller_->usage->active_call_count;
+  if (caller_) caller_->usage->active_call_count -= call_weight_;
   if (is_client_request_) --context_.active_request_count;
 }
 
-void CallBase::admit_call(grpc::CompletionQueue& queue, std::function<void()> handler) {
+void CallBase::admit_call(grpc::CompletionQueue& queue, size_t request_bytes, std::function<void()> handler) {
   arrival_time_ = std::chrono::steady_clock::now();
   run_or_fail([&] {
     caller_ = context_.callers.get_caller(get_caller_key(server_context_));
     const size_t max_call_count = context_.config.limits.max_active_call_count;
-    if (++caller_->usage->active_call_count > max_call_count) {
+    call_weight_ = get_call_weight(request_bytes);
+    if ((caller_->usage->active_call_count += call_weight_) > max_call_count) {
       throw_error(ErrorCode::overloaded, "{} has {} calls in progress, its limit", caller_->name,
                   max_call_count);
     }
     // A refusal would cost as much as an answer, and would let a polling loop run faster.
-    const Duration delay = caller_->usage->rate_limiter.reserve_events(1, arrival_time_);
+    const Duration delay = caller_->usage->rate_limiter.reserve_events(call_weight_, arrival_time_);
     if (delay == Duration::zero()) return handler();
     context_.metrics.count_event("call_throttled");
     schedule_on_queue(queue, delay, [self = shared_from_this(), handler = std::move(handler)] {

@@ -14,7 +14,7 @@ class CallBase : public std::enable_shared_from_this<CallBase> {
   virtual ~CallBase();
 
   // Authenticates the caller, applies its limits, and runs `handler`. An Error from it fails the call.
-  void admit_call(grpc::CompletionQueue& queue, std::function<void()> handler);
+  void admit_call(grpc::CompletionQueue& queue, size_t request_bytes, std::function<void()> handler);
   const Caller& get_caller() const { return *caller_; }
   grpc::ServerContext& get_server_context() { return server_context_; }
   // Refuses the call while the replica is draining, and otherwise makes draining wait for it.
@@ -33,6 +33,7 @@ class CallBase : public std::enable_shared_from_this<CallBase> {
   grpc::ServerContext server_context_;
   SharedCaller caller_;
   std::chrono::steady_clock::time_point arrival_time_;
+  size_t call_weight_ = 0;
   bool is_client_request_ = false;
 };
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from lemark import Transfer
 from support.cluster import fetch_page
-from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_port, wait_until
+from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_ports, wait_until
 
 ALERTS_PATH = SOURCE_DIRECTORY / "packaging/alerts.yml"
 RUNBOOK_PATH = SOURCE_DIRECTORY / "docs/operations.md"
@@ -62,7 +62,7 @@ def get_text(browser, selector):
 
 
 def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):
-    address = f"127.0.0.1:{find_free_port()}"
+    address = f"127.0.0.1:{find_free_ports(1)[0]}"
     server = cluster.start_command("status-page", "--listen", address, "--interval", 0.25)
     assert address in server.stderr.readline()
     bench = cluster.start_command("bench", "--rate", 300, "--duration", 3600, "--accounts", 40)
@@ -73,9 +73,8 @@ def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):
         lambda: get_text(browser, "#availability strong") == "healthy", "the page shows a healthy ledger"
     )
     assert re.findall(r"site\d", get_text(browser, "#sites")) == ["site1", "site2", "site3"]
-    assert (
-        browser.execute_script("return document.querySelector('#throughput-plot path').getBBox().height") > 0
-    )
+    measure_plot = "return document.querySelector('#throughput-plot path').getBBox().width"
+    wait_until(lambda: browser.execute_script(measure_plot) > 0, "the page plots the throughput")
     assert "bank0" not in fetch_page(address, "/status.json")[1]
     bench.kill()
 

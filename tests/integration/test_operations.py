@@ -1,16 +1,13 @@
 """Leader transfer, draining, rolling restarts, certificates and incident bundles."""
 
 import json
-import os
-import shutil
 import subprocess
-from pathlib import Path
 
 import grpc
 import pytest
 
 from lemark import Transfer
-from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+from support.programs import TIMEOUT_SECONDS, install_conda_program, run_lemark, run_lemark_json, wait_until
 from support.raw_client import RawClient
 
 EXPIRY_METRIC = "lemark_tls_certificate_expiry_time_seconds"
@@ -108,19 +105,8 @@ def test_certificate_reloads_without_restart(start_cluster, tmp_path):
     assert can_connect()
 
 
-@pytest.fixture(scope="session")
-def grpcurl_path():
-    prefix = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"), "lemark", "grpcurl")
-    if not (prefix / "bin/grpcurl").exists():
-        if not shutil.which("micromamba") and os.environ.get("CI") != "true":
-            pytest.skip("micromamba, which installs grpcurl, is not on PATH")
-        subprocess.run(
-            ["micromamba", "create", "-qy", "-p", prefix, "-c", "conda-forge", "grpcurl"], check=True
-        )
-    return prefix / "bin/grpcurl"
-
-
-def test_grpcurl_uses_exported_files_reflection_and_health(cluster, grpcurl_path, tmp_path):
+def test_grpcurl_uses_exported_files_reflection_and_health(cluster, tmp_path):
+    grpcurl_path = install_conda_program("grpcurl", "grpcurl")
     example = cluster.run_command(
         "tls", "export", "--as", "bank01", "--output", tmp_path
     ).stdout.splitlines()[-1]

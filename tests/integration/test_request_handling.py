@@ -120,7 +120,7 @@ def test_party_reads_only_its_own_business(shared_cluster, connect_party, party,
     ).receipt.leaf.transaction_id
     client = connect_party(party)
     assert client.start_call("GetBalance", account="bank01", currency="EUR").code() == balance_code
-    by_id = {"term": transaction_id.term, "index": transaction_id.index}
+    by_id = {"term": transaction_id.term, "index": transaction_id.log_index}
     assert client.start_call("GetStatus", transaction_id=by_id, include_receipt=True).code() == transfer_code
     by_reference = client.start_call("GetStatus", reference={"member": "bank01", "reference": "private"})
     assert by_reference.code() == transfer_code

@@ -1,13 +1,17 @@
 """Runs the built programs."""
 
+import fcntl
 import json
 import os
 import random
+import shutil
 import socket
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import ExitStack
 from pathlib import Path
+
+import pytest
 
 SOURCE_DIRECTORY = Path(__file__).parents[2]
 BIN_DIRECTORY = Path(
@@ -42,10 +46,31 @@ def wait_until(get_value, description, timeout=TIMEOUT_SECONDS):
     return value
 
 
-def find_free_port():
-    """Returns a loopback port that is free now, below the kernel's ephemeral range."""
-    for port in random.sample(range(10_000, 32_768), 100):
-        with socket.socket() as probe, suppress(OSError):
-            probe.bind(("127.0.0.1", port))
-            return port
-    raise OSError("none of 100 random ports is free")
+def find_free_ports(count):
+    """Returns ports below the ephemeral range."""
+    ports = []
+    with ExitStack() as stack:
+        while len(ports) < count:
+            candidate = stack.enter_context(socket.socket())
+            try:
+                candidate.bind(("127.0.0.1", random.randrange(2000, 10000)))
+            except OSError:
+                continue
+            ports.append(candidate.getsockname()[1])
+    return ports
+
+
+def install_conda_program(package_name, program_name):
+    """Installs a conda-forge package under build/, once, and returns the path of its program."""
+    prefix = SOURCE_DIRECTORY / "build" / package_name
+    prefix.parent.mkdir(exist_ok=True)
+    with open(prefix.with_suffix(".lock"), "w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        if not (prefix / "bin" / program_name).exists():
+            if not shutil.which("micromamba"):
+                assert os.environ.get("CI") != "true", "micromamba is required when CI=true"
+                pytest.skip(f"micromamba is not installed, so {package_name} is unavailable")
+            subprocess.run(
+                ["micromamba", "create", "-qy", "-p", prefix, "-c", "conda-forge", package_name], check=True
+            )
+    return prefix / "bin" / program_name

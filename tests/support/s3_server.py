@@ -1,52 +1,16 @@
 """A real S3 server on loopback: SeaweedFS from conda-forge."""
 
-import fcntl
 import json
-import os
-import random
-import shutil
-import socket
 import subprocess
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 
-import pytest
-
-from support.programs import SOURCE_DIRECTORY, wait_until
+from support.programs import find_free_ports, install_conda_program, wait_until
 
 ACCESS_KEY_ID = "test-access-key"
 SECRET_ACCESS_KEY = "test-secret-key"
 PORT_OPTIONS = [
     f"-{service}.{name}" for service in ("master", "volume", "filer", "s3") for name in ("port", "port.grpc")
 ]
-
-
-def install_seaweedfs():
-    prefix = SOURCE_DIRECTORY / "build" / "seaweedfs"
-    prefix.parent.mkdir(exist_ok=True)
-    with open(prefix.with_suffix(".lock"), "w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        if not (prefix / "bin/weed").exists():
-            if not shutil.which("micromamba"):
-                assert os.environ.get("CI") != "true", "micromamba is required when CI=true"
-                pytest.skip("micromamba is not installed, so SeaweedFS is unavailable")
-            subprocess.run(
-                ["micromamba", "create", "-qy", "-p", prefix, "-c", "conda-forge", "seaweedfs"], check=True
-            )
-    return prefix / "bin/weed"
-
-
-def find_free_ports(count):
-    """Returns ports below the ephemeral range."""
-    ports = []
-    with ExitStack() as stack:
-        while len(ports) < count:
-            candidate = stack.enter_context(socket.socket())
-            try:
-                candidate.bind(("127.0.0.1", random.randrange(2000, 10000)))
-            except OSError:
-                continue
-            ports.append(candidate.getsockname()[1])
-    return ports
 
 
 class S3Server:
@@ -74,7 +38,13 @@ def run_s3_server(directory, bucket):
     }
     (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
     ports = dict(zip(PORT_OPTIONS, find_free_ports(len(PORT_OPTIONS))))
-    command = [install_seaweedfs(), "server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"]
+    command = [
+        install_conda_program("seaweedfs", "weed"),
+        "server",
+        "-dir=.",
+        "-ip=127.0.0.1",
+        "-ip.bind=127.0.0.1",
+    ]
     command += ["-master.telemetry=false", "-master.raftHashicorp", "-volume.max=0", "-volume.minFreeSpace=0"]
     command += ["-master.volumeSizeLimitMB=256", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]
     command += ["-s3", "-s3.config=s3.json", "-s3.ip.bind=127.0.0.1", "-s3.port.iceberg=0"]

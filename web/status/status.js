@@ -2,7 +2,7 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
-const PLOT_AREA = { left: 56, right: 550, top: 12, bottom: 176 };
+const PLOT_AREA = { left: 66, right: 550, top: 12, bottom: 176 };
 const GRID_LINE_COUNT = 4;
 const VERDICT_CLASSES = { valid: "good", invalid: "bad", unreachable: "bad" };
 

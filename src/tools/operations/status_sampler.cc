@@ -44,16 +44,19 @@ void StatusSampler::add_reports(const std::vector<ReplicaReport>& reports, doubl
     const uint64_t count = report.statistics->receipted_transfer_count();
     const uint64_t previous_count = previous.statistics.receipted_transfer_count();
     // The count of a replica that has restarted is lower.
-    if (previous.time_seconds == 0 || time_seconds <= previous.time_seconds || count <= previous_count) continue;
-    transfers_per_second += static_cast<double>(count - previous_count) / (time_seconds - previous.time_seconds);
+    if (previous.time_seconds == 0 || time_seconds <= previous.time_seconds || count <= previous_count)
+      continue;
+    transfers_per_second +=
+        static_cast<double>(count - previous_count) / (time_seconds - previous.time_seconds);
     add_latency_counts(*report.statistics, 1, latency_counts);
     add_latency_counts(previous.statistics, -1, latency_counts);
   }
   if (samples_.size() == max_sample_count) samples_.pop_front();
-  samples_.push_back({{"time", time_seconds},
-                      {"transfers_per_second", std::round(transfers_per_second)},
-                      {"p50_ms", estimate_quantile_ms(latency_counts, 0.5)},
-                      {"p99_ms", estimate_quantile_ms(latency_counts, 0.99)}});
+  samples_.push_back(
+      {{"time", time_seconds},
+       {"transfers_per_second", samples_.empty() ? Json() : Json(std::round(transfers_per_second))},
+       {"p50_ms", estimate_quantile_ms(latency_counts, 0.5)},
+       {"p99_ms", estimate_quantile_ms(latency_counts, 0.99)}});
 }
 
 }  // namespace lemark

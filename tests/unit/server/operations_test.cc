@@ -55,7 +55,7 @@ TEST(StatusSamplerTest, ReportsEachIntervalAndSurvivesRestart) {
   sampler.add_reports(make_latency_reports(100, 5100), 12);
   sampler.add_reports(make_latency_reports(3, 0), 13);
   const auto& samples = sampler.get_samples();
-  EXPECT_EQ(samples[0]["transfers_per_second"], 0);
+  EXPECT_TRUE(samples[0]["transfers_per_second"].is_null());
   EXPECT_EQ(samples[1]["transfers_per_second"], 100);
   EXPECT_NEAR(samples[1]["p50_ms"].get<double>(), 10, 1e-9);
   EXPECT_NEAR(samples[1]["p99_ms"].get<double>(), 19.8, 1e-9);
