@@ -1,4 +1,4 @@
-"""Clients and verifiers follow a replaced replica and a rotated key, with old entries only in the archives."""
+"""Clients and verifiers follow a new replica and a rotated key, with old entries only in the archives."""
 
 import shutil
 from itertools import islice
