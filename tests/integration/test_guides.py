@@ -24,6 +24,7 @@ EXPECTED_OUTPUT = {
         "250.00,EUR,-1093.00",
     ],
     "auditor": ["SETTLED: 980.00 EUR", "by the key of bank01", "with your checkpoint", "ABSENT"],
+    "operator": ["SETTLED: 5.00 EUR", "SETTLED: 6.00 EUR", "SETTLED: 7.00 EUR", "r7"],
 }
 
 

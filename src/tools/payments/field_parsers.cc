@@ -16,6 +16,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t digit_group_size = 3;
+constexpr uint64_t month_count = 12;
 // Excludes two-digit years, which Abseil would read as the first century.
 constexpr absl::Time min_time = absl::FromUnixSeconds(0);
 constexpr absl::Time max_time = absl::FromUnixMicros(max_timestamp);
@@ -114,17 +115,20 @@ class TimeFormatList {
 std::optional<absl::Time> match_ordered_date(const std::string& text, DateOrder order, absl::TimeZone zone) {
   thread_local TimeFormatList day_first_formats{"%d/%m/%Y", "%d-%m-%Y"};
   thread_local TimeFormatList month_first_formats{"%m/%d/%Y", "%m-%d-%Y"};
-  if (order == DateOrder::day_first) return day_first_formats.match_time(text, zone);
-  if (order == DateOrder::month_first) return month_first_formats.match_time(text, zone);
-  const auto day_first_time = day_first_formats.match_time(text, zone);
-  const auto month_first_time = month_first_formats.match_time(text, zone);
-  if (day_first_time && month_first_time && day_first_time != month_first_time) {
+  char* separator = nullptr;
+  const uint64_t first_number = std::strtoul(text.c_str(), &separator, 10);
+  const uint64_t second_number = std::strtoul(separator + 1, nullptr, 10);
+  const bool is_month_first =
+      order == DateOrder::unspecified ? second_number > month_count : order == DateOrder::month_first;
+  const auto time = (is_month_first ? month_first_formats : day_first_formats).match_time(text, zone);
+  if (time && order == DateOrder::unspecified && first_number != second_number &&
+      std::max(first_number, second_number) <= month_count) {
     throw_error(
         ErrorCode::invalid_argument,
         "created_at {} is ambiguous: the day or the month could be first; set --date-order to dmy or mdy",
         quote_text(text));
   }
-  return day_first_time ? day_first_time : month_first_time;
+  return time;
 }
 
 bool has_ordered_date(const std::string& text) {

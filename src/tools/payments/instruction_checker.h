@@ -20,6 +20,7 @@ class InstructionChecker {
                      InstructionHandler handler);
 
   const PaymentFileOptions& get_options() const { return options_; }
+  size_t get_transfer_count() const { return references_.size(); }
   // Accepts a member's name or BIC in any letter case. Returns nullptr for any other text.
   const MemberRecord* find_member(std::string_view name_or_bic) const;
   // These two throw Error(invalid_argument) for an unknown member or currency.

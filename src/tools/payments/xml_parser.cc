@@ -13,6 +13,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_element_depth = 64;
+constexpr size_t max_unused_root_count = 64;
 constexpr size_t max_bytes_between_tags = size_t{128} * 1024;
 // libxml2 passes each attribute as its name, prefix, namespace, value and end of value.
 constexpr size_t pointers_per_attribute = 5;
@@ -169,7 +170,13 @@ void parse_xml(std::istream& input, XmlHandler& handler, InstructionChecker& che
   static std::once_flag initialization;
   std::call_once(initialization, xmlInitParser);
   std::streamoff offset = 0;
-  for (uint64_t line_number = 1;;) {
+  uint64_t line_number = 1;
+  for (size_t root_count = 1;; ++root_count) {
+    // Each root element costs a new parser.
+    if (root_count > max_unused_root_count + 2 * checker.get_transfer_count()) {
+      checker.throw_fatal_error(
+          line_number, fmt::format("more than {} root elements have no transfer", max_unused_root_count));
+    }
     DocumentParser parser(input, handler, checker, line_number);
     const auto document_bytes = parser.parse_document();
     if (!document_bytes) return;

@@ -126,6 +126,7 @@ TEST_F(Iso20022Reader, NamesTheLineAndTheCause) {
       {message + "text", "line 19: malformed XML"},
       {"<html/>", "no pacs.008 or pacs.009 message"},
       {nested_elements, "nested more than 64 deep"},
+      {absl::StrReplaceAll(nested_elements, {{">", "/>"}}), "more than 64 root elements"},
       {edit_message({{"E2", std::string(1 << 20, 'x')}}), "line 12: a tag or text exceeds"},
       {edit_message({{"E2", std::string(max_payload_bytes, 'x')}}),
        "line 11: the element exceeds the payload limit"},
