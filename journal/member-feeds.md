@@ -38,4 +38,4 @@ evaluation.
 
 Two concurrent requests with one reference and no `created_at` both find it unused, and pick different times. One settles,
 and the other is rejected with AM05, so its caller would believe that nothing was paid. The gateway and the Python client
-now look the time up again after such an AM05, and resubmit. A test sends 16 at once.
+now look the time up again after such an AM05, and resubmit. A test sends them from 8 threads.

@@ -32,8 +32,8 @@ as a whole message with that one transaction.
 `1,234` could often be resolved from other rows or from the delimiter. It is refused instead: a semicolon file from one
 locale can hold amounts pasted from another, and the error would be a factor of 1,000.
 
-A wrong first design allowed any trailing empty fields. With the columns `amount,note`, the row `12,50,` then read as 12
-with the note "50". The field count must now be exact when an unchecked column follows the amount.
+The first idea was to allow any trailing empty fields. With the columns `amount,note`, the row `12,50,` would then read as 12
+with the note "50". The field count must be exact when an unchecked column follows the amount.
 
 Control sums were meant to be errors. Both public samples have a `CtrlSum` that differs from their amounts, and
 `IntrBkSttlmAmt` is unambiguous, so a mismatch is a warning unless `--require-control-sums` is set.

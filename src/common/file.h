@@ -26,4 +26,7 @@ void replace_file(const std::filesystem::path& path, std::string_view content, m
 // Throws Error(invalid_argument) if `path` exists.
 void create_new_file(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);
 
+// Raises the limit on open file descriptors to its maximum, for a process with many connections.
+void raise_file_limit();
+
 }  // namespace lemark

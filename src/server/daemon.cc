@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "common/file.h"
 #include "crypto/key_file.h"
 #include "model/checked_trace_sink.h"
 #include "server/certificate_source.h"

@@ -5,7 +5,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -72,13 +71,6 @@ void lock_directory(const std::filesystem::path& directory) {
   }
   throw_error(ErrorCode::io_failure, "cannot lock {}: {}", directory.string(),
               std::generic_category().message(errno));
-}
-
-void raise_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 void block_signals() {

@@ -19,8 +19,6 @@ void run_or_exit(const std::function<void()>& function);
 
 // Locks `directory` until the process ends. Throws Error(unavailable) if another process has locked it.
 void lock_directory(const std::filesystem::path& directory);
-// Raises the soft limit on open files to the hard limit.
-void raise_file_limit();
 
 // Call before any thread starts. It leaves SIGTERM and SIGINT to wait_for_stop_signal.
 void block_signals();

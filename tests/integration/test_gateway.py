@@ -187,6 +187,7 @@ def test_error_statuses(gateway, method, path, options, expected_status):
     assert gateway.send_request(method, path, **options)[0] == expected_status
 
 
+@pytest.mark.sanitizer
 def test_other_addresses_require_tls(shared_cluster, tmp_path):
     token_path, key_path, certificate_path = (
         tmp_path / "token",

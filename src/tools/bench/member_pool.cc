@@ -1,8 +1,8 @@
 #include "tools/bench/member_pool.h"
 
-#include <sys/resource.h>
-
 #include <thread>
+
+#include "common/file.h"
 
 namespace lemark {
 namespace {
@@ -32,14 +32,6 @@ std::vector<Identity> load_identities(const BenchOptions& options, const Configu
     throw_error(ErrorCode::not_found, "{} holds no member's key", (connection.directory / "keys").string());
   }
   return identities;
-}
-
-// Each connection is a file descriptor. A limit that stays too low shows as connection errors.
-void raise_file_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace

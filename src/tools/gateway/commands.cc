@@ -41,6 +41,7 @@ std::string load_or_create_token(const std::filesystem::path& path) {
 }
 
 void run_gateway(GatewayOptions& options) {
+  raise_file_limit();
   options.server.bearer_token = load_or_create_token(options.token_path);
   // The server outlives the client, whose destructor answers the requests in progress.
   HttpServer server(options.server);
