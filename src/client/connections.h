@@ -10,6 +10,7 @@
 #include "client/types.h"
 #include "lemark/v1/ledger.grpc.pb.h"
 #include "rpc/conversions.h"
+#include "rpc/credentials.h"
 #include "rpc/member_conversions.h"
 
 namespace lemark {
@@ -95,6 +96,7 @@ void Connections::start_call(ReplicaId replica, UnaryMethod<Request, Response> m
   };
   auto call = std::make_shared<Call>();
   call->context.set_deadline(to_grpc_deadline(deadline));
+  set_configuration_number(call->context, context_.get_configuration()->number);
   call->reader = (*std::get<0>(stub).*method)(&call->context, request, executor_.get_queue());
   const auto position = active_calls_.insert(active_calls_.end(), &call->context);
   auto finish_call = [this, call, position, replica, callback = std::move(callback)](bool /*is_ok*/) {

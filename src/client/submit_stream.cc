@@ -7,6 +7,7 @@ SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers
 
 void SubmitStream::start_stream() {
   request_.set_omit_pending(!connections_.get_options().on_pending);
+  set_configuration_number(context_, connections_.get_context().get_configuration()->number);
   call_ = connections_.get_stub(replica_)->AsyncSubmit(&context_, connections_.get_executor().get_queue(),
                                                        create_tag(&SubmitStream::handle_start));
 }

@@ -6,11 +6,13 @@
 #include <map>
 
 #include "common/error.h"
+#include "common/text.h"
 #include "rpc/conversions.h"
 
 namespace lemark {
 namespace {
 
+constexpr const char* configuration_number_key = "lemark-configuration";
 constexpr int initial_reconnect_backoff_ms = 100;
 constexpr int max_reconnect_backoff_ms = 200;
 // gRPC uses GRPC_ARG_MIN_RECONNECT_BACKOFF_MS as the timeout of one connection attempt.
@@ -101,6 +103,16 @@ void add_tls_port(grpc::ServerBuilder& builder, const std::string& address,
   builder.AddChannelArgument(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
   builder.AddChannelArgument(GRPC_ARG_HTTP2_MAX_PING_STRIKES, 0);
+}
+
+void set_configuration_number(grpc::ClientContext& context, uint64_t number) {
+  if (number > 0) context.AddMetadata(configuration_number_key, std::to_string(number));
+}
+
+uint64_t get_configuration_number(const grpc::ServerContextBase& context) {
+  const auto entry = context.client_metadata().find(configuration_number_key);
+  if (entry == context.client_metadata().end()) return 0;
+  return parse_decimal(configuration_number_key, {entry->second.data(), entry->second.size()});
 }
 
 std::optional<PublicKey> get_caller_key(const grpc::ServerContextBase& context) {

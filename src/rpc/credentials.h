@@ -45,6 +45,12 @@ class ReloadableServerCredentials : public grpc::ServerCredentials {
 void add_tls_port(grpc::ServerBuilder& builder, const std::string& address,
                   const std::shared_ptr<ReloadableServerCredentials>& credentials);
 
+// A client states the latest configuration number that it knows, so that a replica which lags behind it
+// does not mistake a new key for an unauthorised one.
+void set_configuration_number(grpc::ClientContext& context, uint64_t number);
+// Returns 0 if the client stated none.
+uint64_t get_configuration_number(const grpc::ServerContextBase& context);
+
 // The key whose possession the caller proved in the handshake. Empty if it is not an Ed25519 key.
 std::optional<PublicKey> get_caller_key(const grpc::ServerContextBase& context);
 

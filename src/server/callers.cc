@@ -104,10 +104,16 @@ void CallerRegistry::add_caller(Caller caller) {
   callers_.emplace(key, std::make_shared<Caller>(std::move(caller)));
 }
 
-SharedCaller CallerRegistry::get_caller(const std::optional<PublicKey>& key) const {
+SharedCaller CallerRegistry::get_caller(const std::optional<PublicKey>& key,
+                                        uint64_t client_configuration_number) const {
   if (!key) throw_error(ErrorCode::permission_denied, "the client certificate has no Ed25519 key");
   const std::scoped_lock lock(mutex_);
   const auto found = callers_.find(*key);
+  if ((found == callers_.end() || found->second->is_suspended) &&
+      client_configuration_number > configuration_number_) {
+    throw_error(ErrorCode::unavailable, "the replica is at configuration {}, and the client at {}",
+                configuration_number_, client_configuration_number);
+  }
   if (found == callers_.end()) {
     throw_error(ErrorCode::permission_denied, "key {} belongs to no party of configuration {}", to_hex(*key),
                 configuration_number_);

@@ -68,8 +68,10 @@ class CallerRegistry {
   explicit CallerRegistry(const CallerLimits& limits) : limits_(limits) {}
 
   void apply_configuration(const Configuration& configuration);
-  // Throws Error(permission_denied) if no party has `key`.
-  SharedCaller get_caller(const std::optional<PublicKey>& key) const;
+  // Throws Error(permission_denied) if no party has `key`. If the key is unknown or suspended, but the client
+  // knows a later configuration than this replica, throws Error(unavailable) instead.
+  SharedCaller get_caller(const std::optional<PublicKey>& key,
+                          uint64_t client_configuration_number = 0) const;
 
  private:
   void add_caller(Caller caller);

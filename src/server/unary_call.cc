@@ -12,7 +12,8 @@ CallBase::~CallBase() {
 void CallBase::admit_call(grpc::CompletionQueue& queue, size_t request_bytes, std::function<void()> handler) {
   arrival_time_ = std::chrono::steady_clock::now();
   run_or_fail([&] {
-    caller_ = context_.callers.get_caller(get_caller_key(server_context_));
+    caller_ = context_.callers.get_caller(get_caller_key(server_context_),
+                                          get_configuration_number(server_context_));
     const size_t max_call_count = context_.config.limits.max_active_call_count;
     call_weight_ = get_call_weight(request_bytes);
     if ((caller_->usage->active_call_count += call_weight_) > max_call_count) {

@@ -10,6 +10,7 @@ from support.governance import (
     propose_change,
     run_transfer,
     sign_proposal,
+    start_without_history,
     verify_receipt_file,
 )
 
@@ -104,3 +105,17 @@ def test_running_clients_follow_a_change(cluster, tmp_path):
     run_transfer(cluster, "bank01", "bank02", "--reference", "after", check=True)
     assert python_client.get_status("after").receipt.is_settled
     assert python_client.configuration.number == 1
+
+
+def test_lagging_replica_does_not_refuse_a_new_member(cluster, tmp_path):
+    key_path, public_path = generate_party_key(tmp_path, "member", "newbank")
+    shutil.copy(key_path, cluster.directory / "keys")
+    cluster.kill_replicas("r2")
+    apply_change(cluster, "--add", public_path)
+    cluster.kill_replicas("r0", "r1")
+    start_without_history(cluster, "r2")
+    arguments = ["balance", "--account", "newbank", "--currency", "EUR", "--replica", "r2"]
+    result = cluster.run_command(*arguments, "--timeout", 2, check=False)
+    assert "timed out" in result.stderr
+    cluster.start_replica("r0")
+    assert cluster.run_json(*arguments)["balance_minor"] == 0

@@ -13,6 +13,7 @@ from support.governance import (
     generate_replica_key,
     propose_change,
     run_transfer,
+    start_without_history,
     verify_receipt_file,
 )
 from support.programs import TIMEOUT_SECONDS, run_program, wait_until
@@ -36,14 +37,6 @@ def replace_replica_and_kill_leader(cluster, name):
         replacement.result()
     if leader != name:
         cluster.start_replica(leader)
-
-
-def start_without_history(cluster, name):
-    history_path = cluster.directory / "history.txt"
-    history_text = history_path.read_text()
-    history_path.unlink()
-    cluster.start_replica(name)
-    history_path.write_text(history_text)
 
 
 @contextmanager

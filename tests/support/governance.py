@@ -48,3 +48,11 @@ def verify_receipt_file(cluster, receipt_path, history_path=None):
     return run_lemark(
         "receipt", "verify", receipt_path, "--genesis", cluster.genesis_path, *options, check=False
     )
+
+
+def start_without_history(cluster, name):
+    history_path = cluster.directory / "history.txt"
+    history_text = history_path.read_text()
+    history_path.unlink()
+    cluster.start_replica(name)
+    history_path.write_text(history_text)

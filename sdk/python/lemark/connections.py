@@ -123,8 +123,13 @@ class Connections:
     def call_replica(
         self, replica: Replica, method: str, request: object, response_type: type[Response], timeout: float
     ) -> Response:
-        response: Response = self.get_method(replica, "unary_unary", method, response_type)(request, timeout)
+        call = self.get_method(replica, "unary_unary", method, response_type)
+        response: Response = call(request, timeout, self.get_metadata())
         return response
+
+    def get_metadata(self) -> tuple[tuple[str, str]]:
+        """Tells a lagging replica that it may not know this party's key yet."""
+        return (("lemark-configuration", str(self.verifier.configuration.number)),)
 
     def rotate_replicas(self, excluded: Replica | None = None) -> Iterator[Replica]:
         """Yields the replicas of the latest configuration in turn, without end."""

@@ -178,7 +178,7 @@ class Submitter:
         )
         submit = self._connections.get_method(leader, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
-        for response in submit(iter([request]), timeout):
+        for response in submit(iter([request]), timeout, self._connections.get_metadata()):
             if not response.HasField("error"):
                 turn.release_lock()
             if response.is_final:

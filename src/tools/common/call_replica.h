@@ -12,6 +12,7 @@ Response call_replica(Client& client, ReplicaId replica, Duration timeout,
                       grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
                       const Request& request) {
   grpc::ClientContext context;
+  set_configuration_number(context, client.get_context().get_configuration()->number);
   context.set_deadline(to_grpc_deadline(Clock::now() + timeout));
   Response response;
   const grpc::Status status = (Stub(client.get_channel(replica)).*method)(&context, request, &response);

@@ -36,11 +36,14 @@ ConfigurationHistory GovernanceClient::fetch_history() {
       calls[replica.id] = std::async(std::launch::async, &GovernanceClient::fetch_page, this, replica.id);
     }
     ReplicaSet responders = 0;
+    ReplicaSet refusers = 0;
     for (auto& [replica, call] : calls) {
       try {
         if (call.get()) responders |= to_replica_set(replica);
       } catch (const Error& error) {
         last_failure = error.what();
+        if (!is_retryable(error)) refusers |= to_replica_set(replica);
+        if (contains_majority(refusers, history->get_latest().get_voters())) throw;
       }
     }
     if (client_.get_context().get_history() != history) continue;
