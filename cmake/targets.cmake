@@ -24,3 +24,11 @@ function(lemark_add_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name}_test)
 endfunction()
+
+# Batches and frames are allocated on one thread and freed on another, which serialises on glibc's arena locks.
+function(lemark_use_jemalloc target)
+  if(NOT LEMARK_SANITIZERS)
+    pkg_check_modules(Jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+    target_link_libraries(${target} PRIVATE PkgConfig::Jemalloc)
+  endif()
+endfunction()

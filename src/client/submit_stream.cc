@@ -6,15 +6,18 @@ SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers
     : connections_(connections), replica_(replica), handlers_(std::move(handlers)) {}
 
 void SubmitStream::start_stream() {
-  request_.set_omit_pending(!connections_.get_options().on_pending);
   set_configuration_number(context_, connections_.get_context().get_configuration()->number);
+  request_.set_group_responses(true);
   call_ = connections_.get_stub(replica_)->AsyncSubmit(&context_, connections_.get_executor().get_queue(),
                                                        create_tag(&SubmitStream::handle_start));
 }
 
 void SubmitStream::send_request(uint64_t request_id, SharedBatch batch) {
   write_queue_.emplace_back(request_id, std::move(batch));
-  if (is_writable_) handle_write(true);
+  // The write waits for the current task, which may send more requests.
+  if (!std::exchange(is_writable_, false)) return;
+  connections_.get_executor().schedule_task({},
+                                            [stream = shared_from_this()] { stream->handle_write(true); });
 }
 
 void SubmitStream::cancel_stream() {
@@ -41,6 +44,9 @@ void SubmitStream::handle_read(bool is_ok) {
     return;
   }
   if (!is_cancelled_) handlers_.on_response(response_);
+  for (const v1::SubmitResponse& response : response_.further_responses()) {
+    if (!is_cancelled_) handlers_.on_response(response);
+  }
   call_->Read(&response_, create_tag(&SubmitStream::handle_read));
 }
 
@@ -48,10 +54,18 @@ void SubmitStream::handle_read(bool is_ok) {
 void SubmitStream::handle_write(bool is_ok) {
   is_writable_ = is_ok && !has_ended_;
   if (!is_writable_ || write_queue_.empty()) return;
-  const auto [request_id, batch] = std::move(write_queue_.front());
-  write_queue_.pop_front();
-  request_.set_request_id(request_id);
-  request_.mutable_batch()->assign(batch ? to_string_view(batch->encoded.get_view()) : "");
+  request_.clear_further_requests();
+  size_t byte_count = 0;
+  for (int count = 0;
+       count < max_submit_group_count && byte_count < submit_group_bytes && !write_queue_.empty();
+       ++count, write_queue_.pop_front()) {
+    const auto& [request_id, batch] = write_queue_.front();
+    v1::SubmitRequest& request = count == 0 ? request_ : *request_.add_further_requests();
+    request.set_request_id(request_id);
+    request.set_omit_pending(!connections_.get_options().on_pending);
+    request.mutable_batch()->assign(batch ? to_string_view(batch->encoded.get_view()) : "");
+    byte_count += request.batch().size();
+  }
   is_writable_ = false;
   call_->Write(request_, create_tag(&SubmitStream::handle_write));
 }

@@ -23,19 +23,23 @@ bool TransferQueue::push_transfer(QueuedTransfer& transfer) {
                 unanswered_bytes_, options_.max_queue_bytes);
   }
   unanswered_bytes_ += byte_count;
+  waiting_bytes_ += byte_count;
   transfers_.push_back(std::move(transfer));
   return transfers_.size() == 1 || transfers_.size() == options_.max_batch_size;
 }
 
 std::vector<QueuedTransfer> TransferQueue::take_batch(bool accept_partial) {
   const std::lock_guard lock(mutex_);
+  if (!accept_partial && transfers_.size() < options_.max_batch_size &&
+      waiting_bytes_ <= max_batch_transfer_bytes)
+    return {};
   size_t count = 0;
   size_t byte_count = 0;
   for (; count < std::min(transfers_.size(), options_.max_batch_size); ++count) {
     byte_count += estimate_transfer_bytes(transfers_[count].request.get_view());
     if (byte_count > max_batch_transfer_bytes) return take_transfers(count);
   }
-  return take_transfers(accept_partial || count == options_.max_batch_size ? count : 0);
+  return take_transfers(count);
 }
 
 std::vector<QueuedTransfer> TransferQueue::take_overdue_transfers(TimePoint time) {
@@ -64,6 +68,8 @@ std::vector<QueuedTransfer> TransferQueue::take_transfers(size_t count) {
   const auto end = transfers_.begin() + static_cast<ptrdiff_t>(count);
   std::vector<QueuedTransfer> transfers(std::move_iterator(transfers_.begin()), std::move_iterator{end});
   transfers_.erase(transfers_.begin(), end);
+  for (const QueuedTransfer& transfer : transfers)
+    waiting_bytes_ -= estimate_transfer_bytes(transfer.request.get_view());
   return transfers;
 }
 

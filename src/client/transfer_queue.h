@@ -41,6 +41,7 @@ class TransferQueue {
   const ClientOptions& options_;
   mutable std::mutex mutex_;
   std::deque<QueuedTransfer> transfers_;
+  size_t waiting_bytes_ = 0;  // Of transfers_.
   size_t unanswered_bytes_ = 0;
 };
 

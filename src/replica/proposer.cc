@@ -9,7 +9,10 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_pending_frame_count = 8;
+// The frames on the pool. Fair queueing no longer reorders them, so the limits are a few milliseconds of
+// work.
+constexpr size_t max_pending_frame_count = 64;
+constexpr size_t max_pending_bytes = size_t{6} << 20;
 // Nothing commits before the next checkpoint, so until then a smaller frame would only add overhead.
 constexpr size_t min_early_frame_bytes = size_t{128} << 10;
 // Followers verify one frame's signatures on one thread, so this bounds that delay to about 1 ms.
@@ -73,7 +76,8 @@ bool Proposer::is_checkpoint_due() const {
 bool Proposer::should_close_frame() const {
   const ReplicaOptions& options = context_.options;
   if (queue_.empty() || pending_frames_.size() >= max_pending_frame_count ||
-      context_.leadership->get_successor() != no_replica || !context_.log_writer->has_capacity() ||
+      pending_bytes_ >= max_pending_bytes || context_.leadership->get_successor() != no_replica ||
+      !context_.log_writer->has_capacity() ||
       context_.log->count_uncommitted_entries() + pending_transfer_count_ >=
           options.max_uncommitted_entry_count) {
     return false;
@@ -88,7 +92,7 @@ bool Proposer::should_close_frame() const {
 void Proposer::close_frame() {
   const auto frame = pending_frames_.emplace_back(std::make_shared<PendingFrame>());
   const size_t target_bytes = std::min(context_.options.frame_target_bytes, max_frame_batch_bytes);
-  size_t byte_count = 0;
+  size_t& byte_count = frame->byte_count;
   do {
     auto [batch, callback] = queue_.pop_submission();
     byte_count += batch->encoded.size();
@@ -98,6 +102,7 @@ void Proposer::close_frame() {
   } while (!queue_.empty() && frame->batches.size() < max_frame_batch_count &&
            byte_count + queue_.get_next().batch->encoded.size() <= target_bytes);
   pending_transfer_count_ += frame->transfer_count;
+  pending_bytes_ += byte_count;
   prepare_frame(frame);
 }
 
@@ -132,6 +137,7 @@ void Proposer::refuse_waiting_batches() {
       context_.submissions->redirect_submission(callback);
   }
   pending_transfer_count_ = 0;
+  pending_bytes_ = 0;
   while (!queue_.empty()) context_.submissions->redirect_submission(queue_.pop_submission().callback);
 }
 
@@ -146,6 +152,7 @@ void Proposer::make_progress() {
     const auto frame = std::move(pending_frames_.front());
     pending_frames_.pop_front();
     pending_transfer_count_ -= frame->transfer_count;
+    pending_bytes_ -= frame->byte_count;
     append_pending_frame(*frame);
   }
   while (should_close_frame()) close_frame();

@@ -24,6 +24,7 @@ class Proposer {
     std::vector<SharedBatch> batches;
     std::vector<SubmitCallback> callbacks;
     size_t transfer_count = 0;
+    size_t byte_count = 0;
     std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
     std::vector<BatchLookup> lookups;
   };
@@ -42,6 +43,7 @@ class Proposer {
   BatchQueue queue_;
   std::deque<std::shared_ptr<PendingFrame>> pending_frames_;
   size_t pending_transfer_count_ = 0;
+  size_t pending_bytes_ = 0;
   Duration next_checkpoint_time_{};
   bool is_wakeup_scheduled_ = false;
   std::array<Duration, max_replica_count> next_nonce_times_{};

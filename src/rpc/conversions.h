@@ -12,6 +12,10 @@ namespace lemark {
 
 // The gRPC message limit of both sides. It holds the largest batch, and a separate receipt for each transfer.
 constexpr int max_rpc_message_bytes = 8 << 20;
+// One message of a Submit stream holds at most this many requests or responses. A sender adds no
+// more once the message has submit_group_bytes.
+constexpr int max_submit_group_count = 256;
+constexpr size_t submit_group_bytes = size_t{256} << 10;
 
 grpc::Status to_grpc_status(const Error& error);
 // Requires a status other than OK. Timeouts and transport failures become `unavailable`.

@@ -28,7 +28,10 @@ ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, Trac
       configuration_(std::make_shared<Configuration>(config.replica.genesis)),
       transport_(config.transport, config.replica.id, key, create_transport_handlers()) {
   for (const std::string_view name : lane_names) {
-    lanes_.emplace_back(name, get_thread_count(static_cast<Lane>(lanes_.size()), config));
+    const auto lane = static_cast<Lane>(lanes_.size());
+    const bool syncs_disk = lane == Lane::log || lane == Lane::signer;
+    lanes_.emplace_back(name, get_thread_count(lane, config),
+                        syncs_disk ? WorkKind::disk_sync : WorkKind::computation);
   }
 }
 

@@ -16,7 +16,6 @@ constexpr size_t max_grpc_buffer_bytes = size_t{1} << 30;
 constexpr int max_synchronous_thread_count = 32;
 
 grpc::ServerBuilder create_builder() {
-  grpc::EnableDefaultHealthCheckService(true);
   grpc::reflection::InitProtoReflectionServerBuilderPlugin();
   return {};
 }
@@ -28,6 +27,7 @@ RpcServer::RpcServer(ServiceContext& context, TlsIdentity identity)
       credentials_(std::make_shared<ReloadableServerCredentials>(std::move(identity))),
       builder_(create_builder()) {
   add_tls_port(builder_, context.config.client_listen_address, credentials_);
+  builder_.RegisterService(&health_service_);
   builder_.SetMaxReceiveMessageSize(max_rpc_message_bytes);
   builder_.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, max_streams_per_connection);
   builder_.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
@@ -47,7 +47,6 @@ void RpcServer::start_server() {
     throw_error(ErrorCode::io_failure, "client_listen_address: cannot listen on {}",
                 context_.config.client_listen_address);
   }
-  set_ready(false);
   for (const auto& queue : queues_) {
     for (const Listener& listener : listeners_) {
       for (size_t index = 0; index < listeners_per_method; ++index) listener(*queue);

@@ -3,6 +3,7 @@
 #include <grpcpp/impl/service_type.h>
 
 #include "rpc/credentials.h"
+#include "server/health_service.h"
 #include "server/unary_call.h"
 
 namespace lemark {
@@ -46,7 +47,7 @@ class RpcServer {
   // Throws Error(io_failure) if it cannot listen.
   void start_server();
   // Both are thread-safe.
-  void set_ready(bool is_ready) { server_->GetHealthCheckService()->SetServingStatus(is_ready); }
+  void set_ready(bool is_ready) { health_service_.set_ready(is_ready); }
   void replace_identity(TlsIdentity identity) { credentials_->replace_identity(std::move(identity)); }
 
  private:
@@ -68,6 +69,7 @@ class RpcServer {
   ServiceContext& context_;
   std::shared_ptr<ReloadableServerCredentials> credentials_;
   std::vector<std::unique_ptr<grpc::Service>> services_;
+  HealthService health_service_;
   std::vector<Listener> listeners_;
   grpc::ServerBuilder builder_;
   std::vector<std::unique_ptr<grpc::ServerCompletionQueue>> queues_;

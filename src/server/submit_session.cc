@@ -12,6 +12,15 @@ constexpr size_t request_overhead_bytes = 2048;
 // One Ed25519 verification takes as long as parsing and hashing about this many bytes.
 constexpr uint64_t signature_cost_bytes = 40'000;
 
+// The size of a receipt in a response if it shares its proof and certificate with no other.
+constexpr size_t receipt_response_bytes = 2048;
+
+size_t count_receipts(const SubmitUpdate& update) {
+  size_t receipt_count = 0;
+  for (const ReceiptRun& run : update.receipts) receipt_count += run.receipts.leaves.size();
+  return receipt_count;
+}
+
 // The client's fault, as opposed to a change of leader or an overload.
 bool is_invalid_request(ErrorCode code) {
   return code == ErrorCode::invalid_argument || code == ErrorCode::bad_signature ||
@@ -28,9 +37,7 @@ SharedBatch parse_own_batch(std::string_view origin, const Caller& caller, const
   return batch;
 }
 
-grpc::ByteBuffer serialize_response(uint64_t request_id, const SubmitUpdate& update) {
-  v1::SubmitResponse message = to_proto(update);
-  message.set_request_id(request_id);
+grpc::ByteBuffer serialize_response(const v1::SubmitResponse& message) {
   const grpc::Slice slice(grpc_slice_malloc(message.ByteSizeLong()), grpc::Slice::STEAL_REF);
   message.SerializeWithCachedSizesToArray(const_cast<uint8_t*>(slice.begin()));
   return {&slice, 1};
@@ -97,6 +104,28 @@ void SubmitSession::advance_stream() {
   });
 }
 
+void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_formed) {
+  const Ticket ticket{request.request_id(), request.batch().size() + request_overhead_bytes,
+                      std::chrono::steady_clock::now(), request.omit_pending()};
+  usage_->submit_bytes += ticket.charged_bytes;
+  ++context_.active_request_count;
+  {
+    const std::scoped_lock lock(mutex_);
+    ++ticket_count_;
+    groups_responses_ = groups_responses_ || request.group_responses();
+  }
+  try {
+    if (!is_well_formed) {
+      throw_error(ErrorCode::invalid_argument,
+                  "further_requests is nested or has more than {} requests; none was executed",
+                  max_submit_group_count - 1);
+    }
+    admit_request(ticket, SharedBytes(std::move(*request.mutable_batch())));
+  } catch (const Error& error) {
+    refuse_request(ticket, error);
+  }
+}
+
 void SubmitSession::handle_read(bool is_ok) {
   v1::SubmitRequest request;
   std::optional<grpc::Status> final_status;
@@ -105,7 +134,7 @@ void SubmitSession::handle_read(bool is_ok) {
   } else if (!grpc::SerializationTraits<v1::SubmitRequest>::Deserialize(&request_, &request).ok()) {
     final_status = grpc::Status(grpc::INVALID_ARGUMENT, "the message is not a SubmitRequest");
   } else {
-    accept_request(request);
+    accept_message(request);
   }
   {
     const std::scoped_lock lock(mutex_);
@@ -115,19 +144,12 @@ void SubmitSession::handle_read(bool is_ok) {
   advance_stream();
 }
 
-void SubmitSession::accept_request(v1::SubmitRequest& request) {
-  const Ticket ticket{request.request_id(), request.batch().size() + request_overhead_bytes,
-                      std::chrono::steady_clock::now(), request.omit_pending()};
-  usage_->submit_bytes += ticket.charged_bytes;
-  ++context_.active_request_count;
-  {
-    const std::scoped_lock lock(mutex_);
-    ++ticket_count_;
-  }
-  try {
-    admit_request(ticket, SharedBytes(std::move(*request.mutable_batch())));
-  } catch (const Error& error) {
-    refuse_request(ticket, error);
+void SubmitSession::accept_message(v1::SubmitRequest& message) {
+  const bool is_well_formed = message.further_requests_size() < max_submit_group_count;
+  accept_request(message, is_well_formed);
+  if (!is_well_formed) return;
+  for (v1::SubmitRequest& request : *message.mutable_further_requests()) {
+    accept_request(request, request.further_requests().empty());
   }
 }
 
@@ -208,44 +230,58 @@ void SubmitSession::queue_response(const Ticket& ticket, SubmitUpdate update) {
   context_.workers.submit_task([self = shared_from_this()] { self->write_next_response(); });
 }
 
-void SubmitSession::write_next_response() {
-  std::unique_lock lock(mutex_);
-  const Response response = std::move(responses_.front());
-  responses_.pop_front();
-  grpc::WriteOptions options;
-  // gRPC never completes a buffered write that also carries the initial metadata.
-  if (std::exchange(has_sent_metadata_, true) && !responses_.empty()) options.set_buffer_hint();
-  lock.unlock();
-
-  record_response(response);
-  auto handle_completion = [self = shared_from_this(), ticket = response.ticket,
-                            is_final = response.update.is_final](bool is_ok) {
-    self->handle_write(ticket, is_final, is_ok);
-  };
-  if (has_write_failed_) return context_.workers.submit_task([=] { handle_completion(false); });
-  stream_.Write(serialize_response(response.ticket.request_id, response.update), options,
-                create_completion_tag(std::move(handle_completion)));
+// Requires a queued response.
+std::vector<SubmitSession::Response> SubmitSession::take_responses() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Response> responses;
+  size_t receipt_count = 0;
+  do {
+    receipt_count += count_receipts(responses.emplace_back(std::move(responses_.front())).update);
+    responses_.pop_front();
+  } while (groups_responses_ && !responses_.empty() && responses.size() < max_submit_group_count &&
+           receipt_count * receipt_response_bytes < submit_group_bytes);
+  return responses;
 }
 
-void SubmitSession::handle_write(const Ticket& ticket, bool is_final, bool is_ok) {
+void SubmitSession::write_next_response() {
+  v1::SubmitResponse message;
+  CompletedRequests completed;
+  bool is_first = true;
+  for (const Response& response : take_responses()) {
+    record_response(response);
+    if (response.update.is_final) {
+      ++completed.count;
+      completed.charged_bytes += response.ticket.charged_bytes;
+    }
+    v1::SubmitResponse& target = std::exchange(is_first, false) ? message : *message.add_further_responses();
+    target = to_proto(response.update);
+    target.set_request_id(response.ticket.request_id);
+  }
+  auto handle_completion = [self = shared_from_this(), completed](bool is_ok) {
+    self->handle_write(completed, is_ok);
+  };
+  if (has_write_failed_) return context_.workers.submit_task([=] { handle_completion(false); });
+  stream_.Write(serialize_response(message), create_completion_tag(std::move(handle_completion)));
+}
+
+void SubmitSession::handle_write(CompletedRequests completed, bool is_ok) {
   has_write_failed_ = !is_ok;
   bool has_next_response = false;
   {
     const std::scoped_lock lock(mutex_);
-    if (is_final) --ticket_count_;
+    ticket_count_ -= completed.count;
     has_next_response = is_writing_ = !responses_.empty();
   }
   if (has_next_response) write_next_response();
-  if (!is_final) return;
-  usage_->submit_bytes -= ticket.charged_bytes;
-  --context_.active_request_count;
+  if (completed.count == 0) return;
+  usage_->submit_bytes -= completed.charged_bytes;
+  context_.active_request_count -= completed.count;
   advance_stream();
 }
 
 void SubmitSession::record_response(const Response& response) {
   if (response.update.error) context_.metrics.count_request_error(response.update.error->get_code());
-  size_t receipt_count = 0;
-  for (const ReceiptRun& run : response.update.receipts) receipt_count += run.receipts.leaves.size();
+  const size_t receipt_count = count_receipts(response.update);
   if (receipt_count == 0) return;
   context_.metrics.record_receipts(
       receipt_count,

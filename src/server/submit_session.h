@@ -38,18 +38,24 @@ class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
     Ticket ticket;
     SubmitUpdate update;
   };
+  struct CompletedRequests {
+    size_t count = 0;
+    size_t charged_bytes = 0;
+  };
 
   void start_session();
   void handle_read(bool is_ok);
-  void accept_request(v1::SubmitRequest& request);
+  void accept_message(v1::SubmitRequest& message);
+  void accept_request(v1::SubmitRequest& request, bool is_well_formed);
   void admit_request(const Ticket& ticket, SharedBytes encoded);
   void answer_probe(const Ticket& ticket);
   void verify_batch(Verification& verification, const Caller& caller, const SharedBytes& encoded);
   void submit_verified_batches();
   void refuse_request(const Ticket& ticket, const Error& error);
   void queue_response(const Ticket& ticket, SubmitUpdate update);
+  std::vector<Response> take_responses();
   void write_next_response();
-  void handle_write(const Ticket& ticket, bool is_final, bool is_ok);
+  void handle_write(CompletedRequests completed, bool is_ok);
   void record_response(const Response& response);
   // Starts the next read, or ends the stream, if either is due.
   void advance_stream();
@@ -71,7 +77,7 @@ class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
   std::optional<grpc::Status> final_status_;  // Set once the input has ended.
   bool is_reading_ = false;
   bool is_writing_ = false;
-  bool has_sent_metadata_ = false;
+  bool groups_responses_ = false;
   bool has_finished_ = false;
   std::atomic<bool> has_write_failed_ = false;
 };

@@ -1,12 +1,18 @@
 #include "server/worker_pool.h"
 
+#include <utility>
+
 #include "common/named_thread.h"
 
 namespace lemark {
 
-WorkerPool::WorkerPool(std::string_view name, size_t thread_count) {
+WorkerPool::WorkerPool(std::string_view name, size_t thread_count, WorkKind kind) {
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(start_named_thread(name, [this] { run_tasks(); }));
+    threads_.push_back(start_named_thread(name, [this, kind] {
+      const sched_param parameters{};
+      if (kind == WorkKind::computation) pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
+      run_tasks();
+    }));
   }
 }
 
@@ -24,23 +30,33 @@ void WorkerPool::submit_task(Task task) {
 }
 
 void WorkerPool::submit_fair_task(FairShare& share, uint64_t cost, Task task) {
-  {
-    const std::scoped_lock lock(mutex_);
-    const uint64_t start_time = std::max(virtual_time_, share.finish_time_);
-    share.finish_time_ = start_time + cost;
-    tasks_by_start_time_.emplace(start_time, std::move(task));
-  }
-  task_condition_.notify_one();
+  std::unique_lock lock(mutex_);
+  const uint64_t start_time = std::max(virtual_time_, share.finish_time_);
+  share.finish_time_ = start_time + cost;
+  tasks_by_start_time_.emplace(start_time, std::move(task));
+  wake_thread(lock);
+}
+
+void WorkerPool::wake_thread(std::unique_lock<std::mutex>& lock) {
+  const bool should_wake =
+      !tasks_by_start_time_.empty() && idle_thread_count_ > 0 && !std::exchange(is_waking_, true);
+  lock.unlock();
+  if (should_wake) task_condition_.notify_one();
 }
 
 void WorkerPool::run_tasks() {
   std::unique_lock lock(mutex_);
-  while (true) {
-    task_condition_.wait(lock, [this] { return is_stopping_ || !tasks_by_start_time_.empty(); });
-    if (is_stopping_) return;
+  while (!is_stopping_) {
+    if (tasks_by_start_time_.empty()) {
+      ++idle_thread_count_;
+      task_condition_.wait(lock);
+      --idle_thread_count_;
+      is_waking_ = false;
+      continue;
+    }
     auto node = tasks_by_start_time_.extract(tasks_by_start_time_.begin());
     virtual_time_ = node.key();
-    lock.unlock();
+    wake_thread(lock);
     node.mapped()();
     node = {};
     lock.lock();

@@ -10,6 +10,10 @@
 
 namespace lemark {
 
+// A thread that computes must not preempt the thread that wakes it, which is usually the replica thread.
+// One that starts a sync should run at once.
+enum class WorkKind { computation, disk_sync };
+
 // Threads that run tasks. With one thread, tasks without a share run in order. Thread-safe.
 class WorkerPool {
  public:
@@ -20,7 +24,7 @@ class WorkerPool {
     uint64_t finish_time_ = 0;
   };
 
-  WorkerPool(std::string_view name, size_t thread_count);
+  WorkerPool(std::string_view name, size_t thread_count, WorkKind kind = WorkKind::computation);
   // Waits for the running tasks, and drops the rest.
   ~WorkerPool();
 
@@ -30,11 +34,16 @@ class WorkerPool {
 
  private:
   void run_tasks();
+  // Unlocks `lock`.
+  void wake_thread(std::unique_lock<std::mutex>& lock);
 
   std::mutex mutex_;
   std::condition_variable task_condition_;
   std::multimap<uint64_t, Task> tasks_by_start_time_;
   uint64_t virtual_time_ = 0;
+  size_t idle_thread_count_ = 0;
+  // One thread is woken at a time, and it wakes the next, so a burst costs its submitter one wakeup.
+  bool is_waking_ = false;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

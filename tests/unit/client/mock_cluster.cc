@@ -34,6 +34,9 @@ class MockCluster::Service final : public v1::Ledger::Service {
                       grpc::ServerReaderWriter<v1::SubmitResponse, v1::SubmitRequest>* stream) override {
     for (v1::SubmitRequest request; stream->Read(&request);) {
       if (const auto response = answer_submission(request)) stream->Write(*response);
+      for (const v1::SubmitRequest& further_request : request.further_requests()) {
+        if (const auto response = answer_submission(further_request)) stream->Write(*response);
+      }
     }
     return grpc::Status::OK;
   }

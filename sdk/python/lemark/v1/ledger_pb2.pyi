@@ -263,17 +263,21 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "omit_pending", "request_id"]
+    __slots__ = ["batch", "further_requests", "group_responses", "omit_pending", "request_id"]
     BATCH_FIELD_NUMBER: _ClassVar[int]
+    FURTHER_REQUESTS_FIELD_NUMBER: _ClassVar[int]
+    GROUP_RESPONSES_FIELD_NUMBER: _ClassVar[int]
     OMIT_PENDING_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     batch: bytes
+    further_requests: _containers.RepeatedCompositeFieldContainer[SubmitRequest]
+    group_responses: bool
     omit_pending: bool
     request_id: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ["error", "expired_offsets", "is_final", "pending", "receipts", "request_id"]
+    __slots__ = ["error", "expired_offsets", "further_responses", "is_final", "pending", "receipts", "request_id"]
     class PendingRun(_message.Message):
         __slots__ = ["count", "first_id", "first_offset"]
         COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -292,17 +296,19 @@ class SubmitResponse(_message.Message):
         def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ...) -> None: ...
     ERROR_FIELD_NUMBER: _ClassVar[int]
     EXPIRED_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    FURTHER_RESPONSES_FIELD_NUMBER: _ClassVar[int]
     IS_FINAL_FIELD_NUMBER: _ClassVar[int]
     PENDING_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     error: SubmitError
     expired_offsets: _containers.RepeatedScalarFieldContainer[int]
+    further_responses: _containers.RepeatedCompositeFieldContainer[SubmitResponse]
     is_final: bool
     pending: _containers.RepeatedCompositeFieldContainer[SubmitResponse.PendingRun]
     receipts: _containers.RepeatedCompositeFieldContainer[SubmitResponse.ReceiptRun]
     request_id: int
-    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ...) -> None: ...
 
 class TransactionId(_message.Message):
     __slots__ = ["index", "term"]
