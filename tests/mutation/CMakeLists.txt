@@ -1,3 +1,8 @@
+# Sanitizers would only check the deliberate bugs.
+if(LEMARK_SANITIZERS)
+  return()
+endif()
+
 include(${PROJECT_SOURCE_DIR}/cmake/mutants.cmake)
 
 lemark_add_mutants(lemark_protocol_mutants protocol_mutants.toml lemark_replica)

@@ -3,4 +3,14 @@ file(GLOB script_sources CONFIGURE_DEPENDS scripts/*.cc)
 add_library(lemark_scenarios OBJECT ${script_sources})
 target_link_libraries(lemark_scenarios PUBLIC lemark_simulation)
 
+# The simulator has one thread.
+if(LEMARK_SANITIZERS STREQUAL "thread")
+  return()
+endif()
+
 lemark_add_test(scenario lemark_scenarios)
+if(LEMARK_SANITIZERS)
+  target_compile_definitions(scenario_test PRIVATE LEMARK_MAX_SEED_COUNT=2)
+else()
+  target_compile_definitions(scenario_test PRIVATE LEMARK_MAX_SEED_COUNT=UINT64_MAX)
+endif()

@@ -16,7 +16,7 @@ class ScenarioTest : public testing::TestWithParam<std::string> {};
 // The seed varies the latencies and the timeouts, and selects the crash point where a script has several.
 TEST_P(ScenarioTest, Passes) {
   const Scenario& scenario = get_scenarios().at(GetParam());
-  for (uint64_t seed = 1; seed <= scenario.seed_count; ++seed) {
+  for (uint64_t seed = 1; seed <= std::min<uint64_t>(scenario.seed_count, LEMARK_MAX_SEED_COUNT); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     Script script(seed);
     script.run_scenario(scenario);

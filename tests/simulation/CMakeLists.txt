@@ -6,3 +6,10 @@ add_library(lemark_fast_crypto OBJECT fast_crypto/cached_key_parser.cc fast_cryp
 target_link_libraries(lemark_fast_crypto PRIVATE lemark_crypto)
 target_sources(lemark_simulation INTERFACE $<TARGET_OBJECTS:lemark_fast_crypto>)
 target_link_options(lemark_simulation INTERFACE LINKER:--wrap=PEM_read_bio_PrivateKey)
+
+if(NOT LEMARK_SANITIZERS)
+  add_test(NAME simulation_seeds COMMAND lemark-sim --count 1000 --jobs 4 --require-coverage)
+  set_tests_properties(simulation_seeds PROPERTIES PROCESSORS 4)
+elseif(NOT LEMARK_SANITIZERS STREQUAL "thread")
+  add_test(NAME simulation_seeds COMMAND lemark-sim --count 60 --jobs 2)
+endif()

@@ -210,4 +210,21 @@ LEMARK_SCENARIO(full_disks_refuse_writes_but_serve_reads_and_elect, 3) {
   LEMARK_REQUIRE(script.read_settled_count(leader) == 1);
 }
 
+// A rollback in place keeps the file's identity, so only a certificate reveals it.
+LEMARK_SCENARIO(signer_behind_its_own_cosignature_is_lost, 3) {
+  script.start_cluster(3);
+  script.crash_replicas(make_set({2}));
+  SimulatedFileSystem& disk = script.get_host(1).get_disk();
+  const std::filesystem::path path = script.get_host(1).get_options().signer_directory / "state";
+  const Bytes old_state = read_file(disk, path);
+  script.commit_transfer();
+  script.crash_replicas(make_set({1}), CrashKind::kill);
+  script.get_host(1).mark_damaged();
+  disk.open_file(path, OpenMode::read_write)->write_at(0, old_state);
+  script.get_cluster().get_trace_monitor().discard_trace(1);
+  script.start_processes(make_set({1}));
+  script.wait_until([&] { return script.get_counter("signer_behind_own_signature") == 1; });
+  LEMARK_REQUIRE(!script.read_settled_count(1));
+}
+
 }  // namespace lemark::simulation

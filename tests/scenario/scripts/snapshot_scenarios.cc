@@ -209,4 +209,35 @@ LEMARK_SCENARIO(local_segment_is_deleted_only_after_two_archives_verify_it, 2) {
   LEMARK_REQUIRE(script.read_status(0, id) == TransferStatus::committed);
 }
 
+// The references are in the snapshot's sorted runs. A replica that finds an edit stops, and a restart repairs it.
+LEMARK_SCENARIO(edited_reference_run_settles_nothing_twice, 10) {
+  start_cluster(script);
+  const SharedBatch batch = script.make_batch(400);
+  const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
+  grow_ledger(script);
+  SimulatedHost& host = script.get_host(0);
+  host.mark_data_corrupted();
+  const std::filesystem::path directory = host.get_options().data_directory / "snapshots" / "pieces";
+  RandomSource& random = script.get_cluster().get_context().get_random();
+  for (const auto& [path, file] : host.get_disk().copy_directory(directory).files) {
+    host.get_disk().corrupt_byte(directory / path, random.draw_in_range(0, file.size - 1));
+  }
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batch)).id == id);
+  LEMARK_REQUIRE(script.read_settled_count(1) == 1201);
+}
+
+// The sources archive their logs past the snapshot during its transfer, and offer no later one.
+LEMARK_SCENARIO(frames_after_snapshot_come_from_archived_history, 2) {
+  script.get_options().has_archives = true;
+  start_cluster(script);
+  start_lagging_replica(script);
+  script.wait_until([&] { return script.get_counter("snapshot_installed") == 1; });
+  script.drop_messages<SnapshotAnnouncement, SnapshotOffer>(all_replicas, make_set({2}));
+  grow_ledger(script);
+  script.run_for(5s);
+  script.clear_message_rules();
+  script.drop_messages<SnapshotAnnouncement, SnapshotOffer>(all_replicas, make_set({2}));
+  script.wait_until_converged();
+}
+
 }  // namespace lemark::simulation

@@ -1,0 +1,25 @@
+# Bugs found
+
+Each bug in the product, with what found it. Seeds are specific to the commit on which they failed, so a scenario is named
+where one now covers the bug.
+
+| Bug | Effect | Found by | Fix |
+|---|---|---|---|
+| A received message raised the Lamport time without an event, so later messages cited an event that did not exist | Every real trace was invalid | The validator, on the first simulated run | The observed time is kept apart from the stamp |
+| `load_configuration` followed the restore of a snapshot | Every restart from a snapshot halted | The in-process check, in simulation | The order is reversed |
+| Status by reference used the retained entry, although `created_at` preceded the window | A committed transfer read as `pending` once its reference was reused (P4) | `PromiseChecker`, 1 seed in 7,000 | Such a query goes to history |
+| A leader that had just stepped down sent a divergence without its proof | A correct replica was reported for a bad signature | The rule that no correct message is rejected, 2 seeds in 6,000 | Any replica adds the proof, and the follower requires a source of its own term |
+| The leader extrapolated its followers' clocks from its monotonic clock without limit | One clock jump put ledger time ahead of every wall clock, and commits stopped until real time caught up | A 7 s progress limit, 1 seed in 4,000. The 60 s limit had hidden it, since jumps were under 60 s | Reports expire after two election timeouts. Scenario `leader_monotonic_clock_does_not_advance_ledger_time`. Jumps now reach 10 days |
+| A damaged history segment was checked again on every failed read, which starved the check of its damaged successor | The repair, which needs the successor, never finished | The progress check, 12 seeds in 4,000, once each replica had to serve its share of old receipts | A damaged segment is not a suspect again |
+| Repair gave a round to every damaged segment, even one whose successor was damaged too | Ten adjacent segments were not repaired in 30 s | The progress check, 1 seed in 4,000 | Only the newest of adjacent ranges gets a turn |
+| Sources archived their logs past a snapshot during its transfer | The replica installed one snapshot after another and never caught up | The progress check, 1 seed in 4,000 | Frames also come from history. Scenario `frames_after_snapshot_come_from_archived_history` |
+| Both copies of a signer slot were in one 4 KiB block | Losing that block silently restored the previous vote and mark | The validator's `restart` rule, after two corrupt bytes in one slot | Each copy has its own block |
+| A repeated snapshot request moved the lease to a later snapshot | Correct chunk requests were rejected | The rule that no correct message is rejected, 1 seed in 4,000 | An unknown piece ends the transfer |
+| The validator rebuilt lost trace tails in an order that no real run had | False alarms in 1% of seeds, on read barriers and late certificates | Simulated power loss on several hosts at once | Commit 966781c |
+
+## Mistakes in the simulator
+
+- It first required every status to be as recent as the latest receipt. A final status needs no barrier, so 60% of seeds failed.
+- It counted a replica with unused signer state as part of a healthy majority. Once a certificate exists, such a replica
+  needs a majority of the others, by design.
+- It considered a replica repaired once it had co-signed again. A corrupt snapshot piece can be found much later.

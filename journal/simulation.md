@@ -1,0 +1,51 @@
+# Simulation and mutants
+
+## Cost of a seed
+
+100,000 seeds must be practical, so the aim was 50 ms each.
+
+| Change | CPU per seed |
+|---|---|
+| A keyed hash in place of Ed25519, before snapshots, history and the validator were simulated | 68 ms |
+| With those three | 83 ms |
+| Keys derived by a hash too, and libraries initialized before the fork | 72 ms |
+| OpenSSL's PEM decoder memoized; it was 18% of a run, since every restart loads the key | 51 ms |
+
+These are single runs on a loaded 32-core machine. Real Ed25519 was not measured. Reconfiguration and more faults were added
+later, and raised the cost again.
+
+The replacement defines libsodium's symbols in the executable. A second implementation of `crypto/signature.h` was the
+alternative, but it would break at link time whenever that header gained a function.
+
+Each seed runs in a forked process. Threads would be cheaper, but a failed `LEMARK_CHECK` or an endless loop would end the
+whole search without naming its seed.
+
+## An oracle without the spec
+
+Every answer carries the commit index that it was read at. So the checker needs no search for a linearization: it requires
+that index to be at least every index that any client had seen, and at the end compares the answer with a model of the final
+ledger at that index. The final ledger comes from receipts alone, so the checker knows nothing of the storage format.
+
+## A clean run proves little
+
+The first 12,000 seeds with snapshots and history found no bug in the replica. Stricter checks and more kinds of fault then
+found six. With a progress limit of 7 s, the one slow seed was a real bug. Asking a random replica for each old receipt had
+hidden a replica that never repaired its history.
+
+The mutants measure the search. Of the first 34, the random simulation found 31 within 200 seeds. Two of the others need a
+forged message, and `late_sync_counts` needs a delayed completion across a truncation. Their scenarios find all three.
+
+## Mutants
+
+| Option | Verdict |
+|---|---|
+| `#ifdef` or run-time switches in the production source | Clutter, and one mistake from shipping |
+| One patch and one build per mutant | About 35 links and as many compilations in each test run |
+| Substitutions on copies of the sources, behind a run-time selector | Chosen. One extra program, and all mutants run in under a second |
+
+The price is that a refactoring breaks a pattern, and with it the build. That happened within minutes of the first commit.
+The alternative, a mutant that silently stops applying, is worse.
+
+"The first illegal step" needs evidence that does not come from the validator. The simulator is deterministic, so the test
+runs the scenario with and without the bug, and requires the rejected event to be the first in which the runs differ. For a few
+mutants a legal step differs first, because pre-votes are not steps of the spec; the table marks them.
