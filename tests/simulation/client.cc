@@ -118,6 +118,7 @@ void SimulatedClient::handle_update(const std::vector<TransferNumber>& numbers, 
 
 void SimulatedClient::send_read() {
   const ReplicaId replica = random_.draw_replica(cluster_.get_replicas());
+  if (random_.draw_percent(10)) return read_feed(replica);
   if (transfers_.empty() || random_.draw_percent(40)) {
     return cluster_.read_balance(replica, {member_, "EUR"}, [this](const Result<BalanceAnswer>& result) {
       context_.increment_counter(std::holds_alternative<Error>(result) ? "client.read_refused"
@@ -127,6 +128,20 @@ void SimulatedClient::send_read() {
   cluster_.read_status(replica, draw_status_query(), [this](const Result<StatusAnswer>& result) {
     const auto* answer = std::get_if<StatusAnswer>(&result);
     context_.increment_counter(answer == nullptr ? "client.read_refused" : get_counter_name(answer->status));
+  });
+}
+
+void SimulatedClient::read_feed(ReplicaId replica) {
+  const WatchQuery query{
+      .member = member_,
+      .cursor = random_.draw_percent(70) ? feed_cursor_ : random_.draw_in_range(0, feed_cursor_),
+      .max_count = static_cast<uint32_t>(random_.draw_log_uniform(1, 64)),
+      .wait = random_.draw_percent(50) ? 0ms : 200ms};
+  cluster_.read_feed(replica, query, [this](const Result<WatchAnswer>& result) {
+    if (const auto* answer = std::get_if<WatchAnswer>(&result)) {
+      context_.increment_counter("client.feed_page");
+      feed_cursor_ = std::max(feed_cursor_, answer->next_cursor);
+    }
   });
 }
 

@@ -32,6 +32,7 @@ class SimulatedClient {
   void submit_transfers(const std::vector<TransferNumber>& numbers);
   void handle_update(const std::vector<TransferNumber>& numbers, const SubmitUpdate& update);
   void send_read();
+  void read_feed(ReplicaId replica);
   StatusQuery draw_status_query();
 
   SimulatedCluster& cluster_;
@@ -42,6 +43,7 @@ class SimulatedClient {
   std::vector<TestTransfer> transfers_;
   std::map<TransferNumber, Duration> unresolved_;  // With the earliest time of the next retry.
   std::vector<EntryId> pending_ids_;
+  LogIndex feed_cursor_ = 0;
   ReplicaId leader_hint_ = no_replica;
   bool is_stopped_ = false;
 };

@@ -128,6 +128,15 @@ void SimulatedCluster::read_status(ReplicaId replica, const StatusQuery& query,
   });
 }
 
+void SimulatedCluster::read_feed(ReplicaId replica, const WatchQuery& query, Callback<WatchAnswer> callback) {
+  send_request(replica, [=, this, callback = std::move(callback)](Replica& target) {
+    target.read_feed(query, [=, this](Result<WatchAnswer> result) {
+      if (const auto* answer = std::get_if<WatchAnswer>(&result)) checker_.record_feed_page(query, *answer);
+      callback(std::move(result));
+    });
+  });
+}
+
 void SimulatedCluster::deliver_packet(const Packet& packet) {
   if (context_.is_verbose()) context_.log_line("    {}", describe_packet(packet));
   const auto host = hosts_.find(packet.receiver);

@@ -59,6 +59,7 @@ class SimulatedCluster final : private HostObserver {
   void submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback);
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
   void read_status(ReplicaId replica, const StatusQuery& query, Callback<StatusAnswer> callback);
+  void read_feed(ReplicaId replica, const WatchQuery& query, Callback<WatchAnswer> callback);
   // The governors sign `proposal`. The callback may never run.
   void submit_proposal(ReplicaId replica, const Proposal& proposal, Callback<std::string> callback);
 

@@ -97,6 +97,19 @@ std::span<const LogIndex> LedgerModel::find_entries(std::string_view member,
   return entries->second;
 }
 
+std::vector<LogIndex> LedgerModel::list_feed_entries(std::string_view member, LogIndex cursor,
+                                                     LogIndex last_index) const {
+  std::vector<LogIndex> indexes;
+  for (LogIndex index = cursor + 1; index <= std::min(last_index, get_last_index()); ++index) {
+    const auto* body = std::get_if<TransferBody>(&leaves_[index].body);
+    if (body == nullptr) continue;
+    const bool is_credit = body->result.outcome == Outcome::settled &&
+                           get_account_owner(body->fields.creditor_account) == member;
+    if (is_credit || body->fields.member == member) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 bool LedgerModel::is_outside_window(Timestamp created_at, LogIndex index) const {
   return leaves_.at(index).ledger_time > created_at + genesis_.duplicate_window_seconds * 1'000'000;
 }

@@ -30,6 +30,9 @@ class LedgerModel {
   Balance get_balance(std::string_view account, std::string_view currency, LogIndex commit_index) const;
   // The entries with this identity, in ledger order.
   std::span<const LogIndex> find_entries(std::string_view member, std::string_view reference) const;
+  // The entries after `cursor` and through `last_index` that `member` submitted or that credit it.
+  std::vector<LogIndex> list_feed_entries(std::string_view member, LogIndex cursor,
+                                          LogIndex last_index) const;
   bool is_outside_window(Timestamp created_at, LogIndex index) const;
 
  private:

@@ -98,6 +98,15 @@ void PromiseChecker::record_status(const StatusQuery& query, LogIndex required_i
   status_reads_.emplace_back(query, StatusAnswer{answer.status, answer.id, {}, answer.commit_index});
 }
 
+void PromiseChecker::record_feed_page(const WatchQuery& query, const WatchAnswer& answer) {
+  FeedPage& page = feed_pages_.emplace_back(FeedPage{query.member, query.cursor.value(), answer.next_cursor});
+  for (const ReceiptRange& range : answer.ranges) {
+    record_receipts(range);
+    for (size_t offset = 0; offset < range.leaves.size(); ++offset)
+      page.indexes.push_back(range.first_index + offset);
+  }
+}
+
 void PromiseChecker::record_read_index(LogIndex required_index, LogIndex commit_index) {
   if (commit_index < required_index) {
     context_.report_failure("P3: a read at commit index {} started after a client saw commit index {}",
@@ -161,6 +170,11 @@ void PromiseChecker::check_history(LogIndex last_index) const {
     require_condition(answer.balance_minor == expected.balance_minor && answer.sequence == expected.sequence,
                       "P3: {} had balance {} at commit index {}, expected {}", query.account,
                       answer.balance_minor, answer.commit_index, expected.balance_minor);
+  }
+  for (const FeedPage& page : feed_pages_) {
+    require_condition(page.indexes == model.list_feed_entries(page.member, page.cursor, page.next_cursor),
+                      "the feed of {} from cursor {} to {} differs from the ledger", page.member, page.cursor,
+                      page.next_cursor);
   }
   for (const auto& read : status_reads_) {
     if (read.second.commit_index > last_index) continue;

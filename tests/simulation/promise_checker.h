@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "replica/requests.h"
+#include "api/watch.h"
 #include "simulation/context.h"
 #include "simulation/ledger_model.h"
 
@@ -21,6 +21,8 @@ class PromiseChecker {
   // `required_index` is get_known_commit_index() at the time when the query was sent.
   void record_balance(const BalanceQuery& query, LogIndex required_index, const BalanceAnswer& answer);
   void record_status(const StatusQuery& query, LogIndex required_index, const StatusAnswer& answer);
+
+  void record_feed_page(const WatchQuery& query, const WatchAnswer& answer);
 
   // The highest index that any receipt or answer has shown to be committed.
   LogIndex get_known_commit_index() const { return known_commit_index_; }
@@ -41,6 +43,13 @@ class PromiseChecker {
     const TransferFields& get_fields() const { return batch->items.at(offset).fields; }
   };
 
+  struct FeedPage {
+    std::string member;
+    LogIndex cursor = 0;
+    LogIndex next_cursor = 0;
+    std::vector<LogIndex> indexes;
+  };
+
   void record_receipts(const ReceiptRange& range);
   void record_certificate(const CommitCertificate& certificate);
   void record_read_index(LogIndex required_index, LogIndex commit_index);
@@ -56,6 +65,7 @@ class PromiseChecker {
   std::vector<SubmittedTransfer> expired_transfers_;
   std::vector<std::pair<BalanceQuery, BalanceAnswer>> balance_reads_;
   std::vector<std::pair<StatusQuery, StatusAnswer>> status_reads_;
+  std::vector<FeedPage> feed_pages_;
 };
 
 }  // namespace lemark::simulation

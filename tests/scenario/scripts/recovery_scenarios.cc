@@ -218,6 +218,7 @@ LEMARK_SCENARIO(signer_behind_its_own_cosignature_is_lost, 3) {
   const std::filesystem::path path = script.get_host(1).get_options().signer_directory / "state";
   const Bytes old_state = read_file(disk, path);
   script.commit_transfer();
+  script.run_for(200ms);
   script.crash_replicas(make_set({1}), CrashKind::kill);
   script.get_host(1).mark_damaged();
   disk.open_file(path, OpenMode::read_write)->write_at(0, old_state);

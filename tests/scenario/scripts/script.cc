@@ -3,7 +3,7 @@
 namespace lemark::simulation {
 namespace {
 
-std::string describe_location(std::source_location location) {
+std::string describe_location(SourceLocation location) {
   return fmt::format("the condition at {}:{}", location.file_name(), location.line());
 }
 
@@ -61,11 +61,11 @@ ReplicaStatus Script::get_status(ReplicaId replica) {
   return get_host(replica).is_running() ? get_host(replica).get_status() : ReplicaStatus{.role = "down"};
 }
 
-void Script::wait_until(const std::function<bool()>& condition, std::source_location location) {
+void Script::wait_until(const std::function<bool()>& condition, SourceLocation location) {
   simulation::wait_until(get_cluster(), condition, describe_location(location));
 }
 
-void Script::wait_for_step(ReplicaId replica, Step step, std::source_location location) {
+void Script::wait_for_step(ReplicaId replica, Step step, SourceLocation location) {
   const uint64_t initial_count = get_step_count(replica, step);
   wait_until([&] { return get_step_count(replica, step) > initial_count; }, location);
 }
@@ -86,13 +86,13 @@ void Script::start_processes(ReplicaSet replicas) {
   }
 }
 
-void Script::elect_leader(ReplicaId replica, std::source_location location) {
+void Script::elect_leader(ReplicaId replica, SourceLocation location) {
   drop_messages<PreVoteRequest>(~to_replica_set(replica));
   wait_for_step(replica, Step::become_leader, location);
   rules_.pop_back();
 }
 
-std::vector<Packet> Script::wait_for_held_packets(std::source_location location) {
+std::vector<Packet> Script::wait_for_held_packets(SourceLocation location) {
   std::vector<Packet> packets;
   wait_until([&] { return !(packets = get_network().take_held_packets()).empty(); }, location);
   return packets;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <source_location>
+#include <experimental/source_location>
 
 #include "simulation/cluster_operations.h"
 #include "simulation/messages.h"
@@ -9,6 +9,9 @@
 namespace lemark::simulation {
 
 class Script;
+
+// clang-tidy 14 cannot parse std::source_location.
+using SourceLocation = std::experimental::source_location;
 
 struct Scenario {
   void (*run_script)(Script&) = nullptr;
@@ -62,16 +65,15 @@ class Script {
 
   void run_for(Duration duration) { get_cluster().get_context().run_for(duration); }
   void wait_until(const std::function<bool()>& condition,
-                  std::source_location location = std::source_location::current());
+                  SourceLocation location = SourceLocation::current());
   // Returns directly after the task in which `replica` next takes `step`.
-  void wait_for_step(ReplicaId replica, Step step,
-                     std::source_location location = std::source_location::current());
+  void wait_for_step(ReplicaId replica, Step step, SourceLocation location = SourceLocation::current());
   void wait_until_converged(ReplicaSet replicas = all_replicas);
 
   void crash_replicas(ReplicaSet replicas, CrashKind kind = CrashKind::power_loss);
   void start_processes(ReplicaSet replicas);
   // Drops the pre-votes of all others until `replica` leads a new term.
-  void elect_leader(ReplicaId replica, std::source_location location = std::source_location::current());
+  void elect_leader(ReplicaId replica, SourceLocation location = SourceLocation::current());
 
   template <typename... Messages>
   void drop_messages(ReplicaSet senders, ReplicaSet receivers = all_replicas) {
@@ -82,7 +84,7 @@ class Script {
     rules_.push_back({senders, receivers, is_message<Messages...>, FilterAction::hold});
   }
   // Returns the held packets, once there is at least one.
-  std::vector<Packet> wait_for_held_packets(std::source_location location = std::source_location::current());
+  std::vector<Packet> wait_for_held_packets(SourceLocation location = SourceLocation::current());
   void clear_message_rules() { rules_.clear(); }
   // Removes all partitions and message rules.
   void heal_network();

@@ -209,7 +209,7 @@ LEMARK_SCENARIO(local_segment_is_deleted_only_after_two_archives_verify_it, 2) {
   LEMARK_REQUIRE(script.read_status(0, id) == TransferStatus::committed);
 }
 
-// The references are in the snapshot's sorted runs. A replica that finds an edit stops, and a restart repairs it.
+// The references are in the snapshot's sorted runs. A replica that finds an edit stops.
 LEMARK_SCENARIO(edited_reference_run_settles_nothing_twice, 10) {
   start_cluster(script);
   const SharedBatch batch = script.make_batch(400);
