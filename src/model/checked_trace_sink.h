@@ -31,6 +31,10 @@ struct TraceRecorderOptions {
   ReplicaId replica = 0;
   // Off only to measure what the check costs.
   bool check_steps = true;
+  // With this, a power loss takes no event that a peer has seen, so the validator rebuilds nothing. It is off
+  // because the replica thread then waits for the disk before each send (journal/lost-trace-tails.md). Turn
+  // it on where traces must be complete evidence and the load is light.
+  bool sync_before_send = false;
   // Called when a step is illegal, after the trace is closed and before the Error is thrown.
   std::function<void()> before_halt;
 };
@@ -42,6 +46,9 @@ class TraceRecorder : public TraceSink {
   TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key);
 
   void record_event(const TraceEvent& event) override;
+  void prepare_send() override {
+    if (options_.sync_before_send) writer_.sync_events();
+  }
   void close_trace() { writer_.close_trace(); }
 
  private:

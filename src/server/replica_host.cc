@@ -85,6 +85,7 @@ void ReplicaHost::schedule_callback(Duration delay, Completion callback) {
 }
 
 void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+  trace_sink_.prepare_send();
   transport_.send_message(peer, channel, std::move(head), std::move(tail));
 }
 

@@ -127,6 +127,8 @@ void read_process_options(TomlReader& file, ServerConfig& config) {
   read_integer(file, "transport_thread_count", 1, max_thread_count, config.transport.thread_count);
   read_milliseconds(file, "peer_timeout_ms", 80, config.transport.peer_timeout);
   config.check_steps = file.get_boolean("check_steps", config.check_steps);
+  config.sync_trace_before_send = file.get_boolean("sync_trace_before_send", config.sync_trace_before_send);
+  read_integer(file, "trace_retention_bytes", 0, max_size, config.trace_retention_bytes);
   config.log_level = read_choice(file, "log_level", {"info", "debug", "warning", "error"});
   config.use_json_log = read_choice(file, "log_format", {"json", "text"}) == "json";
 }

@@ -30,6 +30,8 @@ struct ServerConfig {
   std::filesystem::path genesis_path;
   std::filesystem::path trace_directory;
   bool check_steps = true;
+  bool sync_trace_before_send = false;
+  uint64_t trace_retention_bytes = uint64_t{256} << 20;
   std::string validator_address;  // Empty if traces are not streamed.
 
   std::string client_listen_address;

@@ -73,6 +73,8 @@ class TraceSink {
   virtual ~TraceSink() = default;
   // Called before any effect of the step leaves the replica. On return, the event survives a kill.
   virtual void record_event(const TraceEvent& event) = 0;
+  // Called before a message to a peer leaves.
+  virtual void prepare_send() {}
 };
 
 }  // namespace lemark

@@ -159,7 +159,7 @@ TraceRecord TraceDecoder::decode_event(uint8_t type, ByteReader payload) {
                           last_index, durable_index, commit_index},
                 .stamp = {incarnation, sequence, lamport_time}},
       .wall_time = wall_time};
-  std::memcpy(record.event.arguments.data(), arguments, sizeof record.event.arguments);
+  std::copy_n(arguments, argument_count, record.event.arguments.begin());
   if (sender != max_replica_count) {
     record.event.cause = {static_cast<ReplicaId>(sender), {cause[0], cause[1], cause[2]}};
   }

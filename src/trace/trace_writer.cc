@@ -65,6 +65,7 @@ void TraceWriter::record_event(const TraceEvent& event) {
 }
 
 void TraceWriter::sync_events() {
+  if (std::exchange(synced_position_, position_) == position_) return;
   next_segment_.get();
   segment_->sync_data();
 }

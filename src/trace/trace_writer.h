@@ -47,6 +47,7 @@ class TraceWriter : public TraceSink {
   SegmentEncoder encoder_;
   Segment segment_;
   TracePosition position_;
+  TracePosition synced_position_;
   Timestamp last_seal_time_ = 0;
   std::shared_future<Segment> next_segment_;  // Ready once the previous segment is durable.
   std::future<void> background_sync_;

@@ -12,7 +12,7 @@ struct TraceStreamerOptions {
   std::string validator_address;
   PublicKey validator_key{};
   // Of the segments that the validator's checkpoint covers, the newest are kept up to this size.
-  uint64_t retained_bytes = uint64_t{256} << 20;
+  uint64_t retained_bytes = 0;
 };
 
 // Sends a replica's trace files to the live validator from its own thread, reconnects for ever, and

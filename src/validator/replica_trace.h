@@ -47,6 +47,10 @@ enum class CitationStatus : uint8_t {
 
 // What the validator knows of one replica.
 struct ReplicaTrace {
+  bool is_next_event_late() const {
+    return late_lamport_time > 0 &&
+           queue.get_next_event().record.event.stamp.lamport_time <= late_lamport_time;
+  }
   void add_lost_tail();
   // Whether, at the position of the replay, the replica may have sent anything without a trace of it.
   bool has_open_gap() const;

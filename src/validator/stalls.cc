@@ -74,11 +74,10 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
   if (!try_excuse_cause(trace)) return false;
   const TraceRecord& record = get_next_record(trace);
   const uint64_t lamport_time = record.event.stamp.lamport_time;
-  const bool is_late = lamport_time <= trace.late_lamport_time;
   if (!is_history_guard_true(trace, record.event)) {
-    history_.is_ignoring_assertions = is_late || has_violation();
+    history_.is_ignoring_assertions = trace.is_next_event_late() || has_violation();
     try {
-      if (!assume_messages(history_, get_open_gaps(), trace) && !is_late) return false;
+      if (!assume_messages(history_, get_open_gaps(), trace)) return false;
     } catch (const model::ConditionFailure& failure) {
       add_violation(trace.id, trace.id, record, failure);
     }
@@ -115,7 +114,7 @@ void Validator::reject_next_event(ReplicaTrace& trace) {
   if (is_cause_unexplained) return charge_citation(trace.id, record);
   if (status == CitationStatus::pending) {
     add_violation(trace.id, trace.id, record, {"the cited event precedes the step that cites it", "", {}});
-  } else if (!has_violation()) {
+  } else if (!has_violation() && !trace.is_next_event_late()) {
     history_.is_ignoring_assertions = false;
     try {
       model::check_history_guard(history_, record.event.step, trace.id, record.event.arguments.data());

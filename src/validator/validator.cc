@@ -116,7 +116,7 @@ bool Validator::is_history_guard_true(const ReplicaTrace& trace, const TraceEven
 void Validator::replay_next_event(ReplicaTrace& trace) {
   const TraceRecord& record = trace.queue.get_next_event().record;
   const TraceEvent& event = record.event;
-  const bool is_late = event.stamp.lamport_time <= trace.late_lamport_time && trace.late_lamport_time > 0;
+  const bool is_late = trace.is_next_event_late();
   // After a violation the history is no longer the specification's, so its assertions would blame others.
   history_.is_ignoring_assertions = is_late || has_violation();
   try {

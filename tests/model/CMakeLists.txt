@@ -4,3 +4,12 @@ add_executable(lemark-explorer explorer.cc ${CMAKE_CURRENT_BINARY_DIR}/search_mo
 target_include_directories(lemark-explorer PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tests
                                                    ${CMAKE_CURRENT_BINARY_DIR})
 target_link_libraries(lemark-explorer PRIVATE Threads::Threads)
+
+# The checks compile their own programs, so a sanitizer build would only repeat them.
+if(NOT LEMARK_SANITIZERS)
+  cmake_host_system_information(RESULT core_count QUERY NUMBER_OF_LOGICAL_CORES)
+  math(EXPR worker_count "(${core_count} + 1) / 2")
+  add_test(NAME model COMMAND nice /usr/bin/python3 -m pytest -n ${worker_count} tests/model/model_checks.py
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(model PROPERTIES TIMEOUT 3600)
+endif()

@@ -72,11 +72,15 @@ def run_explorer(specification, mode, count, thread_count=THREAD_COUNT):
         header = "\n".join(emit_search_header(parse_specification(specification)))
         Path(directory, "search_model.h").write_text(header)
         explorer = Path(directory, "explorer")
-        include_options = [f"-I{path}" for path in (directory, ROOT_DIRECTORY / "src", ROOT_DIRECTORY / "tests")]
+        include_options = [
+            f"-I{path}" for path in (directory, ROOT_DIRECTORY / "src", ROOT_DIRECTORY / "tests")
+        ]
         source = Path(__file__).with_name("explorer.cc")
         run_program("c++", "-std=c++20", "-O2", "-pthread", *include_options, "-o", explorer, source)
         output = run_program(explorer, mode, str(count), str(thread_count))
-    firing_counts = {name: int(count) for name, count in re.findall(r"^fired (\w+) (\d+)", output, re.MULTILINE)}
+    firing_counts = {
+        name: int(count) for name, count in re.findall(r"^fired (\w+) (\d+)", output, re.MULTILINE)
+    }
     return CheckResult(
         state_count=int(output.split()[1]),
         transition_count=sum(firing_counts.values()),

@@ -1,0 +1,252 @@
+"""The live validator and `lemark trace` against running clusters."""
+
+import json
+import os
+import shutil
+import tomllib
+from html.parser import HTMLParser
+
+import grpc
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from lemark import load_signing_key
+from lemark.keys import create_party_certificate, create_trust_anchor, format_signing_key, get_public_key
+from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+from support.raw_client import CHANNEL_OPTIONS
+
+
+def run_load(cluster):
+    cluster.run_command(
+        "bench", "--rate", 300, "--duration", 0.5, "--accounts", 4, "--timeout", TIMEOUT_SECONDS
+    )
+
+
+def fetch_status(cluster):
+    return cluster.run_json("validator", "status", "--timeout", TIMEOUT_SECONDS, check=False)
+
+
+def index_replicas(report):
+    return {replica["id"]: replica for replica in report["replicas"]}
+
+
+def list_segments(trace_directory):
+    """Leaves out the empty segment that a running or killed replica has prepared."""
+    return [path for path in sorted(trace_directory.glob("*.trace")) if path.read_bytes()[:1] != b"\0"]
+
+
+def stop_replicas_and_fetch_status(cluster):
+    for name in cluster.get_replica_names():
+        cluster.stop_replica(name)
+    return fetch_status(cluster)
+
+
+@pytest.fixture(scope="module")
+def finished_directory(shared_cluster):
+    """The directory of a stopped cluster in which r0 has two segments."""
+    run_load(shared_cluster)
+    shared_cluster.kill_replicas("r0")
+    shared_cluster.start_all()
+    run_load(shared_cluster)
+    shared_cluster.stop_all()
+    return shared_cluster.directory
+
+
+@pytest.fixture
+def traces(finished_directory, tmp_path):
+    shutil.copy(finished_directory / "genesis.toml", tmp_path)
+    return shutil.copytree(finished_directory / "traces", tmp_path / "traces")
+
+
+@pytest.mark.sanitizer
+def test_validator_goes_on_without_a_paused_or_killed_leader(cluster):
+    for stop_replica, restart_replica in [
+        (cluster.pause_replica, cluster.resume_replica),
+        (cluster.kill_replicas, cluster.start_replica),
+    ]:
+        leader = cluster.wait_for_leader()
+        stop_replica(leader)
+        index_before = fetch_status(cluster)["certified_index"]
+        run_load(cluster)
+        status = fetch_status(cluster)
+        assert status["certified_index"] > index_before and not status["violations"]
+        assert cluster.get_metric("validator", "lemark_validator_replica_silent", replica=leader) == 1
+        restart_replica(leader)
+        wait_until(lambda: not index_replicas(fetch_status(cluster))[leader]["silent"], f"{leader} streams")
+        cluster.wait_until_healthy()
+    wait_until(lambda: cluster.get_metric("validator", "lemark_validator_valid") == 1, "the verdict is valid")
+
+
+def test_killed_validator_delays_nothing_and_misses_no_event(cluster):
+    run_load(cluster)
+    cluster.stop_replica("validator")
+    cluster.start_replica("validator")
+    run_load(cluster)
+    cluster.kill_replicas("validator")
+    cluster.run_command("transfer", "--from", "bank01", "--to", "bank02", "--amount", 1, "--currency", "EUR")
+    cluster.start_replica("validator")
+    wait_until(
+        lambda: not any(replica["silent"] for replica in fetch_status(cluster)["replicas"]), "all stream"
+    )
+    live, offline = stop_replicas_and_fetch_status(cluster), cluster.validate_traces()
+    assert live["valid"] and offline["valid"] and offline["checkpoint_event_count"] == 0
+    assert (live["event_count"], live["certified_index"]) == (
+        offline["event_count"],
+        offline["certified_index"],
+    )
+
+
+def test_validated_segments_are_pruned_and_the_checkpoint_covers_them(start_cluster):
+    cluster = start_cluster(replicas=3, settings={"trace_retention_bytes": 0})
+    traces = cluster.directory / "traces"
+    first_segment = list_segments(traces / "r0")[0]
+    cluster.stop_replica("r0")
+    cluster.start_all()
+    run_load(cluster)
+    wait_until(lambda: not first_segment.exists(), "the first segment is pruned")
+    cluster.stop_all()
+    report = cluster.validate_traces()
+    assert report["valid"] and report["event_count"] >= report["checkpoint_event_count"] > 0
+
+    checkpoint_path = traces / "validator" / "checkpoint"
+    checkpoint = checkpoint_path.read_bytes()
+    checkpoint_path.write_bytes(checkpoint[:1000] + bytes([checkpoint[1000] ^ 1]) + checkpoint[1001:])
+    assert "no valid signature" in cluster.validate_traces()["error"]
+    checkpoint_path.unlink()
+    assert "no validator checkpoint covers it" in cluster.validate_traces()["violations"][0]["condition"]
+    checkpoint_path.write_bytes(checkpoint)
+
+
+def test_tail_lost_with_the_page_cache_is_reported_and_rebuilt(cluster):
+    cluster.allow_lost_events = True
+    cluster.stop_replica("validator")
+    leader = cluster.wait_for_leader()
+    run_load(cluster)
+    cluster.kill_replicas(*cluster.get_replica_names())
+    segment = list_segments(cluster.directory / "traces" / leader)[-1]
+    with segment.open("r+b") as file:
+        file.seek(4096)
+        file.write(bytes(segment.stat().st_size - 4096))
+    cluster.start_all()
+    run_load(cluster)
+    for report in (stop_replicas_and_fetch_status(cluster), cluster.validate_traces()):
+        assert report["valid"] and report["lost_event_count"] > 0 and report["rebuilt_step_count"] > 0, report
+        assert [window["replica"] for window in report["lost_windows"]] == [leader]
+
+
+def test_replica_returns_with_an_empty_trace_directory(cluster):
+    cluster.allow_lost_events = True
+    run_load(cluster)
+    cluster.kill_replicas("r1")
+    shutil.rmtree(cluster.directory / "traces" / "r1")
+    cluster.start_all()
+    run_load(cluster)
+    assert stop_replicas_and_fetch_status(cluster)["valid"]
+
+
+def test_live_verdict_is_invalid_after_an_edit_of_a_trace_that_was_not_streamed(cluster):
+    cluster.expect_violation = True
+    cluster.stop_replica("validator")
+    run_load(cluster)
+    with list_segments(cluster.directory / "traces" / "r2")[-1].open("r+b") as file:
+        offset = len(file.read().rstrip(b"\0")) - 100
+        os.pwrite(file.fileno(), b"edited", offset)
+    cluster.start_replica("validator")
+    wait_until(lambda: fetch_status(cluster)["verdict"] == "invalid", "the edit is found")
+    for _ in range(2):
+        validity = {name: replica["valid"] for name, replica in index_replicas(fetch_status(cluster)).items()}
+        assert validity == {"r0": True, "r1": True, "r2": False}
+        assert cluster.fetch_page("validator", "/health")[0] == 503
+        cluster.stop_replica("validator")
+        cluster.start_replica("validator")
+
+
+def test_only_replicas_stream_and_only_parties_ask_for_the_status(cluster):
+    keys_directory = cluster.directory / "keys"
+    validator_key = get_public_key(load_signing_key(keys_directory / "validator.pem"))
+    address = tomllib.loads(cluster.get_config_path("validator").read_text())["listen_address"]
+    for key, method in [
+        (load_signing_key(keys_directory / "bank01.pem"), "StreamTrace"),
+        (Ed25519PrivateKey.generate(), "GetValidatorStatus"),
+    ]:
+        credentials = grpc.ssl_channel_credentials(
+            create_trust_anchor(validator_key), format_signing_key(key), create_party_certificate(key)
+        )
+        with grpc.secure_channel(address, credentials, CHANNEL_OPTIONS) as channel:
+            with pytest.raises(grpc.RpcError) as error:
+                channel.unary_unary(f"/lemark.v1.Validator/{method}")(b"", TIMEOUT_SECONDS)
+        assert error.value.code() == grpc.StatusCode.PERMISSION_DENIED
+
+
+def test_traces_validate_and_dump(traces):
+    report = run_lemark_json("trace", "validate", traces)
+    assert report["valid"] and report["authenticated"] and report["events_per_second"] > 0
+    assert (report["lost_event_count"], report["unsealed_event_count"]) == (0, 0)
+    assert len(run_lemark("trace", "dump", traces).stdout.splitlines()) == report["event_count"]
+    lines = run_lemark("trace", "dump", traces / "r0", "--step", "restart", "--json").stdout.splitlines()
+    assert [json.loads(line)["stamp"]["sequence"] for line in lines] == [1, 1]
+    assert "the steps are restart, " in run_lemark("trace", "dump", traces, "--step", "x", check=False).stderr
+
+
+def flip_byte(path):
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+
+
+def swap_directories(first, second):
+    temporary = first.rename(first.with_name("temporary"))
+    second.rename(first)
+    temporary.rename(second)
+
+
+DAMAGES = {
+    "flipped bit": lambda segments: flip_byte(segments[0]),
+    "truncated": lambda segments: os.truncate(segments[1], segments[1].stat().st_size // 2),
+    "garbage": lambda segments: segments[1].write_bytes(b"garbage" * 100),
+    "emptied": lambda segments: segments[1].write_bytes(b""),
+    "first dropped": lambda segments: segments[0].unlink(),
+    "last dropped": lambda segments: segments[1].unlink(),
+    "all dropped": lambda segments: shutil.rmtree(segments[0].parent),
+    "replayed": lambda segments: shutil.copy(segments[0], segments[0].with_name(f"{10**12:020}.trace")),
+    "another replica's": lambda segments: swap_directories(segments[0].parent, segments[0].parents[1] / "r1"),
+}
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_damaged_trace_is_never_valid(traces, damage):
+    shutil.rmtree(traces / "validator")
+    DAMAGES[damage](list_segments(traces / "r0"))
+    result = run_lemark("trace", "validate", traces, "--json", check=False)
+    report = json.loads(result.stdout)
+    assert result.returncode == 1 and not report["valid"]
+    assert not index_replicas(report)["r0"]["valid"] and index_replicas(report)["r2"]["valid"]
+
+
+def test_traces_of_another_ledger_are_rejected(traces, cluster):
+    report = run_lemark_json("trace", "validate", traces, "--genesis", cluster.genesis_path, check=False)
+    assert "not the replica's key" in report["violations"][0]["condition"]
+
+
+def test_lost_machine_is_accepted_only_if_named(traces):
+    shutil.rmtree(traces / "r1")
+    report = run_lemark_json("trace", "validate", traces, "--lost", "r1")
+    assert report["valid"] and {window["replica"] for window in report["lost_windows"]} == {"r1"}
+
+
+class ClassCollector(HTMLParser):
+    def __init__(self):
+        super().__init__()
+        self.classes = []
+
+    def handle_starttag(self, tag, attributes):
+        self.classes.append(dict(attributes).get("class"))
+
+
+def test_violation_is_explained_and_drawn(traces, tmp_path):
+    shutil.rmtree(traces / "r0")
+    result = run_lemark("trace", "validate", traces, "--diagram", tmp_path / "violation.html", check=False)
+    assert "charged to r0" in result.stdout and "preceding steps" in result.stdout
+    collector = ClassCollector()
+    collector.feed((tmp_path / "violation.html").read_text())
+    assert (collector.classes.count("timeline"), collector.classes.count("illegal")) == (2, 1)

@@ -1,0 +1,1 @@
+lemark_add_test(trace lemark_model lemark_testing)
