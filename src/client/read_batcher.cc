@@ -25,7 +25,9 @@ void ReadBatcher::add_read(ReadQuery query, TimePoint deadline, Handler handler)
 void ReadBatcher::send_reads() {
   ++sent_call_count_;
   ++active_call_count_;
-  const ReplicaId replica = connections_.get_context().get_tracker().select_replica(no_replica, Clock::now());
+  const ReplicaId replica = replica_ != no_replica ? replica_
+                                                   : connections_.get_context().get_tracker().select_replica(
+                                                         no_replica, Clock::now());
   auto handle_result = [this, replica,
                         handlers = std::exchange(handlers_, {})](Result<std::vector<ReadAnswer>> result) {
     if (const auto* answers = std::get_if<0>(&result);

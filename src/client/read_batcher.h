@@ -10,15 +10,17 @@ class ReadBatcher {
  public:
   using Handler = std::function<void(ReplicaId replica, ReadAnswer answer)>;
 
-  explicit ReadBatcher(Connections& connections) : connections_(connections) {}
+  // With no_replica, each call selects a replica.
+  ReadBatcher(Connections& connections, ReplicaId replica) : connections_(connections), replica_(replica) {}
 
-  // Makes one attempt on any replica. It ends by `deadline`, or by an earlier one of the same call.
+  // Makes one attempt. It ends by `deadline`, or by an earlier one of the same call.
   void add_read(ReadQuery query, TimePoint deadline, Handler handler);
 
  private:
   void send_reads();
 
   Connections& connections_;
+  ReplicaId replica_;
   std::vector<ReadQuery> queries_;
   std::vector<Handler> handlers_;
   TimePoint deadline_ = TimePoint::max();

@@ -124,9 +124,7 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
       std::max(read->query.min_commit_index, connections_.get_context().get_commit_index());
   connections_.get_executor().post_task([this, read] {
     if constexpr (std::is_convertible_v<decltype(read->query), ReadQuery>) {
-      const StatusOptions& options = read->options;
-      if (options.replica == no_replica && options.unconfirmed_replica == no_replica)
-        return start_batched_attempt(read);
+      if (read->options.unconfirmed_replica == no_replica) return start_batched_attempt(read);
     }
     start_attempt(read);
   });
@@ -153,7 +151,9 @@ template <typename ReadType>
 void Reader::start_batched_attempt(std::shared_ptr<ReadType> read) {
   using Answer = typename ReadCall<decltype(ReadType::query)>::Answer;
   const TimePoint deadline = std::min(read->deadline, Clock::now() + read->attempt_timeout);
-  batcher_.add_read(read->query, deadline, [this, read, deadline](ReplicaId replica, ReadAnswer answer) {
+  const ReplicaId selected = read->options.replica;
+  ReadBatcher& batcher = batchers_.try_emplace(selected, connections_, selected).first->second;
+  batcher.add_read(read->query, deadline, [this, read, deadline](ReplicaId replica, ReadAnswer answer) {
     handle_result(read, replica, deadline, extract_answer<Answer>(replica, std::move(answer)));
   });
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "client/read_batcher.h"
 #include "client/transfer_page.h"
 
@@ -15,7 +17,7 @@ class Reader {
     bool wait_while_pending = false;
   };
 
-  explicit Reader(Connections& connections) : connections_(connections), batcher_(connections) {}
+  explicit Reader(Connections& connections) : connections_(connections) {}
 
   void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
@@ -57,7 +59,7 @@ class Reader {
                      SignedTransferAnswer answer);
 
   Connections& connections_;
-  ReadBatcher batcher_;
+  std::map<ReplicaId, ReadBatcher> batchers_;  // By StatusOptions::replica.
   std::atomic<size_t> read_count_ = 0;
 };
 

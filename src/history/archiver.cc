@@ -58,10 +58,13 @@ class SegmentCheck {
 
   std::optional<SharedBytes> synchronize_object(ObjectKind kind, const Extent& extent) {
     const std::string name = format_object_name(record_.range, kind, extent.digest);
-    const auto read_back_copy = [&](Archive* archive) {
-      return verify_object(kind, extent, archive->read_back_object(name, extent.size + 1));
-    };
     std::optional<SharedBytes> content;
+    const auto read_back_copy = [&](Archive* archive) {
+      Bytes copy = archive->read_back_object(name, extent.size + 1);
+      // Comparing with a verified copy is several times faster than hashing.
+      if (content && std::ranges::equal(copy, content->get_view())) return *content;
+      return verify_object(kind, extent, std::move(copy));
+    };
     if (record_.state != SegmentState::evicted) {
       try {
         content = verify_object(kind, extent, store_.read_local_object(record_, &manifest_, kind));

@@ -5,7 +5,9 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_running_query_count = 8;
+constexpr size_t max_running_job_count = 8;
+// A job's completion waits for the replica thread, so one query per job would leave its thread mostly idle.
+constexpr size_t max_job_query_count = 16;
 constexpr size_t max_queued_query_count = 16'384;
 constexpr Duration queue_timeout = std::chrono::seconds(5);
 
@@ -33,24 +35,29 @@ void HistoryQueries::make_progress() {
   while (!waiting_queries_.empty() && !context_.history->is_awaiting_index(waiting_queries_[0].last_index)) {
     ready_queries_.push_back(pop_front(waiting_queries_));
   }
-  while (!ready_queries_.empty() && running_count_ < max_running_query_count) {
-    start_query(pop_front(ready_queries_));
-  }
+  while (!ready_queries_.empty() && running_job_count_ < max_running_job_count) start_job();
 }
 
-void HistoryQueries::start_query(Query query) {
-  ++running_count_;
+Completion HistoryQueries::Query::run_on(const History& history) const {
+  if (history.get_last_index() >= last_index) return run(history);
+  return [fail = fail, index = last_index] {
+    fail(Error(ErrorCode::unavailable, fmt::format("entry {} is not in this replica's history yet", index)));
+  };
+}
+
+void HistoryQueries::start_job() {
+  std::vector<Query> queries(
+      std::min(ready_queries_.size() / max_running_job_count + 1, max_job_query_count));
+  for (Query& query : queries) query = pop_front(ready_queries_);
+  ++running_job_count_;
   const History& history = context_.history->get_history();
-  context_.submit_job(Lane::history, [this, &history, query = std::move(query)]() -> Completion {
-    const auto report_lag = [&]() -> Completion {
-      return [query] {
-        query.fail(Error(ErrorCode::unavailable,
-                         fmt::format("entry {} is not in this replica's history yet", query.last_index)));
-      };
-    };
-    return [this, finish = history.get_last_index() < query.last_index ? report_lag() : query.run(history)] {
-      --running_count_;
-      finish();
+  context_.submit_job(Lane::history, [this, &history, queries = std::move(queries)]() -> Completion {
+    std::vector<Completion> completions;
+    completions.reserve(queries.size());
+    for (const Query& query : queries) completions.push_back(query.run_on(history));
+    return [this, completions = std::move(completions)] {
+      --running_job_count_;
+      for (const Completion& completion : completions) completion();
     };
   });
 }

@@ -35,15 +35,17 @@ class HistoryQueries {
     std::function<Completion(const History&)> run;
     std::function<void(Error)> fail;
     Duration enqueue_time{};
+
+    Completion run_on(const History& history) const;
   };
 
   void enqueue_query(Query query);
-  void start_query(Query query);
+  void start_job();
 
   ReplicaContext& context_;
   std::deque<Query> waiting_queries_;  // Until their last_index is indexed.
   std::deque<Query> ready_queries_;
-  size_t running_count_ = 0;
+  size_t running_job_count_ = 0;
 };
 
 }  // namespace lemark

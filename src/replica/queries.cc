@@ -47,19 +47,26 @@ void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
       });
 }
 
+bool Queries::precedes_window(const ReferenceKey& key) const {
+  return get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon();
+}
+
 std::optional<EntryId> Queries::find_entry(const StatusQuery& query, const BatchLookup& lookup) const {
   if (const auto* id = std::get_if<EntryId>(&query.key)) return *id;
   const auto& key = std::get<ReferenceKey>(query.key);
-  // A reference may have been reused since a time that precedes the duplicate window.
-  if (get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon())
-    return std::nullopt;
+  // A reference may have been reused since then.
+  if (precedes_window(key)) return std::nullopt;
   const std::optional<LogIndex> index = context_.ledger.find_reference(key.member, key.reference, lookup);
   return index ? std::optional(context_.consensus.get_terms().get_entry_id(*index)) : std::nullopt;
 }
 
 void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  const auto* reference = std::get_if<ReferenceKey>(&query.key);
+  if (reference != nullptr && precedes_window(*reference)) {
+    return read_old_status(std::move(query), std::move(callback));
+  }
   const SharedStoredReferences& stored = context_.ledger.get_stored_references();
-  if (stored == nullptr || !std::holds_alternative<ReferenceKey>(query.key)) {
+  if (stored == nullptr || reference == nullptr) {
     return resolve_status(std::move(query), {}, std::move(callback));
   }
   context_.submit_job(
@@ -70,6 +77,15 @@ void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
           resolve_status(query, lookup, callback);
         };
       });
+}
+
+// A transfer that history holds is committed, so only its absence needs a barrier.
+void Queries::read_old_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  const Consensus& consensus = context_.consensus;
+  if (!consensus.can_answer() || consensus.get_commit_id().index < query.min_commit_index) {
+    return resolve_status(std::move(query), {}, std::move(callback));
+  }
+  search_history(query, callback, [this, query, callback] { resolve_status(query, {}, callback); });
 }
 
 void Queries::resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback) {
@@ -111,18 +127,25 @@ void Queries::answer_from_history(const StatusQuery& query, const Callback<Statu
   const auto& key = std::get<ReferenceKey>(query.key);
   StatusAnswer answer{.commit_index = context_.consensus.get_commit_id().index};
   // A transfer inside the duplicate window is retained, so its absence needs no search.
-  const Timestamp horizon = context_.ledger.get_committed_retention_horizon();
-  TimeRange created_at = get_created_at_range(key);
-  if (created_at.min_time >= horizon) return callback(std::move(answer));
-  created_at.max_time = std::min(created_at.max_time, horizon - 1);
+  if (get_created_at_range(key).min_time >= context_.ledger.get_committed_retention_horizon()) {
+    return callback(std::move(answer));
+  }
   if (key.created_at) answer.status = TransferStatus::expired;
+  search_history(query, callback, [answer, callback] { callback(answer); });
+}
+
+void Queries::search_history(const StatusQuery& query, const Callback<StatusAnswer>& callback,
+                             std::function<void()> handle_absence) {
+  const auto& key = std::get<ReferenceKey>(query.key);
+  TimeRange created_at = get_created_at_range(key);
+  created_at.max_time = std::min(created_at.max_time, context_.ledger.get_committed_retention_horizon() - 1);
   context_.receipt_lookup->search_history(
       {key.member, key.reference, created_at},
-      [this, answer, callback,
-       include_receipt = query.include_receipt](Result<std::optional<ReceiptRange>> result) mutable {
+      [this, callback, handle_absence = std::move(handle_absence),
+       include_receipt = query.include_receipt](Result<std::optional<ReceiptRange>> result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
         auto& receipt = std::get<std::optional<ReceiptRange>>(result);
-        if (!receipt) return callback(std::move(answer));
+        if (!receipt) return handle_absence();
         const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
         // As inside the window, the status of a reference is that of its original.
         const ExecutionResult& execution = std::get<TransferBody>(leaf.body).result;
@@ -130,7 +153,7 @@ void Queries::answer_from_history(const StatusQuery& query, const Callback<Statu
           return answer_entry_status(context_.consensus.get_terms().get_entry_id(execution.detail),
                                      include_receipt, callback);
         }
-        answer = {TransferStatus::committed, leaf.id, {}, context_.consensus.get_commit_id().index};
+        StatusAnswer answer{TransferStatus::committed, leaf.id, {}, context_.consensus.get_commit_id().index};
         if (include_receipt) answer.receipt = std::move(receipt);
         callback(std::move(answer));
       });

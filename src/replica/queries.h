@@ -13,11 +13,17 @@ class Queries {
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
 
  private:
+  // True if the time that `key` gives is before the duplicate window.
+  bool precedes_window(const ReferenceKey& key) const;
   // Returns the ID that the query names or that its retained reference has.
   std::optional<EntryId> find_entry(const StatusQuery& query, const BatchLookup& lookup) const;
+  void read_old_status(StatusQuery query, Callback<StatusAnswer> callback);
   void resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback);
   void answer_entry_status(EntryId id, bool include_receipt, const Callback<StatusAnswer>& callback);
   void answer_from_history(const StatusQuery& query, const Callback<StatusAnswer>& callback);
+  // Answers `callback`, unless history has no such transfer from before the duplicate window.
+  void search_history(const StatusQuery& query, const Callback<StatusAnswer>& callback,
+                      std::function<void()> handle_absence);
 
   ReplicaContext& context_;
 };
