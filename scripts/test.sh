@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds, and runs the linters and every test, also under sanitizers.
 # Tests that read public data skip unless LEMARK_TEST_DATA names its directory.
-# Usage: scripts/test.sh [release|lint|asan|tsan]...
+# Usage: scripts/test.sh [release|lint|asan|tsan|fuzz]...
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
@@ -14,7 +14,7 @@ test_preset() {
 }
 
 stages=("$@")
-((${#stages[@]} > 0)) || stages=(release lint asan tsan)
+((${#stages[@]} > 0)) || stages=(release lint asan tsan fuzz)
 install_packages
 for stage in "${stages[@]}"; do
   start_seconds=$SECONDS
@@ -25,8 +25,9 @@ for stage in "${stages[@]}"; do
       scripts/lint.sh
       ;;
     asan | tsan) test_preset "$stage" -m sanitizer ;;
+    fuzz) scripts/fuzz.sh ;;
     *)
-      echo "unknown stage '$stage'; expected release, lint, asan or tsan" >&2
+      echo "unknown stage '$stage'; expected release, lint, asan, tsan or fuzz" >&2
       exit 2
       ;;
   esac

@@ -1,0 +1,81 @@
+#include "fuzz/fuzz_target.h"
+#include "receipt/receipt.h"
+#include "simulation/client.h"
+#include "simulation/cluster_operations.h"
+#include "simulation/messages.h"
+
+namespace lemark::fuzz {
+namespace {
+
+using namespace simulation;  // NOLINT(google-build-using-namespace)
+
+// Restarts r2 with an empty data directory, so that it fetches a snapshot and the history.
+void recover_empty_replica(SimulatedCluster& cluster) {
+  SimulatedHost& host = cluster.get_host(2);
+  host.crash_process(CrashKind::kill);
+  host.restore_data_directory({});
+  host.start_process();
+  wait_until_converged(cluster, cluster.get_replicas());
+}
+
+void change_configuration(SimulatedCluster& cluster) {
+  Proposal proposal = start_proposal(cluster.get_history().get_latest());
+  proposal.configuration.members.back().is_suspended = true;
+  cluster.submit_proposal(wait_for_leader(cluster, cluster.get_replicas()), proposal, [](const auto&) {});
+  wait_until(
+      cluster, [&] { return cluster.get_history().get_latest().number == 1; }, "configuration 1");
+}
+
+Samples run_simulation() {
+  ClusterOptions options = make_cluster_options(3);
+  options.has_archives = true;
+  options.replica.log.segment_bytes = 4 << 10;
+  options.replica.snapshots = {.interval_entry_count = 300, .catch_up_entry_count = 1, .chunk_bytes = 2048};
+  options.replica.history.segment_entry_count = 32;
+  SimulatedCluster cluster(options);
+  Samples samples{.genesis = options.replica.genesis};
+  cluster.set_event_observer([&](ReplicaId replica, const TraceEvent& event) {
+    if (replica == 0) samples.events.push_back(event);
+  });
+  cluster.get_host(0).crash_process(CrashKind::kill);
+  cluster.get_host(0).start_process();
+
+  const SimulatedClient client(cluster, 0, {.max_request_interval = 100ms});
+  for (size_t count = 1; count < 6; ++count) {
+    const SharedBatch batch = make_transfer_batch(cluster, fmt::format("sample{}", count), count);
+    const ReceiptRange range = commit_batch(cluster, batch, cluster.get_replicas()).receipts.at(0).receipts;
+    samples.receipts.push_back(format_receipt(samples.genesis, range, range.first_index));
+  }
+  change_configuration(cluster);
+  cluster.get_context().run_for(2s);
+  recover_empty_replica(cluster);
+
+  for (const Packet& packet : cluster.get_network().get_sent_packets()) {
+    samples.messages.push_back(packet.bytes);
+    const SharedFrame frame = find_delivered_frame(packet);
+    if (frame && packet.receiver != 2) samples.frames.push_back(frame);
+  }
+  samples.history_text = format_history(cluster.get_history());
+  samples.data_directory = cluster.get_host(0).get_disk().copy_directory(options.replica.data_directory);
+  samples.archive = cluster.get_archive_disk(0).copy_directory(archive_directory);
+  return samples;
+}
+
+}  // namespace
+
+const Samples& get_samples() {
+  static const Samples samples = run_simulation();
+  return samples;
+}
+
+std::vector<Bytes> list_file_contents(const DirectoryImage& image, std::string_view extension) {
+  std::vector<Bytes> contents;
+  for (const auto& [path, file] : image.files) {
+    if (path.extension() != extension) continue;
+    contents.push_back(file.prefix);
+    contents.back().resize(file.size);
+  }
+  return contents;
+}
+
+}  // namespace lemark::fuzz
