@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "replica/history_keeper.h"
 #include "replica/leadership.h"
 #include "replica/proposer.h"
 #include "replica/replicated_log.h"
@@ -21,10 +22,16 @@ void Governance::check_readiness(const Configuration& next) const {
   const ReplicaSet ready_replicas =
       context_.leadership->get_caught_up_followers() | to_replica_set(context_.get_self());
   for (const ReplicaRecord& replica : next.replicas) {
-    if (replica.is_voter && !consensus.is_voter(replica.id) &&
-        !contains_replica(ready_replicas, replica.id)) {
+    if (!replica.is_voter || consensus.is_voter(replica.id)) continue;
+    if (!contains_replica(ready_replicas, replica.id)) {
       throw_error(ErrorCode::overloaded,
                   "learner r{} has not caught up; check that it runs with a current history", replica.id);
+    }
+    // Otherwise a series of replacements could remove every copy of old entries. If the leader lacks some
+    // too, they may be lost, and waiting would block every replacement.
+    if (context_.leadership->is_backfilling(replica.id) &&
+        context_.history->get_status().missing_entry_count == 0) {
+      throw_error(ErrorCode::overloaded, "learner r{} is still backfilling old entries", replica.id);
     }
   }
   if (next.get_voters() != consensus.get_quorum().voters &&

@@ -4,6 +4,7 @@
 
 #include "replica/certifier.h"
 #include "replica/election.h"
+#include "replica/history_keeper.h"
 #include "replica/log_writer.h"
 #include "replica/signature_checks.h"
 
@@ -49,13 +50,15 @@ void LeaderMonitor::handle_message(const Cause& cause, const Heartbeat& message)
                                                                                        : no_replica;
     context_.election->acknowledge_leader();
   }
-  context_.send_message(cause.sender,
-                        HeartbeatReply{.term = consensus.get_term(),
-                                       .wall_time = context_.environment.get_wall_time(),
-                                       .last_id = consensus.get_last_id(),
-                                       .durable_index = consensus.get_durable_id().index,
-                                       .is_recovering = consensus.is_recovering(),
-                                       .has_disk_space = context_.log_writer->has_space_for_writes()});
+  context_.send_message(
+      cause.sender, HeartbeatReply{.term = consensus.get_term(),
+                                   .wall_time = context_.environment.get_wall_time(),
+                                   .last_id = consensus.get_last_id(),
+                                   .durable_index = consensus.get_durable_id().index,
+                                   .is_recovering = consensus.is_recovering(),
+                                   .has_disk_space = context_.log_writer->has_space_for_writes(),
+                                   .is_backfilling = !consensus.is_voter(context_.get_self()) &&
+                                                     context_.history->get_status().missing_entry_count > 0});
 }
 
 void LeaderMonitor::handle_message(const Cause& cause, const Handover& message) {

@@ -66,7 +66,8 @@ void* SubmitSession::create_tag(void (SubmitSession::*method)(bool)) {
 void SubmitSession::start_session() {
   try {
     caller_key_ = get_caller_key(server_context_);
-    const SharedCaller caller = context_.callers.get_caller(caller_key_);
+    const SharedCaller caller =
+        context_.callers.get_caller(caller_key_, get_configuration_number(server_context_));
     caller->require_role(CallerRole::member);
     usage_ = caller->usage;
     const size_t max_stream_count = context_.config.limits.max_stream_count;

@@ -33,10 +33,11 @@ struct HeartbeatReply {
   LogIndex durable_index = 0;
   bool is_recovering = false;
   bool has_disk_space = true;
+  bool is_backfilling = false;  // Only a learner reports it.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.term, self.wall_time, self.last_id, self.durable_index, self.is_recovering,
-                    self.has_disk_space);
+                    self.has_disk_space, self.is_backfilling);
   }
 };
 

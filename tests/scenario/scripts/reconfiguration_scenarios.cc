@@ -155,6 +155,26 @@ LEMARK_SCENARIO(old_receipt_is_served_after_all_keys_changed, 3) {
   LEMARK_REQUIRE(script.read_status(3, id) == TransferStatus::committed);
 }
 
+// The learners start from a snapshot. Promoting them before their backfill would let the next change
+// remove the only copies of the older entries.
+LEMARK_SCENARIO(learner_is_promoted_only_after_backfill, 2) {
+  script.get_options().replica.snapshots = {.interval_entry_count = 100, .catch_up_entry_count = 1};
+  script.get_options().replica.history.segment_entry_count = 32;
+  script.start_cluster(3);
+  while (script.get_counter("snapshot_certified") < 9) script.commit_batch(script.make_batch(20));
+  script.drop_messages<HistoryReply>(all_replicas);
+  commit_change(script, old_voters, new_voters);
+  script.run_for(3s);
+  const auto record =
+      submit_change(script, 0, make_replica_proposal(script.get_cluster(), new_voters, old_voters));
+  script.wait_until([&] { return record->has_value(); });
+  const auto* error = std::get_if<Error>(&**record);
+  LEMARK_REQUIRE(error != nullptr &&
+                 std::string_view(error->what()).ends_with("still backfilling old entries"));
+  script.heal_network();
+  commit_change(script, new_voters, old_voters);
+}
+
 // Former voters that kept their keys sign a later term. A replica that has committed their demotion refuses
 // it.
 LEMARK_SCENARIO(demoted_voters_cannot_elect_leader, 1) {
