@@ -32,9 +32,7 @@ ByteView SegmentEncoder::encode_event(const TraceEvent& event, Timestamp wall_ti
   const StateSummary& state = event.state;
   const uint64_t sender = std::min(event.cause.sender, max_replica_count);
   const uint64_t role_and_vote = uint64_t{static_cast<uint8_t>(state.role)} << 8 | state.vote;
-  encode_values(std::span(event.arguments).first(event.argument_count),
-                &context_.arguments[type * max_event_argument_count]);
-  bit = max_event_argument_count;
+  encode_values(event.arguments, &context_.arguments[type * max_event_argument_count]);
   encode_values(
       std::array<uint64_t, SegmentContext::common_value_count>{
           state.term, role_and_vote, state.last_index, state.durable_index, state.commit_index,

@@ -9,7 +9,7 @@ constexpr size_t record_prefix_bytes = 2;
 constexpr size_t checksum_bytes = sizeof(uint32_t);
 
 // Returns the record at the start of `records`, which is not empty.
-ByteView get_first_record(ByteView records) {
+inline ByteView get_first_record(ByteView records) {
   const size_t size = records[0];
   if (size < record_prefix_bytes + checksum_bytes || size > records.size()) {
     throw_error(ErrorCode::corrupt_data, "record size {} is invalid, with {} bytes left", size,
@@ -19,15 +19,15 @@ ByteView get_first_record(ByteView records) {
 }
 
 // Verifies the checksum of `record` and returns its payload.
-ByteReader open_record(ByteView record, SegmentContext& context) {
+inline ByteView open_record(ByteView record, SegmentContext& context) {
   const ByteView content = record.first(record.size() - checksum_bytes);
   if (context.advance_checksum(content) != decode_value<uint32_t>(record.last(checksum_bytes))) {
     throw_error(ErrorCode::corrupt_data, "record checksum does not match");
   }
-  return ByteReader(content.subspan(record_prefix_bytes));
+  return content.subspan(record_prefix_bytes);
 }
 
-void add_differences(uint32_t mask, ByteReader& payload, uint64_t* values) {
+[[gnu::always_inline]] inline void add_differences(uint32_t mask, ByteReader& payload, uint64_t* values) {
   for (; mask != 0; mask &= mask - 1) {
     values[std::countr_zero(mask)] += static_cast<uint64_t>(decode_zigzag(read_varint(payload)));
   }
@@ -42,9 +42,13 @@ uint32_t take_bits(uint32_t& mask, size_t bit_count) {
 
 }  // namespace
 
-void TraceDecoder::decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer) {
+void TraceDecoder::decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer, SealCheck check) {
+  if (!chunk.records.empty()) decode_nonempty_chunk(chunk, consumer);
+  if (check == SealCheck::immediate) verify_last_seal();
+}
+
+void TraceDecoder::decode_nonempty_chunk(const TraceChunk& chunk, TraceConsumer& consumer) {
   ByteView records = chunk.records;
-  if (records.empty()) return;
   try {
     if (chunk.position.offset == 0) {
       const ByteView record = get_first_record(records);
@@ -67,18 +71,20 @@ void TraceDecoder::decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer
 void TraceDecoder::start_segment(uint64_t segment_number, ByteView record) {
   if (record[1] != header_record_type) throw_error(ErrorCode::corrupt_data, "not a Lemark trace segment");
   SegmentContext context;
-  ByteReader payload = open_record(record, context);
+  const ByteView payload = open_record(record, context);
   const auto version = ByteReader(payload).read_value<uint32_t>();
   if (version != trace_format_version) {
     throw_error(ErrorCode::corrupt_data, "format version is {}, expected {}", version, trace_format_version);
   }
-  const auto header = decode_value<SegmentHeader>(payload.get_remaining());
+  const auto header = decode_value<SegmentHeader>(payload);
   if (header.segment_number != segment_number || header.replica >= max_replica_count ||
       header.previous_end > SegmentEnd::damaged) {
     throw_error(ErrorCode::corrupt_data, "the header describes segment {} of replica {}, with end kind {}",
                 header.segment_number, header.replica, static_cast<int>(header.previous_end));
   }
   if (position_.segment_number != 0) check_continuity(header);
+  // Such a header does not cover the records before it.
+  if (header.previous_position != position_) verify_last_seal();
   context.unsealed_bytes = to_bytes(record);
   context_ = std::move(context);
   header_ = header;
@@ -111,25 +117,35 @@ void TraceDecoder::check_continuity(const SegmentHeader& header) const {
 }
 
 void TraceDecoder::decode_records(ByteView records, TraceConsumer& consumer) {
-  // A seal covers all earlier ones, so only the last needs verification.
-  std::optional<Seal> last_seal;
-  while (!records.empty()) {
-    const ByteView record = get_first_record(records);
-    const ByteReader payload = open_record(record, context_);
-    if (end_ != SegmentEnd::none) throw_error(ErrorCode::corrupt_data, "a record follows the closing seal");
-    if (record[1] == seal_record_type) {
-      last_seal = decode_seal(payload);
-    } else {
-      consumer.consume_record(decode_event(record[1], payload));
+  TraceRecord event_record;
+  size_t offset = 0;
+  size_t absorbed_offset = 0;
+  const auto absorb_records = [&] {
+    ByteWriter(context_.unsealed_bytes).write_raw(records.subspan(absorbed_offset, offset - absorbed_offset));
+    position_.offset += offset - std::exchange(absorbed_offset, offset);
+  };
+  try {
+    while (offset < records.size()) {
+      const ByteView record = get_first_record(records.subspan(offset));
+      const ByteView payload = open_record(record, context_);
+      if (end_ != SegmentEnd::none) throw_error(ErrorCode::corrupt_data, "a record follows the closing seal");
+      if (record[1] == seal_record_type) {
+        absorb_records();
+        unverified_seal_ = decode_seal(ByteReader(payload));
+      } else {
+        decode_event(record[1], ByteReader(payload), event_record);
+        consumer.consume_record(event_record);
+      }
+      offset += record.size();
     }
-    ByteWriter(context_.unsealed_bytes).write_raw(record);
-    position_.offset += record.size();
-    records = records.subspan(record.size());
+  } catch (const Error&) {
+    absorb_records();
+    throw;
   }
-  if (last_seal) verify_seal(*last_seal);
+  absorb_records();
 }
 
-TraceRecord TraceDecoder::decode_event(uint8_t type, ByteReader payload) {
+inline void TraceDecoder::decode_event(uint8_t type, ByteReader payload, TraceRecord& record) {
   if (type >= step_type_count) throw_error(ErrorCode::corrupt_data, "record type {} is unknown", type);
   if (!has_seal_ || ++context_.unsealed_event_count > max_unsealed_event_count) {
     throw_error(ErrorCode::corrupt_data, "a seal is missing");
@@ -150,20 +166,22 @@ TraceRecord TraceDecoder::decode_event(uint8_t type, ByteReader payload) {
   add_differences(cause_mask, payload, cause);
   payload.expect_end();
 
-  const auto [term, role_and_vote, last_index, durable_index, commit_index, incarnation, sequence,
-              lamport_time, wall_time, unused_sender] = values;
-  TraceRecord record{
-      .event = {.step = static_cast<Step>(type),
-                .argument_count = static_cast<uint8_t>(argument_count),
-                .state = {term, static_cast<Role>(role_and_vote >> 8), static_cast<ReplicaId>(role_and_vote),
-                          last_index, durable_index, commit_index},
-                .stamp = {incarnation, sequence, lamport_time}},
-      .wall_time = wall_time};
-  std::copy_n(arguments, argument_count, record.event.arguments.begin());
-  if (sender != max_replica_count) {
-    record.event.cause = {static_cast<ReplicaId>(sender), {cause[0], cause[1], cause[2]}};
-  }
-  return record;
+  const auto& [term, role_and_vote, last_index, durable_index, commit_index, incarnation, sequence,
+               lamport_time, wall_time, unused_sender] = values;
+  TraceEvent& event = record.event;
+  event.step = static_cast<Step>(type);
+  event.argument_count = static_cast<uint8_t>(argument_count);
+  std::memcpy(event.arguments.data(), arguments, sizeof event.arguments);
+  event.state = {term,
+                 static_cast<Role>(role_and_vote >> 8),
+                 static_cast<ReplicaId>(role_and_vote),
+                 last_index,
+                 durable_index,
+                 commit_index};
+  event.stamp = {incarnation, sequence, lamport_time};
+  event.cause = {sender == max_replica_count ? no_replica : static_cast<ReplicaId>(sender),
+                 {cause[0], cause[1], cause[2]}};
+  record.wall_time = wall_time;
 }
 
 TraceDecoder::Seal TraceDecoder::decode_seal(ByteReader payload) {
@@ -175,9 +193,12 @@ TraceDecoder::Seal TraceDecoder::decode_seal(ByteReader payload) {
   return seal;
 }
 
-void TraceDecoder::verify_seal(const Seal& seal) const {
-  if (!is_signature_valid(header_.public_key, seal.message, seal.signature)) {
-    throw_error(ErrorCode::corrupt_data, "the signature of the last seal does not verify");
+void TraceDecoder::verify_last_seal() {
+  const std::optional<Seal> seal = std::exchange(unverified_seal_, std::nullopt);
+  if (seal && !is_signature_valid(header_.public_key, seal->message, seal->signature)) {
+    throw_error(ErrorCode::corrupt_data,
+                "trace segment {}: the signature of the last seal does not verify, so the trace before offset {} was edited",
+                position_.segment_number, position_.offset);
   }
 }
 

@@ -20,12 +20,16 @@ class TraceConsumer {
   virtual void consume_record(const TraceRecord& /*record*/) {}
 };
 
+// A seal signs everything before it, so a reader that goes on may leave its verification to a later chunk,
+// which may be empty.
+enum class SealCheck : uint8_t { immediate, deferred };
+
 // Decodes one replica's trace, and checks its checksums, its seals and the chain of its segments.
 // The first chunk may start any segment. The consumer decides whether to trust the header's key.
 class TraceDecoder {
  public:
   // Throws Error(corrupt_data). The decoder then stands after the last intact record.
-  void decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer);
+  void decode_chunk(const TraceChunk& chunk, TraceConsumer& consumer, SealCheck check = SealCheck::immediate);
   // Declares that the next chunk comes from a new reader. Only then may a header declare lost what this
   // decoder has already seen, which it saw before that power loss.
   void mark_resumed() { is_resumed_ = true; }
@@ -46,12 +50,13 @@ class TraceDecoder {
     Signature signature{};
   };
 
+  void decode_nonempty_chunk(const TraceChunk& chunk, TraceConsumer& consumer);
   void start_segment(uint64_t segment_number, ByteView record);
   void check_continuity(const SegmentHeader& header) const;
   void decode_records(ByteView records, TraceConsumer& consumer);
-  TraceRecord decode_event(uint8_t type, ByteReader payload);
+  void decode_event(uint8_t type, ByteReader payload, TraceRecord& record);
   Seal decode_seal(ByteReader payload);
-  void verify_seal(const Seal& seal) const;
+  void verify_last_seal();
 
   TracePosition position_;
   SegmentHeader header_;
@@ -59,6 +64,7 @@ class TraceDecoder {
   bool has_seal_ = false;
   bool is_resumed_ = false;
   SegmentContext context_;
+  std::optional<Seal> unverified_seal_;
 };
 
 }  // namespace lemark

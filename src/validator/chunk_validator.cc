@@ -88,11 +88,11 @@ TrustedKeys collect_trusted_keys(const ConfigurationHistory& history) {
 ChunkValidator::ChunkValidator(TrustedKeys keys, ValidatorOptions options)
     : keys_(std::move(keys)), validator_(std::move(options)) {}
 
-void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk) {
+void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk, SealCheck check) {
   if (validator_.is_rejected(replica)) return;
   try {
     Consumer consumer(*this, replica);
-    get_decoder(replica).decode_chunk(chunk, consumer);
+    get_decoder(replica).decode_chunk(chunk, consumer, check);
   } catch (const Error& error) {
     validator_.reject_trace(replica, error.what());
   }

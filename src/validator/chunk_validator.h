@@ -29,7 +29,7 @@ class ChunkValidator {
   Validator& get_validator() { return validator_; }
   TraceDecoder& get_decoder(ReplicaId replica) { return decoders_[replica]; }
   // A damaged or foreign chunk becomes a violation. The caller replays the history afterwards.
-  void add_chunk(ReplicaId replica, const TraceChunk& chunk);
+  void add_chunk(ReplicaId replica, const TraceChunk& chunk, SealCheck check = SealCheck::immediate);
 
   // Returns the state to pass to save_checkpoint.
   Bytes encode_state() const;

@@ -6,7 +6,7 @@ namespace lemark {
 namespace {
 
 // Small enough that the events are still in the cache when they are replayed.
-constexpr size_t chunk_bytes = size_t{8} << 10;
+constexpr size_t chunk_bytes = size_t{16} << 10;
 constexpr uint64_t low_pending_event_count = 64;
 constexpr uint64_t progress_interval_polls = 256;
 
@@ -45,6 +45,7 @@ class DirectoryValidator {
         options_.report_progress(validator_.get_report().event_count);
       }
     }
+    for (const TraceSource& source : sources_) chunks_.add_chunk(source.replica, {}, SealCheck::immediate);
     reject_absent_traces();
     DirectoryValidation result{validator_.get_report(), checkpoint_event_count};
     for (const TraceSource& source : sources_) {
@@ -97,7 +98,7 @@ class DirectoryValidator {
     try {
       if (!validator_.is_rejected(source.replica)) {
         const TraceChunk chunk = source.reader.read_chunk(chunk_bytes);
-        chunks_.add_chunk(source.replica, chunk);
+        chunks_.add_chunk(source.replica, chunk, SealCheck::deferred);
         if (!chunk.records.empty()) return true;
         if (!source.has_reached_end && !is_lost) source.reader.check_end(chunks_.get_decoder(source.replica));
       }
