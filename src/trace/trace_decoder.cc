@@ -197,7 +197,8 @@ void TraceDecoder::verify_last_seal() {
   const std::optional<Seal> seal = std::exchange(unverified_seal_, std::nullopt);
   if (seal && !is_signature_valid(header_.public_key, seal->message, seal->signature)) {
     throw_error(ErrorCode::corrupt_data,
-                "trace segment {}: the signature of the last seal does not verify, so the trace before offset {} was edited",
+                "trace segment {}: the signature of the last seal does not verify, so the trace before "
+                "offset {} was edited",
                 position_.segment_number, position_.offset);
   }
 }

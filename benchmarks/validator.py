@@ -1,0 +1,116 @@
+#!/usr/bin/python3
+"""Measures the trace validator, and what checking and syncing the traces cost the replicas."""
+
+import argparse
+import os
+import signal
+import subprocess
+import time
+
+from harness.cluster import LEMARK, Cluster, Load, start_cluster
+from harness.common import Report, create_parser, print_run, print_summary, run_json_command, summarize_runs
+from harness.usage import read_proc_field
+
+PAUSE_INTERVAL_SECONDS = 30
+PAUSE_SECONDS = 0.8
+# Each pair of settings is run alternately.
+COMPARISONS = {
+    "check-cost": {"checked": (), "unchecked": ("check_steps=false",)},
+    "sync-cost": {"rebuild": (), "sync": ("sync_trace_before_send=true",)},
+}
+
+
+def pause_leader(cluster: Cluster) -> None:
+    """The others elect a new leader, and the old one rolls back what it had not sent."""
+    pid = cluster.get_leader()["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        time.sleep(PAUSE_SECONDS)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def count_steps(cluster: Cluster, step_names: list[str]) -> Report:
+    command = [
+        str(LEMARK),
+        "trace",
+        "dump",
+        str(cluster.directory / "traces"),
+        "--step",
+        ",".join(step_names),
+    ]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    return {f"{name}_count": output.count(f" {name}(") for name in step_names}
+
+
+def measure_speed(options: argparse.Namespace) -> Report:
+    """Each signed batch gets its own frame, which multiplies the events per transfer."""
+    arguments = (
+        "--transfers-per-signature",
+        str(options.transfers_per_signature),
+        "--accounts",
+        "1000",
+        "--read-fraction",
+        str(options.read_fraction),
+    )
+    with start_cluster(settings=("frame_target_bytes=1", f"trace_retention_bytes={1 << 40}")) as cluster:
+        status = run_json_command(LEMARK, "cluster", "status", "--directory", cluster.directory, "--json")
+        run = cluster.start_bench(Load(options.rate, options.duration, "random", 8, arguments))
+        run.wait_for_load()
+        memory_samples = []
+        interval_seconds = min(PAUSE_INTERVAL_SECONDS, options.duration / 2)
+        for _ in range(int(options.duration / interval_seconds) - 1):
+            time.sleep(interval_seconds - PAUSE_SECONDS)
+            memory_samples.append(read_proc_field(status["validator"]["pid"], "status", "VmRSS") // 1024)
+            pause_leader(cluster)
+        report = run.wait_for_report()
+        cluster.run_command("cluster", "down")
+        offline = run_json_command(LEMARK, "trace", "validate", cluster.directory / "traces", "--json")
+        return (
+            report
+            | count_steps(cluster, ["become_leader", "truncate_log"])
+            | {
+                "validator_memory_mb": memory_samples,
+                "event_count": offline["event_count"],
+                "offline_events_per_second": offline["events_per_second"],
+            }
+        )
+
+
+def compare_settings(options: argparse.Namespace) -> Report:
+    runs: dict[str, list[Report]] = {}
+    for _ in range(options.runs):
+        for name, settings in COMPARISONS[options.case].items():
+            with start_cluster(settings=settings) as cluster:
+                report = cluster.measure_load(Load(options.rate, options.duration))
+            report["replica_cores"] = sum(
+                cores for owner, cores in report["cores"].items() if owner != "bench"
+            )
+            print_run(name, report)
+            runs.setdefault(name, []).append(report)
+    return {
+        name: summarize_runs(reports, ["transfers_per_second"], ["p50_ms", "p99_ms", "replica_cores"])
+        for name, reports in runs.items()
+    }
+
+
+def main() -> None:
+    parser = create_parser(__doc__, 10)
+    parser.add_argument("case", choices=["speed", *COMPARISONS])
+    parser.add_argument("--rate", type=int, default=25_000, help="transfers per second")
+    parser.add_argument("--transfers-per-signature", type=int, default=1, help="and per frame, for speed")
+    parser.add_argument("--read-fraction", type=float, default=0.05, help="share of reads, for speed")
+    options = parser.parse_args()
+    if options.case in COMPARISONS:
+        return print_summary(options, {"rate": options.rate, "median_and_worst": compare_settings(options)})
+    runs = []
+    for _ in range(options.runs):
+        runs.append(measure_speed(options))
+        print_run("speed", runs[-1])
+    maximized = ["transfers_per_second", "validator_events_per_second", "offline_events_per_second"]
+    summary = summarize_runs(runs, maximized, ["validator_lag_p99_ms"])
+    print_summary(options, {"rate": options.rate, "median_and_worst": summary})
+
+
+if __name__ == "__main__":
+    main()
