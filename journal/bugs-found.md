@@ -12,6 +12,7 @@ where one now covers the bug.
 | The leader extrapolated its followers' clocks from its monotonic clock without limit | One clock jump put ledger time ahead of every wall clock, and commits stopped until real time caught up | A 7 s progress limit, 1 seed in 4,000. The 60 s limit had hidden it, since jumps were under 60 s | Reports expire after two election timeouts. Scenario `leader_monotonic_clock_does_not_advance_ledger_time`. Jumps now reach 10 days |
 | A damaged history segment was checked again on every failed read, which starved the check of its damaged successor | The repair, which needs the successor, never finished | The progress check, 12 seeds in 4,000, once each replica had to serve its share of old receipts | A damaged segment is not a suspect again |
 | Repair gave a round to every damaged segment, even one whose successor was damaged too | Ten adjacent segments were not repaired in 30 s | The progress check, 1 seed in 4,000 | Only the newest of adjacent ranges gets a turn |
+| Damaged segments were found one at a time, each after the archiver's backoff of up to 8 s | A replica could not serve old receipts for over 30 s | The progress check, 6 seeds in 14,000 | Finding damage counts as progress, the successor is checked next, and a suspect limits the backoff |
 | Sources archived their logs past a snapshot during its transfer | The replica installed one snapshot after another and never caught up | The progress check, 1 seed in 4,000 | Frames also come from history. Scenario `frames_after_snapshot_come_from_archived_history` |
 | Both copies of a signer slot were in one 4 KiB block | Losing that block silently restored the previous vote and mark | The validator's `restart` rule, after two corrupt bytes in one slot | Each copy has its own block |
 | A repeated snapshot request moved the lease to a later snapshot | Correct chunk requests were rejected | The rule that no correct message is rejected, 1 seed in 4,000 | An unknown piece ends the transfer |

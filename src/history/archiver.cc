@@ -169,6 +169,7 @@ ArchiverStep Archiver::process_segment(const SegmentRecord& record, bool should_
       if (record.state == SegmentState::evicted && has_unreachable_archive) return step;
       spdlog::error("segment {} has no good copy; rebuilding it", record.range.first_index);
       store_.mark_damaged(record);
+      step.has_progressed = true;
       return step;
     }
     if (check.get_verified_archive_count() < std::min(archive_count, min_verified_archive_count)) return step;

@@ -266,7 +266,16 @@ std::optional<SegmentRecord> SegmentStore::take_suspect_segment() {
 
 void SegmentStore::mark_damaged(const SegmentRecord& record) {
   const std::lock_guard lock(mutex_);
-  if (is_current(record)) damaged_ranges_[record.range.first_index] = record.range;
+  if (!is_current(record) || !damaged_ranges_.try_emplace(record.range.first_index, record.range).second)
+    return;
+  // The repair is verified against the successor, so that is checked next.
+  const LogIndex next_index = record.range.last_index + 1;
+  if (!damaged_ranges_.contains(next_index)) suspect_indexes_.insert(next_index);
+}
+
+bool SegmentStore::has_suspect_segment() const {
+  const std::lock_guard lock(mutex_);
+  return !suspect_indexes_.empty();
 }
 
 std::vector<IndexRange> SegmentStore::get_damaged_ranges() const {

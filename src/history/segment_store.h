@@ -43,6 +43,7 @@ class SegmentStore {
 
   // A suspect segment has a bad copy. A damaged one has an object with no good copy.
   std::optional<SegmentRecord> take_suspect_segment();
+  bool has_suspect_segment() const;
   void mark_damaged(const SegmentRecord& record);
   // In index order.
   std::vector<IndexRange> get_damaged_ranges() const;

@@ -66,6 +66,9 @@ void HistoryKeeper::handle_commit(LogIndex first_index) {
 void HistoryKeeper::handle_tick() {
   const Duration now = context_.get_time();
   if (!is_sealing_ && now >= next_seal_time_ && history_.get_closed_segment_count() > 0) seal_segment();
+  // The backoff after failed steps must not delay the search for their cause.
+  if (history_.get_store().has_suspect_segment())
+    next_archive_time_ = std::min(next_archive_time_, now + retry_interval);
   if (!is_archiving_ && now >= next_archive_time_) run_archiver();
 }
 
