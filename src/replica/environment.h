@@ -53,8 +53,6 @@ class Environment {
 
   // Counts an occurrence of `name`, for metrics and for the simulator's coverage.
   virtual void increment_counter(std::string_view name) = 0;
-  // Sets the metric lemark_`name`. It takes microseconds, so call it on a timer and not per entry.
-  virtual void set_gauge(std::string_view /*name*/, std::string_view /*help*/, double /*value*/) {}
 };
 
 }  // namespace lemark

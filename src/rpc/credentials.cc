@@ -3,6 +3,7 @@
 #include <absl/synchronization/mutex.h>
 #include <grpc/grpc_security.h>
 
+#include <cstdlib>
 #include <map>
 
 #include "common/error.h"
@@ -20,6 +21,12 @@ constexpr int connect_timeout_ms = 5000;
 constexpr int keepalive_interval_ms = 10'000;
 constexpr int keepalive_timeout_ms = 10'000;
 constexpr size_t max_cached_certificate_count = 4096;
+constexpr int min_resolution_interval_ms = 1000;
+
+// gRPC's default resolver also asks DNS about a name that /etc/hosts defines, which takes seconds where no
+// DNS server answers. Only the environment selects getaddrinfo instead, and it is safe to edit before main.
+// NOLINTNEXTLINE(concurrency-mt-unsafe)
+[[maybe_unused]] const int resolver_selection_status = setenv("GRPC_DNS_RESOLVER", "native", 0);
 
 }  // namespace
 
@@ -40,6 +47,7 @@ std::shared_ptr<grpc::Channel> create_pinned_channel(const std::string& address,
   arguments.SetMaxReceiveMessageSize(max_rpc_message_bytes);
   arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
   arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_DNS_MIN_TIME_BETWEEN_RESOLUTIONS_MS, min_resolution_interval_ms);
   arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
   arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, initial_reconnect_backoff_ms);
   arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, max_reconnect_backoff_ms);

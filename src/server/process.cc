@@ -9,11 +9,16 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "common/error.h"
 
 namespace lemark {
 namespace {
+
+// A killed process keeps its locks until the kernel has freed its memory.
+constexpr int lock_attempt_count = 100;
+constexpr auto lock_retry_delay = std::chrono::milliseconds(20);
 
 class JsonMessageFormatter : public spdlog::custom_flag_formatter {
  public:
@@ -65,7 +70,10 @@ void run_or_exit(const std::function<void()>& function) {
 
 void lock_directory(const std::filesystem::path& directory) {
   const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (descriptor >= 0 && flock(descriptor, LOCK_EX | LOCK_NB) == 0) return;
+  for (int attempt = 0; descriptor >= 0 && attempt < lock_attempt_count; ++attempt) {
+    if (attempt > 0) std::this_thread::sleep_for(lock_retry_delay);
+    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return;
+  }
   if (errno == EWOULDBLOCK) {
     throw_error(ErrorCode::unavailable, "another process is using {}", directory.string());
   }

@@ -110,8 +110,4 @@ uint64_t ReplicaHost::draw_random_number() {
   return number;
 }
 
-void ReplicaHost::set_gauge(std::string_view name, std::string_view help, double value) {
-  metrics_.set_gauge(name, help, value);
-}
-
 }  // namespace lemark

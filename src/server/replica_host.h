@@ -40,7 +40,6 @@ class ReplicaHost : private Environment {
   FileSystem& get_file_system() override { return get_posix_file_system(); }
   TraceSink& get_trace_sink() override { return trace_sink_; }
   void increment_counter(std::string_view name) override { metrics_.count_event(name); }
-  void set_gauge(std::string_view name, std::string_view help, double value) override;
 
   TransportHandlers create_transport_handlers();
 

@@ -1,7 +1,9 @@
 """`lemark cluster`, and the start-up checks of lemarkd."""
 
+import os
 import re
 import shutil
+import signal
 import socket
 import tomllib
 
@@ -54,6 +56,13 @@ def test_start_reports_why_the_replica_exited(cluster):
     assert result.returncode == 1 and f"cannot listen on {host}:{port}" in result.stderr
     shutil.rmtree(cluster.directory / "signers/r0")
     assert "lemark keygen" in cluster.run_command("cluster", "start", "--replica", "r0", check=False).stderr
+
+
+def test_start_works_immediately_after_kill(cluster):
+    for name in ("r0", "r1", "r2"):
+        os.kill(cluster.get_pid(name), signal.SIGKILL)
+        cluster.start_replica(name)
+    cluster.wait_until_healthy()
 
 
 def test_second_process_cannot_use_the_same_directories(shared_cluster):

@@ -1,6 +1,7 @@
 """Authenticated channels to the replicas, with retries and verification of the receipts they return."""
 
 import itertools
+import os
 import threading
 import time
 from collections.abc import Iterator
@@ -28,6 +29,10 @@ from .v1 import ledger_pb2
 from .verifier import Verifier
 
 Response = TypeVar("Response")
+
+# gRPC's default resolver also asks DNS about a name that /etc/hosts defines, which takes seconds where no
+# DNS server answers. gRPC reads this variable when the process creates its first channel.
+os.environ.setdefault("GRPC_DNS_RESOLVER", "native")
 
 _CHANNEL_OPTIONS = (
     ("grpc.ssl_target_name_override", "server.lemark.invalid"),

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <fstream>
 
 #include "common/error.h"
 
@@ -35,6 +36,20 @@ void execute_child(char* const* arguments, const char* lock_path, const char* lo
 [[noreturn]] void throw_start_error(const std::string& program, int error_number) {
   throw_error(ErrorCode::io_failure, "cannot start {}: {}", program,
               std::generic_category().message(error_number));
+}
+
+int open_process(pid_t pid) { return static_cast<int>(syscall(SYS_pidfd_open, pid, 0)); }
+
+// A killed process keeps its lock and its ports until the kernel has freed its memory.
+bool is_being_killed(pid_t pid) {
+  std::ifstream status_file(fmt::format("/proc/{}/status", pid));
+  for (std::string word; status_file >> word;) {
+    uint64_t pending_signals = 0;
+    if (word == "ShdPnd:" && status_file >> std::hex >> pending_signals) {
+      return ((pending_signals >> (SIGKILL - 1)) & 1U) != 0;
+    }
+  }
+  return false;
 }
 
 bool wait_for_exit(int process_descriptor) {
@@ -78,14 +93,19 @@ std::optional<pid_t> find_background_process(const std::filesystem::path& lock_p
   };
   const bool is_locked = fcntl(lock_file, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   close(lock_file);
-  return is_locked ? std::optional(lock.l_pid) : std::nullopt;
+  if (!is_locked) return std::nullopt;
+  if (!is_being_killed(lock.l_pid)) return lock.l_pid;
+  const int descriptor = open_process(lock.l_pid);
+  if (descriptor >= 0) wait_for_exit(descriptor);
+  close(descriptor);
+  return std::nullopt;
 }
 
 void stop_background_processes(const std::vector<std::filesystem::path>& lock_paths) {
   std::vector<int> process_descriptors;
   for (const auto& lock_path : lock_paths) {
     const auto pid = find_background_process(lock_path);
-    const int descriptor = pid ? static_cast<int>(syscall(SYS_pidfd_open, *pid, 0)) : -1;
+    const int descriptor = pid ? open_process(*pid) : -1;
     if (descriptor < 0) continue;
     send_signal(descriptor, SIGTERM);
     send_signal(descriptor, SIGCONT);

@@ -16,6 +16,7 @@ namespace lemark {
 // Throws an Error if the program cannot start, or if a process holds `lock_path`.
 pid_t start_background_process(const std::vector<std::string>& arguments,
                                const std::filesystem::path& lock_path, const std::filesystem::path& log_path);
+// If the process has received SIGKILL, waits for its exit and returns nothing.
 std::optional<pid_t> find_background_process(const std::filesystem::path& lock_path);
 // Sends SIGTERM to all, and returns once they have exited. Kills those that take longer than 15 seconds.
 void stop_background_processes(const std::vector<std::filesystem::path>& lock_paths);
