@@ -27,6 +27,7 @@ const
   ENABLE_SIGNER_LOSS: false;
   ENABLE_SNAPSHOTS: false;
   ENABLE_READS: false;
+  ENABLE_RECOVERY: false;
   ENABLE_SYMMETRY_BREAKING: false;
 
   NO_REPLICA: REPLICA_COUNT;
@@ -613,14 +614,14 @@ end;
 -- A term spreads once a candidate has asked for votes in it.
 function is_explored_term(term: Term): boolean;
 begin
-  return exists candidate: Replica do is_explored_candidate(term, candidate) end;
+  return precedes_recovery(term) | exists candidate: Replica do is_explored_candidate(term, candidate) end;
 end;
 
 -- Without split votes, each term has one candidate, which wins before the next term starts.
 function is_explored_election(term: Term): boolean;
 begin
   return ENABLE_SPLIT_VOTES
-    | (!is_explored_term(term) & (term <= 1 | history.terms[term - 1].has_leader));
+    | (!is_explored_term(term) & (term <= history.resume_term + 1 | history.terms[term - 1].has_leader));
 end;
 
 function is_explored_vote(term: Term): boolean;
@@ -633,6 +634,12 @@ function is_explored_order(self: Replica): boolean;
 begin
   return !ENABLE_SYMMETRY_BREAKING | self = 0 | replicas[self].signer.term > 0 | replicas[self].nonce > 0
     | replicas[self - 1].signer.term > 0 | replicas[self - 1].nonce > 0;
+end;
+
+-- The search resumes a ledger from the checkpoint (1, 1), which each new replica loads before anything else.
+function is_explored_recovery(self: Replica; term: Term; index: Index): boolean;
+begin
+  return !ENABLE_RECOVERY | (replicas[self].resume_index > 0 & (term > 1 | index <= 1));
 end;
 
 -- A longer frame is a sequence of one-entry frames.
@@ -776,7 +783,7 @@ end;
 -- one. That decision may discard committed entries, so the promises hold only from it on.
 ruleset self: Replica; term: Term; index: Index do
   rule "load_recovery"
-    is_explored_feature(false)
+    is_explored_feature(ENABLE_RECOVERY & term = 1 & index = 1)
     & replicas[self].last_index = 0
   ==> begin
     replicas[self].resume_index := index;
@@ -863,6 +870,7 @@ end;
 ruleset self: Replica; term: Term do
   rule "observe_term"
     is_explored_order(self)
+    & is_explored_recovery(self, term, 0)
     & is_explored_term(term)
     & term > replicas[self].signer.term
   ==> begin
@@ -885,6 +893,7 @@ end;
 ruleset self: Replica; term: Term do
   rule "start_election"
     is_explored_order(self)
+    & is_explored_recovery(self, term, 0)
     & is_explored_election(term)
     & term = replicas[self].signer.term + 1
     & replicas[self].role != LEADER
@@ -978,7 +987,8 @@ end;
 ruleset self: Replica; term: Term; previous_term: Term; first_index: Index; last_index: Index;
         is_checkpoint: boolean; root: Root do
   rule "accept_frame"
-    is_explored_frame(first_index, last_index, is_checkpoint)
+    is_explored_recovery(self, term, last_index)
+    & is_explored_frame(first_index, last_index, is_checkpoint)
     & replicas[self].role = FOLLOWER
     & term <= replicas[self].signer.term
     & previous_term = replicas[self].last_term

@@ -36,6 +36,7 @@ def assert_no_failure(name, result):
 def test_exhaustive_search_finds_no_failure(name):
     result = run_explorer(load_configuration("explorer", name), "search", MAX_STATE_COUNTS["explorer"])
     assert_no_failure(name, result)
+    assert ("load_recovery" in result.fired_rules) == (name == "recovery")
 
 
 @pytest.mark.parametrize("name", CONFIGURATIONS["rumur"])
@@ -50,11 +51,12 @@ def test_rumur_finds_no_failure_and_agrees_with_the_generated_code(name):
 
 @pytest.mark.parametrize("name", CONFIGURATIONS["walk"])
 def test_guided_walks_find_no_failure_and_fire_every_rule(name):
+    """The rule load_recovery fires in the search `recovery` instead."""
     specification = load_configuration("walk", name)
     result = run_explorer(specification, "walk", WALK_COUNT)
     assert_no_failure(name, result)
     unfired_rules = {rule.name for rule in parse_specification(specification).rules} - result.fired_rules
-    assert unfired_rules == (set() if name == "reconfiguration" else {"stage_quorum"})
+    assert unfired_rules == {"load_recovery"} | (set() if name == "reconfiguration" else {"stage_quorum"})
 
 
 @pytest.mark.parametrize("name", MUTANTS)
