@@ -5,16 +5,26 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_running_job_count = 8;
+// Most of a query's time is spent waiting for a disk or an archive.
+constexpr size_t max_running_job_count = 24;
 // A job's completion waits for the replica thread, so one query per job would leave its thread mostly idle.
 constexpr size_t max_job_query_count = 16;
 constexpr size_t max_queued_query_count = 16'384;
 constexpr Duration queue_timeout = std::chrono::seconds(5);
+// Behind a longer backlog, the newest queries run first: the callers of the oldest have probably retried.
+constexpr Duration max_fifo_delay = std::chrono::milliseconds(200);
 
 template <typename Query>
 Query pop_front(std::deque<Query>& queue) {
   Query query = std::move(queue.front());
   queue.pop_front();
+  return query;
+}
+
+template <typename Query>
+Query pop_back(std::deque<Query>& queue) {
+  Query query = std::move(queue.back());
+  queue.pop_back();
   return query;
 }
 
@@ -48,7 +58,8 @@ Completion HistoryQueries::Query::run_on(const History& history) const {
 void HistoryQueries::start_job() {
   std::vector<Query> queries(
       std::min(ready_queries_.size() / max_running_job_count + 1, max_job_query_count));
-  for (Query& query : queries) query = pop_front(ready_queries_);
+  const bool is_backlogged = context_.get_time() - ready_queries_.front().enqueue_time > max_fifo_delay;
+  for (Query& query : queries) query = is_backlogged ? pop_back(ready_queries_) : pop_front(ready_queries_);
   ++running_job_count_;
   const History& history = context_.history->get_history();
   context_.submit_job(Lane::history, [this, &history, queries = std::move(queries)]() -> Completion {

@@ -10,7 +10,7 @@ namespace {
 constexpr std::array<std::string_view, 7> lane_names = {"log",      "signer",      "pool",   "history",
                                                         "snapshot", "maintenance", "archive"};
 // History jobs mostly wait for a disk or an archive.
-constexpr size_t history_thread_count = 16;
+constexpr size_t history_thread_count = 32;
 
 size_t get_thread_count(Lane lane, const ServerConfig& config) {
   if (lane == Lane::pool) return config.worker_thread_count;
