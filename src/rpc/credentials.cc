@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "common/text.h"
+#include "crypto/key_file.h"
 #include "rpc/conversions.h"
 
 namespace lemark {
@@ -17,7 +18,8 @@ constexpr const char* configuration_number_key = "lemark-configuration";
 constexpr int initial_reconnect_backoff_ms = 100;
 constexpr int max_reconnect_backoff_ms = 200;
 // gRPC uses GRPC_ARG_MIN_RECONNECT_BACKOFF_MS as the timeout of one connection attempt.
-constexpr int connect_timeout_ms = 5000;
+// It must outlast the handshakes of thousands of simultaneous clients, or all of them time out and repeat.
+constexpr int connect_timeout_ms = 20'000;
 constexpr int keepalive_interval_ms = 10'000;
 constexpr int keepalive_timeout_ms = 10'000;
 constexpr size_t max_cached_certificate_count = 4096;
@@ -27,6 +29,16 @@ constexpr int min_resolution_interval_ms = 1000;
 // DNS server answers. Only the environment selects getaddrinfo instead, and it is safe to edit before main.
 // NOLINTNEXTLINE(concurrency-mt-unsafe)
 [[maybe_unused]] const int resolver_selection_status = setenv("GRPC_DNS_RESOLVER", "native", 0);
+
+// Returns the certificate that `create_certificate` made for `key`. Each Creator type has its own cache.
+template <typename Creator>
+std::string get_cached_certificate(const PublicKey& key, const Creator& create_certificate) {
+  thread_local std::map<PublicKey, std::string> certificates;
+  if (certificates.size() >= max_cached_certificate_count) certificates.clear();
+  std::string& certificate = certificates[key];
+  if (certificate.empty()) certificate = create_certificate();
+  return certificate;
+}
 
 }  // namespace
 
@@ -38,10 +50,11 @@ void configure_grpc_runtime() {
 std::shared_ptr<grpc::Channel> create_pinned_channel(const std::string& address, const PublicKey& server_key,
                                                      const SigningKey& own_key) {
   configure_grpc_runtime();
-  const TlsIdentity identity = create_party_identity(own_key);
-  const grpc::SslCredentialsOptions options{.pem_root_certs = create_trust_anchor(server_key),
-                                            .pem_private_key = identity.private_key_pem,
-                                            .pem_cert_chain = identity.certificate_pem};
+  const grpc::SslCredentialsOptions options{
+      .pem_root_certs = get_cached_certificate(server_key, [&] { return create_trust_anchor(server_key); }),
+      .pem_private_key = format_signing_key(own_key),
+      .pem_cert_chain = get_cached_certificate(
+          own_key.get_public_key(), [&] { return create_party_identity(own_key).certificate_pem; })};
   grpc::ChannelArguments arguments;
   arguments.SetSslTargetNameOverride(std::string(tls_server_name));
   arguments.SetMaxReceiveMessageSize(max_rpc_message_bytes);
