@@ -12,6 +12,9 @@ var
     -- What each replica may have sent in gaps that have ended, from its signer state at the restart.
     ended: array [Replica] of record term: Term; signed_term: Term; signed_index: Index; end;
     ended_replicas: ReplicaSet;
+    -- The highest checkpoint with a rebuilt co-signature.
+    rebuilt_term: Term;
+    rebuilt_index: Index;
     -- Each replica's barrier that was replayed after the answers to it.
     late_barrier_nonces: array [Replica] of Nonce;
     terms: array [Term] of record is_base_guessed: boolean; end;
@@ -35,13 +38,29 @@ begin
   end;
 end;
 
+-- The barrier's reads are then not compared with what was certified at its start.
+procedure forget_barrier_start(replica: Replica);
+begin
+  history.barriers[replica].certified_term := 0;
+  history.barriers[replica].certified_index := 0;
+end;
+
+-- A rebuilt co-signature can enter the history earlier than it was sent, and so before a barrier that it
+-- really followed.
+procedure mark_barrier_start(replica: Replica);
+begin
+  if is_at_least(gaps.rebuilt_term, gaps.rebuilt_index, history.barriers[replica].certified_term,
+                 history.barriers[replica].certified_index) then
+    forget_barrier_start(replica);
+  end;
+end;
+
 -- The replica's latest step was replayed after steps that followed it. If that step started a barrier, the
 -- answers to the barrier are missing and its certified checkpoint is too recent.
 procedure mark_late_step(replica: Replica);
 begin
   gaps.late_barrier_nonces[replica] := history.barriers[replica].nonce;
-  history.barriers[replica].certified_term := 0;
-  history.barriers[replica].certified_index := 0;
+  forget_barrier_start(replica);
 end;
 
 function has_gap_in_term(replica: Replica; term: Term): boolean;
@@ -131,6 +150,10 @@ begin
       & (contains_replica(gaps.open, signer)
          | is_at_least(gaps.ended[signer].signed_term, gaps.ended[signer].signed_index, term, index)) then
       record_cosignature(signer, term, index, history.proposals[term][index].root);
+      if is_at_least(term, index, gaps.rebuilt_term, gaps.rebuilt_index) then
+        gaps.rebuilt_term := term;
+        gaps.rebuilt_index := index;
+      end;
     end;
   end;
   return was_cosigned(term, index, signers);
@@ -170,7 +193,6 @@ begin
     return false;
   end;
   -- Without the answer, nothing orders the barrier's start before the responder's later co-signatures.
-  history.barriers[requester].certified_term := 0;
-  history.barriers[requester].certified_index := 0;
+  forget_barrier_start(requester);
   return true;
 end;

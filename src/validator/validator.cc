@@ -124,6 +124,7 @@ void Validator::replay_next_event(ReplicaTrace& trace) {
   } catch (const model::ConditionFailure& failure) {
     add_violation(trace.id, trace.id, record, failure);
   }
+  if (event.step == Step::start_barrier) model::mark_barrier_start(history_, trace.id);
   if (is_late) {
     model::mark_late_step(history_, trace.id);
     ++late_event_count_;

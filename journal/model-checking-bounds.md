@@ -1,0 +1,38 @@
+# Making the specification searchable
+
+## Problem
+
+With three replicas, two terms and one entry, the first specification had 16,164,141 states. Rumur explores 2,000 to 3,500 states
+a second per core on it, because it copies the state for each of several thousand rule instances. No second term fitted in CI.
+
+## What each change gave
+
+Three replicas, counted by the generated C++.
+
+| Search | 1 term, 1 entry | 2 terms, 1 entry | 2 terms, 2 entries |
+|---|---|---|---|
+| As written | 34,105 | 16,164,141 | not run |
+| A replica continues alone from an invisible step to its next send; replicas leave term 0 in order (measured only together) | 1,264 | 643,801 | not finished in 100 s |
+| Also one candidate per term, as a switch | not run | 72,754 | 14,149,954 |
+
+- The partial-order reduction needs guards that stay true. "Some replica is in this term" did not, and became "a candidate asked for
+  votes in this term".
+- The reduction is not in the specification, where it would add two lines to every rule. The explorer implements it, and the test adds it to the
+  text that Rumur reads. The equal counts therefore check the reduction's two implementations as well as the generator.
+- Murphi's scalarsets would give full symmetry, but replica sets are bit masks, as in the code, and a scalarset cannot be a shift count.
+- Reads exceeded 30 million states with three readers. One reader gives 1,012,874.
+- The generated search tests each conjunct as soon as its parameters are bound, instead of for every instance. That is why the larger bounds run only there.
+- Compiling Rumur's 3 MB verifier takes 10 s with `gcc -O1` and 31 s with `clang -O1`, whose result is twice as fast. At these sizes gcc wins.
+
+## Walks
+
+A walk draws a rule and a replica, and then one of the enabled argument lists. Each walk has its own rule weights, with faults 3 to 300 times
+rarer, and freezes all but a bare majority in phases. Six mutants run in walks. The hardest ones, a vote that ignores the checkpoint's
+term and votes counted over the union of two configurations, needed 2.9 and 1.6 million steps.
+
+## A counterexample, and a wrong fix
+
+The snapshot search found that a replica could issue a receipt at a snapshot's checkpoint that had no certificate of its own. I first required
+that certificate in `install_snapshot`. The simulator then rejected 7 of 20,000 correct runs: a later certificate often is the only one that
+commits such a checkpoint. My second guess, that no receipts are issued there, failed too, since old receipts carry older certificates.
+The assertion was what was wrong. The promise is that a certificate covers the entry, and it now says so. The searches found no protocol bug.
