@@ -46,9 +46,25 @@ The pool job that compresses a frame (leader) or verifies it (follower) also loo
 snapshot replaces the tree before the frame executes, the job runs again. Repeating the lookup on the replica thread would be
 simpler, but its read errors would then be indistinguishable from an invalid frame, and the follower would blame the leader.
 
+## Huge pages for the filters
+
+With 118 million references in a cluster, the filter probes took a quarter of a replica's CPU time, most of it on the instructions
+after prefetches. The filters now live in 32 KiB chunks from a pool of transparent huge pages. In `reference_benchmark --tables 250`,
+with both versions running at once on a host with a load average of 60, 25 passes over a million absent keys gave:
+
+| | Median | Range | Loading all filters |
+|---|---|---|---|
+| Heap | 1.14 us | 0.81 to 1.91 us | 0.44 s |
+| Huge pages | 0.81 us | 0.69 to 1.16 us | 0.82 s |
+
+The first trial, with huge pages for the whole heap, showed 1.20 against 0.53 us; that was mostly noise. Two single passes with the
+pool at 48 million references showed no gain. jemalloc in the replica changed neither its memory (870 to 1,050 MB against 940 to
+1,010 MB) nor its CPU time per transfer, in one run each.
+
 ## Known limits
 
-- A start hashes every filter: 2.5 bytes per retained reference at about 1 GB/s.
+- A start hashes every filter: 0.8 s of CPU time per 100 million retained references, on one thread. A full window of
+  10.8 billion would take about 90 s.
 - Record keys are unkeyed hashes, because all replicas must agree on them. A member that grinds references can crowd one bucket,
   which makes the scan of that bucket linear, or one subtree, which makes its runs larger.
 - A corrupt run stops the replica, and the next start replays the local log from genesis or fetches the piece. Fetching it while

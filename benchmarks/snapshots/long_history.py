@@ -14,7 +14,15 @@ LOAD_OPTIONS = ("--accounts", 1000, "--payload", "random", "--payload-bytes", 0)
 FIRST_TRANSFER = ("transfer", "--from", "bank01", "--to", "bank02", "--amount", "1", "--currency", "JPY")
 # Title, then the label and the key of each series, then the unit's divisor.
 PANELS = (
-    ("Resident memory, MB", {"after load": "memory_bytes", "after restart": "restarted_memory_bytes"}, 1e6),
+    (
+        "Resident memory, MB",
+        {
+            "after the fill": "memory_bytes",
+            "after a restart": "restarted_memory_bytes",
+            "after a restart and load": "loaded_memory_bytes",
+        },
+        1e6,
+    ),
     ("Local disk, GB", {"data directory": "disk_bytes", "of it snapshots": "snapshot_bytes"}, 1e9),
     ("Restart until healthy, s", {"after kill -9": "restart_seconds"}, 1),
     (
@@ -59,6 +67,8 @@ def compare_peak_with_empty_cluster(
         shutil.rmtree(archive_directory)
         for key, value in measure_peak(cluster, arguments).items():
             samples.setdefault(key, []).append(value)
+    # The replicas were restarted before these runs, so this figure has the same load behind it at every size.
+    samples["loaded_memory_bytes"] = [cluster.read_memory_bytes(replica, "VmRSS") for replica in REPLICAS]
     return samples
 
 

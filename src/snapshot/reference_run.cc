@@ -1,7 +1,6 @@
 #include "snapshot/reference_run.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "common/codec.h"
 #include "ledger/prefetch.h"
@@ -25,12 +24,6 @@ ByteView get_object_bytes(const Elements& elements) {
   return {reinterpret_cast<const uint8_t*>(elements.data()), elements.size() * sizeof elements[0]};
 }
 
-template <typename Element>
-void read_elements(ByteReader& reader, std::vector<Element>& elements) {
-  const ByteView bytes = reader.read_raw(elements.size() * sizeof(Element));
-  std::memcpy(elements.data(), bytes.data(), bytes.size());
-}
-
 Digest hash_block(ByteView records, size_t block) {
   const size_t offset = block * block_bytes;
   return compute_sha256({records.subspan(offset, std::min(block_bytes, records.size() - offset))});
@@ -43,9 +36,12 @@ ReferenceRun::ReferenceRun(const PieceStore& pieces, const RunDescriptor& descri
   allocate_filter();
   const Bytes filter = pieces.read_piece(descriptor.filter);
   ByteReader reader(filter);
-  read_elements(reader, bucket_starts_);
-  read_elements(reader, fingerprints_);
-  read_elements(reader, block_digests_);
+  const auto read_bytes = [&](std::span<uint8_t> output) {
+    std::ranges::copy(reader.read_raw(output.size()), output.begin());
+  };
+  bucket_starts_.visit_chunks(read_bytes);
+  fingerprints_.visit_chunks(read_bytes);
+  for (Digest& digest : block_digests_) read_bytes(digest);
   reader.expect_end();
 }
 
@@ -57,25 +53,26 @@ ReferenceRun::ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<c
     fingerprints_[position] = get_fingerprint(records[position].key);
     descriptor_.max_created_at = std::max(descriptor_.max_created_at, records[position].created_at);
   }
-  std::partial_sum(bucket_starts_.begin(), bucket_starts_.end(), bucket_starts_.begin());
+  for (size_t bucket = 1; bucket < bucket_starts_.size(); ++bucket)
+    bucket_starts_[bucket] += bucket_starts_[bucket - 1];
   for (size_t block = 0; block < block_digests_.size(); ++block) {
     block_digests_[block] = hash_block(get_object_bytes(records), block);
   }
 
   Bytes filter;
-  ByteWriter writer(filter);
-  writer.write_raw(get_object_bytes(bucket_starts_));
-  writer.write_raw(get_object_bytes(fingerprints_));
-  writer.write_raw(get_object_bytes(block_digests_));
+  const auto write_bytes = [&](ByteView bytes) { ByteWriter(filter).write_raw(bytes); };
+  bucket_starts_.visit_chunks(write_bytes);
+  fingerprints_.visit_chunks(write_bytes);
+  write_bytes(get_object_bytes(block_digests_));
   descriptor_.filter = pieces.write_piece(filter);
 }
 
 // The bucket count is a multiple of child_count, so that each child range is a range of buckets.
 void ReferenceRun::allocate_filter() {
   const size_t record_count = get_record_count();
-  bucket_starts_.resize(divide_rounding_up(record_count, bucket_record_count * child_count) * child_count +
-                        1);
-  fingerprints_.resize(record_count);
+  bucket_starts_ = FilterArray<uint32_t>(
+      divide_rounding_up(record_count, bucket_record_count * child_count) * child_count + 1);
+  fingerprints_ = FilterArray<uint16_t>(record_count);
   block_digests_.resize(divide_rounding_up(record_count, block_record_count));
 }
 
@@ -90,13 +87,17 @@ void ReferenceRun::prefetch_bucket(const RecordKey& key) const {
 
 void ReferenceRun::prefetch_fingerprints(const RecordKey& key) const {
   const size_t bucket = get_bucket(key);
-  prefetch_address(fingerprints_.data() + bucket_starts_[bucket]);
-  prefetch_address(fingerprints_.data() + bucket_starts_[bucket + 1]);
+  const size_t begin = bucket_starts_[bucket];
+  const size_t end = bucket_starts_[bucket + 1];
+  if (begin == end) return;
+  prefetch_address(&fingerprints_[begin]);
+  prefetch_address(&fingerprints_[end - 1]);
 }
 
 std::optional<ReferenceRecord> ReferenceRun::find_record(const RecordKey& key) const {
   const size_t bucket = get_bucket(key);
-  for (size_t position = bucket_starts_[bucket]; position < bucket_starts_[bucket + 1]; ++position) {
+  const size_t end = bucket_starts_[bucket + 1];
+  for (size_t position = bucket_starts_[bucket]; position < end; ++position) {
     if (fingerprints_[position] != get_fingerprint(key)) continue;
     std::vector<ReferenceRecord> candidate;
     read_records(position, position + 1, candidate);

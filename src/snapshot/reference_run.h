@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "ledger/reference_record.h"
+#include "snapshot/filter_array.h"
 #include "snapshot/piece_store.h"
 
 namespace lemark {
@@ -49,6 +50,7 @@ class ReferenceRun {
   ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<const ReferenceRecord> records);
 
   const RunDescriptor& get_descriptor() const { return descriptor_; }
+  size_t get_record_count() const { return descriptor_.records.size / sizeof(ReferenceRecord); }
 
   // The two cache misses of find_record, to be started in this order.
   void prefetch_bucket(const RecordKey& key) const;
@@ -59,7 +61,6 @@ class ReferenceRun {
   void read_child_records(KeyRange child_range, std::vector<ReferenceRecord>& output) const;
 
  private:
-  size_t get_record_count() const { return descriptor_.records.size / sizeof(ReferenceRecord); }
   size_t get_bucket(const RecordKey& key) const;
   void allocate_filter();
   // Appends the verified records [begin, end) to `output`.
@@ -67,8 +68,8 @@ class ReferenceRun {
 
   PieceStore pieces_;
   RunDescriptor descriptor_;
-  std::vector<uint32_t> bucket_starts_;
-  std::vector<uint16_t> fingerprints_;
+  FilterArray<uint32_t> bucket_starts_;
+  FilterArray<uint16_t> fingerprints_;
   std::vector<Digest> block_digests_;
 };
 

@@ -67,9 +67,14 @@ void RunTree::compact_fullest_node(const PieceStore& pieces, Timestamp retention
 
   const auto [range, runs] = *fullest;
   nodes_.erase(fullest);
+  size_t input_record_count = 0;
+  for (const auto& run : runs) input_record_count += run->get_record_count();
+  // A child's share, with a margin for its variance.
+  const size_t expected_record_count = input_record_count / (child_count - 1);
   for (uint32_t child = 0; child < child_count; ++child) {
     const KeyRange child_range{static_cast<uint8_t>(range.level + 1), range.prefix * child_count + child};
     std::vector<ReferenceRecord> records;
+    records.reserve(expected_record_count);
     for (const auto& run : runs) run->read_child_records(child_range, records);
     add_run(pieces, child_range, std::move(records), retention_horizon);
   }

@@ -77,6 +77,11 @@ TEST_F(RunTreeTest, FilterNeedsUnderThreeBytesPerRecord) {
   EXPECT_LT(tree_.get_descriptors().at(0).filter.size, 2.6 * static_cast<double>(expected_records_.size()));
 }
 
+TEST_F(RunTreeTest, FindsRecordsInEveryChunkOfALoadedFilter) {
+  add_random_table(2 * filter_chunk_bytes / 3, 0, 0);
+  expect_retained_records(RunTree(pieces_, tree_.get_descriptors()), 0);
+}
+
 TEST_F(RunTreeTest, EditedRecordIsAnErrorAndNeverAnAbsence) {
   add_random_table(1000, 0, 0);
   const PieceId records = tree_.get_descriptors().at(0).records;
