@@ -5,6 +5,7 @@
 #include "replica/certifier.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
+#include "replica/signature_checks.h"
 #include "replica/snapshot_keeper.h"
 
 namespace lemark {
@@ -73,11 +74,13 @@ class LogReplay {
 
   void apply_certificate() {
     if (!certificate_) return;
-    try {
-      context_.certifier->learn_certificate(*certificate_, {});
-    } catch (const Error& error) {
-      spdlog::error("ignored an invalid stored certificate: {}", error.what());
+    // The commit can build a snapshot. An Error from that leaves it half done, and must stop the replica.
+    const auto signers = capture_error([&] { return verify_certificate(context_, *certificate_); });
+    if (const auto* error = std::get_if<Error>(&signers)) {
+      spdlog::error("ignored an invalid stored certificate: {}", error->what());
       context_.environment.increment_counter("stored_certificate_invalid");
+    } else {
+      context_.certifier->learn_certificate(*certificate_, {});
     }
     certificate_.reset();
   }

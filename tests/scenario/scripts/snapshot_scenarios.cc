@@ -240,4 +240,17 @@ LEMARK_SCENARIO(frames_after_snapshot_come_from_archived_history, 2) {
   script.wait_until_converged();
 }
 
+// Without its stored snapshot, a replica builds snapshots while it replays.
+LEMARK_SCENARIO(full_disk_during_replay_stops_replica, 2) {
+  start_cluster(script);
+  for (int count = 0; count < 4; ++count) grow_ledger(script);
+  script.crash_replicas(make_set({2}));
+  SimulatedHost& host = script.get_host(2);
+  host.get_disk().remove_directory(host.get_options().data_directory / "snapshots");
+  host.limit_available_bytes(20 << 10);
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(script.get_counter("stored_certificate_invalid") == 0);
+  LEMARK_REQUIRE(!host.is_running());
+}
+
 }  // namespace lemark::simulation
