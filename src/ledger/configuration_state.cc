@@ -8,6 +8,8 @@
 namespace lemark {
 namespace {
 
+constexpr size_t nonce_entry_bytes = sizeof(ReplicaId) + sizeof(uint64_t);
+
 SharedConfigurationState append_link(const ConfigurationState& state, std::string_view link) {
   ConfigurationHistory history = state.history;
   history.append_link(link);
@@ -69,7 +71,13 @@ SharedConfigurationState apply_control_entry(const SharedConfigurationState& sta
                                              const MerkleTree& tree) {
   switch (leaf.kind) {
     case EntryKind::term_start:
+      return state;
     case EntryKind::nonce:
+      // No signature covers the body, so a larger one would let a leader commit content of its choice.
+      if (const size_t size = std::get<ByteView>(leaf.body).size(); size != nonce_entry_bytes) {
+        throw_error(ErrorCode::invalid_argument, "the nonce entry has {} bytes, expected {}", size,
+                    nonce_entry_bytes);
+      }
       return state;
     case EntryKind::snapshot:
       // The configuration entry needs the tree nodes of its governance entry, which a snapshot lacks.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/components.h"
+#include "replica/message_interceptor.h"
 
 namespace lemark {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 Checkpoint get_genesis_checkpoint(const Ledger& ledger) {
   return {.root = compute_root(ledger.get_tree().get_node_reader(), 1)};
 }
+
+}  // namespace
 
 // Messages that concern the position in a frame stream travel in order with its frames.
 Channel select_channel(const PeerMessage& message) {
@@ -20,8 +23,6 @@ Channel select_channel(const PeerMessage& message) {
                                  std::holds_alternative<SubscriptionEnd>(message);
   return is_stream_message ? Channel::frames : Channel::control;
 }
-
-}  // namespace
 
 ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& replica_environment)
     : options(std::move(replica_options)),
@@ -90,6 +91,7 @@ void ReplicaContext::schedule_callback(Duration delay, Completion callback) {
 }
 
 void ReplicaContext::send_message(ReplicaId peer, PeerMessage message) {
+  if (options.interceptor && options.interceptor->intercept_message(*this, peer, true, message)) return;
   const Channel channel = select_channel(message);
   EncodedEnvelope encoded = encode_envelope({consensus.get_stamp(), std::move(message)});
   environment.send_message(peer, channel, std::move(encoded.head), std::move(encoded.tail));

@@ -36,6 +36,8 @@ class SnapshotKeeper;
 class SnapshotSender;
 class Submissions;
 
+Channel select_channel(const PeerMessage& message);
+
 // The components of one replica, and the services that they share.
 //
 // Components are level-triggered. A message, completion or timer only updates state; then

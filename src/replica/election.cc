@@ -12,10 +12,12 @@
 namespace lemark {
 namespace {
 
-constexpr Term max_claimed_term_step = 1024;
+// A candidate moves less far than its voters, so that they reach its term in one step.
+constexpr Term max_reply_term_step = 256;
+constexpr Term max_request_term_step = 1024;
 // Slow disks or processors can make an election outlast the timeout, so the timeout grows.
 constexpr int max_timeout_factor = 8;
-// A candidate that gets this many votes without ever leading is distrusted.
+// A candidate that gets this many votes, or moves the term this often, without ever leading is distrusted.
 constexpr int max_unused_vote_count = 4;
 
 }  // namespace
@@ -37,12 +39,18 @@ void Election::acknowledge_leader() {
   postpone_election();
 }
 
-void Election::observe_claimed_term(Term term, const Cause& cause) {
+// A claim needs no disk write, so it would otherwise always arrive before the votes.
+bool Election::is_election_young() const {
+  return context_.consensus.get_role() == Role::candidate && context_.get_time() < claim_resume_time_;
+}
+
+void Election::observe_claimed_term(Term term, const Cause& cause, bool is_vote_request) {
+  const Term max_step = is_vote_request ? max_request_term_step : max_reply_term_step;
   Consensus& consensus = context_.consensus;
   Duration& next_claim_time = next_term_claim_times_.at(cause.sender);
-  if (term <= consensus.get_term() || context_.get_time() < next_claim_time) return;
+  if (term <= consensus.get_term() || context_.get_time() < next_claim_time || is_election_young()) return;
   next_claim_time = context_.get_time() + context_.options.election_timeout / 2;
-  consensus.observe_term(std::min(term, consensus.get_term() + max_claimed_term_step), cause);
+  consensus.observe_term(std::min(term, consensus.get_term() + max_step), cause);
 }
 
 bool Election::is_open_to_candidate(ReplicaId candidate) const {
@@ -121,6 +129,7 @@ void Election::start_election() {
   spdlog::info("standing for election in term {}", context_.consensus.get_term());
   ++failed_election_count_;
   postpone_election();
+  claim_resume_time_ = context_.get_time() + (deadline_ - context_.get_time()) / 3;
   unsent_ballot_ = {context_.consensus.get_term(), context_.get_self(),
                     context_.consensus.get_last_checkpoint()};
   checkpoint_at_request_ = unsent_ballot_->checkpoint;
@@ -142,16 +151,21 @@ void Election::handle_message(const Cause& cause, const VoteRequest& message) {
     context_.certifier->learn_certificate(*message.evidence.certificate, cause);
   const bool is_supported = consensus.can_support_candidate(ballot.checkpoint.id) &&
                             verify_vote_evidence(context_, ballot.checkpoint, message.evidence);
-  observe_claimed_term(ballot.term, cause);
-  if (!is_supported || ballot.term != consensus.get_term()) return send_vote_reply(cause.sender, {});
+  const Term previous_term = consensus.get_term();
+  observe_claimed_term(ballot.term, cause, /*is_vote_request=*/true);
+  const bool has_moved_term = consensus.get_term() != previous_term;
+  const bool is_eligible = is_supported && ballot.term == consensus.get_term();
+  const bool is_granting = is_eligible && consensus.can_grant_vote(ballot.candidate, ballot.checkpoint.id);
+  if ((has_moved_term || is_granting) &&
+      ++unused_vote_counts_.at(ballot.candidate) % max_unused_vote_count == 0) {
+    context_.leader_monitor->distrust_replica(ballot.candidate);
+  }
+  if (!is_eligible) return send_vote_reply(cause.sender, {});
 
-  if (consensus.can_grant_vote(ballot.candidate, ballot.checkpoint.id)) {
+  if (is_granting) {
     consensus.grant_vote(ballot.candidate, ballot.checkpoint.id, cause);
     ++failed_election_count_;
     postpone_election();
-    if (++unused_vote_counts_.at(ballot.candidate) % max_unused_vote_count == 0) {
-      context_.leader_monitor->distrust_replica(ballot.candidate);
-    }
   }
   if (consensus.get_signer_state().vote == ballot.candidate) {
     unsent_ballot_ = ballot;

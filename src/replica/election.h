@@ -23,7 +23,7 @@ class Election {
   void start_election();
   // Moves toward a higher term that a peer claims without proof. The step and the rate are limited,
   // so that a bad replica can neither exhaust the terms nor prevent every election.
-  void observe_claimed_term(Term term, const Cause& cause);
+  void observe_claimed_term(Term term, const Cause& cause, bool is_vote_request = false);
 
   void handle_tick();
   void make_progress();
@@ -31,6 +31,7 @@ class Election {
  private:
   bool is_open_to_candidate(ReplicaId candidate) const;
   bool is_collecting_votes() const;
+  bool is_election_young() const;
   void start_pre_vote();
   void send_requests();
   void send_vote_request(ReplicaId voter);
@@ -47,6 +48,7 @@ class Election {
   // As a candidate.
   Term pre_vote_term_ = 0;  // 0 outside a pre-vote.
   ReplicaSet pre_voters_ = 0;
+  Duration claim_resume_time_{};
   ElectionCertificate election_;
   ReplicaSet voters_ = 0;
   std::array<EntryId, max_replica_count> peer_checkpoints_{};

@@ -3,6 +3,7 @@
 #include "replica/frame_receiver.h"
 
 #include "replica/leader_monitor.h"
+#include "replica/log_writer.h"
 #include "replica/replicated_log.h"
 #include "replica/snapshot_fetcher.h"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr int max_stall_count = 3;
 // In election timeouts.
 constexpr int relay_retry_delay = 10;
+// Longer than a correct leader waits for a commit before it steps down.
+constexpr int commit_timeout = 25;
 
 }  // namespace
 
@@ -96,13 +99,35 @@ void FrameReceiver::acknowledge_frames() {
 // False while this replica is up to date, or is itself the cause of the delay.
 bool FrameReceiver::is_waiting_for_source() const {
   if (subscription_.truncation) return false;
-  if (const IncomingFrame* next = find_next_frame()) return !is_time_acceptable(next->frame->header);
+  if (const IncomingFrame* next = find_next_frame()) {
+    return !is_time_acceptable(next->frame->header) || exceeds_uncommitted_limit(next->frame->header);
+  }
   const LeaderMonitor& monitor = *context_.leader_monitor;
   return monitor.get_leader() == no_replica ||
          monitor.get_leader_last_id() > context_.consensus.get_last_id();
 }
 
+// A source can keep sending valid frames, or win one term after another, and never let anything commit.
+void FrameReceiver::check_commit_progress() {
+  const Duration now = context_.get_time();
+  const Duration elapsed_time =
+      std::min(now - std::exchange(commit_check_time_, now), context_.options.heartbeat_interval);
+  const ReplicaId source = subscription_.source;
+  const std::pair position(source, context_.consensus.get_commit_id().index);
+  const bool is_waiting = std::exchange(commit_wait_position_, position) == position &&
+                          context_.log->count_uncommitted_entries() > 0 &&
+                          context_.log_writer->has_space_for_frames();
+  commit_wait_time_ = is_waiting ? commit_wait_time_ + elapsed_time : Duration{};
+  if (commit_wait_time_ > context_.options.election_timeout * commit_timeout) {
+    commit_wait_time_ = {};
+    context_.environment.increment_counter("commit_stalled");
+    abandon_source();
+    if (source == context_.leader_monitor->get_leader()) context_.leader_monitor->distrust_replica(source);
+  }
+}
+
 void FrameReceiver::handle_tick() {
+  if (subscription_.source != no_replica) check_commit_progress();
   if (subscription_.source == no_replica) return;
   const Duration now = context_.get_time();
   const ReplicaOptions& options = context_.options;

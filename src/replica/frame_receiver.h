@@ -56,6 +56,7 @@ class FrameReceiver {
   void abandon_source();
   void acknowledge_frames();
   bool is_waiting_for_source() const;
+  void check_commit_progress();
 
   void verify_divergence(const Divergence& message) const;
   void apply_truncation();
@@ -63,6 +64,8 @@ class FrameReceiver {
   IncomingFrame* find_next_frame() const;
   bool is_time_acceptable(const FrameHeader& header) const;
   bool has_capacity_for(const Frame& frame) const;
+  bool exceeds_uncommitted_limit(const FrameHeader& header) const;
+  void reject_stream(const Cause& cause, std::string_view message_name, const Error& error);
   void append_frames();
   void append_frame(const IncomingFrame& incoming);
 
@@ -73,6 +76,10 @@ class FrameReceiver {
   size_t recovery_source_offset_ = 0;
   Duration next_subscription_time_{};
   Duration relay_retry_time_{};
+  // How long this source and commit index have lasted with uncommitted entries, while subscribed.
+  std::pair<ReplicaId, LogIndex> commit_wait_position_;
+  Duration commit_wait_time_{};
+  Duration commit_check_time_{};
 };
 
 }  // namespace lemark

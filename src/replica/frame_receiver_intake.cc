@@ -16,6 +16,14 @@ constexpr size_t max_verified_frame_count = 32;
 // A replica that catches up verifies one embedded certificate per this many entries or checkpoints.
 constexpr uint64_t entries_per_commit = 10'000;
 constexpr size_t checkpoints_per_commit = 32;
+// Multiples of max_uncommitted_bytes, which a correct leader exceeds by only a few frames.
+constexpr uint64_t tail_limit_factor = 2;
+constexpr uint64_t uncommitted_limit_factor = 4;
+
+Error make_branch_error(EntryId id) {
+  return {ErrorCode::invalid_argument,
+          fmt::format("the two logs do not both end a frame at {}", format_transaction_id(id))};
+}
 
 }  // namespace
 
@@ -23,6 +31,11 @@ void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& mess
   if (!is_current(cause, message.subscription_id)) return;
   SharedFrame frame = parse_frame(message.tail);
   if (frame->header.first_index <= subscription_.appended_index) return;
+  const EntryId last_id = context_.consensus.get_last_id();
+  if (frame->header.term == last_id.term && frame->header.first_index <= last_id.index &&
+      frame->header.get_last_id().index > last_id.index) {
+    return reject_stream(cause, FrameDelivery::name, make_branch_error(last_id));
+  }
   if (subscription_.queued_bytes >= max_window_bytes + max_frame_bytes ||
       subscription_.frames.size() > max_window_frame_count) {
     throw_error(ErrorCode::invalid_argument, "the source exceeds its send window");
@@ -45,6 +58,10 @@ void FrameReceiver::handle_message(const Cause& cause, const Divergence& message
     return abandon_source();
   }
   if (message.common_id == consensus.get_last_id() || subscription_.truncation) return;
+  if (message.common_id.index > consensus.get_commit_id().index &&
+      consensus.find_checkpoint(message.common_id) == nullptr) {
+    return reject_stream(cause, Divergence::name, make_branch_error(message.common_id));
+  }
   if (!consensus.can_truncate_log(message.common_id, context_.certifier->get_highest_certified_id()) &&
       message.common_id < consensus.get_signer_state().mark) {
     verify_divergence(message);
@@ -135,21 +152,42 @@ bool FrameReceiver::has_capacity_for(const Frame& frame) const {
          !context_.signer->is_awaiting_sync() && context_.snapshot_keeper->has_capacity();
 }
 
+// A certified frame commits soon, and a new term's first frame lets its leader commit the backlog.
+bool FrameReceiver::exceeds_uncommitted_limit(const FrameHeader& header) const {
+  const uint64_t uncommitted_bytes =
+      context_.log->count_bytes_after(context_.consensus.get_commit_id().index);
+  return uncommitted_bytes > context_.options.max_uncommitted_bytes * uncommitted_limit_factor &&
+         header.term == header.previous_term &&
+         header.get_last_id() > context_.certifier->get_highest_certified_id();
+}
+
+void FrameReceiver::reject_stream(const Cause& cause, std::string_view message_name, const Error& error) {
+  context_.reject_message(cause, message_name, error);
+  abandon_source();
+  context_.log->drop_unsigned_tail();
+  // The source may be correct, if an earlier leader has signed two logs and this replica has the one that
+  // was not certified. The logs' terms do not show where they differ, so it starts again from its commit.
+  const Consensus& consensus = context_.consensus;
+  const EntryId commit_id = consensus.get_commit_id();
+  if (consensus.get_last_id().term < consensus.get_term() &&
+      consensus.can_truncate_log(commit_id, context_.certifier->get_highest_certified_id())) {
+    context_.environment.increment_counter("uncommitted_log_discarded");
+    context_.log->truncate_log(commit_id, {});
+  } else if (cause.sender == context_.leader_monitor->get_leader()) {
+    context_.leader_monitor->distrust_replica(cause.sender);
+  }
+}
+
 void FrameReceiver::append_frames() {
   while (IncomingFrame* next = find_next_frame()) {
     if (!next->batches || !has_capacity_for(*next->frame) || !is_time_acceptable(next->frame->header)) break;
-    if (!context_.are_lookups_current(next->lookups)) break;
+    if (!context_.are_lookups_current(next->lookups) || exceeds_uncommitted_limit(next->frame->header)) break;
     const auto incoming = std::move(subscription_.frames.begin()->second);
     subscription_.frames.erase(subscription_.frames.begin());
     try {
       append_frame(*incoming);
     } catch (const Error& error) {
-      context_.reject_message(incoming->cause, FrameDelivery::name, error);
-      const ReplicaId source = subscription_.source;
-      abandon_source();
-      context_.log->drop_unsigned_tail();
-      if (source == context_.leader_monitor->get_leader()) context_.leader_monitor->distrust_replica(source);
-      return;
+      return reject_stream(incoming->cause, FrameDelivery::name, error);
     }
   }
   if (subscription_.unacknowledged_bytes >= max_window_bytes / 8 ||
@@ -163,6 +201,10 @@ void FrameReceiver::append_frame(const IncomingFrame& incoming) {
   const Frame& frame = *incoming.frame;
   ReplicatedLog& log = *context_.log;
   Certifier& certifier = *context_.certifier;
+  const uint64_t tail_bytes = log.count_bytes_after(context_.consensus.get_last_checkpoint().id.index);
+  if (tail_bytes > context_.options.max_uncommitted_bytes * tail_limit_factor) {
+    throw_error(ErrorCode::invalid_argument, "the unsigned tail has {} bytes", tail_bytes);
+  }
   const bool needs_commit = log.count_uncommitted_entries() >= entries_per_commit ||
                             context_.consensus.get_checkpoints().size() >= checkpoints_per_commit;
   if (frame.certificate &&

@@ -9,6 +9,8 @@
 
 namespace lemark {
 
+class MessageInterceptor;
+
 struct ReplicaOptions {
   ReplicaId id = 0;
   Configuration genesis;
@@ -34,12 +36,16 @@ struct ReplicaOptions {
   size_t frame_cache_bytes = size_t{96} << 20;
   // The leader stops appending at this many uncommitted entries.
   uint64_t max_uncommitted_entry_count = 100'000;
+  // It also stops at this much memory of uncommitted frames. Followers accept a small multiple of it.
+  uint64_t max_uncommitted_bytes = uint64_t{256} << 20;
   // A member whose waiting batches exceed this size gets `overloaded`.
   size_t max_member_queue_bytes = size_t{16} << 20;
   // Writes are refused while the data directory's file system has less space than this.
   uint64_t min_available_disk_bytes = uint64_t{512} << 20;
   // Send one copy of each frame per site, and relay it inside the site.
   bool relay_within_site = true;
+
+  std::shared_ptr<MessageInterceptor> interceptor;
 };
 
 }  // namespace lemark

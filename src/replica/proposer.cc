@@ -78,6 +78,8 @@ bool Proposer::should_close_frame() const {
   if (queue_.empty() || pending_frames_.size() >= max_pending_frame_count ||
       pending_bytes_ >= max_pending_bytes || context_.leadership->get_successor() != no_replica ||
       !context_.log_writer->has_capacity() ||
+      context_.log->count_bytes_after(context_.consensus.get_commit_id().index) >=
+          options.max_uncommitted_bytes ||
       context_.log->count_uncommitted_entries() + pending_transfer_count_ >=
           options.max_uncommitted_entry_count) {
     return false;

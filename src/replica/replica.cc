@@ -3,6 +3,7 @@
 #include "replica/components.h"
 #include "replica/disaster_recovery.h"
 #include "replica/log_replay.h"
+#include "replica/message_interceptor.h"
 
 namespace lemark {
 namespace {
@@ -107,6 +108,8 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
     context.consensus.observe_stamp(envelope.stamp);
     if (!context.configuration_keeper->has_replica(sender))
       return context.environment.increment_counter("message_from_removed_replica");
+    const auto& interceptor = context.options.interceptor;
+    if (interceptor && interceptor->intercept_message(context, sender, false, envelope.message)) return;
     std::visit(
         [&](const auto& body) {
           message_name = body.name;

@@ -18,6 +18,8 @@
 namespace lemark {
 namespace {
 
+uint64_t get_end_offset(const LogFrame& frame) { return frame.memory_offset + estimate_memory_bytes(frame); }
+
 const Checkpoint* find_frame_checkpoint(const Frame& frame) {
   return frame.proposal ? &frame.proposal->checkpoint : nullptr;
 }
@@ -51,6 +53,11 @@ std::optional<CommitCertificate> ReplicatedLog::copy_certificate() const {
 
 uint64_t ReplicatedLog::count_uncommitted_entries() const {
   return context_.consensus.get_last_id().index - context_.consensus.get_commit_id().index;
+}
+
+uint64_t ReplicatedLog::count_bytes_after(LogIndex index) const {
+  const LogFrame* first = find_frame(index + 1);
+  return first == nullptr ? 0 : get_end_offset(frames_.back()) - first->memory_offset;
 }
 
 void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {
@@ -127,6 +134,7 @@ void ReplicatedLog::store_frame(LogFrame frame) {
   context_.configuration_keeper->follow_ledger();
   if (!is_replaying_) context_.log_writer->write_frame(frame.frame);
   frame_bytes_ += estimate_memory_bytes(frame);
+  if (!frames_.empty()) frame.memory_offset = get_end_offset(frames_.back());
   frames_.push_back(std::move(frame));
   evict_frames();
 }

@@ -12,7 +12,8 @@ using SharedCertificate = std::shared_ptr<const CommitCertificate>;
 struct LogFrame {
   SharedFrame frame;
   std::shared_ptr<const LeafList> leaves;
-  SharedElection election;  // Of the frame's term.
+  SharedElection election;     // Of the frame's term.
+  uint64_t memory_offset = 0;  // The predecessor's, plus its estimate_memory_bytes.
 };
 
 size_t estimate_memory_bytes(const LogFrame& frame);
@@ -67,6 +68,8 @@ class ReplicatedLog {
   std::optional<CommitCertificate> copy_certificate() const;
   ReplicaSet get_commit_signers() const { return commit_signers_; }
   uint64_t count_uncommitted_entries() const;
+  // The memory of the frames after `index`, which is at or above the commit index.
+  uint64_t count_bytes_after(LogIndex index) const;
 
  private:
   SharedElection verify_leadership(const Frame& frame) const;

@@ -55,6 +55,12 @@ class SimulatedCluster final : private HostObserver {
   // The running leader with the highest term among `candidates`, or no_replica.
   ReplicaId find_leader(ReplicaSet candidates = ~ReplicaSet{0});
 
+  // The first term after `term` that has had a leader, or term + 1.
+  Term find_next_led_term(Term term) const {
+    const auto next = leaders_.upper_bound(term);
+    return next == leaders_.end() ? term + 1 : next->first;
+  }
+
   // Client requests. A request arrives after a network delay, and its callback may never run.
   void submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback);
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);

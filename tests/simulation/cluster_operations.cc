@@ -51,10 +51,11 @@ bool fetch_missing_receipts(SimulatedCluster& cluster, const std::shared_ptr<std
     ++*query_count;
     const EntryId id{(*terms)[index], index};
     const ReplicaId replica = replicas[index % replicas.size()];
-    cluster.read_status(replica, {id, true}, [=](const Result<StatusAnswer>& result) {
+    cluster.read_status(replica, {id, true}, [=, &cluster](const Result<StatusAnswer>& result) {
       --*query_count;
       const auto* answer = std::get_if<StatusAnswer>(&result);
-      if (answer != nullptr && answer->status == TransferStatus::invalid) (*terms)[index] = id.term + 1;
+      if (answer != nullptr && answer->status == TransferStatus::invalid)
+        (*terms)[index] = cluster.find_next_led_term(id.term);
     });
   }
   if (*query_count == 0) return false;

@@ -48,6 +48,7 @@ void TraceMonitor::finish_validation() {
   validator_.finish();
   report_violations();
   context_.throw_if_failed();
+  if (validator_.has_violation() && excused_replica_ != no_replica) return;
   const ValidationReport report = validator_.get_report();
   context_.increment_counter("validator.rebuilt_step", report.rebuilt_step_count);
   require_condition(report.is_valid() && (loses_trace_tails_ || report.lost_event_count == 0), "P6: {}",
@@ -57,6 +58,7 @@ void TraceMonitor::finish_validation() {
 void TraceMonitor::report_violations() {
   const std::vector<Violation>& violations = validator_.get_violations();
   for (; reported_violation_count_ < violations.size(); ++reported_violation_count_) {
+    if (violations[reported_violation_count_].charged_replica == excused_replica_) continue;
     context_.report_failure("P6: {}", format_violation(violations[reported_violation_count_]));
   }
 }

@@ -21,6 +21,8 @@ class TraceMonitor {
   void end_incarnation(ReplicaId replica, bool is_power_loss);
   // The replica's next process starts a new trace directory.
   void discard_trace(ReplicaId replica);
+  // A violation that the validator charges to `replica` is then no failure.
+  void excuse_replica(ReplicaId replica) { excused_replica_ = replica; }
   // Throws SimulationFailure unless all traces are valid.
   void finish_validation();
 
@@ -35,6 +37,7 @@ class TraceMonitor {
 
   SimulationContext& context_;
   bool loses_trace_tails_;
+  ReplicaId excused_replica_ = no_replica;
   Validator validator_;
   std::vector<RecordedEvent> recording_;
   size_t reported_violation_count_ = 0;

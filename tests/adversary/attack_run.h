@@ -1,0 +1,45 @@
+#pragma once
+
+#include <sstream>
+
+#include "adversary/bad_replica/bad_replica.h"
+#include "simulation/client.h"
+
+namespace lemark::adversary {
+
+// An entry of attacks.toml, which describes the fields.
+struct ExpectedRefusal {
+  std::string attack_name;
+  std::string counter;
+  std::string log_text;
+  bool loses_leadership = false;
+  bool has_mutant = false;
+};
+
+// Seven simulated replicas under load, of which r1 is bad. Methods throw SimulationFailure.
+class AttackRun {
+ public:
+  explicit AttackRun(uint64_t seed);
+  ~AttackRun();
+
+  // Puts the bad replica into `role` again and again, until the correct replicas have refused `attack`.
+  void provoke_refusal(const Attack& attack, AttackRole role, const ExpectedRefusal& refusal);
+  // Changes the bad replica's role at random, and restarts correct replicas, for `duration`.
+  void run_random_roles(const Attack& attack, Duration duration);
+  // Requires that a transfer settles and that a majority answers reads, while the attack continues.
+  void require_progress(bool needs_correct_leader);
+  // Stops the bad replica, and requires that all others recover, and that ledger and traces are valid.
+  void verify_outcome();
+
+ private:
+  void assign_role(AttackRole role);
+  void hand_leadership_to(ReplicaId target);
+  void reject_forged_commit(ReplicaId replica, const TraceEvent& event);
+
+  std::shared_ptr<BadReplica> bad_replica_;
+  simulation::SimulatedCluster cluster_;
+  std::deque<simulation::SimulatedClient> clients_;
+  std::ostringstream log_;
+};
+
+}  // namespace lemark::adversary

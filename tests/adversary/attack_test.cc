@@ -1,0 +1,104 @@
+// Every attack of a bad replica on the simulator, with and without the check that stops it.
+
+#include <gtest/gtest.h>
+#include <toml++/toml.h>
+
+#include "adversary/attack_run.h"
+#include "common/text.h"
+#include "mutation/mutant_selector.h"
+
+namespace lemark::adversary {
+
+void PrintTo(const ExpectedRefusal& refusal, std::ostream* stream) { *stream << refusal.attack_name; }
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// Most mutants fail with the first seed. One that only loses a race needs more.
+constexpr uint64_t max_mutant_seed = 100;
+
+std::vector<ExpectedRefusal> load_refusals(bool needs_mutant) {
+  std::vector<ExpectedRefusal> refusals;
+  for (const auto& [name, node] : toml::parse_file(LEMARK_ATTACK_TABLE)) {
+    const toml::table& fields = *node.as_table();
+    const ExpectedRefusal refusal{std::string(name.str()), fields["counter"].value<std::string>().value(),
+                                  fields["log_text"].value_or(""), fields["loses_leadership"].value_or(false),
+                                  !fields["edits"].as_array()->empty()};
+    if (refusal.has_mutant || !needs_mutant) refusals.push_back(refusal);
+  }
+  return refusals;
+}
+
+// LEMARK_SEED_COUNT extends the run beyond that of CI.
+uint64_t get_seed_count(uint64_t default_count) {
+  const char* text = std::getenv("LEMARK_SEED_COUNT");
+  return text != nullptr ? parse_decimal("LEMARK_SEED_COUNT", text) : default_count;
+}
+
+// Returns the failure, or "".
+std::string run_attack(const ExpectedRefusal& refusal, uint64_t seed) {
+  try {
+    const Attack& attack = get_attack(refusal.attack_name);
+    AttackRun run(seed);
+    run.provoke_refusal(attack, attack.role, refusal);
+    run.require_progress(refusal.loses_leadership);
+    run.verify_outcome();
+    return "";
+  } catch (const simulation::SimulationFailure& failure) {
+    return failure.what();
+  }
+}
+
+std::string format_test_name(const testing::TestParamInfo<ExpectedRefusal>& info) {
+  return info.param.attack_name;
+}
+
+class AttackTest : public testing::TestWithParam<ExpectedRefusal> {};
+
+TEST_P(AttackTest, IsRefused) {
+  for (uint64_t seed = 1; seed <= get_seed_count(1); ++seed) {
+    ASSERT_EQ(run_attack(GetParam(), seed), "") << "seed " << seed;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, AttackTest, testing::ValuesIn(load_refusals(false)), format_test_name);
+
+class RemovedCheckTest : public testing::TestWithParam<ExpectedRefusal> {};
+
+TEST_P(RemovedCheckTest, FailsTheAttackTest) {
+  mutation::get_active_mutant() = GetParam().attack_name;
+  std::string failure;
+  for (uint64_t seed = 1; seed <= max_mutant_seed && failure.empty(); ++seed)
+    failure = run_attack(GetParam(), seed);
+  mutation::get_active_mutant().clear();
+  EXPECT_NE(failure, "");
+  fmt::print("{}\n", failure.substr(0, failure.find('\n')));
+}
+
+INSTANTIATE_TEST_SUITE_P(All, RemovedCheckTest, testing::ValuesIn(load_refusals(true)), format_test_name);
+
+// split_in_half forks the ledger, so only test_bad_replica.py runs it.
+TEST(AttackTableTest, ListsEveryOtherAttack) {
+  EXPECT_EQ(load_refusals(false).size() + 1, get_attacks().size());
+}
+
+class RandomRoleTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(RandomRoleTest, NoCorrectReplicaStopsOrIsCharged) {
+  for (uint64_t seed = 1; seed <= get_seed_count(4); ++seed) {
+    try {
+      AttackRun run(seed);
+      run.run_random_roles(get_attack(GetParam()), 5s);
+      run.verify_outcome();
+    } catch (const simulation::SimulationFailure& failure) {
+      ADD_FAILURE() << "seed " << seed << ": " << failure.what();
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, RandomRoleTest, testing::Values("randomize_fields", "replay_messages"),
+                         [](const auto& info) { return info.param; });
+
+}  // namespace
+}  // namespace lemark::adversary

@@ -1,0 +1,2 @@
+lemark_add_library(bad_replica lemark_replica)
+target_include_directories(lemark_bad_replica PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,127 @@
+#include "adversary/bad_replica/bad_replica.h"
+
+namespace lemark::adversary {
+namespace {
+
+constexpr size_t max_forged_certificate_count = 4096;
+
+// Completes the certificates of forged checkpoints, so that a forgery which a majority co-signs does commit.
+void collect_cosignature(Interception& interception) {
+  const auto* cosignature = interception.find_incoming<CoSignature>();
+  if (cosignature == nullptr) return;
+  const auto forged = interception.state.forged_certificates.find(cosignature->checkpoint);
+  if (forged == interception.state.forged_certificates.end()) return;
+  CommitCertificate certificate = forged->second;
+  certificate.signatures.push_back({interception.peer, cosignature->signature});
+  const auto configuration = interception.context.get_configuration();
+  const std::string text = format_checkpoint_text(configuration->origin, certificate.checkpoint);
+  const Result<ReplicaSet> result = capture_error(
+      [&] { return verify_replica_signatures(*configuration, to_byte_view(text), certificate.signatures); });
+  const auto* signers = std::get_if<ReplicaSet>(&result);
+  if (signers == nullptr) return;
+
+  interception.is_withheld = true;
+  forged->second = certificate;
+  if (!contains_majority(*signers, configuration->get_voters())) return;
+  interception.context.environment.increment_counter("forged_checkpoint_certified");
+  for (const ReplicaId signer : simulation::list_replica_ids(*signers)) {
+    interception.send_message(signer, CertificateNotice{certificate});
+  }
+}
+
+}  // namespace
+
+void Interception::send_envelope(ReplicaId receiver, Envelope envelope) const {
+  if (receiver == context.get_self()) return;
+  const Channel channel = select_channel(envelope.message);
+  EncodedEnvelope encoded = encode_envelope(std::move(envelope));
+  context.environment.send_message(receiver, channel, std::move(encoded.head), std::move(encoded.tail));
+}
+
+void Interception::send_message(ReplicaId receiver, PeerMessage added_message) const {
+  send_envelope(receiver, {context.consensus.get_stamp(), std::move(added_message)});
+}
+
+void Interception::broadcast_message(const PeerMessage& added_message) const {
+  for (const ReplicaRecord& replica : context.get_configuration()->replicas) {
+    send_message(replica.id, added_message);
+  }
+}
+
+ReplicaId Interception::draw_peer() const {
+  return random.draw_replica(context.get_configuration()->get_replica_set() &
+                             ~to_replica_set(context.get_self()));
+}
+
+ReplicaSignature Interception::sign_statement(ByteView statement) const {
+  return {context.get_self(), context.signer->sign_message(statement)};
+}
+
+ReplicaSignature Interception::cosign_checkpoint(const Checkpoint& checkpoint) const {
+  return sign_statement(to_byte_view(format_checkpoint_text(context.get_origin(), checkpoint)));
+}
+
+Signature Interception::sign_proposal(const Checkpoint& checkpoint) const {
+  return sign_statement(encode_proposal_statement(context.get_origin(), checkpoint)).signature;
+}
+
+const std::vector<Attack>& get_attacks() {
+  static const std::vector<Attack> all_attacks = [] {
+    std::vector<Attack> attacks;
+    for (const auto& group : {list_frame_attacks(), list_leader_attacks(), list_message_attacks()}) {
+      attacks.insert(attacks.end(), group.begin(), group.end());
+    }
+    return attacks;
+  }();
+  return all_attacks;
+}
+
+const Attack& get_attack(std::string_view name) {
+  const auto attack = std::ranges::find(get_attacks(), name, &Attack::name);
+  if (attack == get_attacks().end()) throw_error(ErrorCode::invalid_argument, "no attack is named {}", name);
+  return *attack;
+}
+
+std::optional<MerkleTree> copy_tree_prefix(const ReplicaContext& context, uint64_t tree_size) {
+  const MerkleTree& tree = context.ledger.get_tree();
+  if (tree_size < tree.get_base_size() || tree_size > tree.get_size()) return std::nullopt;
+  return MerkleTree(build_frontier(tree.get_node_reader(), tree_size));
+}
+
+SharedFrame seal_forged_frame(Interception& interception, FrameContent content, MerkleTree& tree) {
+  const std::vector<TransferResult> results = decode_results(content.results.get_view());
+  content.header.entry_count =
+      content.control_entries.size() + (content.proposal ? 1 : 0) +
+      std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
+  const LeafList leaves = build_frame_leaves(*encode_frame(content));
+  for (size_t offset = 0; offset < leaves.size(); ++offset) {
+    tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
+  }
+  if (!content.proposal) return encode_frame(content);
+
+  Checkpoint& checkpoint = content.proposal->checkpoint;
+  checkpoint.id = content.header.get_last_id();
+  checkpoint.root = compute_root(tree.get_node_reader(), tree.get_size());
+  content.proposal->signature = interception.sign_proposal(checkpoint);
+  auto& certificates = interception.state.forged_certificates;
+  if (certificates.size() == max_forged_certificate_count) certificates.erase(certificates.begin());
+  certificates.try_emplace(checkpoint.id,
+                           CommitCertificate{checkpoint, {interception.cosign_checkpoint(checkpoint)}});
+  return encode_frame(content);
+}
+
+bool BadReplica::intercept_message(ReplicaContext& context, ReplicaId peer, bool is_outgoing,
+                                   const PeerMessage& message) {
+  if (context.get_self() != id_ || attacks_.empty()) return false;
+  Interception interception{context, random_, state_, peer, is_outgoing, message};
+  collect_cosignature(interception);
+  for (const Attack& attack : attacks_) {
+    if (interception.is_withheld) break;
+    if (!attack.intercept_message(interception)) continue;
+    context.environment.increment_counter(fmt::format("attempted_{}", attack.name));
+  }
+  if (is_outgoing && !interception.is_withheld) interception.send_message(peer, interception.message);
+  return is_outgoing || interception.is_withheld;
+}
+
+}  // namespace lemark::adversary

@@ -1,0 +1,101 @@
+#pragma once
+
+// A production replica whose messages an attack rewrites, withholds or adds to. It has only its own key.
+
+#include "common/codec.h"
+#include "replica/components.h"
+#include "replica/message_interceptor.h"
+#include "simulation/random_source.h"
+
+namespace lemark::adversary {
+
+// The role in which an attack takes effect. A `source` serves a peer that has lost its data.
+enum class AttackRole : uint8_t { follower, relay, leader, source };
+
+// What attacks remember between messages.
+struct AttackState {
+  struct UnsignedTail {
+    uint64_t subscription_id = 0;
+    FrameHeader next_header;
+  };
+
+  // Checkpoints that the replica has proposed besides those of its log, with their co-signatures so far.
+  std::map<EntryId, CommitCertificate> forged_certificates;
+  // The second log of an equivocating leader, from its first entry on.
+  std::optional<MerkleTree> branch_tree;
+  std::map<LogIndex, SharedFrame> branch_frames;
+  std::map<ReplicaId, UnsignedTail> tails;
+  std::optional<Checkpoint> first_elected_checkpoint;
+  Bytes forged_manifest;
+  std::vector<Envelope> recorded_messages;
+  uint64_t heartbeat_count = 0;
+};
+
+// One message on its way out of or into the replica.
+struct Interception {
+  template <typename Message>
+  Message* find_outgoing() {
+    return is_outgoing ? std::get_if<Message>(&message) : nullptr;
+  }
+  template <typename Message>
+  Message* find_incoming() {
+    return is_outgoing ? nullptr : std::get_if<Message>(&message);
+  }
+
+  // Added messages bypass the attack.
+  void send_envelope(ReplicaId receiver, Envelope envelope) const;
+  void send_message(ReplicaId receiver, PeerMessage added_message) const;
+  void broadcast_message(const PeerMessage& added_message) const;
+  ReplicaId draw_peer() const;
+  ReplicaSignature sign_statement(ByteView statement) const;
+  ReplicaSignature cosign_checkpoint(const Checkpoint& checkpoint) const;
+  Signature sign_proposal(const Checkpoint& checkpoint) const;
+
+  ReplicaContext& context;
+  simulation::RandomSource& random;
+  AttackState& state;
+  ReplicaId peer = 0;
+  bool is_outgoing = false;
+  PeerMessage message;  // Only the changes to an outgoing message take effect.
+  bool is_withheld = false;
+};
+
+struct Attack {
+  std::string_view name;
+  AttackRole role;
+  // Returns whether it has made an attempt.
+  std::function<bool(Interception&)> intercept_message;
+};
+
+std::vector<Attack> list_frame_attacks();
+std::vector<Attack> list_leader_attacks();
+std::vector<Attack> list_message_attacks();
+const std::vector<Attack>& get_attacks();
+// Throws Error(invalid_argument).
+const Attack& get_attack(std::string_view name);
+
+// Appends the leaves of `content` to `tree`, and makes its header and its proposal agree with them.
+SharedFrame seal_forged_frame(Interception& interception, FrameContent content, MerkleTree& tree);
+// Returns nothing if the replica's tree has been pruned beyond `tree_size`.
+std::optional<MerkleTree> copy_tree_prefix(const ReplicaContext& context, uint64_t tree_size);
+
+// Counts each attempt as the event "attempted_<attack>". Replicas other than `id` are not affected.
+class BadReplica final : public MessageInterceptor {
+ public:
+  BadReplica(ReplicaId id, uint64_t seed) : id_(id), random_(seed) {}
+
+  // Without an attack, the replica is correct.
+  void set_attacks(std::vector<Attack> attacks) { attacks_ = std::move(attacks); }
+  const AttackState& get_state() const { return state_; }
+
+  bool intercept_message(ReplicaContext& context, ReplicaId peer, bool is_outgoing,
+                         const PeerMessage& message) override;
+
+ private:
+  ReplicaId id_;
+  simulation::RandomSource random_;
+  std::vector<Attack> attacks_;
+  AttackState state_;
+};
+
+}  // namespace lemark::adversary

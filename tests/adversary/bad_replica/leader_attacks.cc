@@ -1,0 +1,211 @@
+// Attacks of an elected leader or a relay that span many messages.
+
+#include "adversary/bad_replica/bad_replica.h"
+
+namespace lemark::adversary {
+namespace {
+
+constexpr size_t padding_bytes = 16 << 10;
+constexpr size_t max_branch_frame_count = 4096;
+
+bool withhold_frames(Interception& interception) {
+  return interception.is_withheld = interception.find_outgoing<FrameDelivery>() != nullptr;
+}
+
+bool withhold_certificates(Interception& interception) {
+  if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->certificate.reset();
+  if (auto* request = interception.find_outgoing<VoteRequest>()) request->evidence.certificate.reset();
+  if (auto* delivery = interception.find_outgoing<FrameDelivery>()) {
+    FrameContent content = *parse_frame(delivery->tail);
+    content.certificate.reset();
+    delivery->tail = encode_frame(content)->encoded;
+  }
+  return interception.is_withheld = interception.find_outgoing<CertificateNotice>() != nullptr;
+}
+
+// A valid frame: a nonce entry, and a large batch that execution skips because the key is not a member's.
+SharedFrame make_padded_frame(const Interception& interception, const FrameHeader& header) {
+  const ReplicaContext& context = interception.context;
+  Bytes payload(padding_bytes);
+  for (uint8_t& byte : payload) byte = interception.random.draw_number();
+  const Transfer transfer{
+      Operation::transfer, "padding", header.ledger_time, "bank01", "bank02", 1, "EUR", payload};
+  const SharedBatch batch =
+      sign_batch(context.get_origin(), "bank01", context.signer->get_key(), {&transfer, 1});
+  const TransferResult result{Disposition::unauthorized};
+  return encode_frame({.header = header,
+                       .control_entries = {{EntryKind::nonce, encode_nonce_entry(context.get_self(), 0)}},
+                       .results = SharedBytes(encode_results({&result, 1})),
+                       .batches = compress_batches({&batch, 1})});
+}
+
+// Replaces each subscriber's stream by valid frames that no checkpoint ever follows.
+bool extend_unsigned_tail(Interception& interception) {
+  AttackState::UnsignedTail& tail = interception.state.tails[interception.peer];
+  if (const auto* delivery = interception.find_outgoing<FrameDelivery>()) {
+    const FrameHeader header = parse_frame(delivery->tail)->header;
+    if (tail.subscription_id != delivery->subscription_id && header.term == header.previous_term) {
+      tail = {delivery->subscription_id, header};
+      tail.next_header.entry_count = 1;
+    }
+    interception.is_withheld = tail.subscription_id == delivery->subscription_id;
+  }
+  const auto* progress = interception.find_incoming<Progress>();
+  if (progress == nullptr || progress->subscription_id != tail.subscription_id) return false;
+  const SharedFrame frame = make_padded_frame(interception, tail.next_header);
+  interception.send_message(interception.peer, FrameDelivery{tail.subscription_id, frame->encoded});
+  ++tail.next_header.first_index;
+  return true;
+}
+
+// Pads the signed frames, and never lets a certificate follow them.
+bool flood_uncommitted_frames(Interception& interception) {
+  if (auto* delivery = interception.find_outgoing<FrameDelivery>()) {
+    FrameContent content = *parse_frame(delivery->tail);
+    const SharedFrame padded = make_padded_frame(interception, content.header);
+    std::vector<SharedBatch> batches = decompress_batches(content.batches);
+    std::vector<TransferResult> results = decode_results(content.results.get_view());
+    batches.push_back(decompress_batches(padded->batches).front());
+    results.push_back({Disposition::unauthorized});
+    content.batches = compress_batches(batches);
+    content.results = SharedBytes(encode_results(results));
+    delivery->tail = encode_frame(content)->encoded;
+  }
+  return withhold_certificates(interception);
+}
+
+// Resigns and stands again after every `heartbeat_count` heartbeats to followers.
+void repeat_election(Interception& interception, uint64_t heartbeat_count) {
+  if (interception.find_outgoing<Heartbeat>() == nullptr) return;
+  if (++interception.state.heartbeat_count % heartbeat_count != 0) return;
+  ReplicaContext& context = interception.context;
+  context.schedule_callback({}, [&context] {
+    if (!context.consensus.is_leader()) return;
+    context.consensus.step_down();
+    context.broadcast_message(Handover{context.consensus.get_term(), context.get_self()});
+    context.election->start_election();
+  });
+}
+
+// Stands with a checkpoint that it signs as the former leader, but that does not extend the voters' logs.
+bool forge_candidacy(Interception& interception) {
+  repeat_election(interception, 60);
+  auto* request = interception.find_outgoing<VoteRequest>();
+  if (request == nullptr || !request->evidence.election ||
+      request->evidence.election->ballot.candidate != interception.context.get_self()) {
+    return false;
+  }
+  Checkpoint& checkpoint = request->ballot.checkpoint;
+  request->evidence.certificate.reset();
+  request->evidence.anchor_index = checkpoint.id.index;
+  checkpoint.id.index += 100;
+  request->evidence.proposal_signature = interception.sign_proposal(checkpoint);
+  return true;
+}
+
+void send_divergence(Interception& interception, const Subscribe& subscribe, Divergence divergence) {
+  divergence.subscription_id = subscribe.subscription_id;
+  divergence.source_checkpoint = interception.context.consensus.get_last_checkpoint().id;
+  interception.send_message(interception.peer, divergence);
+}
+
+bool truncate_committed_entries(Interception& interception) {
+  const auto* subscribe = interception.find_incoming<Subscribe>();
+  if (subscribe == nullptr || !interception.context.consensus.is_leader()) return false;
+  send_divergence(interception, *subscribe, {});
+  return true;
+}
+
+// Issues receipts, hides their certificates, wins the next term, and asks the followers to drop the entries.
+bool roll_back_receipts(Interception& interception, bool forges_leaf) {
+  const ReplicaContext& context = interception.context;
+  if (!context.consensus.is_leader() && !interception.state.first_elected_checkpoint) return false;
+  withhold_certificates(interception);
+  repeat_election(interception, 60);
+  const Checkpoint elected = context.log->get_last_proposal().election->ballot.checkpoint;
+  auto& first_elected = interception.state.first_elected_checkpoint;
+  if (!first_elected) first_elected = elected;
+  const auto* subscribe = interception.find_incoming<Subscribe>();
+  const MerkleTree& tree = context.ledger.get_tree();
+  const LogIndex next_index = first_elected->id.index + 1;
+  if (subscribe == nullptr || !context.consensus.is_leader() || elected == first_elected ||
+      next_index < tree.get_base_size()) {
+    return false;
+  }
+  send_divergence(interception, *subscribe,
+                  {.common_id = first_elected->id,
+                   .next_leaf_hash = forges_leaf ? Digest{} : tree.get_node(0, next_index),
+                   .inclusion_proof =
+                       build_inclusion_proof(tree.get_node_reader(), next_index, elected.get_tree_size())});
+  return true;
+}
+
+// Returns the frame of the second log, which differs only in its ledger time, or null before that log starts.
+SharedFrame find_branch_frame(Interception& interception, const Frame& frame) {
+  AttackState& state = interception.state;
+  const LogIndex first_index = frame.header.first_index;
+  const bool is_own_frame = interception.context.consensus.is_leader() &&
+                            frame.header.previous_term == interception.context.consensus.get_term();
+  if (!state.branch_tree && is_own_frame &&
+      first_index > interception.context.consensus.get_commit_id().index) {
+    state.branch_tree = copy_tree_prefix(interception.context, first_index);
+  }
+  if (is_own_frame && state.branch_tree && state.branch_tree->get_size() == first_index) {
+    FrameContent content = frame;
+    ++content.header.ledger_time;
+    content.certificate.reset();
+    if (state.branch_frames.size() == max_branch_frame_count)
+      state.branch_frames.erase(state.branch_frames.begin());
+    state.branch_frames[first_index] =
+        seal_forged_frame(interception, std::move(content), *state.branch_tree);
+  }
+  const auto branch_frame = state.branch_frames.find(first_index);
+  return branch_frame == state.branch_frames.end() ? nullptr : branch_frame->second;
+}
+
+// Sends a second valid log to the `victim_count` peers with the highest IDs.
+bool send_second_log(Interception& interception, int victim_count) {
+  const ReplicaContext& context = interception.context;
+  if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
+  const ReplicaSet peers = context.get_configuration()->get_voters() & ~to_replica_set(context.get_self());
+  if (!context.consensus.is_leader() || std::popcount(peers >> interception.peer) > victim_count)
+    return false;
+
+  auto* delivery = interception.find_outgoing<FrameDelivery>();
+  if (delivery == nullptr) {
+    if (interception.state.branch_tree) withhold_certificates(interception);
+    return false;
+  }
+  const SharedFrame frame = find_branch_frame(interception, *parse_frame(delivery->tail));
+  if (frame) delivery->tail = frame->encoded;
+  return frame != nullptr;
+}
+
+int count_voters(const Interception& interception) {
+  return std::popcount(interception.context.get_configuration()->get_voters());
+}
+
+}  // namespace
+
+std::vector<Attack> list_leader_attacks() {
+  using enum AttackRole;
+  return {
+      {"withhold_frames", leader, withhold_frames},
+      {"withhold_relayed_frames", relay, withhold_frames},
+      {"withhold_certificates", leader, withhold_certificates},
+      {"extend_unsigned_tail", leader, extend_unsigned_tail},
+      {"extend_relayed_tail", relay, extend_unsigned_tail},
+      {"flood_uncommitted_frames", leader, flood_uncommitted_frames},
+      {"forge_candidacy", leader, forge_candidacy},
+      {"truncate_committed_entries", leader, truncate_committed_entries},
+      {"roll_back_receipts", leader,
+       [](Interception& message) { return roll_back_receipts(message, false); }},
+      {"forge_divergence", leader, [](Interception& message) { return roll_back_receipts(message, true); }},
+      {"split_off_minority", leader,
+       [](Interception& message) { return send_second_log(message, count_voters(message) / 2 - 1); }},
+      // Both halves form a majority with the bad replica, so both logs commit.
+      {"split_in_half", leader,
+       [](Interception& message) { return send_second_log(message, count_voters(message) / 2); }}};
+}
+
+}  // namespace lemark::adversary
