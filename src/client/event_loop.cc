@@ -6,7 +6,8 @@
 
 namespace lemark {
 
-EventLoop::EventLoop() : thread_(start_named_thread("lemark-client", [this] { run_loop(); })) {}
+EventLoop::EventLoop()
+    : thread_(start_named_thread("lemark-client", ThreadClass::relay, [this] { run_loop(); })) {}
 
 EventLoop::~EventLoop() {
   post_task([this] { queue_.Shutdown(); });

@@ -1,1 +1,2 @@
 lemark_add_library(ledger lemark_wire PkgConfig::Xxhash)
+target_compile_definitions(lemark_ledger PRIVATE XXH_INLINE_ALL)

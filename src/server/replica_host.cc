@@ -17,6 +17,11 @@ size_t get_thread_count(Lane lane, const ServerConfig& config) {
   return lane == Lane::history ? history_thread_count : 1;
 }
 
+ThreadClass get_thread_class(Lane lane) {
+  if (lane == Lane::log || lane == Lane::signer) return ThreadClass::relay;
+  return lane == Lane::pool ? ThreadClass::computation : ThreadClass::background;
+}
+
 }  // namespace
 
 ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, TraceSink& trace_sink,
@@ -29,9 +34,7 @@ ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, Trac
       transport_(config.transport, config.replica.id, key, create_transport_handlers()) {
   for (const std::string_view name : lane_names) {
     const auto lane = static_cast<Lane>(lanes_.size());
-    const bool syncs_disk = lane == Lane::log || lane == Lane::signer;
-    lanes_.emplace_back(name, get_thread_count(lane, config),
-                        syncs_disk ? WorkKind::disk_sync : WorkKind::computation);
+    lanes_.emplace_back(name, get_thread_count(lane, config), get_thread_class(lane));
   }
 }
 
@@ -52,7 +55,8 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
 
 void ReplicaHost::start_replica() {
   replica_ = std::make_unique<Replica>(config_.replica, static_cast<Environment&>(*this));
-  replica_thread_ = start_named_thread("replica", [this] { run_or_exit([this] { loop_.run_loop(); }); });
+  replica_thread_ = start_named_thread("replica", ThreadClass::relay,
+                                       [this] { run_or_exit([this] { loop_.run_loop(); }); });
 }
 
 void ReplicaHost::stop_replica() {

@@ -51,8 +51,8 @@ void RpcServer::start_server() {
     for (const Listener& listener : listeners_) {
       for (size_t index = 0; index < listeners_per_method; ++index) listener(*queue);
     }
-    threads_.push_back(
-        start_named_thread("rpc", [&queue = *queue] { run_or_exit([&] { run_completion_queue(queue); }); }));
+    threads_.push_back(start_named_thread(
+        "rpc", ThreadClass::relay, [&queue = *queue] { run_or_exit([&] { run_completion_queue(queue); }); }));
   }
 }
 

@@ -2,17 +2,11 @@
 
 #include <utility>
 
-#include "common/named_thread.h"
-
 namespace lemark {
 
-WorkerPool::WorkerPool(std::string_view name, size_t thread_count, WorkKind kind) {
+WorkerPool::WorkerPool(std::string_view name, size_t thread_count, ThreadClass thread_class) {
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(start_named_thread(name, [this, kind] {
-      const sched_param parameters{};
-      if (kind == WorkKind::computation) pthread_setschedparam(pthread_self(), SCHED_BATCH, &parameters);
-      run_tasks();
-    }));
+    threads_.push_back(start_named_thread(name, thread_class, [this] { run_tasks(); }));
   }
 }
 

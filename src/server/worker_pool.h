@@ -8,11 +8,9 @@
 #include <thread>
 #include <vector>
 
-namespace lemark {
+#include "common/named_thread.h"
 
-// A thread that computes must not preempt the thread that wakes it, which is usually the replica thread.
-// One that starts a sync should run at once.
-enum class WorkKind { computation, disk_sync };
+namespace lemark {
 
 // Threads that run tasks. With one thread, tasks without a share run in order. Thread-safe.
 class WorkerPool {
@@ -24,7 +22,7 @@ class WorkerPool {
     uint64_t finish_time_ = 0;
   };
 
-  WorkerPool(std::string_view name, size_t thread_count, WorkKind kind = WorkKind::computation);
+  WorkerPool(std::string_view name, size_t thread_count, ThreadClass thread_class = ThreadClass::computation);
   // Waits for the running tasks, and drops the rest.
   ~WorkerPool();
 

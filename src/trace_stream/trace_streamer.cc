@@ -57,7 +57,7 @@ class TraceStreamer::State {
   State(TraceStreamerOptions options, const SigningKey& key)
       : options_(std::move(options)),
         stub_(create_pinned_channel(options_.validator_address, options_.validator_key, key)),
-        thread_(start_named_thread("trace-stream", [this] { run_streams(); })) {}
+        thread_(start_named_thread("trace-stream", ThreadClass::background, [this] { run_streams(); })) {}
 
   ~State() {
     const std::lock_guard lock(mutex_);

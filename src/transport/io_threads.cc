@@ -6,7 +6,7 @@ namespace lemark {
 
 IoThreads::IoThreads(std::string_view name, size_t thread_count) {
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(start_named_thread(name, [&context = contexts_.emplace_back(1)] {
+    threads_.push_back(start_named_thread(name, ThreadClass::relay, [&context = contexts_.emplace_back(1)] {
       const auto work_guard = asio::make_work_guard(context);
       context.run();
     }));

@@ -35,7 +35,7 @@ void run_schedule(Workload& workload, LoadRunner& runner, Measurements& measurem
   std::vector<std::jthread> threads;
   runner.start_clock();
   for (size_t index = 0; index < workload.get_thread_count(); ++index) {
-    threads.push_back(start_named_thread("load", [&, index] {
+    threads.push_back(start_named_thread("load", ThreadClass::relay, [&, index] {
       prctl(PR_SET_TIMERSLACK, timer_slack_nanoseconds);
       workload.send_requests(runner, index);
       --running_count;

@@ -1,0 +1,35 @@
+#include "common/named_thread.h"
+
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace lemark {
+namespace {
+
+// The argument of sched_setattr(2), for which glibc 2.36 has no declaration.
+struct SchedulingAttributes {
+  uint32_t size = sizeof(SchedulingAttributes);
+  uint32_t policy = SCHED_OTHER;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t slice_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+}  // namespace
+
+void set_thread_class(ThreadClass thread_class) {
+  SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
+  if (thread_class == ThreadClass::background) {
+    attributes.policy = SCHED_BATCH;
+  } else {
+    attributes.slice_ns = thread_class == ThreadClass::relay ? 150'000 : 1'000'000;
+  }
+  // A refusal, as under a seccomp filter, costs only latency.
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace lemark
