@@ -3,13 +3,22 @@
 
 import argparse
 import os
+import shutil
 import signal
 import subprocess
 import time
 
 from harness.cluster import LEMARK, Cluster, Load, start_cluster
-from harness.common import Report, create_parser, print_run, print_summary, run_json_command, summarize_runs
-from harness.usage import read_proc_field
+from harness.common import (
+    BIN_DIRECTORY,
+    Report,
+    create_parser,
+    print_run,
+    print_summary,
+    run_json_command,
+    summarize_runs,
+)
+from harness.usage import read_peak_memory_mb, read_proc_field
 
 PAUSE_INTERVAL_SECONDS = 30
 PAUSE_SECONDS = 0.8
@@ -43,6 +52,19 @@ def count_steps(cluster: Cluster, step_names: list[str]) -> Report:
     return {f"{name}_count": output.count(f" {name}(") for name in step_names}
 
 
+def replay_traces(cluster: Cluster, events_per_second: int) -> Report:
+    """Streams the stopped cluster's traces again, at a fixed rate, to a new validator."""
+    shutil.rmtree(cluster.directory / "traces" / "validator")
+    cluster.run_command("cluster", "start", "--replica", "validator")
+    report = run_json_command(BIN_DIRECTORY / "trace-replay", cluster.directory, events_per_second)
+    return report | {"replay_peak_memory_mb": read_peak_memory_mb(get_validator_pid(cluster))}
+
+
+def get_validator_pid(cluster: Cluster) -> int:
+    status = run_json_command(LEMARK, "cluster", "status", "--directory", cluster.directory, "--json")
+    return int(status["validator"]["pid"])
+
+
 def measure_speed(options: argparse.Namespace) -> Report:
     """Each signed batch gets its own frame, which multiplies the events per transfer."""
     arguments = (
@@ -54,17 +76,19 @@ def measure_speed(options: argparse.Namespace) -> Report:
         str(options.read_fraction),
     )
     with start_cluster(settings=("frame_target_bytes=1", f"trace_retention_bytes={1 << 40}")) as cluster:
-        status = run_json_command(LEMARK, "cluster", "status", "--directory", cluster.directory, "--json")
+        validator_pid = get_validator_pid(cluster)
         run = cluster.start_bench(Load(options.rate, options.duration, "random", 8, arguments))
         run.wait_for_load()
         memory_samples = []
         interval_seconds = min(PAUSE_INTERVAL_SECONDS, options.duration / 2)
         for _ in range(int(options.duration / interval_seconds) - 1):
             time.sleep(interval_seconds - PAUSE_SECONDS)
-            memory_samples.append(read_proc_field(status["validator"]["pid"], "status", "VmRSS") // 1024)
+            memory_samples.append(read_proc_field(validator_pid, "status", "VmRSS") // 1024)
             pause_leader(cluster)
         report = run.wait_for_report()
         cluster.run_command("cluster", "down")
+        print_run("live", report | {"validator_memory_mb": memory_samples})
+        report |= replay_traces(cluster, options.replay_rate)
         offline = run_json_command(LEMARK, "trace", "validate", cluster.directory / "traces", "--json")
         return (
             report
@@ -100,6 +124,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=25_000, help="transfers per second")
     parser.add_argument("--transfers-per-signature", type=int, default=1, help="and per frame, for speed")
     parser.add_argument("--read-fraction", type=float, default=0.05, help="share of reads, for speed")
+    parser.add_argument("--replay-rate", type=int, default=250_000, help="events per second, for speed")
     options = parser.parse_args()
     if options.case in COMPARISONS:
         return print_summary(options, {"rate": options.rate, "median_and_worst": compare_settings(options)})
@@ -108,7 +133,7 @@ def main() -> None:
         runs.append(measure_speed(options))
         print_run("speed", runs[-1])
     maximized = ["transfers_per_second", "validator_events_per_second", "offline_events_per_second"]
-    summary = summarize_runs(runs, maximized, ["validator_lag_p99_ms"])
+    summary = summarize_runs(runs, maximized, ["validator_lag_p99_ms", "replay_lag_p99_ms"])
     print_summary(options, {"rate": options.rate, "median_and_worst": summary})
 
 

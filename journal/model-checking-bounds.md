@@ -22,7 +22,7 @@ Three replicas, counted by the generated C++.
 - Murphi's scalarsets would give full symmetry, but replica sets are bit masks, as in the code, and a scalarset cannot be a shift count.
 - Reads exceeded 30 million states with three readers. One reader gives 1,012,874.
 - The generated search tests each conjunct as soon as its parameters are bound, instead of for every instance. That is why the larger bounds run only there.
-- Compiling Rumur's 3 MB verifier takes 10 s with `gcc -O1` and 31 s with `clang -O1`, whose result is twice as fast. At these sizes gcc wins.
+- Compiling Rumur's 3 MB verifier takes 10 s with `gcc -O1` and 31 s with `clang -O1`, whose result is twice as fast. At these sizes the totals are equal, so it is gcc.
 
 ## Walks
 

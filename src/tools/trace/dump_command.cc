@@ -1,52 +1,15 @@
-#include <deque>
-
 #include "model/event_text.h"
 #include "tools/common/formats.h"
 #include "tools/trace/commands.h"
-#include "trace/trace_reader.h"
-#include "validator/directory_validation.h"
+#include "tools/trace/merged_reader.h"
 
 namespace lemark {
 namespace {
-
-constexpr size_t chunk_bytes = size_t{64} << 10;
 
 struct DumpOptions {
   std::filesystem::path directory;
   std::vector<std::string> step_names;
   bool use_json = false;
-};
-
-class RecordSource : public TraceConsumer {
- public:
-  explicit RecordSource(const std::filesystem::path& directory) : reader_(directory, {}) {}
-
-  // Returns nullptr at the end of the trace. Damage is thrown once the records before it are consumed.
-  const TraceRecord* peek_record() {
-    while (records_.empty() && !is_finished_) {
-      try {
-        const TraceChunk chunk = reader_.read_chunk(chunk_bytes);
-        is_finished_ = chunk.records.empty();
-        decoder_.decode_chunk(chunk, *this);
-      } catch (const Error&) {
-        damage_ = std::current_exception();
-        is_finished_ = true;
-      }
-    }
-    if (records_.empty() && damage_) std::rethrow_exception(damage_);
-    return records_.empty() ? nullptr : &records_.front();
-  }
-  void pop_record() { records_.pop_front(); }
-  ReplicaId get_replica() const { return decoder_.get_header().replica; }
-
-  void consume_record(const TraceRecord& record) override { records_.push_back(record); }
-
- private:
-  TraceReader reader_;
-  TraceDecoder decoder_;
-  std::deque<TraceRecord> records_;
-  std::exception_ptr damage_;
-  bool is_finished_ = false;
 };
 
 Json describe_stamp(const Stamp& stamp) {
@@ -80,34 +43,16 @@ Json describe_record(ReplicaId replica, const TraceRecord& record) {
   return json;
 }
 
-std::vector<RecordSource> open_sources(const std::filesystem::path& directory) {
-  std::vector<RecordSource> sources;
-  if (!list_segments(directory).empty()) {
-    sources.emplace_back(directory);
-    return sources;
-  }
-  for (const auto& [replica, path] : find_trace_directories(directory)) sources.emplace_back(path);
-  return sources;
-}
-
 void run_dump_command(const DumpOptions& options) {
   std::vector<Step> steps;
   for (const std::string& name : options.step_names) steps.push_back(parse_step_name(name));
-  std::vector<RecordSource> sources = open_sources(options.directory);
-  while (true) {
-    std::erase_if(sources, [](RecordSource& source) { return source.peek_record() == nullptr; });
-    if (sources.empty()) return;
-    RecordSource* earliest = &sources.front();
-    for (RecordSource& source : sources) {
-      if (source.peek_record()->wall_time < earliest->peek_record()->wall_time) earliest = &source;
-    }
-    const TraceRecord& record = *earliest->peek_record();
-    if (steps.empty() || std::ranges::count(steps, record.event.step) > 0) {
-      fmt::print("{}\n", options.use_json ? describe_record(earliest->get_replica(), record).dump()
-                                          : fmt::format("{} r{} {}", format_timestamp(record.wall_time),
-                                                        earliest->get_replica(), format_event(record.event)));
-    }
-    earliest->pop_record();
+  MergedTraceReader reader(options.directory);
+  while (const std::optional<ReplicaStep> step = reader.read_step()) {
+    const auto& [replica, record] = *step;
+    if (!steps.empty() && std::ranges::count(steps, record.event.step) == 0) continue;
+    fmt::print("{}\n", options.use_json ? describe_record(replica, record).dump()
+                                        : fmt::format("{} r{} {}", format_timestamp(record.wall_time),
+                                                      replica, format_event(record.event)));
   }
 }
 
