@@ -22,9 +22,10 @@ class VerdictTest : public ::testing::Test {
 
   // Removes the events of `replica` from `first_index` on.
   void remove_tail(ReplicaId replica, size_t first_index) {
-    const auto removed = std::ranges::remove(recording_.begin() + static_cast<ptrdiff_t>(first_index),
-                                             recording_.end(), replica, &RecordedEvent::replica);
-    recording_.erase(removed.begin(), removed.end());
+    recording_.erase(
+        std::remove_if(recording_.begin() + static_cast<ptrdiff_t>(first_index), recording_.end(),
+                       [&](const RecordedEvent& recorded) { return recorded.replica == replica; }),
+        recording_.end());
   }
 
   static void expect_only_invalid_replica(const ValidationReport& report, ReplicaId replica) {
