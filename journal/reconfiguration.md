@@ -60,5 +60,4 @@ The first design resumed from the last checkpoint on any disk. That drops an uns
 receipts: the lost majority may have certified a checkpoint that the surviving disk never got. The second treated the
 last entry as a checkpoint, which needed special cases wherever a checkpoint has a frame with a proposal. The tool now
 appends a real checkpoint entry without a signature, and governors sign its root. In the spec this is one step,
-`load_recovery`, which exempts the earlier terms from the guards on history, because their traces are gone. It is
-checked on real traces, but not explored by the model checker.
+`load_recovery`, which exempts the earlier terms from the guards on history, because their traces are gone.

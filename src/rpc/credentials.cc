@@ -2,6 +2,7 @@
 
 #include <absl/synchronization/mutex.h>
 #include <grpc/grpc_security.h>
+#include <openssl/crypto.h>
 
 #include <cstdlib>
 #include <map>
@@ -23,6 +24,10 @@ constexpr int connect_timeout_ms = 20'000;
 constexpr int keepalive_interval_ms = 10'000;
 constexpr int keepalive_timeout_ms = 10'000;
 constexpr size_t max_cached_certificate_count = 4096;
+
+// gRPC's threads outlive main and may be inside a handshake, so OpenSSL must not free its state at exit.
+[[maybe_unused]] const int openssl_initialization_status =
+    OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 constexpr int min_resolution_interval_ms = 1000;
 
 // gRPC's default resolver also asks DNS about a name that /etc/hosts defines, which takes seconds where no

@@ -120,7 +120,7 @@ class DirectoryValidator {
 
   void reject_absent_traces() {
     for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
-      if (contains_replica(validator_.get_genesis_voters() & ~options_.lost_replicas, replica) &&
+      if (contains_replica(validator_.get_expected_replicas() & ~options_.lost_replicas, replica) &&
           chunks_.get_decoder(replica).get_position().segment_number == 0) {
         validator_.reject_trace(replica,
                                 "the trace is missing; if its machine was lost, name it with --lost");

@@ -58,7 +58,10 @@ class Validator {
   uint64_t get_pending_count(ReplicaId replica) { return get_trace(replica).queue.get_pending_count(); }
   // The replicas that have a trace, or are cited.
   ReplicaSet get_known_replicas() const;
-  ReplicaSet get_genesis_voters() const { return history_.history.genesis_voters; }
+  // The replicas that must have a trace: the voters of genesis, unless a disaster recovery has replaced them.
+  ReplicaSet get_expected_replicas() const {
+    return history_.history.resume_term == 0 ? history_.history.genesis_voters : 0;
+  }
   // The wall time of the oldest event that awaits replay.
   std::optional<Timestamp> get_oldest_pending_time() const;
 
