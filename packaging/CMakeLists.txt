@@ -56,5 +56,5 @@ set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME liblemark-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ client library, with its headers and CMake package.")
 string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libfmt-dev libgrpc++-dev libprotobuf-dev
-       libsodium-dev libssl-dev libtomlplusplus-dev pkg-config)
+       libsodium-dev libzstd-dev libssl-dev libtomlplusplus-dev pkg-config)
 include(CPack)

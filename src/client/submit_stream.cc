@@ -1,6 +1,25 @@
 #include "client/submit_stream.h"
 
+#include "common/compression.h"
+
 namespace lemark {
+namespace {
+
+// A smaller batch compresses poorly, and costs little to send.
+constexpr size_t min_compressed_batch_bytes = size_t{16} << 10;
+// Without entropy coding, which costs time on both sides.
+constexpr int compression_level = -1;
+
+void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
+  const SharedBytes compressed = may_compress && batch.size() >= min_compressed_batch_bytes
+                                     ? compress_bytes(batch, compression_level)
+                                     : SharedBytes();
+  const bool is_compressed = !compressed.empty() && compressed.size() < batch.size() * 3 / 4;
+  request.set_uncompressed_size(is_compressed ? batch.size() : 0);
+  request.mutable_batch()->assign(to_string_view(is_compressed ? compressed.get_view() : batch));
+}
+
+}  // namespace
 
 SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers handlers)
     : connections_(connections), replica_(replica), handlers_(std::move(handlers)) {}
@@ -63,8 +82,9 @@ void SubmitStream::handle_write(bool is_ok) {
     v1::SubmitRequest& request = count == 0 ? request_ : *request_.add_further_requests();
     request.set_request_id(request_id);
     request.set_omit_pending(!connections_.get_options().on_pending);
-    request.mutable_batch()->assign(batch ? to_string_view(batch->encoded.get_view()) : "");
-    byte_count += request.batch().size();
+    set_batch(request, batch ? batch->encoded.get_view() : ByteView(),
+              connections_.get_options().compress_batches);
+    byte_count += std::max<size_t>(request.batch().size(), request.uncompressed_size());
   }
   is_writable_ = false;
   call_->Write(request_, create_tag(&SubmitStream::handle_write));

@@ -128,7 +128,9 @@ void Submitter::check_deadlines(TimePoint now) {
 TimePoint Submitter::get_next_partial_time() const {
   if (batches_.empty()) return {};
   const auto depth = static_cast<Duration::rep>(options_.pipeline_depth);
-  return last_batch_time_ + smoothed_latency_ / depth;
+  // Latency above the minimum is queueing, which fewer and larger batches relieve.
+  const Duration base_latency = std::min(min_latency_, smoothed_latency_);
+  return last_batch_time_ + base_latency / depth + (smoothed_latency_ - base_latency) / 2;
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
@@ -190,6 +192,8 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
     // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
     const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
     smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
+    // The minimum drifts upward, since the leader may move to a more distant site.
+    min_latency_ = std::min(latency, min_latency_ + min_latency_ / 1024 + 1us);
     erase_batch(position);
   } else if (!update.error) {
     throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");

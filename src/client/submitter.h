@@ -65,6 +65,7 @@ class Submitter {
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
   Duration smoothed_latency_{};
+  Duration min_latency_ = std::chrono::seconds(1);
   TimePoint last_batch_time_;
   TimePoint resume_time_;  // No new batch is sent before it, after the leader reported overload.
   TimePoint next_check_time_;

@@ -39,11 +39,13 @@ struct ClientOptions {
   Duration timeout = std::chrono::seconds(30);
   // The most transfers under one signature.
   size_t max_batch_size = max_batch_transfer_count;
-  // How many batches below max_batch_size are sent per commit latency. A higher value lowers latency
-  // and costs every replica more signature checks.
-  size_t pipeline_depth = 2;
+  // How many batches below max_batch_size are sent per commit latency while the cluster has no queues.
+  // A higher value lowers latency and costs every replica more signature checks.
+  size_t pipeline_depth = 4;
+  // Sends large batches compressed, which takes a quarter of the bandwidth for ISO 20022 payloads.
+  bool compress_batches = true;
   // The limit on the size of the batches that are sent and unanswered.
-  size_t max_in_flight_bytes = size_t{8} << 20;
+  size_t max_in_flight_bytes = size_t{12} << 20;
   // The limit on the size of all unanswered transfers, sent or not.
   size_t max_queue_bytes = size_t{256} << 20;
   // Reports the transaction ID under which a leader appended a transfer, which is not yet committed.

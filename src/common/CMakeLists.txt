@@ -1,2 +1,2 @@
-lemark_add_library(common fmt::fmt Threads::Threads PkgConfig::Sodium absl::strings absl::time
+lemark_add_library(common fmt::fmt Threads::Threads PkgConfig::Sodium PkgConfig::Zstd absl::strings absl::time
                    tomlplusplus::tomlplusplus)

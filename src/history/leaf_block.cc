@@ -1,8 +1,8 @@
 #include "history/leaf_block.h"
 
 #include "common/codec.h"
+#include "common/compression.h"
 #include "history/manifest.h"
-#include "wire/compression.h"
 
 namespace lemark {
 namespace {

@@ -1,5 +1,6 @@
 #include "server/submit_session.h"
 
+#include "common/compression.h"
 #include "common/text.h"
 #include "rpc/conversions.h"
 #include "rpc/credentials.h"
@@ -106,8 +107,10 @@ void SubmitSession::advance_stream() {
 }
 
 void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_formed) {
-  const Ticket ticket{request.request_id(), request.batch().size() + request_overhead_bytes,
-                      std::chrono::steady_clock::now(), request.omit_pending()};
+  const size_t uncompressed_bytes = std::min<size_t>(request.uncompressed_size(), max_batch_bytes);
+  const Ticket ticket{request.request_id(),
+                      request.batch().size() + uncompressed_bytes + request_overhead_bytes,
+                      std::chrono::steady_clock::now(), request.omit_pending(), uncompressed_bytes};
   usage_->submit_bytes += ticket.charged_bytes;
   ++context_.active_request_count;
   {
@@ -164,7 +167,7 @@ void SubmitSession::admit_request(const Ticket& ticket, SharedBytes encoded) {
     const std::scoped_lock lock(mutex_);
     verification = &verifications_.emplace_back(Verification{ticket});
   }
-  const uint64_t cost = signature_cost_bytes + encoded.size();
+  const uint64_t cost = signature_cost_bytes + ticket.charged_bytes;
   context_.workers.submit_fair_task(
       usage_->worker_share, cost,
       [self = shared_from_this(), verification, caller = std::move(caller), encoded = std::move(encoded)] {
@@ -187,7 +190,10 @@ void SubmitSession::verify_batch(Verification& verification, const Caller& calle
                                  const SharedBytes& encoded) {
   SharedBatch batch;
   try {
-    batch = parse_own_batch(context_.config.replica.genesis.origin, caller, encoded);
+    const size_t uncompressed_bytes = verification.ticket.uncompressed_bytes;
+    batch = parse_own_batch(
+        context_.config.replica.genesis.origin, caller,
+        uncompressed_bytes == 0 ? encoded : decompress_bytes(encoded.get_view(), uncompressed_bytes));
   } catch (const Error& error) {
     refuse_request(verification.ticket, error);
   }

@@ -28,6 +28,7 @@ class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
     size_t charged_bytes = 0;
     std::chrono::steady_clock::time_point arrival_time;
     bool omit_pending = false;
+    size_t uncompressed_bytes = 0;  // 0 if the batch is not compressed.
   };
   struct Verification {
     Ticket ticket;

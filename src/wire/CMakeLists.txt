@@ -1,1 +1,1 @@
-lemark_add_library(wire lemark_receipt PkgConfig::Zstd)
+lemark_add_library(wire lemark_receipt)

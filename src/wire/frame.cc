@@ -5,8 +5,8 @@
 
 #include "wire/frame.h"
 
+#include "common/compression.h"
 #include "common/varint.h"
-#include "wire/compression.h"
 
 namespace lemark {
 namespace {

@@ -39,6 +39,7 @@ void register_bench_commands(CLI::App& app) {
                              "Size of each payload");
   add_bounded_option<size_t>(command, "--transfers-per-signature", options->transfers_per_signature, 1,
                              max_batch_transfer_count, "Most transfers in a signed batch");
+  command.add_flag("--uncompressed", options->send_uncompressed, "Do not compress batches in the client");
   add_bounded_option<size_t>(command, "--pipeline-depth", options->pipeline_depth, 1, 1024,
                              "Partial batches per connection and commit latency");
   add_bounded_option(command, "--read-fraction", options->read_fraction, 0.0, 0.9999,

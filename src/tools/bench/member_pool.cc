@@ -53,7 +53,8 @@ MemberPool::MemberPool(const BenchOptions& options)
   }
   ClientOptions client_options{.timeout = options.connection.get_timeout(),
                                .max_batch_size = options.transfers_per_signature,
-                               .pipeline_depth = options.pipeline_depth};
+                               .pipeline_depth = options.pipeline_depth,
+                               .compress_batches = !options.send_uncompressed};
   connection_count_ = std::max(options.connection_count, members_.size());
   for (size_t index = 0; index < connection_count_; ++index) {
     const auto& [name, key] = identities[index % members_.size()];

@@ -2,8 +2,8 @@
 // check which the attack aims at can refuse it.
 
 #include "adversary/bad_replica/bad_replica.h"
+#include "common/compression.h"
 #include "receipt/proposal.h"
-#include "wire/compression.h"
 
 namespace lemark::adversary {
 namespace {

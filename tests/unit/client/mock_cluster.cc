@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "common/compression.h"
 #include "rpc/conversions.h"
 #include "testing/test_genesis.h"
 #include "transport/socket_address.h"
@@ -102,7 +103,11 @@ class MockCluster::Service final : public v1::Ledger::Service {
 
   std::optional<v1::SubmitResponse> answer_submission(const v1::SubmitRequest& request) {
     const std::lock_guard lock(cluster_.mutex_);
-    const SharedBatch batch = request.batch().empty() ? nullptr : parse_batch(SharedBytes(request.batch()));
+    const SharedBytes encoded =
+        request.uncompressed_size() == 0
+            ? SharedBytes(request.batch())
+            : decompress_bytes(to_byte_view(request.batch()), request.uncompressed_size());
+    const SharedBatch batch = encoded.empty() ? nullptr : parse_batch(encoded);
     if (batch) log.batches.push_back(batch);
     if (behavior.is_silent) return std::nullopt;
     SubmitUpdate update;

@@ -1,4 +1,4 @@
-#include "wire/compression.h"
+#include "common/compression.h"
 
 #include <zstd.h>
 
