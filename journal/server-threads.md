@@ -30,3 +30,6 @@ On 7 virtual machines with 2 cores each, in 3 sites that were 5, 10 and 15 ms ap
   waiting when no majority is connected.
 - A restart right after an exit found the directory still locked, in 2 of 7 restarts: the kernel frees memory before
   it closes files. The lock is now retried for 2 s.
+- Under ThreadSanitizer, uninstrumented gRPC and OpenSSL caused over 1,000 false reports. Suppressing them by library
+  name made the tests exceed 100 s. Ignoring the accesses of interceptors works, but hides races that only `memcpy` or
+  `free` would show.

@@ -13,6 +13,9 @@ test_preset() {
   LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -n "$((($(nproc) + 3) / 4))" "${@:2}"
 }
 
+# gRPC, OpenSSL and spdlog are not instrumented, so their calls of memcpy and free would look like races.
+export TSAN_OPTIONS="ignore_interceptors_accesses=1 suppressions=$PWD/tests/support/thread_sanitizer_suppressions.txt"
+
 stages=("$@")
 ((${#stages[@]} > 0)) || stages=(release lint asan tsan fuzz)
 install_packages

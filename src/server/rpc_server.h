@@ -39,8 +39,9 @@ class RpcServer {
   void add_unary_method(std::type_identity_t<Service>& service,
                         RequestMethod<Service, Request, Response> request_method,
                         void (*handle_call)(ServiceContext&, UnaryCall<Request, Response>&)) {
-    add_listener(
-        [=, this, &service](auto& queue) { accept_call(service, request_method, handle_call, queue); });
+    add_listener([=, this, &service](grpc::ServerCompletionQueue& queue) {
+      accept_call(service, request_method, handle_call, queue);
+    });
   }
   void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
 

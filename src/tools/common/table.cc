@@ -19,7 +19,8 @@ void print_table(const Json& rows, const std::vector<std::string>& column_names)
   std::vector<std::string> lines(rows.size() + 1);
   for (const std::string& name : column_names) {
     lines.front() += boost::to_upper_copy(name, std::locale::classic());
-    for (size_t index = 0; index < rows.size(); ++index) lines[index + 1] += format_cell(rows[index].value(name, Json()));
+    for (size_t index = 0; index < rows.size(); ++index)
+      lines[index + 1] += format_cell(rows[index].value(name, Json()));
     const size_t width = std::ranges::max_element(lines, {}, &std::string::size)->size() + column_gap;
     for (std::string& line : lines) line.resize(width, ' ');
   }

@@ -20,8 +20,10 @@ struct ReplicaCommandOptions {
 // Repeats `find_obstacle` until it returns "". Throws Error(unavailable) with the last one after `timeout`.
 void retry_until_clear(Duration timeout, const std::function<std::string()>& find_obstacle) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  for (std::string obstacle; !(obstacle = find_obstacle()).empty(); std::this_thread::sleep_for(poll_interval)) {
-    if (std::chrono::steady_clock::now() > deadline) throw_error(ErrorCode::unavailable, "timeout: {}", obstacle);
+  for (std::string obstacle; !(obstacle = find_obstacle()).empty();
+       std::this_thread::sleep_for(poll_interval)) {
+    if (std::chrono::steady_clock::now() > deadline)
+      throw_error(ErrorCode::unavailable, "timeout: {}", obstacle);
   }
 }
 
@@ -33,13 +35,14 @@ void print_result(const ReplicaCommandOptions& options, const Json& report, std:
 void run_list(const ReplicaCommandOptions& options) {
   const Json replicas = describe_replicas(OperatorClient(options.connection).fetch_reports());
   if (options.use_json) return print_json({{"replicas", replicas}});
-  print_table(replicas, {"id", "site", "role", "term", "commit_index", "lag_entry_count", "is_draining", "version",
-                         "health_detail"});
+  print_table(replicas, {"id", "site", "role", "term", "commit_index", "lag_entry_count", "is_draining",
+                         "version", "health_detail"});
 }
 
 void run_transfer_leadership(const ReplicaCommandOptions& options) {
   const OperatorClient client(options.connection);
-  const ReplicaId target = options.replica_name.empty() ? no_replica : client.find_replica(options.replica_name);
+  const ReplicaId target =
+      options.replica_name.empty() ? no_replica : client.find_replica(options.replica_name);
   ReplicaId new_leader = no_replica;
   retry_until_clear(options.connection.get_timeout(), [&]() -> std::string {
     const auto reports = client.fetch_reports();
@@ -53,8 +56,9 @@ void run_transfer_leadership(const ReplicaCommandOptions& options) {
 }
 
 std::string format_stop_check(const StopCheck& check) {
-  std::string text = fmt::format("{} to stop: {} healthy voters remain, and a majority is {}",
-                                 check.is_safe() ? "Safe" : "Not safe", check.remaining_count, check.majority_count);
+  std::string text =
+      fmt::format("{} to stop: {} healthy voters remain, and a majority is {}",
+                  check.is_safe() ? "Safe" : "Not safe", check.remaining_count, check.majority_count);
   for (const std::string& obstacle : check.obstacles) text += "\n  " + obstacle;
   return text;
 }
@@ -78,7 +82,8 @@ void run_drain(const ReplicaCommandOptions& options) {
   const ReplicaId id = client.find_replica(options.replica_name);
   if (!options.is_forced) {
     const StopCheck check = check_stop(client, to_replica_set(id));
-    if (!check.is_safe()) throw_error(ErrorCode::unavailable, "{}\n--force drains anyway", format_stop_check(check));
+    if (!check.is_safe())
+      throw_error(ErrorCode::unavailable, "{}\n--force drains anyway", format_stop_check(check));
   }
   client.set_draining(id, true);
   retry_until_clear(options.connection.get_timeout(), [&]() -> std::string {
@@ -86,7 +91,8 @@ void run_drain(const ReplicaCommandOptions& options) {
     if (statistics.status().role() == "leader") return "the replica still leads";
     return statistics.active_request_count() > 0 ? "the replica has unanswered requests" : "";
   });
-  print_result(options, {{"id", options.replica_name}, {"is_draining", true}}, fmt::format("r{} is drained", id));
+  print_result(options, {{"id", options.replica_name}, {"is_draining", true}},
+               fmt::format("r{} is drained", id));
 }
 
 void run_resume(const ReplicaCommandOptions& options) {

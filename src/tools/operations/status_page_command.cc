@@ -28,18 +28,20 @@ class StatusDocument {
 
   void refresh_document() {
     const auto reports = client_.fetch_reports();
-    const double now = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+    const double now =
+        std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
     sampler_.add_reports(reports, now);
     const auto configuration = client_.get_configuration();
     const ReplicaReport* leader = find_leader(reports);
-    const Json document = {{"origin", configuration->origin},
-                           {"configuration_number", configuration->number},
-                           {"time", now},
-                           {"leader", leader != nullptr ? Json(format_replica_name(leader->record.id)) : Json()},
-                           {"commit_index", get_highest_commit_index(reports)},
-                           {"replicas", describe_replicas(reports)},
-                           {"validator", describe_validator(*configuration)},
-                           {"samples", sampler_.get_samples()}};
+    const Json document = {
+        {"origin", configuration->origin},
+        {"configuration_number", configuration->number},
+        {"time", now},
+        {"leader", leader != nullptr ? Json(format_replica_name(leader->record.id)) : Json()},
+        {"commit_index", get_highest_commit_index(reports)},
+        {"replicas", describe_replicas(reports)},
+        {"validator", describe_validator(*configuration)},
+        {"samples", sampler_.get_samples()}};
     const std::scoped_lock lock(mutex_);
     text_ = document.dump(-1, ' ', false, Json::error_handler_t::replace);
   }
@@ -72,10 +74,21 @@ void serve_status_page(const StatusPageOptions& options) {
   StatusDocument document(options);
   document.refresh_document();
   const PageServer server(options.listen_address,
-                          {{"/", [] { return Page{status_page_html, "text/html; charset=utf-8"}; }},
-                           {"/status.css", [] { return Page{status_page_css, "text/css; charset=utf-8"}; }},
-                           {"/status.js", [] { return Page{status_page_js, "text/javascript; charset=utf-8"}; }},
-                           {"/status.json", [&] { return Page{document.get_text(), "application/json"}; }}});
+                          {{"/",
+                            [] {
+                              return Page{status_page_html, "text/html; charset=utf-8"};
+                            }},
+                           {"/status.css",
+                            [] {
+                              return Page{status_page_css, "text/css; charset=utf-8"};
+                            }},
+                           {"/status.js",
+                            [] {
+                              return Page{status_page_js, "text/javascript; charset=utf-8"};
+                            }},
+                           {"/status.json", [&] {
+                              return Page{document.get_text(), "application/json"};
+                            }}});
   fmt::print(stderr, "Serving the status page on http://{}/\n", options.listen_address);
   while (!wait_for_stop_signal(to_duration(options.interval_seconds))) document.refresh_document();
 }

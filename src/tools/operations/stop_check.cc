@@ -19,7 +19,8 @@ std::string find_obstacle(const ReplicaReport& report, uint64_t commit_index) {
 
 }  // namespace
 
-StopCheck evaluate_stop(const std::vector<ReplicaReport>& reports, uint64_t commit_index, ReplicaSet stopping) {
+StopCheck evaluate_stop(const std::vector<ReplicaReport>& reports, uint64_t commit_index,
+                        ReplicaSet stopping) {
   StopCheck check;
   size_t voter_count = 0;
   for (const ReplicaReport& report : reports) {

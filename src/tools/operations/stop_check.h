@@ -14,7 +14,8 @@ struct StopCheck {
 };
 
 // A voter is caught up if its disk holds `commit_index`, which was sampled a moment before `reports`.
-StopCheck evaluate_stop(const std::vector<ReplicaReport>& reports, uint64_t commit_index, ReplicaSet stopping);
+StopCheck evaluate_stop(const std::vector<ReplicaReport>& reports, uint64_t commit_index,
+                        ReplicaSet stopping);
 StopCheck check_stop(const OperatorClient& client, ReplicaSet stopping);
 
 }  // namespace lemark
