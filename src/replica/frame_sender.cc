@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/history_keeper.h"
+#include "replica/leadership.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t stored_read_bytes = size_t{2} << 20;
 // In election timeouts.
 constexpr int subscription_timeout = 3;
+constexpr int corruption_handover_interval = 10;
 
 // The log can be archived past a snapshot while a peer still fetches that snapshot. Without the history,
 // such a peer would need a later snapshot, again and again.
@@ -19,7 +21,9 @@ Result<std::vector<SharedFrame>> read_committed_frames(const LogStore& store, co
                                                        LogIndex index) {
   auto frames = capture_error([&] { return store.read_frames(index, stored_read_bytes); });
   if (!std::holds_alternative<Error>(frames)) return frames;
-  return capture_error([&] { return history.read_frames(index); });
+  auto archived_frames = capture_error([&] { return history.read_frames(index); });
+  const bool is_log_corrupt = std::get<Error>(frames).get_code() == ErrorCode::corrupt_data;
+  return is_log_corrupt && std::holds_alternative<Error>(archived_frames) ? frames : archived_frames;
 }
 
 }  // namespace
@@ -124,6 +128,15 @@ void FrameSender::read_stored_frames(ReplicaId peer, const Subscription& subscri
       });
 }
 
+// A lagging follower subscribes only to its leader, so it would never get past the damaged frame.
+void FrameSender::hand_over_for_corruption() {
+  if (!context_.consensus.is_leader() || context_.get_time() < next_handover_time_) return;
+  next_handover_time_ =
+      context_.get_time() + context_.options.election_timeout * corruption_handover_interval;
+  context_.environment.increment_counter("handover_for_corrupt_log");
+  context_.leadership->transfer_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
+}
+
 void FrameSender::send_stored_frames(ReplicaId peer, Subscription& subscription,
                                      const Result<std::vector<SharedFrame>>& frames) {
   if (const auto* error = std::get_if<Error>(&frames)) {
@@ -131,6 +144,7 @@ void FrameSender::send_stored_frames(ReplicaId peer, Subscription& subscription,
                  error->what());
     context_.send_message(peer, SubscriptionEnd{subscription.id});
     subscriptions_.erase(peer);
+    if (error->get_code() == ErrorCode::corrupt_data) hand_over_for_corruption();
     return;
   }
   context_.environment.increment_counter("frames_sent_from_disk");

@@ -34,11 +34,13 @@ class FrameSender {
   Divergence describe_divergence(uint64_t subscription_id, EntryId common_id) const;
   void send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame);
   void read_stored_frames(ReplicaId peer, const Subscription& subscription);
+  void hand_over_for_corruption();
   void send_stored_frames(ReplicaId peer, Subscription& subscription,
                           const Result<std::vector<SharedFrame>>& frames);
 
   ReplicaContext& context_;
   std::map<ReplicaId, Subscription> subscriptions_;
+  Duration next_handover_time_{};
   ReplicaSet reading_peers_ = 0;  // Each peer has at most one disk read in progress.
 };
 

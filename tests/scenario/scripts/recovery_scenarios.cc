@@ -185,6 +185,24 @@ LEMARK_SCENARIO(corrupt_data_is_repaired_from_peers, 20) {
   LEMARK_REQUIRE(script.read_settled_count(1) == 102);
 }
 
+// The frame is damaged under the running leader, in a part of the log that no sealed segment covers yet.
+LEMARK_SCENARIO(leader_with_corrupt_frame_hands_over, 3) {
+  script.get_options().replica.frame_cache_bytes = 1;
+  script.start_cluster(3);
+  script.commit_transfer();
+  SimulatedHost& leader = script.get_host(0);
+  leader.mark_data_corrupted();
+  const std::filesystem::path directory = leader.get_options().data_directory / "log";
+  const DirectoryImage log = leader.get_disk().copy_directory(directory);
+  leader.get_disk().corrupt_byte(directory / log.files.begin()->first, 400);
+  script.crash_replicas(make_set({2}));
+  script.get_host(2).restore_data_directory({});
+  script.drop_messages<Subscribe>(make_set({2}), make_set({1}));
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_status(1).role == "leader"; });
+  LEMARK_REQUIRE(script.get_counter("handover_for_corrupt_log") == 1);
+}
+
 LEMARK_SCENARIO(failed_sync_stops_replica, 5) {
   script.start_cluster(3);
   script.crash_replicas(make_set({2}));
