@@ -48,7 +48,7 @@ std::optional<Sample> read_sample(Client& client, Term latest_term, LogIndex ind
 
 // Each lookup gets its own random transfer.
 std::vector<Sample> draw_samples(const Options& options, const Clients& clients) {
-  constexpr size_t thread_count = 64;
+  constexpr size_t thread_count = 768;
   const ReplicaStatus status = clients[0]->get_replica_status(parse_replica_name(options.replica_name));
   std::vector<Sample> samples(static_cast<size_t>(options.rate * options.duration_seconds));
   std::vector<std::jthread> threads;

@@ -15,6 +15,9 @@ using std::filesystem::path;
 using Inode = std::shared_ptr<SimulatedInode>;
 using Namespace = std::map<path, Inode>;
 
+// Never reached, so writes skip the sum over all files.
+constexpr uint64_t default_capacity_bytes = uint64_t{1} << 40;
+
 path normalize_path(const path& target) {
   const path normal = ("/" / target).lexically_normal();
   return normal.has_filename() ? normal : normal.parent_path();
@@ -120,7 +123,7 @@ struct SimulatedFileSystem::State {
   std::vector<NameChange> name_changes;  // What turns durable_files into files.
   uint64_t next_inode_number = 1;
   uint64_t power_loss_count = 0;
-  uint64_t capacity_bytes = uint64_t{1} << 40;
+  uint64_t capacity_bytes = default_capacity_bytes;
   FailureRates rates;
   uint64_t scheduled_success_count = 0;
   uint64_t scheduled_failure_count = 0;
@@ -198,7 +201,8 @@ class SimulatedFileSystem::OpenFile final : public File {
   void require_space(uint64_t size) const {
     if (!is_writable_) throw_error(ErrorCode::io_failure, "{} is open read-only", path_.string());
     const uint64_t current_size = inode_->get_content().size;
-    if (size > current_size && size - current_size > state_->get_available_bytes()) {
+    if (state_->capacity_bytes != default_capacity_bytes && size > current_size &&
+        size - current_size > state_->get_available_bytes()) {
       throw_error(ErrorCode::io_failure, "cannot extend {} to {} bytes: no space left on device",
                   path_.string(), size);
     }

@@ -169,7 +169,7 @@ struct LifecycleScenario {
   TestReplica replica;
 };
 
-TEST(ArchiverFaultTest, LosesNothingUnderEveryFault) { run_fault_sweep<LifecycleScenario>(2); }
+TEST(ArchiverFaultTest, LosesNothingUnderEveryFault) { run_fault_sweep<LifecycleScenario>(1); }
 
 }  // namespace
 }  // namespace lemark

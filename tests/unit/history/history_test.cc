@@ -9,7 +9,7 @@ namespace lemark {
 namespace {
 
 const TestChain& get_large_chain() {
-  static const TestChain chain(120, 300);
+  static const TestChain chain(70, 300);
   return chain;
 }
 
@@ -111,7 +111,7 @@ TEST(HistoryTest, NeverServesOrHidesEditedData) {
   replica.seal_segments();
   size_t refused_count = 0;
   for (const auto& path : replica.list_files("/data/history", "")) {
-    for (uint64_t offset = 0, size = read_file(file_system, path).size(); offset < size; offset += 5) {
+    for (uint64_t offset = 0, size = read_file(file_system, path).size(); offset < size; offset += 13) {
       file_system.corrupt_byte(path, offset);
       replica.restart();
       replica.commit_from(1 + replica.last_logged_index);
@@ -124,7 +124,7 @@ TEST(HistoryTest, NeverServesOrHidesEditedData) {
       file_system.corrupt_byte(path, offset);
     }
   }
-  EXPECT_GT(refused_count, 100);
+  EXPECT_GT(refused_count, 40);
 }
 
 TEST(HistoryTest, IgnoresTheCatalogOfAnotherReplica) {

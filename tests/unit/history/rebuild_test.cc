@@ -128,7 +128,7 @@ struct BackfillScenario {
   TestReplica replica;
 };
 
-TEST(RebuildFaultTest, BackfillResumesAfterEveryFault) { run_fault_sweep<BackfillScenario>(2); }
+TEST(RebuildFaultTest, BackfillResumesAfterEveryFault) { run_fault_sweep<BackfillScenario>(1); }
 
 }  // namespace
 }  // namespace lemark

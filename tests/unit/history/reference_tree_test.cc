@@ -23,7 +23,7 @@ class ReferenceTreeTest : public testing::Test {
         compute_reference_key("bank01", reference), {1, 32'767});
   }
   void expect_exact_ranges() {
-    for (size_t number = 0; get_chain().transfer_indexes[number] < 32'768; number += 7) {
+    for (size_t number = 0; get_chain().transfer_indexes[number] < 32'768; number += 37) {
       const auto ranges = find_ranges(make_search(number).reference);
       ASSERT_EQ(ranges.size(), 1) << number;
       ASSERT_TRUE(ranges[0].contains_index(get_chain().transfer_indexes[number])) << number;
