@@ -56,7 +56,7 @@ I first planned only a range of `created_at` per segment, thinking that a date w
 transfers/s, one day is 16,500 segments. And `lemark transfer --reference R` without a time must prove that a *new* reference is absent from
 all of history. Filters in memory or a merged index on the local disk would grow with history. One merged level in the archive would only
 divide the reads by a constant. The reference tree has a fanout of 16, and partitions each level by key prefix, so that every table is built
-in 17 MB of entries. Ten years fill five levels, at most 15 reads each, and 8 bytes per transfer per level.
+in 17 MB of entries. Ten years need six levels, at most 15 reads each, and 8 bytes per transfer per level.
 
 ## Lookup throughput
 
