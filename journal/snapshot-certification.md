@@ -45,3 +45,10 @@ the log must be cut.
   then replaced. It now waits for up to four election timeouts if a certificate shows that it is far behind.
 - Found by reading the spec: it keeps no entry below a snapshot, so a nonce entry that a recovering signer had already found would
   have failed the guard of `restore_signer`. An installation now forgets it, and the replica asks for another.
+
+## What the catch-up measurement showed
+
+With 20 million transfers behind, on a host with a load average near 100: 0.5 s until a source was chosen, 6.1 s for 118 pieces,
+and 4.8 s for the log after the snapshot. One thread hashes, writes and syncs the pieces, and the log's member signatures are all
+verified. Two changes would shorten this, and neither was built or measured: hashing pieces on the pool, and fetching a second,
+newer snapshot, which shares most of its pieces with the first.
