@@ -7,7 +7,7 @@ from lemark import Transfer
 from support.programs import wait_until
 
 SMALL_HISTORY = {
-    "segment_bytes": 16384,
+    "segment_bytes": 4096,
     "frame_cache_bytes": 0,
     "history.segment_entry_count": 64,
     "history.local_retention_bytes": 0,
