@@ -29,6 +29,13 @@ std::shared_ptr<Connections::Stub> Connections::get_stub(ReplicaId replica) {
   return get_endpoint(replica).stub;
 }
 
+void Connections::connect_voters() {
+  const auto configuration = context_.get_configuration();
+  for (const ReplicaRecord& replica : configuration->replicas) {
+    if (replica.is_voter) get_channel(replica.id)->GetState(/*try_to_connect=*/true);
+  }
+}
+
 void Connections::reset_channel(ReplicaId replica) {
   const std::lock_guard lock(mutex_);
   endpoints_.erase(replica);

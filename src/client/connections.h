@@ -37,6 +37,8 @@ class Connections {
   std::shared_ptr<Stub> get_stub(ReplicaId replica);
   // Thread-safe. The next call to `replica` opens a new connection.
   void reset_channel(ReplicaId replica);
+  // Starts to connect to each voter that has no connection.
+  void connect_voters();
 
   // Makes one call, and passes its converted response or its error to `callback`.
   template <typename Answer, typename Request, typename Response>

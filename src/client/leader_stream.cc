@@ -14,6 +14,8 @@ constexpr Duration suspicion_timeout = 100ms;
 // The timeout doubles, since reconnecting only adds work if the cause is a backlog of TLS handshakes.
 constexpr Duration initial_connection_timeout = 3s;
 constexpr Duration max_connection_timeout = 24s;
+// A busy client stays connected to every voter, so that a change of leader needs no TLS handshake.
+constexpr uint64_t answers_per_connection_check = 256;
 
 }  // namespace
 
@@ -91,6 +93,7 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
     handlers_.on_update(response.request_id(), std::move(update));
     if (!error) {
       reconnect_backoff_.reset_delay();
+      if (++answer_count_ % answers_per_connection_check == 0) connections_.connect_voters();
       connection_timeout_ = initial_connection_timeout;
       failed_replicas_ = 0;
       failure_message_.clear();

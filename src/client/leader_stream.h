@@ -44,6 +44,7 @@ class LeaderStream {
   std::shared_ptr<SubmitStream> stream_;
   bool is_ready_ = false;
   size_t unanswered_count_ = 0;
+  uint64_t answer_count_ = 0;
   TimePoint silence_start_time_;
   bool is_searching_ = false;
   // Since the last successful update. A stream to one of these waits for reconnect_time_.
