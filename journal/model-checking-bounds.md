@@ -28,7 +28,8 @@ Three replicas, counted by the generated C++.
 
 A walk draws a rule and a replica, and then one of the enabled argument lists. Each walk has its own rule weights, with faults 3 to 300 times
 rarer, and freezes all but a bare majority in phases. Six mutants run in walks. The hardest ones, a vote that ignores the checkpoint's
-term and votes counted over the union of two configurations, needed 2.9 and 1.6 million steps.
+term and votes counted over the union of two configurations, needed 2.9 and 1.6 million steps (the second 6.3 million
+after an unrelated edit changed the random choices).
 
 ## A counterexample, and a wrong fix
 
