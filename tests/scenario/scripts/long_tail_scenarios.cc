@@ -19,6 +19,7 @@ struct Tail {
 void start_cluster(Script& script, Duration checkpoint_interval) {
   script.get_options().replica.log.segment_bytes = 1 << 20;
   script.get_options().replica.checkpoint_interval = checkpoint_interval;
+  script.get_options().replica.max_uncommitted_entry_count = 2 * min_tail_length;
   script.start_cluster(5);
 }
 
