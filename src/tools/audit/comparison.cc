@@ -28,9 +28,11 @@ void blame_votes(const AuditedLedger& signed_side, const AuditedLedger& voted_si
     if (election == voted_side.elections.end()) return;
     const Ballot& ballot = election->second.ballot;
     if (ballot.checkpoint.id >= checkpoint.id || ballot.checkpoint.id.index < common_index) continue;
-    // A leader of a term in between, on a third branch, could have released an honest signer.
-    (ballot.term == checkpoint.id.term + 1 ? finding.culprits : finding.suspects) |=
-        signers & collect_replicas(election->second.votes);
+    // A leader of a term in between, on a third branch, could have released an honest signer. So could the
+    // elected leader itself, and then have added that signer's vote to those that it won with.
+    const ReplicaSet overlap = signers & collect_replicas(election->second.votes);
+    const bool is_proof = ballot.term == checkpoint.id.term + 1 && std::has_single_bit(overlap);
+    (is_proof ? finding.culprits : finding.suspects) |= overlap;
   }
 }
 

@@ -58,6 +58,10 @@ std::optional<AuditedCheckpoint> audit_segment(const ConfigurationHistory& histo
                                                const std::filesystem::path& manifest_path) {
   FileSystem& file_system = get_posix_file_system();
   const SegmentManifest manifest = parse_segment_manifest(read_file(file_system, manifest_path));
+  if (!manifest_path.filename().string().starts_with(fmt::format("{:020}", manifest.range.first_index))) {
+    throw_error(ErrorCode::corrupt_data, "it describes the segment that starts at index {}",
+                manifest.range.first_index);
+  }
   const std::filesystem::path index_path = get_index_path(manifest_path, manifest);
   if (file_system.has_path(index_path)) verify_segment_leaves(manifest, read_file(file_system, index_path));
   if (manifest.chunks.empty()) return std::nullopt;
@@ -98,8 +102,9 @@ void audit_snapshot(const AuditContext& context, AuditedLedger& ledger,
   add_certificate(ledger, {certified->proof.certificate.checkpoint});
   const Checkpoint& checkpoint = certified->snapshot->manifest.log.checkpoint;
   if (!ledger.holds_checkpoint(checkpoint)) {
-    throw_error(ErrorCode::corrupt_data, "the frames end at index {}, before the snapshot at {}",
-                ledger.last_index, format_transaction_id(checkpoint.id));
+    ledger.problems.push_back({fmt::format("the frames end at index {}, before the snapshot at {}",
+                                           ledger.last_index, format_transaction_id(checkpoint.id)),
+                               ledger.last_index + 1});
   }
 }
 

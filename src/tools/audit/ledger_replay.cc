@@ -24,6 +24,7 @@ struct SignatureCheck {
   LogIndex index = 0;
   std::optional<size_t> certified_position;  // For a certificate: its checkpoint in AuditedLedger.
   std::future<ReplicaSet> signers;
+  bool is_embedded = false;
 };
 
 // Ends the replay at the first problem.
@@ -139,7 +140,7 @@ class LedgerReplay {
     result_.last_index = header.get_last_id().index;
     result_.transfer_count += leaves.size() - frame->control_entries.size() - (frame->proposal ? 1 : 0);
     context_.audited_bytes += frame->encoded.size();
-    if (frame->certificate) check_certificate(*frame->certificate);
+    if (frame->certificate) check_embedded_certificate(*frame->certificate);
     if (frame->proposal) apply_checkpoint(*frame->proposal);
     for (const ControlEntry& entry : frame->control_entries) {
       if (entry.kind != EntryKind::snapshot) continue;
@@ -181,8 +182,9 @@ class LedgerReplay {
       const Configuration& configuration = history.get_electing_configuration(election.ballot.checkpoint);
       const ReplicaSet voters = verify_replica_signatures(
           configuration, encode_vote_statement(configuration.origin, election.ballot), election.votes);
-      if (!contains_majority(voters, configuration.get_voters())) {
-        throw_error(ErrorCode::bad_signature, "term {} starts without a majority of votes",
+      if (!contains_majority(voters, configuration.get_voters()) ||
+          !contains_replica(voters, election.ballot.candidate)) {
+        throw_error(ErrorCode::bad_signature, "term {} starts without a majority that includes its leader",
                     election.ballot.term);
       }
       return voters;
@@ -203,6 +205,21 @@ class LedgerReplay {
                 });
   }
 
+  // No root covers it, and followers store it unverified. If a forged one ended the replay, a leader could
+  // make every directory invalid, and hide a later fork.
+  void check_embedded_certificate(const CommitCertificate& certificate) {
+    if (!result_.holds_checkpoint(certificate.checkpoint))
+      return report_embedded_certificate(result_.last_index);
+    check_certificate(certificate);
+    checks_.back().is_embedded = true;
+  }
+
+  void report_embedded_certificate(LogIndex last_index) {
+    if (std::exchange(has_forged_embedded_certificate_, true)) return;
+    result_.warnings.push_back(
+        {fmt::format("the frame that ends at index {} embeds a forged certificate", last_index)});
+  }
+
   template <typename Check>
   void start_check(LogIndex index, std::optional<size_t> certified_position, Check check) {
     checks_.push_back(
@@ -220,8 +237,12 @@ class LedgerReplay {
       if (check.certified_position) result_.checkpoints[*check.certified_position].signers |= signers;
       return true;
     } catch (const Error& error) {
-      result_.problems.push_back({error.what(), check.index});
-      return false;
+      if (check.is_embedded) {
+        report_embedded_certificate(check.index - 1);
+      } else {
+        result_.problems.push_back({error.what(), check.index});
+      }
+      return check.is_embedded;
     }
   }
 
@@ -233,6 +254,7 @@ class LedgerReplay {
   SnapshotRecomputation snapshots_;
   std::deque<std::future<PreparedRecord>> prepared_records_;
   std::deque<SignatureCheck> checks_;
+  bool has_forged_embedded_certificate_ = false;
 };
 
 }  // namespace

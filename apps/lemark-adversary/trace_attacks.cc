@@ -1,0 +1,103 @@
+// Edits of a trace directory. The host can repair checksums, but cannot seal with the replica's key.
+
+#include "common/codec.h"
+#include "positions.h"
+#include "trace/segment_encoder.h"
+#include "trace/trace_reader.h"
+
+namespace lemark::adversary {
+namespace {
+
+using Json = nlohmann::json;
+
+struct TraceSegment final : TraceConsumer {
+  void consume_header(const SegmentHeader& segment_header) override { header = segment_header; }
+  void consume_record(const TraceRecord& record) override { records.push_back(record); }
+
+  std::filesystem::path path;
+  Bytes content;
+  SegmentHeader header;
+  std::vector<TraceRecord> records;
+};
+
+TraceSegment read_last_segment(const ServerConfig& config) {
+  const std::filesystem::path& directory = config.trace_directory;
+  std::vector<uint64_t> numbers = list_segments(directory);
+  std::erase_if(numbers, [&](uint64_t number) { return !is_segment_started(directory, number); });
+  if (numbers.empty()) throw_error(ErrorCode::not_found, "{} has no trace", directory.string());
+  TraceSegment segment;
+  segment.path = get_segment_path(directory, numbers.back());
+  segment.content = read_file(get_posix_file_system(), segment.path);
+  segment.content.resize(measure_whole_records(segment.content));
+  TraceDecoder().decode_chunk({{numbers.back(), 0}, segment.content}, segment);
+  return segment;
+}
+
+// Encodes the edited segment anew, and seals it with the host's own key.
+DiskAttack make_rewrite(void (*edit_segment)(TraceSegment&, ptrdiff_t position, const SigningKey&)) {
+  return [edit_segment](const ServerConfig& config, RandomSource& random) -> Json {
+    const SigningKey host_key(KeySeed{});
+    TraceSegment segment = read_last_segment(config);
+    const size_t position = random.draw_in_range(0, segment.records.size() - 1);
+    edit_segment(segment, static_cast<ptrdiff_t>(position), host_key);
+    Bytes content;
+    ByteWriter writer(content);
+    SegmentEncoder encoder;
+    writer.write_raw(encoder.encode_header(segment.header));
+    writer.write_raw(encoder.encode_seal(SegmentEnd::none, host_key));
+    for (const auto& [event, wall_time] : segment.records) {
+      writer.write_raw(encoder.encode_event(event, wall_time));
+      if (encoder.get_context().unsealed_event_count < max_unsealed_event_count) continue;
+      writer.write_raw(encoder.encode_seal(SegmentEnd::none, host_key));
+    }
+    writer.write_raw(encoder.encode_seal(SegmentEnd::stopped, host_key));
+    replace_file(get_posix_file_system(), segment.path, content);
+    return {{"path", segment.path}, {"event_position", position}};
+  };
+}
+
+void edit_event(TraceSegment& segment, ptrdiff_t position, const SigningKey& /*host_key*/) {
+  ++segment.records[position].event.state.commit_index;
+}
+
+void drop_event(TraceSegment& segment, ptrdiff_t position, const SigningKey& /*host_key*/) {
+  segment.records.erase(segment.records.begin() + position);
+}
+
+// The events stay legal, so only the pinned key can expose this.
+void replace_key(TraceSegment& segment, ptrdiff_t /*position*/, const SigningKey& host_key) {
+  segment.header.public_key = host_key.get_public_key();
+}
+
+// Leaves the file as a killed process would have left it halfway.
+Json truncate_trace(const ServerConfig& config, RandomSource& /*random*/) {
+  TraceSegment segment = read_last_segment(config);
+  segment.content.resize(measure_whole_records(ByteView(segment.content).first(segment.content.size() / 2)));
+  segment.content.resize(segment.header.capacity_bytes);
+  replace_file(get_posix_file_system(), segment.path, segment.content);
+  return {{"path", segment.path}};
+}
+
+Json drop_trace_segment(const ServerConfig& config, RandomSource& /*random*/) {
+  const std::filesystem::path path = read_last_segment(config).path;
+  std::filesystem::remove(path);
+  return {{"path", path}};
+}
+
+Json replay_trace_segment(const ServerConfig& config, RandomSource& /*random*/) {
+  const TraceSegment segment = read_last_segment(config);
+  const std::filesystem::path path =
+      get_segment_path(config.trace_directory, segment.header.segment_number + 1);
+  replace_file(get_posix_file_system(), path, segment.content);
+  return {{"path", path}};
+}
+
+}  // namespace
+
+DiskAttacks list_trace_attacks() {
+  return {{"edit_trace_event", make_rewrite(edit_event)},   {"drop_trace_event", make_rewrite(drop_event)},
+          {"replace_trace_key", make_rewrite(replace_key)}, {"truncate_trace", truncate_trace},
+          {"drop_trace_segment", drop_trace_segment},       {"replay_trace_segment", replay_trace_segment}};
+}
+
+}  // namespace lemark::adversary

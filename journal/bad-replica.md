@@ -1,0 +1,46 @@
+# Testing against a replica that misuses its key
+
+## How to build one
+
+| Option | Result |
+|---|---|
+| A second implementation of the protocol | Not built: it would lag behind every change |
+| A wrapper around `Environment` | It sees bytes but not the tree, so it cannot give a forged frame a correct root, and every forgery would stop at the root check |
+| Source mutants | Only one is active at a time, and they are needed to remove the checks |
+| A `MessageInterceptor` in `ReplicaOptions` (chosen) | Two null checks in production. The same attacks run in the simulator and in a real process |
+
+A forged frame gets the root of its own leaves, and the adversary completes its certificate if followers co-sign. So
+removing the member signature check commits the forged transfer. Where a later check also refuses the attack, as the
+root does for a false outcome, the mutant fails only because the expected refusal is missing.
+
+## What it found
+
+| Attack | Before | Change |
+|---|---|---|
+| `pad_nonce_entry` | 4 KiB of the leader's choice committed | The body must have 9 bytes |
+| `extend_unsigned_tail`, `flood_uncommitted_frames` | Followers kept every frame in memory | Limits of 2 and 4 times `max_uncommitted_bytes` |
+| `withhold_certificates` | No follower's commit advanced, and the leader stayed | Followers time out the commit, across terms of the same leader |
+| `split_off_minority` | Both victims refused every later leader, for good. Terms alone do not show such a divergence | After a refused frame of a later term, they restart from their commit, which the existing truncation rule allows |
+| `disrupt_elections` | With seed 5, no leader in 30 simulated seconds | A new candidate ignores claims, and moving a voter's term counts toward distrust. Slowest of 40 seeds: about 3.3 s |
+| `swap_sealed_segments` | The audit passed | It compares a manifest with its file name |
+
+Two faults of the audit came from reading it. A forged certificate inside a frame ended the replay, so a leader could
+hide its fork behind one. And it named every replica that had both co-signed and voted, although a bad leader can first
+release honest signers with a valid divergence proof and then collect their votes. It now names only a single one.
+
+The first `disrupt_elections` also answered pre-votes. That used up its own rate limit, and the election succeeded.
+
+## Not changed
+
+- `randomize_fields` made 4 of 250 seeds read stale state, by lowering a barrier reply. Two majorities can overlap in
+  the liar alone, and a barrier of 5 in 7 would stop reads with three replicas down. `min_commit_index` covers it.
+- Refusing frames at the uncommitted limit would have let a leader fill the log to the limit and so block its
+  successor. Followers wait instead, and a term's first frame is exempt.
+
+## Fuzzing
+
+Each target ran 600 s under ASan and UBSan on a loaded host, with checksums disabled and digests repaired. None failed.
+
+| Target | message | frame | batch | receipt | log_segment | sealed_segment | snapshot | trace |
+|---|---|---|---|---|---|---|---|---|
+| Inputs, millions | 8.7 | 4.0 | 4.5 | 4.0 | 0.7 | 1.2 | 3.4 | 2.2 |

@@ -1,0 +1,154 @@
+"""r3 is `lemark-adversary`, with its valid key, among six `lemarkd`. adversary_test covers every attack."""
+
+import json
+import shutil
+import tomllib
+from contextlib import contextmanager
+from pathlib import Path
+
+import grpc
+import pytest
+from attack_support import Load, count_events, run_audit, start_adversary
+
+from support.history import SMALL_HISTORY
+from support.programs import run_program, wait_until
+from support.raw_client import RawClient
+
+REFUSALS = tomllib.loads(Path(__file__).with_name("attacks.toml").read_text())
+# r3 is the first replica of its site, and so the relay and the nearest source of r4.
+CORRECT_NAMES = ["r0", "r1", "r2", "r4", "r5", "r6"]
+
+
+def get_status(cluster, name):
+    client = RawClient(cluster, name, "operator")
+    with client.channel:
+        grpc.channel_ready_future(client.channel).result(120)
+        return client.start_call("GetReplicaStatus").result()
+
+
+def hand_leadership_to(cluster, name):
+    cluster.run_command("replica", "transfer-leadership", "--to", name, "--timeout", 3, check=False)
+
+
+@contextmanager
+def replace_by_adversary(cluster, attacks):
+    cluster.stop_replica("r3")
+    cluster.expect_violation = True
+    with start_adversary(cluster, "replica", "--replica", "r3", "--attack", ",".join(attacks)):
+        wait_until(lambda: get_status(cluster, "r3").is_healthy, "the adversary has joined")
+        yield
+
+
+def provoke_refusals(cluster, attacks, assign_role):
+    def is_refused(attack):
+        return count_events(cluster, ["r3"], f"attempted_{attack}") and count_events(
+            cluster, [*CORRECT_NAMES, "r3"], REFUSALS[attack]["counter"]
+        )
+
+    def are_all_refused():
+        assign_role()
+        return all(is_refused(attack) for attack in attacks)
+
+    wait_until(are_all_refused, f"{attacks} are refused")
+
+
+def verify_traces(cluster):
+    report = cluster.validate_traces()
+    assert report["event_count"] > 0 and report["lost_event_count"] == 0, report
+    assert all(entry["valid"] for entry in report["replicas"] if entry["id"] != "r3"), report
+
+
+@pytest.mark.parametrize(
+    "attack",
+    ["alter_transfer", "alter_outcome", "forge_governance", "advance_ledger_time", "withhold_frames"],
+)
+def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, attack):
+    cluster = start_cluster(replicas=7)
+    with replace_by_adversary(cluster, [attack]), Load(cluster) as load:
+        provoke_refusals(cluster, [attack], lambda: hand_leadership_to(cluster, "r3"))
+        cluster.wait_for_leader()
+        load.wait_for_batches()
+        assert count_events(cluster, CORRECT_NAMES, "leader_distrusted") > 0
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
+def test_every_attack_of_a_follower_at_once(start_cluster):
+    attacks = json.loads(run_program("lemark-adversary", "list").stdout)["follower"]
+    cluster = start_cluster(replicas=7)
+    with replace_by_adversary(cluster, attacks), Load(cluster) as load:
+        provoke_refusals(
+            cluster,
+            attacks,
+            lambda: hand_leadership_to(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0"),
+        )
+        load.wait_for_batches()
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
+@pytest.mark.parametrize("attack", ["forge_proposal", "alter_relayed_frame"])
+def test_a_site_leaves_a_relay_that_forges_frames(start_cluster, attack):
+    cluster = start_cluster(replicas=7)
+    with replace_by_adversary(cluster, [attack]), Load(cluster) as load:
+
+        def start_new_term():
+            hand_leadership_to(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0")
+            load.wait_for_batches()
+
+        provoke_refusals(cluster, [attack], start_new_term)
+        last_index = load.receipts[-1].leaf.transaction_id.log_index
+        wait_until(
+            lambda: get_status(cluster, "r4").commit_index > last_index, "r4 commits without its relay"
+        )
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
+def test_a_replica_recovers_beside_a_source_that_forges_snapshots_and_history(start_cluster):
+    attacks = ["forge_snapshot", "alter_history"]
+    cluster = start_cluster(replicas=7, settings=SMALL_HISTORY)
+    with replace_by_adversary(cluster, attacks):
+        with Load(cluster) as load:
+            load.wait_for_batches(30)
+
+        def recover_from_empty_disk():
+            hand_leadership_to(cluster, "r0")
+            cluster.stop_replica("r4")
+            shutil.rmtree(cluster.directory / "data/r4")
+            cluster.start_replica("r4")
+            cluster.wait_until_healthy("r4")
+
+        provoke_refusals(cluster, attacks, recover_from_empty_disk)
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
+def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three(start_cluster):
+    # A long timeout keeps the adversary in the lead on a busy machine.
+    cluster = start_cluster(replicas=7, settings={"election_timeout_ms": 2000})
+    # The forged certificates would hide the fork if they stopped the audit.
+    with replace_by_adversary(cluster, ["forge_embedded_certificate", "split_in_half"]), Load(
+        cluster
+    ) as load:
+
+        def has_forked():
+            hand_leadership_to(cluster, "r3")
+            return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 10
+
+        wait_until(has_forked, "both halves have committed")
+        load.wait_for_batches()
+        term = get_status(cluster, "r3").term
+    wait_until(lambda: get_status(cluster, "r0").term > term, "the correct replicas hold an election")
+    cluster.stop_all()
+
+    data = cluster.directory / "data"
+    for names in (["r0", "r4"], CORRECT_NAMES, [*CORRECT_NAMES, "r3"]):
+        audit = run_audit(cluster, *(data / name for name in names))
+        assert audit["culprits"] == ["r3"], audit
+        assert not any("suspects" in problem for problem in audit["problems"]), audit
+        assert any("have committed different entries" in problem["message"] for problem in audit["problems"])
+    assert run_audit(cluster, data / "r0", data / "r1", data / "r2")["valid"]
+    assert not run_audit(cluster, data / "r4", "--receipts", load.save_receipts())["valid"]
+    assert not cluster.validate_traces()["valid"]
+    verify_traces(cluster)

@@ -1,0 +1,177 @@
+"""The host edits a stopped replica's data and traces, and repairs the checksums."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from attack_support import Load, run_audit
+
+from lemark.v1 import ledger_pb2
+from support.cluster import Cluster
+from support.fixtures import create_cluster_factory
+from support.programs import run_lemark, run_program, wait_until
+from support.raw_client import RawClient
+
+ATTACKS = json.loads(run_program("lemark-adversary", "list").stdout)["disk"]
+TRACE_ATTACKS = [name for name in ATTACKS if "trace" in name]
+DATA_ATTACKS = sorted(set(ATTACKS) - {*TRACE_ATTACKS, "assemble_receipts"})
+SETTINGS = {
+    "segment_bytes": 16384,
+    "frame_cache_bytes": 0,
+    "history.segment_entry_count": 64,
+    "history.scrub_interval_ms": 20,
+}
+
+
+def edit_files(cluster, name, attack, seed=1):
+    options = ("--directory", cluster.directory, "--replica", name, "--attack", attack, "--seed", seed)
+    return json.loads(run_program("lemark-adversary", "disk", *options).stdout)[attack]
+
+
+def fill_ledger(cluster):
+    with Load(cluster) as load:
+        load.wait_for_batches(60)
+    return load
+
+
+def wait_for_snapshot(cluster, name):
+    wait_until((cluster.directory / "data" / name / "snapshots/certified").exists, f"{name} has a snapshot")
+
+
+@pytest.fixture(scope="module")
+def stopped_load(tmp_path_factory):
+    with create_cluster_factory(tmp_path_factory) as start_cluster:
+        load = fill_ledger(start_cluster(settings={**SETTINGS, "snapshot_interval_entry_count": 500}))
+        for name in load.cluster.get_replica_names():
+            wait_for_snapshot(load.cluster, name)
+        load.cluster.stop_all()
+        load.save_receipts()
+        yield load
+
+
+def copy_cluster(cluster, directory):
+    subprocess.run(["cp", "-a", "--sparse=always", cluster.directory, directory], check=True)
+    return Cluster(directory)
+
+
+@pytest.mark.parametrize("attack", DATA_ATTACKS)
+def test_the_audit_detects_an_edit_with_the_newest_receipt_or_another_replica(stopped_load, tmp_path, attack):
+    newest_receipt = tmp_path / "newest"
+    newest_receipt.write_text(stopped_load.receipts[-1].format_text())
+    # A replica that has not co-signed the end of the ledger may lag, which is only a warning.
+    name, other_name = stopped_load.receipts[-1].signer_names[:2]
+    for seed in range(1, 4):
+        cluster = copy_cluster(stopped_load.cluster, tmp_path / str(seed))
+        data = cluster.directory / "data"
+        assert run_audit(cluster, data / name, "--receipts", newest_receipt)["valid"]
+        edit = edit_files(cluster, name, attack, seed)
+        for evidence in (("--receipts", newest_receipt), (data / other_name,)):
+            audit = run_audit(cluster, data / name, *evidence)
+            assert not audit["valid"] and audit["culprits"] == [], audit
+            assert all(entry["valid"] for entry in audit["directories"][1:]), audit
+            if "first_index" in edit:
+                assert audit["problems"][0]["first_index"] <= edit["first_index"], audit
+
+
+@pytest.mark.parametrize("attack", DATA_ATTACKS)
+def test_a_replica_never_serves_or_cosigns_edited_data(start_cluster, attack):
+    # Without a snapshot, a restart replays every edited frame.
+    has_snapshot = "snapshot" in attack
+    cluster = start_cluster(
+        settings={**SETTINGS, "snapshot_interval_entry_count": 500 if has_snapshot else 10**6}
+    )
+    load = fill_ledger(cluster)
+    if has_snapshot:
+        wait_for_snapshot(cluster, "r1")
+    cluster.stop_replica("r1")
+    edit_files(cluster, "r1", attack)
+    cluster.start_replica("r1")
+
+    client = RawClient(cluster, "r1", "bank01")
+    for receipt in load.receipts[::20]:
+        term, index = receipt.leaf.transaction_id.term, receipt.leaf.transaction_id.log_index
+        fields = {"transaction_id": ledger_pb2.TransactionId(term=term, index=index), "include_receipt": True}
+
+        def find_answer():
+            call = client.start_call("GetStatus", **fields)
+            return call.exception() is None and call.result()
+
+        assert wait_until(find_answer, "r1 has repaired its data").receipt.leaves == [receipt.leaf_bytes]
+    balance = client.start_call("GetBalance", account="bank01", currency="EUR").result()
+    assert balance.balance_minor == -len(load.receipts)
+    # Without r0, this receipt needs the co-signature of r1, which verifies only over the genuine root.
+    cluster.stop_replica("r0")
+    cluster.run_command(
+        "transfer", "--from", "bank03", "--to", "bank04", "--amount", "1", "--currency", "EUR"
+    )
+
+
+def test_no_receipt_can_be_assembled_for_a_rolled_back_entry(start_cluster, tmp_path):
+    # The leader must outlast its followers long enough to write the entry.
+    cluster = start_cluster(settings={"election_timeout_ms": 3000})
+    leader = cluster.wait_for_leader()
+    followers = [name for name in cluster.get_replica_names() if name != leader]
+    client = RawClient(cluster, leader, "bank01")
+    client.submit_batches(client.sign_transfer("committed"))
+    cluster.kill_replicas(*followers)
+    pending_id = next(client.open_stream([client.sign_transfer("rolled-back")])).pending[0].first_id
+    wait_until(
+        lambda: client.start_call("GetReplicaStatus").result().durable_index > pending_id.index,
+        "the entry is on disk",
+    )
+    cluster.kill_replicas(leader)
+    for name in followers:
+        cluster.start_replica(name)
+    cluster.wait_until_healthy()
+
+    attempt = edit_files(cluster, leader, "assemble_receipts")
+    assert attempt["transaction_id"] == f"{pending_id.term}.{pending_id.index}"
+    assert (
+        cluster.connect_client("bank01").get_transaction_status(attempt["transaction_id"]).status.name
+        == "INVALID"
+    )
+    for text in attempt["receipts"]:
+        (tmp_path / "forged").write_text(text)
+        result = run_lemark(
+            "receipt", "verify", tmp_path / "forged", "--genesis", cluster.genesis_path, check=False
+        )
+        assert result.returncode != 0 and "does not verify" in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("attack", TRACE_ATTACKS)
+def test_edited_traces_are_never_valid(stopped_load, tmp_path, attack):
+    # The trace of a replica whose co-signatures others have used.
+    name = stopped_load.receipts[-1].signer_names[0]
+    cluster = copy_cluster(stopped_load.cluster, tmp_path / "copy")
+    assert cluster.validate_traces()["valid"]
+    edit_files(cluster, name, attack)
+    assert not cluster.validate_traces()["valid"]
+
+
+@pytest.mark.parametrize("attack", ["edit_trace_event", "replace_trace_key", "replay_trace_segment"])
+def test_the_stream_of_an_edited_trace_is_never_valid(cluster, attack):
+    cluster.expect_violation = True
+    fill_ledger(cluster)
+    cluster.stop_all()
+    shutil.rmtree(cluster.directory / "traces/validator")
+    edit_files(cluster, "r1", attack)
+    for name in ("validator", "r0", "r1", "r2"):
+        cluster.start_replica(name)
+    wait_until(
+        lambda: cluster.run_json("validator", "status", check=False)["verdict"] == "invalid",
+        "the verdict is invalid",
+    )
+
+
+def test_a_trace_that_is_dropped_before_a_restart_is_reported_as_lost(cluster):
+    # Nothing distinguishes this from a destroyed disk, which must not raise an alarm.
+    cluster.allow_lost_events = True
+    fill_ledger(cluster)
+    name = cluster.wait_for_leader()
+    cluster.stop_all()
+    shutil.rmtree(cluster.directory / "traces/validator")
+    edit_files(cluster, name, "drop_trace_segment")
+    cluster.start_all()
+    report = cluster.validate_traces()
+    assert report["lost_event_count"] > 0 and report["lost_windows"][0]["replica"] == name

@@ -1,0 +1,51 @@
+"""Every connection between replicas passes through `lemark-adversary`, which has no key."""
+
+import json
+import re
+
+from attack_support import Load, start_adversary
+
+from support.programs import run_program, wait_until
+
+NAMES = ["r0", "r1", "r2"]
+
+
+def count_connections(cluster, kind):
+    return sum(cluster.get_metric(name, f"lemark_peer_{kind}_connections_total") for name in NAMES)
+
+
+def test_the_cluster_settles_through_a_hostile_network(cluster):
+    cluster.stop_all()
+    with start_adversary(cluster, "network", "--fault-interval", "200") as adversary:
+        addresses = json.loads(adversary.stdout.readline())
+        cluster.start_all(settings={f"peer_addresses.{name}": address for name, address in addresses.items()})
+        with Load(cluster) as load:
+            wait_until(lambda: count_connections(cluster, "lost") > 80, "TLS has detected 80 faults")
+            wait_until(lambda: count_connections(cluster, "refused") > 20, "intruders are refused")
+            load.wait_for_batches()
+        # No altered byte and no message of an unknown key has passed the transport.
+        assert not any("rejected_" in cluster.fetch_page(name, "/metrics")[1] for name in NAMES)
+        load.verify_ledger(NAMES)
+        adversary.terminate()
+        counts = json.loads(adversary.communicate()[0])
+    assert counts.keys() == {
+        "drop",
+        "delay",
+        "duplicate",
+        "corrupt",
+        "replay",
+        "replay_handshake",
+        "unknown_key",
+    }
+
+
+def test_the_adversary_needs_a_loopback_test_cluster(cluster):
+    # The `disk` position shares the check and opens no socket.
+    arguments = ("disk", "--replica", "r0", "--attack", "edit_time")
+    assert "--directory is required" in run_program("lemark-adversary", *arguments, check=False).stderr
+    path = cluster.get_config_path("r0")
+    original = path.read_text()
+    path.write_text(re.sub(r"(validator_address = .)127\.0\.0\.1", r"\1validator.invalid", original))
+    result = run_program("lemark-adversary", *arguments, "--directory", cluster.directory, check=False)
+    path.write_text(original)
+    assert "is not a loopback address" in result.stderr
