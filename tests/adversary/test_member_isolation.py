@@ -16,7 +16,7 @@ SECRET = "secret-reference"
 AMOUNT_MINOR = 7654321
 DENIED = grpc.StatusCode.PERMISSION_DENIED
 OUTSIDERS = ["bank03", "operator", "governor1", "validator"]
-# A new call fails test_every_call_is_classified until it has a test here, or is known to hold no business data.
+# A new call needs a test here, unless it returns no business data.
 TESTED_CALLS = {"Submit", "GetBalance", "GetStatus", "Read", "Watch", "GetSignedTransfer"}
 PUBLIC_CALLS = {"GetConsistencyProof", "GetReplicaStatus", "GetHistory", "SubmitProposal"}
 OPERATOR_CALLS = re.findall(r"rpc (\w+)\(", (SOURCE_DIRECTORY / "proto/lemark/v1/operator.proto").read_text())

@@ -16,7 +16,7 @@ def count_connections(cluster, kind):
 
 def test_the_cluster_settles_through_a_hostile_network(cluster):
     cluster.stop_all()
-    with start_adversary(cluster, "network", "--fault-interval", "200") as adversary:
+    with start_adversary(cluster, "network", "--fault-interval", "50") as adversary:
         addresses = json.loads(adversary.stdout.readline())
         cluster.start_all(settings={f"peer_addresses.{name}": address for name, address in addresses.items()})
         with Load(cluster) as load:
