@@ -7,6 +7,25 @@
 #include "transport/asio.h"
 
 namespace lemark {
+namespace {
+
+// Leaves a connection of `port` in TIME_WAIT. For a minute, that fails this function in every process, while
+// a server, which sets SO_REUSEADDR, can bind the port.
+bool try_reserve_port(asio::io_context& context, uint16_t port) {
+  const Tcp::endpoint endpoint(asio::ip::address_v4::loopback(), port);
+  Tcp::acceptor acceptor(context, Tcp::v4());
+  SocketError error;
+  acceptor.bind(endpoint, error);
+  if (error) return false;
+  acceptor.set_option(Tcp::acceptor::reuse_address(true));
+  acceptor.listen();
+  Tcp::socket client(context);
+  client.connect(endpoint);
+  acceptor.accept().close();
+  return true;
+}
+
+}  // namespace
 
 SocketAddress parse_socket_address(std::string_view text) {
   const size_t separator_index = text.rfind(':');
@@ -28,17 +47,10 @@ std::vector<uint16_t> find_free_ports(size_t port_count) {
   std::random_device random_device;
   std::uniform_int_distribution<uint16_t> draw_port(10'000, 32'767);
   asio::io_context context;
-  // The sockets stay bound until the end, so no port is returned twice.
-  std::vector<Tcp::socket> sockets;
   std::vector<uint16_t> ports;
   for (size_t attempt = 0; attempt < max_attempt_count && ports.size() < port_count; ++attempt) {
-    Tcp::socket socket(context, Tcp::v4());
     const uint16_t port = draw_port(random_device);
-    SocketError error;
-    socket.bind({asio::ip::address_v4::loopback(), port}, error);
-    if (error) continue;
-    sockets.push_back(std::move(socket));
-    ports.push_back(port);
+    if (try_reserve_port(context, port)) ports.push_back(port);
   }
   if (ports.size() < port_count) {
     throw_error(ErrorCode::unavailable, "found {} free ports, expected {}", ports.size(), port_count);

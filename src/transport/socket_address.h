@@ -16,6 +16,7 @@ struct SocketAddress {
 SocketAddress parse_socket_address(std::string_view text);
 
 // Returns distinct random loopback ports that are free now, below the kernel's ephemeral range.
+// No other call, in any process, returns them during the next minute.
 std::vector<uint16_t> find_free_ports(size_t port_count);
 
 }  // namespace lemark
