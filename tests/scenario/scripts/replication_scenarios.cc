@@ -17,7 +17,13 @@ static EntryId create_divergent_follower(Script& script, const SharedBatch& batc
 LEMARK_SCENARIO(replies_without_cosignature_commit_nothing, 3) {
   script.start_cluster(3);
   script.drop_messages<CoSignature>(all_replicas);
+  // The first heartbeat replies report entries that the followers hold, but have not co-signed.
+  for (const ReplicaId follower : {1, 2})
+    script.get_host(follower).get_lanes().set_stalled(Lane::signer, true);
   const EntryId id = script.append_batch(0, script.make_batch());
+  script.run_for(2 * script.get_options().replica.heartbeat_interval);
+  for (const ReplicaId follower : {1, 2})
+    script.get_host(follower).get_lanes().set_stalled(Lane::signer, false);
   script.run_for(1s);
   LEMARK_REQUIRE(script.get_status(1).durable_index > id.index &&
                  script.get_status(0).commit_index < id.index);
