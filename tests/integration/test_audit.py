@@ -16,8 +16,8 @@ def run_audit(cluster, *arguments):
 
 
 def save_receipt(cluster, path):
-    cluster.run_command("transfer", "--from", "bank01", "--to", "bank02", "--amount", "1", "--currency", "EUR",
-                        "--receipt", path)
+    arguments = "transfer --from bank01 --to bank02 --amount 1 --currency EUR".split()
+    cluster.run_command(*arguments, "--receipt", path)
 
 
 def test_honest_replicas_pass_after_a_failover(start_cluster, tmp_path):
