@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.programs import reserve_ports
 
 
 @contextmanager
@@ -15,9 +16,11 @@ def create_cluster_factory(tmp_path_factory):
 
         def start_cluster(*options, replicas=3, members=4, settings=None):
             """`options` are further arguments of `cluster up`. `settings` maps config keys to values."""
+            ports = stack.enter_context(reserve_ports(3 * replicas + 2))
+            layout_options = ["--replicas", replicas, "--members", members, "--base-port", ports[0]]
             cluster = Cluster(tmp_path_factory.mktemp("cluster"))
             stack.callback(cluster.tear_down)
-            cluster.start_all("--replicas", replicas, "--members", members, *options, settings=settings)
+            cluster.start_all(*layout_options, *options, settings=settings)
             return cluster
 
         yield start_cluster

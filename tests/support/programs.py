@@ -8,7 +8,7 @@ import shutil
 import socket
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -19,6 +19,8 @@ BIN_DIRECTORY = Path(
 ).absolute()
 # Only a hung test reaches this, even under a sanitizer on a busy machine.
 TIMEOUT_SECONDS = 120
+PORT_BLOCK_SIZE = 40
+PROCESS_RESERVATIONS = ExitStack()
 
 
 def run_program(name, *arguments, check=True, timeout=TIMEOUT_SECONDS, **options):
@@ -46,18 +48,32 @@ def wait_until(get_value, description, timeout=TIMEOUT_SECONDS):
     return value
 
 
-def find_free_ports(count):
-    """Returns ports below the ephemeral range."""
-    ports = []
-    with ExitStack() as stack:
-        while len(ports) < count:
-            candidate = stack.enter_context(socket.socket())
+@contextmanager
+def reserve_ports(count):
+    """Yields `count` consecutive free ports that no concurrent test gets, also while they are unbound.
+
+    The first port of a block stays bound as the block's lock. `lemark cluster up` draws its default ports
+    from 10000 upwards, and the ephemeral range is above those.
+    """
+    assert count < PORT_BLOCK_SIZE, f"count {count} must be less than {PORT_BLOCK_SIZE}"
+    lock_ports = range(2000, 10000, PORT_BLOCK_SIZE)
+    for lock_port in random.sample(lock_ports, len(lock_ports)):
+        ports = range(lock_port + 1, lock_port + 1 + count)
+        with ExitStack() as stack:
             try:
-                candidate.bind(("127.0.0.1", random.randrange(2000, 10000)))
+                stack.enter_context(socket.create_server(("127.0.0.1", lock_port)))
+                for port in ports:
+                    socket.create_server(("127.0.0.1", port)).close()
             except OSError:
                 continue
-            ports.append(candidate.getsockname()[1])
-    return ports
+            yield ports
+            return
+    pytest.fail(f"no block of {count} ports is free")
+
+
+def find_free_ports(count):
+    """Returns ports that stay reserved until this process exits."""
+    return PROCESS_RESERVATIONS.enter_context(reserve_ports(count))
 
 
 def install_conda_program(package_name, program_name):
