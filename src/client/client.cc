@@ -29,6 +29,31 @@ ClientOptions validate_options(ClientOptions options) {
   return options;
 }
 
+// Submits `transfer` with the time of its reference's first use, or with the current time.
+// A concurrent request can use the reference first, with another time. The AM05 that results is no answer to
+// this request, so the transfer is submitted again with that time. `duplicate` is that earlier rejection.
+void submit_with_resolved_time(Client& client, TransferRequest transfer,
+                               const std::optional<TransferAnswer>& duplicate,
+                               Callback<TransferAnswer> callback) {
+  std::string reference = transfer.reference;
+  client.resolve_created_at_async(
+      std::move(reference), [&client, transfer = std::move(transfer), duplicate,
+                             callback = std::move(callback)](Result<Timestamp> time) mutable {
+        if (const auto* error = std::get_if<Error>(&time)) return callback(*error);
+        if (duplicate && transfer.created_at == std::get<Timestamp>(time)) return callback(*duplicate);
+        transfer.created_at = std::get<Timestamp>(time);
+        if (duplicate) return client.submit_transfer_async(std::move(transfer), std::move(callback));
+        client.submit_transfer_async(transfer, [&client, transfer, callback](Result<TransferAnswer> result) {
+          const auto* answer = std::get_if<TransferAnswer>(&result);
+          if (answer == nullptr || !answer->receipt ||
+              answer->receipt->get_transfer().result.outcome != Outcome::duplicate) {
+            return callback(std::move(result));
+          }
+          submit_with_resolved_time(client, transfer, *answer, callback);
+        });
+      });
+}
+
 }  // namespace
 
 Client::Client(std::shared_ptr<ClientContext> context, std::string name, const SigningKey& key,
@@ -55,6 +80,15 @@ void Client::submit_transfer_async(TransferRequest transfer, Callback<TransferAn
 TransferAnswer Client::submit_transfer(TransferRequest transfer) {
   return wait_for_result<TransferAnswer>(
       [&](auto callback) { submit_transfer_async(std::move(transfer), std::move(callback)); });
+}
+
+void Client::submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback) {
+  submit_with_resolved_time(*this, std::move(transfer), std::nullopt, std::move(callback));
+}
+
+TransferAnswer Client::submit_by_reference(TransferRequest transfer) {
+  return wait_for_result<TransferAnswer>(
+      [&](auto callback) { submit_by_reference_async(std::move(transfer), std::move(callback)); });
 }
 
 std::vector<Result<TransferAnswer>> Client::submit_transfers(std::vector<TransferRequest> transfers) {

@@ -39,6 +39,10 @@ class Client {
   // the outcome is unknown: submit the same transfer again, or query its reference.
   void submit_transfer_async(TransferRequest transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_transfer(TransferRequest transfer);
+  // The same for a caller that has no created_at: `transfer` gets that of its reference's first use, or the
+  // current time. Concurrent calls with the same content all get the receipt of the one that executed.
+  void submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback);
+  TransferAnswer submit_by_reference(TransferRequest transfer);
   // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
   std::vector<Result<TransferAnswer>> submit_transfers(std::vector<TransferRequest> transfers);
 

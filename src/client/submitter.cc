@@ -24,18 +24,18 @@ void check_offsets(uint64_t first_offset, uint64_t count, size_t batch_size) {
   }
 }
 
-// Returns the transaction ID in `receipt`. Throws unless its leaf is the transfer with `fields`.
-EntryId check_receipt_fields(const Receipt& receipt, const TransferFields& fields) {
-  const Leaf leaf = receipt.get_leaf();
+// Returns whether `leaf` has the content of `fields`. Throws unless it has their member, reference and time.
+bool check_leaf_fields(const Leaf& leaf, const TransferFields& fields) {
   const auto* transfer = std::get_if<TransferBody>(&leaf.body);
-  if (transfer == nullptr || transfer->fields != fields) {
+  if (transfer == nullptr || transfer->fields.member != fields.member ||
+      transfer->fields.reference != fields.reference || transfer->fields.created_at != fields.created_at) {
     throw_error(ErrorCode::bad_signature, "transaction {} is not the submitted transfer '{}'",
                 format_transaction_id(leaf.id), fields.reference);
   }
-  return leaf.id;
+  return transfer->fields == fields;
 }
 
-// Interprets a second replica's answer about a transfer that the leader called expired.
+// Interprets a second replica's answer about a transfer that the leader reported as too old to execute.
 TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const TransferFields& fields) {
   if (const auto* error = std::get_if<Error>(&result)) throw *error;
   auto& answer = std::get<TransferAnswer>(result);
@@ -222,9 +222,15 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
   for (size_t offset = 0; offset < count; ++offset) {
     Receipt receipt(range, offset);
     const size_t batch_offset = run.first_offset + offset;
-    const EntryId id = check_receipt_fields(receipt, batch.signed_batch->items[batch_offset].fields);
-    run_callback(batch.callbacks[batch_offset],
-                 TransferAnswer{TransferStatus::committed, id, std::move(receipt)});
+    const Leaf leaf = receipt.get_leaf();
+    if (check_leaf_fields(leaf, batch.signed_batch->items[batch_offset].fields)) {
+      run_callback(batch.callbacks[batch_offset],
+                   TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt)});
+    } else {
+      // A transfer from before the duplicate window gets no AM05 entry, only the original's receipt. That
+      // receipt does not prove that this transfer never executed, so a second replica is asked.
+      confirm_expiry(batch, static_cast<uint32_t>(batch_offset));
+    }
   }
 }
 

@@ -2,10 +2,13 @@
 
 import hashlib
 import json
+from datetime import datetime
+from itertools import count
 
 import pytest
 
-from support.programs import run_lemark, run_lemark_json
+from lemark import InvalidArgumentError, Status, Transfer
+from support.programs import run_lemark, run_lemark_json, wait_until
 
 REJECTED_EXIT_STATUS = 3
 
@@ -123,3 +126,36 @@ def test_timeout_without_a_majority_gives_the_options_for_a_safe_retry(cluster):
     cluster.start_all()
     assert read_report(run_transfer(cluster, *options, "--json"))["outcome"] == "settled"
     assert get_balance(cluster, "bank01") == -2500
+
+
+def test_concurrent_transfers_with_one_reference_all_get_the_original_receipt(shared_cluster):
+    shared_cluster.run_command("account", "open", "--account", "bank02/race", "--currency", "EUR")
+    round_count = 5
+    for index in range(round_count):
+        arguments = ("transfer", "--from", "bank01", "--to", "bank02/race", "--reference", f"race{index}")
+        processes = [
+            shared_cluster.start_command(*arguments, "--amount", "1.00", "--currency", "EUR", "--json")
+            for _ in range(6)
+        ]
+        reports = [json.loads(process.communicate()[0]) for process in processes]
+        assert {report["outcome"] for report in reports} == {"settled"}
+        assert len({report["transaction_id"] for report in reports}) == 1
+    assert get_balance(shared_cluster, "bank02/race") == round_count * 100
+
+
+def test_other_content_beyond_the_duplicate_window_names_the_original(start_cluster):
+    cluster = start_cluster("--duplicate-window", 4)
+    original = read_report(run_transfer(cluster, "--reference", "old", "--json"))
+    created_at = datetime.fromisoformat(original["created_at"])
+    client = cluster.connect_client("bank01")
+    probes = (Transfer(f"probe{index}", "bank01", "bank03", 1, "EUR", created_at) for index in count())
+    wait_until(lambda: client.submit_transfer(next(probes)).status == Status.EXPIRED, "the window has passed")
+
+    cause = f"reference 'old' belongs to transaction {original['transaction_id']}, with other content"
+    result = run_transfer(cluster, "--reference", "old", amount="99.00")
+    assert result.returncode != 0 and cause in result.stderr, result.stderr
+    with pytest.raises(InvalidArgumentError, match=cause):
+        client.submit_transfer(Transfer("old", "bank01", "bank02", 9900, "EUR", created_at))
+    repeated = read_report(run_transfer(cluster, "--reference", "old", "--json"))
+    assert repeated["transaction_id"] == original["transaction_id"]
+    assert get_balance(cluster, "bank02") == 1250

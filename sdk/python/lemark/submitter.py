@@ -194,11 +194,15 @@ class Submitter:
             for submission, receipt in zip(
                 batch[run.first_offset :], self._connections.verify_range(source, run.receipts)
             ):
-                if not submission.matches_receipt(receipt):
+                if submission.matches_receipt(receipt):
+                    submission.set_result(Answer(Status.COMMITTED, receipt))
+                elif receipt.transfer.reference == submission.reference:
+                    # A transfer from before the duplicate window gets the original's receipt, not AM05.
+                    self._confirm_expiry(source, submission, deadline)
+                else:
                     raise VerificationError(
                         f"the receipt for {submission.reference!r} is that of another transfer"
                     )
-                submission.set_result(Answer(Status.COMMITTED, receipt))
         for offset in response.expired_offsets:
             if offset < len(batch):
                 self._confirm_expiry(source, batch[offset], deadline)
@@ -213,7 +217,11 @@ class Submitter:
         )
         answer = read_status(self._connections, request, deadline, source)
         if answer.receipt and not submission.matches_receipt(answer.receipt):
-            # The reference belongs to a transfer with other content, so this one has never executed.
-            answer = Answer(Status.EXPIRED)
-        if answer.status in (Status.COMMITTED, Status.EXPIRED):
+            submission.set_result(
+                InvalidArgumentError(
+                    f"reference {submission.reference!r} belongs to transaction "
+                    f"{answer.receipt.leaf.transaction_id}, with other content"
+                )
+            )
+        elif answer.status in (Status.COMMITTED, Status.EXPIRED):
             submission.set_result(answer)

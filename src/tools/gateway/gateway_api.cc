@@ -64,35 +64,10 @@ Callback<Value> make_response_callback(const HttpResponder& respond, Formatter f
   };
 }
 
-// Submits `transfer` with the time of its reference's first use, or with the current time.
-// A concurrent request can use the reference first, with another time. The AM05 that results is no answer to
-// this request, so the transfer is submitted again with that time. `duplicate` is that earlier rejection.
-void submit_with_resolved_time(Client& client, TransferRequest transfer,
-                               const std::optional<TransferAnswer>& duplicate,
-                               Callback<TransferAnswer> callback) {
-  std::string reference = transfer.reference;
-  client.resolve_created_at_async(
-      std::move(reference), [&client, transfer = std::move(transfer), duplicate,
-                             callback = std::move(callback)](Result<Timestamp> time) mutable {
-        if (const auto* error = std::get_if<Error>(&time)) return callback(*error);
-        if (duplicate && transfer.created_at == std::get<Timestamp>(time)) return callback(*duplicate);
-        transfer.created_at = std::get<Timestamp>(time);
-        if (duplicate) return client.submit_transfer_async(std::move(transfer), std::move(callback));
-        client.submit_transfer_async(transfer, [&client, transfer, callback](Result<TransferAnswer> result) {
-          const auto* answer = std::get_if<TransferAnswer>(&result);
-          if (answer == nullptr || !answer->receipt ||
-              answer->receipt->get_transfer().result.outcome != Outcome::duplicate) {
-            return callback(std::move(result));
-          }
-          submit_with_resolved_time(client, transfer, *answer, callback);
-        });
-      });
-}
-
 void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback) {
   if (input.has_created_at)
     return client.submit_transfer_async(std::move(input.transfer), std::move(callback));
-  submit_with_resolved_time(client, std::move(input.transfer), std::nullopt, std::move(callback));
+  client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
 }
 
 Result<Answers> collect_answers(std::vector<Result<TransferAnswer>>& results) {

@@ -46,27 +46,22 @@ TransferRequest build_request(const WriteOptions& options, Client& client) {
     request.amount_minor = parse_amount(options.amount, minor_digits);
   if (!options.payload_path.empty())
     request.payload = read_text_file(options.payload_path, max_payload_bytes);
-  const bool is_new_reference = request.reference.empty();
-  if (is_new_reference) request.reference = generate_reference();
+  if (request.reference.empty()) request.reference = generate_reference();
   validate_transfer(request.get_view());
-  if (!options.created_at.empty()) {
-    request.created_at = parse_timestamp(options.created_at);
-  } else {
-    request.created_at =
-        is_new_reference ? get_current_timestamp() : client.resolve_created_at(request.reference);
-  }
+  request.created_at =
+      options.created_at.empty() ? get_current_timestamp() : parse_timestamp(options.created_at);
   return request;
 }
 
-TransferAnswer submit_request(Client& client, const TransferRequest& request) {
+TransferAnswer submit_request(Client& client, const TransferRequest& request, bool resolves_time) {
   try {
-    return client.submit_transfer(request);
+    return resolves_time ? client.submit_by_reference(request) : client.submit_transfer(request);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::unavailable) throw;
     throw_error(error.get_code(),
-                "{}\nThe outcome is unknown. To retry safely, run the command with --reference '{}' "
-                "--created-at {}",
-                error.what(), request.reference, format_timestamp(request.created_at));
+                "{}\nThe outcome is unknown. To retry safely, run the command with --reference '{}'{}",
+                error.what(), request.reference,
+                resolves_time ? "" : " --created-at " + format_timestamp(request.created_at));
   }
 }
 
@@ -74,7 +69,8 @@ void run_write_command(const WriteOptions& options) {
   check_receipt_path(options.receipt_path);
   const auto client = connect_client(options.connection, get_account_owner(options.request.debtor_account));
   const TransferRequest request = build_request(options, *client);
-  const TransferAnswer answer = submit_request(*client, request);
+  const bool resolves_time = !options.request.reference.empty() && options.created_at.empty();
+  const TransferAnswer answer = submit_request(*client, request, resolves_time);
   if (!answer.receipt) {
     const std::string created_at = format_timestamp(request.created_at);
     if (options.use_json) {
