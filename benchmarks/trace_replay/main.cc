@@ -36,10 +36,10 @@ Json replay_traces(const std::filesystem::path& directory, double events_per_sec
   std::map<ReplicaId, ReplayedReplica> replicas;
   for (const ReplicaRecord& record : genesis.replicas) {
     const std::string name = format_replica_name(record.id);
-    replicas.try_emplace(
-        record.id, record.id,
-        TraceStreamerOptions{output_directory.get_path() / name, address, get_validator_key(genesis)},
-        load_signing_key(directory / "signers" / name / "key.pem"));
+    replicas.try_emplace(record.id, record.id,
+                         TraceStreamerOptions{output_directory.get_path() / name, address,
+                                              [key = get_validator_key(genesis)] { return key; }},
+                         load_signing_key(directory / "signers" / name / "key.pem"));
   }
 
   MergedTraceReader reader(directory / "traces");

@@ -42,7 +42,7 @@ class Daemon {
     if (config.validator_address.empty()) return;
     trace_streamer_.emplace(
         TraceStreamerOptions{config.trace_directory, config.validator_address,
-                             get_validator_key(config.replica.genesis), config.trace_retention_bytes},
+                             [this] { return get_latest_validator_key(); }, config.trace_retention_bytes},
         key);
   }
 
@@ -80,6 +80,13 @@ class Daemon {
   }
 
  private:
+  // Until the log is replayed, the history file can name a later configuration than the replica.
+  PublicKey get_latest_validator_key() const {
+    const std::shared_ptr<const Configuration> current = host_.get_configuration();
+    const Configuration& loaded = config_.replica.configuration_history->get_latest();
+    return get_validator_key(loaded.number > current->number ? loaded : *current);
+  }
+
   void flush_trace() {
     if (trace_streamer_) trace_streamer_->flush_events();
   }

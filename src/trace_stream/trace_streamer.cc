@@ -56,7 +56,7 @@ class TraceStreamer::State {
  public:
   State(TraceStreamerOptions options, const SigningKey& key)
       : options_(std::move(options)),
-        stub_(create_pinned_channel(options_.validator_address, options_.validator_key, key)),
+        key_(key),
         thread_(start_named_thread("trace-stream", ThreadClass::background, [this] { run_streams(); })) {}
 
   ~State() {
@@ -80,7 +80,9 @@ class TraceStreamer::State {
     while (!is_stopping_) {
       context_.emplace();
       lock.unlock();
-      const std::string failure = run_stream();
+      const Result<std::string> result = capture_error([this] { return run_stream(); });
+      const auto* error = std::get_if<Error>(&result);
+      const std::string failure = error != nullptr ? error->what() : std::get<std::string>(result);
       lock.lock();
       if (!is_stopping_ && (is_connected_ || failure != previous_failure)) {
         spdlog::warn("no trace stream to the validator at {}: {}", options_.validator_address, failure);
@@ -92,13 +94,21 @@ class TraceStreamer::State {
     }
   }
 
-  // Returns why the stream ended.
+  // Returns why the stream ended. Throws if the configuration names no validator.
   std::string run_stream() {
-    const auto stream = stub_.StreamTrace(&*context_);
+    if (const PublicKey validator_key = options_.get_validator_key();
+        !stub_ || validator_key != pinned_key_) {
+      stub_.emplace(create_pinned_channel(options_.validator_address, validator_key, key_));
+      pinned_key_ = validator_key;
+    }
+    const auto stream = stub_->StreamTrace(&*context_);
     try {
       std::optional<TraceReader> reader;
       uint64_t complete_poll = 0;
       for (v1::TracePoll poll; stream->Read(&poll);) {
+        if (options_.get_validator_key() != pinned_key_) {
+          throw_error(ErrorCode::permission_denied, "governance has replaced its key");
+        }
         const uint64_t poll_number = count_poll(complete_poll);
         if (!reader) reader.emplace(options_.directory, TracePosition{poll.segment_number(), poll.offset()});
         if (std::exchange(pruned_below_, poll.checkpoint_segment_number()) !=
@@ -130,7 +140,9 @@ class TraceStreamer::State {
   }
 
   const TraceStreamerOptions options_;
-  v1::Validator::Stub stub_;
+  const SigningKey key_;
+  std::optional<v1::Validator::Stub> stub_;
+  PublicKey pinned_key_{};
   uint64_t pruned_below_ = 0;
 
   std::mutex mutex_;

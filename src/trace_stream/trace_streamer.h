@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "receipt/configuration.h"
@@ -10,7 +11,8 @@ namespace lemark {
 struct TraceStreamerOptions {
   std::filesystem::path directory;
   std::string validator_address;
-  PublicKey validator_key{};
+  // Called on the streamer's thread for each connection and poll, because governance can rotate the key.
+  std::function<PublicKey()> get_validator_key;
   // Of the segments that the validator's checkpoint covers, the newest are kept up to this size.
   uint64_t retained_bytes = 0;
 };

@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lemark import load_signing_key
 from lemark.keys import create_party_certificate, create_trust_anchor, format_signing_key, get_public_key
+from support.governance import apply_change, generate_party_key
 from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.raw_client import CHANNEL_OPTIONS
 
@@ -250,3 +251,21 @@ def test_violation_is_explained_and_drawn(traces, tmp_path):
     collector = ClassCollector()
     collector.feed((tmp_path / "violation.html").read_text())
     assert (collector.classes.count("timeline"), collector.classes.count("illegal")) == (2, 1)
+
+
+def test_streaming_resumes_after_a_rotation_of_the_validator_key(cluster, tmp_path):
+    run_load(cluster)
+    old_event_count = fetch_status(cluster)["event_count"]
+    key_path, public_path = generate_party_key(tmp_path, "validator", "validator")
+    apply_change(cluster, "--rotate-key", public_path)
+    for name in cluster.get_replica_names():
+        wait_until(lambda: "has replaced its key" in cluster.read_log(name), f"{name} closes its stream")
+    cluster.stop_replica("validator")
+    assert cluster.run_command("cluster", "start", "--replica", "validator", check=False).returncode != 0
+    shutil.copy(key_path, cluster.directory / "keys" / "validator.pem")
+    cluster.start_replica("validator")
+    cluster.stop_replica("r0")
+    cluster.start_replica("r0")
+    run_load(cluster)
+    report = stop_replicas_and_fetch_status(cluster)
+    assert report["valid"] and report["event_count"] > old_event_count, report

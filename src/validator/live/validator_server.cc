@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::chrono::milliseconds max_catch_up_timeout = std::chrono::seconds(60);
 constexpr int max_thread_count = 4 * max_replica_count;
-// The certificate's key exists only in this process, and the genesis file pins its issuer.
+// The certificate's key exists only in this process, and the configuration pins its issuer.
 constexpr auto certificate_lifetime = std::chrono::years(20);
 
 bool is_party(const Configuration& configuration, const PublicKey& key) {
@@ -46,9 +46,11 @@ class ValidatorServer::State : public v1::Validator::Service {
         validator_(options.validation, load_history(), key),
         credentials_(
             std::make_shared<ReloadableServerCredentials>(issue_server_identity(key, certificate_lifetime))) {
-    if (genesis_.validators.empty() || genesis_.validators.front().public_key != key.get_public_key()) {
-      throw_error(ErrorCode::permission_denied, "the key is not that of the first validator in {}",
-                  options.genesis_path.string());
+    const std::vector<PartyRecord> validators = load_history().get_latest().validators;
+    if (validators.empty() || validators.front().public_key != key.get_public_key()) {
+      throw_error(ErrorCode::permission_denied,
+                  "the key is not that of the first validator in the latest configuration of {} and {}",
+                  options.genesis_path.string(), options.history_path.string());
     }
     if (!options.metrics_listen_address.empty()) {
       page_server_.emplace(options.metrics_listen_address, create_monitoring_pages(validator_));
