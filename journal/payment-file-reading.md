@@ -36,7 +36,10 @@ The first idea was to allow any trailing empty fields. With the columns `amount,
 with the note "50". The field count must be exact when an unchecked column follows the amount.
 
 Control sums were meant to be errors. Both public samples have a `CtrlSum` that differs from their amounts, and
-`IntrBkSttlmAmt` is unambiguous, so a mismatch is a warning unless `--require-control-sums` is set.
+`IntrBkSttlmAmt` is unambiguous, so the first version only warned. That default was wrong: a file that states both 5,000 and
+10,000 for one payment was paid, and the gateway printed the warning where its caller never saw it. Refusing only messages with
+several transactions would have accepted the samples, but a wrong amount is no less likely in a single one. A mismatch is now an
+error, and the samples, which need `--bic` in any case, settle with `--allow-control-sum-mismatch`.
 
 166 mechanical variants of three files (separators, encodings, number and date spellings, titles, damage) gave no silent
 misreading. Two with the same content were refused on purpose: `5.000E+03` is how a spreadsheet shows a number that it may

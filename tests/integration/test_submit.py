@@ -130,9 +130,11 @@ def test_public_sample_settles_with_a_current_date(
         )
     )
     assert debtor_bic in shared_cluster.run_command("submit", path, "--member", "bank01", check=False).stderr
-    summary = submit_file(
-        shared_cluster, path, "--bic", f"{debtor_bic}=bank01", "--bic", f"{creditor_bic}=bank02"
-    )
+    mappings = ("--bic", f"{debtor_bic}=bank01", "--bic", f"{creditor_bic}=bank02")
+    # Both samples state totals that differ from their one amount.
+    refusal = shared_cluster.run_command("submit", path, "--member", "bank01", *mappings, check=False)
+    assert refusal.returncode != 0 and "CtrlSum" in refusal.stderr and "nothing was sent" in refusal.stderr
+    summary = submit_file(shared_cluster, path, *mappings, "--allow-control-sum-mismatch")
     receipt = run_lemark_json(
         "receipt",
         "verify",

@@ -38,8 +38,8 @@ void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
                                                      "Maps a further BIC to a member")
       ->type_name("BIC=MEMBER")
       ->allow_extra_args(false);
-  group.add_flag("--require-control-sums", options.require_control_sums,
-                 "Refuse a message whose CtrlSum or total differs from its amounts, instead of warning");
+  group.add_flag("--allow-control-sum-mismatch", options.allow_control_sum_mismatch,
+                 "Only warn if a message's CtrlSum or total differs from the sum of its amounts");
 }
 
 Timestamp get_max_created_at() { return absl::ToUnixMicros(absl::Now() + absl::Minutes(1)); }

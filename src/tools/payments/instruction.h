@@ -45,7 +45,7 @@ struct PaymentFileOptions {
   DateOrder date_order = DateOrder::unspecified;
   absl::TimeZone time_zone = absl::UTCTimeZone();  // Of times that state no UTC offset.
   std::map<std::string, std::string> bic_aliases;  // From a BIC to a member name.
-  bool require_control_sums = false;               // Otherwise a mismatch is a warning.
+  bool allow_control_sum_mismatch = false;         // Makes it a warning instead of an error.
   Timestamp max_created_at = UINT64_MAX;
 };
 

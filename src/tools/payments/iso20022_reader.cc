@@ -288,10 +288,11 @@ class MessageReader {
     }
     const std::string message =
         fmt::format("{} {} differs from the sum of the amounts", name, quote_text(text));
-    if (checker_.get_options().require_control_sums) {
-      checker_.record_error(group_line_number_, message);
-    } else {
+    if (checker_.get_options().allow_control_sum_mismatch) {
       checker_.record_warning(group_line_number_, message);
+    } else {
+      checker_.record_error(group_line_number_,
+                            message + "; --allow-control-sum-mismatch pays each IntrBkSttlmAmt regardless");
     }
   }
 

@@ -97,12 +97,12 @@ TEST_F(Iso20022Reader, PaysTheFirstMemberInTheChain) {
   EXPECT_EQ(get_creditor("ZZZZBEBB"), "bank03");
 }
 
-TEST_F(Iso20022Reader, ControlSumMismatchIsAWarningUnlessRequired) {
+TEST_F(Iso20022Reader, ControlSumMismatchIsAnErrorUnlessAllowed) {
   const std::string text = edit_message({{"19.50", "19.51"}});
+  EXPECT_ERROR(read_instructions(text), invalid_argument, "line 3: CtrlSum");
+  options.allow_control_sum_mismatch = true;
   EXPECT_EQ(describe_transfers(text), expected_transfers);
   EXPECT_THAT(warnings, testing::ElementsAre(testing::StartsWith("line 3: CtrlSum \"19.51\" differs")));
-  options.require_control_sums = true;
-  EXPECT_ERROR(read_instructions(text), invalid_argument, "line 3: CtrlSum");
 }
 
 TEST_F(Iso20022Reader, NamesTheLineAndTheCause) {
