@@ -124,12 +124,23 @@ def test_party_reads_only_its_own_business(shared_cluster, connect_party, party,
     assert client.start_call("GetStatus", transaction_id=by_id, include_receipt=True).code() == transfer_code
     by_reference = client.start_call("GetStatus", reference={"member": "bank01", "reference": "private"})
     assert by_reference.code() == transfer_code
+    queries = [
+        {"balance": {"account": "bank01", "currency": "EUR"}},
+        {"status": {"transaction_id": by_id, "include_receipt": True}},
+        {"status": {"reference": {"member": "bank01", "reference": "private"}}},
+    ]
+    answers = client.start_call("Read", queries=queries).result().answers
+    expected_codes = [code.value[0] for code in (balance_code, transfer_code, transfer_code)]
+    assert [answer.failure.code for answer in answers] == expected_codes
+    assert [answer.status.HasField("receipt") for answer in answers[1:]] == [transfer_code == OK, False]
     if transfer_code == OK:
         assert by_reference.result().status == GetStatusResponse.COMMITTED
         assert not by_reference.result().HasField("receipt")
     else:
         absent = client.start_call("GetStatus", reference={"member": "bank01", "reference": "absent"})
         assert (absent.code(), absent.details()) == (DENIED, by_reference.details())
+        absent_query = {"status": {"reference": {"member": "bank01", "reference": "absent"}}}
+        assert client.start_call("Read", queries=[absent_query]).result().answers[0] == answers[2]
 
 
 def test_only_members_submit_and_only_operators_operate(shared_cluster, connect_party):

@@ -38,17 +38,20 @@ class RawClient:
         encoded = encode_transfer(self.party, transfer, datetime.now(timezone.utc))
         return sign_batch(origin or self.configuration.origin, self.party, self.key, [encoded])
 
-    def open_stream(self, batches):
-        """Returns the iterator of responses. The request IDs count from 0."""
+    def send_requests(self, requests):
+        """Sends SubmitRequest messages on a new stream, and returns the iterator of responses."""
         method = self.channel.stream_stream(
             "/lemark.v1.Ledger/Submit",
             ledger_pb2.SubmitRequest.SerializeToString,
             ledger_pb2.SubmitResponse.FromString,
         )
-        requests = (
+        return method(iter(requests), TIMEOUT_SECONDS)
+
+    def open_stream(self, batches):
+        """Returns the iterator of responses. The request IDs count from 0."""
+        return self.send_requests(
             ledger_pb2.SubmitRequest(request_id=index, batch=batch) for index, batch in enumerate(batches)
         )
-        return method(requests, TIMEOUT_SECONDS)
 
     def submit_batches(self, *batches):
         """Sends `batches` on one stream, and returns their final responses in the same order."""

@@ -1,0 +1,29 @@
+// A library for LD_PRELOAD. While the file $LEMARK_FAILING_DIRECTORY.fail exists, fdatasync of a file below
+// $LEMARK_FAILING_DIRECTORY fails with EIO.
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+
+namespace {
+
+bool is_failing(int descriptor) {
+  const char* variable = std::getenv("LEMARK_FAILING_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  if (variable == nullptr) return false;
+  const std::string directory = variable;
+  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+  return path.string().starts_with(directory + "/") && std::filesystem::exists(directory + ".fail");
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int fdatasync(int descriptor) {
+  if (!is_failing(descriptor)) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  errno = EIO;
+  return -1;
+}
