@@ -18,6 +18,7 @@ where one now covers the bug.
 | A repeated snapshot request moved the lease to a later snapshot | Correct chunk requests were rejected | The rule that no correct message is rejected, 1 seed in 4,000 | An unknown piece ends the transfer |
 | Log replay caught every error of a commit as an invalid certificate, also a full disk while it built a snapshot | The replica ran on with a half-built snapshot, and halted later because its state differed from the majority's | The rule that no replica stops without a disk fault, 1 seed in 40,000 | Only the certificate's verification is caught. Scenario `full_disk_during_replay_stops_replica` |
 | A leader with a corrupt frame in the unsealed part of its log kept leading | A follower that needed the frame never caught up | The progress check, 1 seed in 25,000 | The leader hands over. Scenario `leader_with_corrupt_frame_hands_over` |
+| A voter held the uncommitted promotion of a learner, and that learner alone held a later term | Nobody could win an election until a further voter returned, although majorities of both voter sets were up | The progress check, 1 seed in the run of 100,000 | Without a leader, a follower fetches the log of a learner that is ahead. Scenario `learner_with_latest_log_does_not_block_election`. A follower whose log diverges from the learner's still has to wait |
 | The validator rebuilt lost trace tails in an order that no real run had | False alarms in 1% of seeds, on read barriers and late certificates | Simulated power loss on several hosts at once | Commit 966781c |
 
 ## Mistakes in the simulator

@@ -59,6 +59,17 @@ bool Election::is_open_to_candidate(ReplicaId candidate) const {
   return monitor.get_leader() == no_replica && !monitor.is_distrusted_candidate(candidate);
 }
 
+ReplicaId Election::find_advanced_learner() const {
+  const Consensus& consensus = context_.consensus;
+  for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
+    if (!consensus.is_voter(replica.id) &&
+        peer_checkpoints_.at(replica.id) > consensus.get_last_checkpoint().id) {
+      return replica.id;
+    }
+  }
+  return no_replica;
+}
+
 bool Election::is_collecting_votes() const {
   return context_.consensus.get_role() == Role::candidate &&
          election_.ballot.term == context_.consensus.get_term();

@@ -25,6 +25,9 @@ class Election {
   // so that a bad replica can neither exhaust the terms nor prevent every election.
   void observe_claimed_term(Term term, const Cause& cause, bool is_vote_request = false);
 
+  // Returns a learner whose pre-vote reply showed a later checkpoint than this replica's, or no_replica.
+  ReplicaId find_advanced_learner() const;
+
   void handle_tick();
   void make_progress();
 

@@ -193,4 +193,25 @@ LEMARK_SCENARIO(demoted_voters_cannot_elect_leader, 1) {
                  script.get_counter("rejected_heartbeat_bad_signature") == 1);
 }
 
+// Only r0 holds the promotion of r3, so it needs the vote of r3, which alone holds a later term. r3 cannot
+// stand, and r2 is behind r0. So r2 must fetch the log of r3.
+LEMARK_SCENARIO(learner_with_latest_log_does_not_block_election, 5) {
+  script.start_cluster(3);
+  commit_change(script, old_voters, make_set({3}));
+  script.wait_until_converged();
+  script.run_for(200ms);
+  script.drop_messages<FrameDelivery>(all_replicas, old_voters);
+  script.drop_messages<FrameDelivery>(make_set({0}));
+  submit_change(script, 0, make_replica_proposal(script.get_cluster(), old_voters | make_set({3}), 0));
+  script.wait_for_step(0, Step::stage_quorum);
+  script.run_for(20ms);
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(1);
+  script.wait_for_step(3, Step::accept_frame);
+  script.crash_replicas(make_set({1}));
+  script.heal_network();
+  script.start_processes(make_set({0}));
+  script.commit_transfer();
+}
+
 }  // namespace lemark::simulation
