@@ -55,7 +55,6 @@ struct SimulatedFileSystem::State {
   // Counts one mutating call.
   bool should_fail(std::string_view operation, const path& target) {
     if (mutation_hook) mutation_hook(operation, target);
-    ++mutating_call_count;
     if (scheduled_success_count > 0) {
       --scheduled_success_count;
     } else if (scheduled_failure_count > 0) {
@@ -127,7 +126,6 @@ struct SimulatedFileSystem::State {
   FailureRates rates;
   uint64_t scheduled_success_count = 0;
   uint64_t scheduled_failure_count = 0;
-  uint64_t mutating_call_count = 0;
   uint64_t injected_failure_count = 0;
 };
 
@@ -319,11 +317,6 @@ void SimulatedFileSystem::schedule_failures(uint64_t success_count, uint64_t fai
 void SimulatedFileSystem::set_mutation_hook(MutationHook hook) {
   const std::lock_guard lock(state_->mutex);
   state_->mutation_hook = std::move(hook);
-}
-
-uint64_t SimulatedFileSystem::get_mutating_call_count() const {
-  const std::lock_guard lock(state_->mutex);
-  return state_->mutating_call_count;
 }
 
 uint64_t SimulatedFileSystem::get_injected_failure_count() const {

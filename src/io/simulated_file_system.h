@@ -50,7 +50,6 @@ class SimulatedFileSystem final : public FileSystem {
   // of "create", "write", "allocate", "truncate", "sync", "rename", "remove" and "create directory".
   using MutationHook = std::function<void(std::string_view operation, const std::filesystem::path& path)>;
   void set_mutation_hook(MutationHook hook);
-  uint64_t get_mutating_call_count() const;
   uint64_t get_injected_failure_count() const;
   // A call that would raise the total of all file sizes above `capacity_bytes` throws Error(io_failure).
   void set_capacity(uint64_t capacity_bytes);

@@ -22,7 +22,6 @@ class EventQueue {
   QueuedEvent& push_event();
   const QueuedEvent& get_next_event() const { return get_event(replayed_count_); }
   void pop_event() { ++replayed_count_; }
-  void skip_pending_events() { replayed_count_ = received_count_; }
 
   uint64_t get_received_count() const { return received_count_; }
   uint64_t get_replayed_count() const { return replayed_count_; }

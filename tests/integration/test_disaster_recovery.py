@@ -18,8 +18,7 @@ from support.history import (
     submit_history,
     wait_until_evicted,
 )
-from support.programs import run_lemark, run_lemark_json
-from support.s3_server import find_free_ports
+from support.programs import find_free_ports, run_lemark, run_lemark_json
 
 
 def create_replica(cluster, name, site):

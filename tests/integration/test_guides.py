@@ -10,8 +10,7 @@ from contextlib import suppress
 import pytest
 
 from support.cluster import Cluster
-from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS
-from support.s3_server import find_free_ports
+from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_ports
 
 EXPECTED_OUTPUT = {
     "bank": [

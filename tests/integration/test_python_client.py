@@ -138,3 +138,11 @@ def test_package_installs_with_its_types_and_its_command(client, shared_cluster,
     command = [target / "bin/lemark-verify", tmp_path / "receipt", "--genesis", shared_cluster.genesis_path]
     result = subprocess.run(command, env={"PYTHONPATH": target}, check=True, capture_output=True, text=True)
     assert result.stdout.startswith("SETTLED: transfer 'installed0', 0.01 EUR")
+
+
+def test_config_file_resolves_paths_relative_to_itself(shared_cluster):
+    path = shared_cluster.directory / "config" / "bank04-client.toml"
+    path.write_text('name = "bank04"\ngenesis = "../genesis.toml"\nkey = "../keys/bank04.pem"\n')
+    with lemark.Client.from_config(path) as client:
+        answer = client.submit_transfer(Transfer("configured", "bank04", "bank03", 1, "JPY"))
+    assert answer.receipt.transfer.outcome == Outcome.SETTLED
