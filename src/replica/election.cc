@@ -15,6 +15,9 @@ namespace {
 // A candidate moves less far than its voters, so that they reach its term in one step.
 constexpr Term max_reply_term_step = 256;
 constexpr Term max_request_term_step = 1024;
+// Correct replicas are rarely further apart. Each larger step doubles the delay before the peer's next one.
+constexpr Term max_usual_term_step = 16;
+constexpr int max_large_step_count = 6;
 // Slow disks or processors can make an election outlast the timeout, so the timeout grows.
 constexpr int max_timeout_factor = 8;
 // A candidate that gets this many votes, or moves the term this often, without ever leading is distrusted.
@@ -36,6 +39,7 @@ void Election::expedite_election(Duration delay) {
 void Election::acknowledge_leader() {
   failed_election_count_ = 0;
   unused_vote_counts_ = {};
+  large_step_counts_ = {};
   postpone_election();
 }
 
@@ -49,7 +53,10 @@ void Election::observe_claimed_term(Term term, const Cause& cause, bool is_vote_
   Consensus& consensus = context_.consensus;
   Duration& next_claim_time = next_term_claim_times_.at(cause.sender);
   if (term <= consensus.get_term() || context_.get_time() < next_claim_time || is_election_young()) return;
-  next_claim_time = context_.get_time() + context_.options.election_timeout / 2;
+  int& large_step_count = large_step_counts_.at(cause.sender);
+  if (term - consensus.get_term() > max_usual_term_step)
+    large_step_count = std::min(large_step_count + 1, max_large_step_count);
+  next_claim_time = context_.get_time() + context_.options.election_timeout / 2 * (1 << large_step_count);
   consensus.observe_term(std::min(term, consensus.get_term() + max_step), cause);
 }
 
@@ -90,6 +97,7 @@ void Election::start_pre_vote() {
   postpone_election();
   if (!consensus.can_start_election()) return;
   pre_vote_term_ = consensus.get_term() + 1;
+  claim_resume_time_ = context_.get_time() + context_.options.heartbeat_interval / 2;
   pre_voters_ = to_replica_set(context_.get_self());
   if (consensus.has_quorum(pre_voters_)) return start_election();
   send_requests();
@@ -129,6 +137,8 @@ void Election::handle_message(const Cause& cause, const PreVoteRequest& message)
 void Election::handle_message(const Cause& cause, const PreVoteReply& message) {
   if (pre_vote_term_ == 0 || message.requested_term != pre_vote_term_) return;
   peer_checkpoints_.at(cause.sender) = message.checkpoint;
+  // A pre-vote that a majority grants needs no higher term, so the first refusals are ignored.
+  if (!message.is_granted && context_.get_time() < claim_resume_time_) return;
   if (!message.is_granted) return observe_claimed_term(message.term, cause);
   pre_voters_ |= to_replica_set(cause.sender);
   if (context_.consensus.has_quorum(pre_voters_)) start_election();
@@ -164,7 +174,8 @@ void Election::handle_message(const Cause& cause, const VoteRequest& message) {
                             verify_vote_evidence(context_, ballot.checkpoint, message.evidence);
   const Term previous_term = consensus.get_term();
   observe_claimed_term(ballot.term, cause, /*is_vote_request=*/true);
-  const bool has_moved_term = consensus.get_term() != previous_term;
+  // A correct candidate that is far ahead needs several steps, which observe_claimed_term limits.
+  const bool has_moved_term = consensus.get_term() != previous_term && consensus.get_term() == ballot.term;
   const bool is_eligible = is_supported && ballot.term == consensus.get_term();
   const bool is_granting = is_eligible && consensus.can_grant_vote(ballot.candidate, ballot.checkpoint.id);
   if ((has_moved_term || is_granting) &&

@@ -47,6 +47,7 @@ class Election {
   Duration next_request_time_{};
   int failed_election_count_ = 0;
   std::array<Duration, max_replica_count> next_term_claim_times_{};
+  std::array<int, max_replica_count> large_step_counts_{};  // Since the last leader.
 
   // As a candidate.
   Term pre_vote_term_ = 0;  // 0 outside a pre-vote.

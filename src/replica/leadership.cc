@@ -18,6 +18,7 @@ constexpr int disk_stall_timeout = 2;
 constexpr int commit_timeout = 20;
 constexpr int transfer_timeout = 6;
 constexpr int reelection_interval = 20;
+constexpr int min_term_duration = 2;
 
 constexpr size_t relay_lag_heartbeat_count = 3;
 constexpr Timestamp max_wall_time = Timestamp{1} << 62;
@@ -74,7 +75,8 @@ void Leadership::handle_message(const Cause& cause, const HeartbeatReply& messag
   }
   // The follower stood in a failed election and cannot co-sign in this term. Its claim has no proof,
   // so the leader moves the cluster to a later term itself, and at a limited rate.
-  if (context_.get_time() < next_reelection_time_) return;
+  const Duration first_time = term_start_time_ + context_.options.election_timeout * min_term_duration;
+  if (context_.get_time() < std::max(first_time, next_reelection_time_)) return;
   next_reelection_time_ = context_.get_time() + context_.options.election_timeout * reelection_interval;
   context_.environment.increment_counter("leader_saw_higher_term");
   resign(context_.get_self());

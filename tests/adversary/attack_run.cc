@@ -112,6 +112,17 @@ void AttackRun::run_random_roles(const Attack& attack, Duration duration) {
   }
 }
 
+Duration AttackRun::measure_handover(std::vector<Attack> attacks) {
+  SimulationContext& context = cluster_.get_context();
+  bad_replica_->set_attacks(std::move(attacks));
+  const Duration start_time = context.get_time();
+  assign_role(AttackRole::follower);
+  context.run_for(100ms);
+  commit_batch(cluster_, make_transfer_batch(cluster_, fmt::format("handover{}", start_time.count())),
+               correct_replicas);
+  return context.get_time() - start_time;
+}
+
 void AttackRun::require_progress(bool needs_correct_leader) {
   const SharedBatch batch = make_transfer_batch(cluster_, "progress");
   commit_batch(cluster_, batch, needs_correct_leader ? correct_replicas : all_replicas);

@@ -26,6 +26,8 @@ class AttackRun {
   void provoke_refusal(const Attack& attack, AttackRole role, const ExpectedRefusal& refusal);
   // Changes the bad replica's role at random, and restarts correct replicas, for `duration`.
   void run_random_roles(const Attack& attack, Duration duration);
+  // Hands leadership over under `attacks`, and returns the simulated time until a transfer has settled.
+  Duration measure_handover(std::vector<Attack> attacks);
   // Requires that a transfer settles and that a majority answers reads, while the attack continues.
   void require_progress(bool needs_correct_leader);
   // Stops the bad replica, and requires that all others recover, and that ledger and traces are valid.

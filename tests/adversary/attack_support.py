@@ -6,7 +6,8 @@ import threading
 from contextlib import contextmanager
 from datetime import datetime, timezone
 
-from lemark import Transfer
+from fault.check_records import check_record_files
+from lemark import Transfer, Verifier
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, wait_until
 
 BATCH_TRANSFER_COUNT = 20
@@ -33,6 +34,25 @@ def run_audit(cluster, *arguments):
 
 def count_events(cluster, names, event):
     return sum(cluster.get_metric(name, "lemark_events_total", event=event) for name in names)
+
+
+@contextmanager
+def check_client_history(cluster):
+    """Records transfers and reads of bank03 and bank04 beside the block, and checks them against the promises."""
+    path = cluster.directory / "history.jsonl"
+    options = ("--members", "bank03", "bank04", "--accounts", 10, "--rate", 300, "--read-fraction", 0.3)
+    bench = cluster.start_command(
+        "bench", *options, "--duration", 4, "--timeout", 90, "--record", path, "--json"
+    )
+    wait_until(lambda: bench.poll() is not None or path.exists(), "the benchmark has started")
+    yield
+    # Its exit status also reflects violations that the validator charges to the adversary.
+    output, errors = bench.communicate(timeout=TIMEOUT_SECONDS)
+    assert output, errors
+    summary = json.loads(output)
+    assert summary["receipted_count"] == summary["offered_count"] > 0, summary
+    report = check_record_files([path], Verifier.load_files(cluster.genesis_path, None), True)
+    assert report["valid"], report
 
 
 class Load:
@@ -82,12 +102,12 @@ class Load:
         return directory
 
     def verify_ledger(self, names):
-        """Stops the cluster, and requires that the replicas `names` hold exactly the submitted transfers."""
+        """Stops the cluster, and requires that the replicas `names` hold every receipt."""
         assert self.client.get_balance("bank01", "EUR").balance_minor == -len(self.receipts)
         self.cluster.wait_until_healthy(*names)
         self.cluster.stop_all()
         directories = [self.cluster.directory / "data" / name for name in names]
         audit = run_audit(self.cluster, *directories, "--receipts", self.save_receipts())
         assert audit["problems"] == []
-        assert max(entry["transfer_count"] for entry in audit["directories"]) == len(self.receipts)
+        assert max(entry["transfer_count"] for entry in audit["directories"]) >= len(self.receipts)
         return audit

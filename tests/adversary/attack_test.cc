@@ -83,6 +83,21 @@ TEST(AttackTableTest, ListsEveryOtherAttack) {
   EXPECT_EQ(load_refusals(false).size() + 1, get_attacks().size());
 }
 
+TEST(ElectionTest, FinishesWhileAReplicaClaimsHigherTerms) {
+  std::vector<Duration> outages;
+  for (uint64_t seed = 1; seed <= get_seed_count(5); ++seed) {
+    AttackRun run(seed);
+    for (int round = 0; round < 8; ++round) {
+      outages.push_back(
+          run.measure_handover({get_attack("claim_absurd_term"), get_attack("disrupt_elections")}));
+    }
+    run.verify_outcome();
+  }
+  std::ranges::sort(outages);
+  fmt::print("median {} ms, p90 {} ms, maximum {} ms\n", outages[outages.size() / 2] / 1ms,
+             outages[outages.size() * 9 / 10] / 1ms, outages.back() / 1ms);
+}
+
 class RandomRoleTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(RandomRoleTest, NoCorrectReplicaStopsOrIsCharged) {

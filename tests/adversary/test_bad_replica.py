@@ -8,7 +8,7 @@ from pathlib import Path
 
 import grpc
 import pytest
-from attack_support import Load, count_events, run_audit, start_adversary
+from attack_support import Load, check_client_history, count_events, run_audit, start_adversary
 
 from support.history import SMALL_HISTORY
 from support.programs import run_program, wait_until
@@ -64,7 +64,7 @@ def verify_traces(cluster):
 )
 def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, attack):
     cluster = start_cluster(replicas=7)
-    with replace_by_adversary(cluster, [attack]), Load(cluster) as load:
+    with replace_by_adversary(cluster, [attack]), check_client_history(cluster), Load(cluster) as load:
         provoke_refusals(cluster, [attack], lambda: hand_leadership_to(cluster, "r3"))
         cluster.wait_for_leader()
         load.wait_for_batches()
@@ -76,7 +76,7 @@ def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, 
 def test_every_attack_of_a_follower_at_once(start_cluster):
     attacks = json.loads(run_program("lemark-adversary", "list").stdout)["follower"]
     cluster = start_cluster(replicas=7)
-    with replace_by_adversary(cluster, attacks), Load(cluster) as load:
+    with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
         provoke_refusals(
             cluster,
             attacks,
@@ -90,7 +90,7 @@ def test_every_attack_of_a_follower_at_once(start_cluster):
 @pytest.mark.parametrize("attack", ["forge_proposal", "alter_relayed_frame"])
 def test_a_site_leaves_a_relay_that_forges_frames(start_cluster, attack):
     cluster = start_cluster(replicas=7)
-    with replace_by_adversary(cluster, [attack]), Load(cluster) as load:
+    with replace_by_adversary(cluster, [attack]), check_client_history(cluster), Load(cluster) as load:
 
         def start_new_term():
             hand_leadership_to(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0")

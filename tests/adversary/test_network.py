@@ -3,7 +3,7 @@
 import json
 import re
 
-from attack_support import Load, start_adversary
+from attack_support import Load, check_client_history, start_adversary
 
 from support.programs import run_program, wait_until
 
@@ -19,7 +19,7 @@ def test_the_cluster_settles_through_a_hostile_network(cluster):
     with start_adversary(cluster, "network", "--fault-interval", "50") as adversary:
         addresses = json.loads(adversary.stdout.readline())
         cluster.start_all(settings={f"peer_addresses.{name}": address for name, address in addresses.items()})
-        with Load(cluster) as load:
+        with check_client_history(cluster), Load(cluster) as load:
             wait_until(lambda: count_connections(cluster, "lost") > 80, "TLS has detected 80 faults")
             wait_until(lambda: count_connections(cluster, "refused") > 20, "intruders are refused")
             load.wait_for_batches()

@@ -69,7 +69,8 @@ void replace_first_batch(const Interception& interception, FrameContent& content
       sign_batch(interception.context.get_origin(), original->member, key, transfers)->encoded.get_view());
   if (keeps_member_key) {
     std::ranges::copy(encode_fields(original->public_key, original->signature),
-                      std::ranges::search(encoded, key.get_public_key()).begin());
+                      std::search(encoded.begin(), encoded.end(), key.get_public_key().begin(),
+                                  key.get_public_key().end()));
   }
   batches.front() = parse_batch(SharedBytes(std::move(encoded)));
   content.batches = compress_batches(batches);
