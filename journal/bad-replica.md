@@ -33,8 +33,8 @@ The first `disrupt_elections` also answered pre-votes. That used up its own rate
 The fix was not enough. With `claim_absurd_term` at the same time, real processes had no leader for 12 s: refusals of
 pre-votes pushed the replicas thousands of terms apart, and they distrusted a correct candidate for needing several
 steps. Now each large step doubles the delay before that peer's next one, only a completed move counts toward distrust,
-and a leader ignores claims for its first two election timeouts. Over 160 simulated handovers under both attacks, a
-transfer settled after 103 ms at the median (the probe starts at 100 ms), and after 2.7 s at most.
+and a leader ignores claims for its first two election timeouts. Over 800 simulated handovers under both attacks, a
+transfer settled after 103 ms at the median (the probe starts at 100 ms), and after 3.8 s at most.
 
 ## Not changed
 

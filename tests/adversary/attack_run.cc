@@ -88,8 +88,7 @@ void AttackRun::provoke_refusal(const Attack& attack, AttackRole role, const Exp
            log_.str().find(refusal.log_text) != std::string::npos;
   };
   bad_replica_->set_attacks({attack});
-  for (const Duration deadline = context.get_time() + refusal_timeout; !is_refused();
-       context.run_for(500ms)) {
+  for (const Duration deadline = context.get_time() + refusal_timeout; !is_refused(); context.run_for(1s)) {
     require_condition(context.get_time() < deadline,
                       "no refusal: after {} attempts, {} is {} and the log is\n{}",
                       context.get_counter(fmt::format("attempted_{}", attack.name)), refusal.counter,

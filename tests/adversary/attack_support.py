@@ -38,7 +38,7 @@ def count_events(cluster, names, event):
 
 @contextmanager
 def check_client_history(cluster):
-    """Records transfers and reads of bank03 and bank04 beside the block, and checks them against the promises."""
+    """Records requests of bank03 and bank04 during the block, and checks them against the promises."""
     path = cluster.directory / "history.jsonl"
     options = ("--members", "bank03", "bank04", "--accounts", 10, "--rate", 300, "--read-fraction", 0.3)
     bench = cluster.start_command(

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 import tomllib
 from contextlib import contextmanager
 from pathlib import Path
@@ -28,6 +29,10 @@ def get_status(cluster, name):
 
 def hand_leadership_to(cluster, name):
     cluster.run_command("replica", "transfer-leadership", "--to", name, "--timeout", 3, check=False)
+
+
+def alternate_leader(cluster):
+    hand_leadership_to(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0")
 
 
 @contextmanager
@@ -77,11 +82,13 @@ def test_every_attack_of_a_follower_at_once(start_cluster):
     attacks = json.loads(run_program("lemark-adversary", "list").stdout)["follower"]
     cluster = start_cluster(replicas=7)
     with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
-        provoke_refusals(
-            cluster,
-            attacks,
-            lambda: hand_leadership_to(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0"),
-        )
+
+        def start_new_term():
+            alternate_leader(cluster)
+            # A new leader ignores claims of a higher term for two election timeouts.
+            time.sleep(1)
+
+        provoke_refusals(cluster, attacks, start_new_term)
         load.wait_for_batches()
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
@@ -93,7 +100,7 @@ def test_a_site_leaves_a_relay_that_forges_frames(start_cluster, attack):
     with replace_by_adversary(cluster, [attack]), check_client_history(cluster), Load(cluster) as load:
 
         def start_new_term():
-            hand_leadership_to(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0")
+            alternate_leader(cluster)
             load.wait_for_batches()
 
         provoke_refusals(cluster, [attack], start_new_term)
