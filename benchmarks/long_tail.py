@@ -55,7 +55,7 @@ def measure_first_certificate_ms(cluster: Cluster, old_term: int) -> float:
 
 def measure_case(case: str, load: Load) -> Report:
     settings, paused_count = CASES[case]
-    with start_cluster(settings=("max_uncommitted_entry_count=200000", *settings)) as cluster:
+    with start_cluster(settings=("max_uncommitted_entry_count=55000", *settings)) as cluster:
         run = cluster.start_bench(load)
         run.wait_for_load()
         leader = kill_leader_with_tail(cluster, paused_count)

@@ -10,6 +10,7 @@ constexpr size_t max_in_flight_batch_count = 4096;
 constexpr Duration check_interval = 5ms;
 // Bounds the pacing interval, and the effect of one slow batch on those that follow it.
 constexpr Duration max_latency_sample = 400ms;
+constexpr double max_congestion_factor = 3;
 
 Transfer to_transfer(const BatchItem& item) {
   const TransferFields& fields = item.fields;
@@ -127,10 +128,11 @@ void Submitter::check_deadlines(TimePoint now) {
 
 TimePoint Submitter::get_next_partial_time() const {
   if (batches_.empty()) return {};
-  const auto depth = static_cast<Duration::rep>(options_.pipeline_depth);
   // Latency above the minimum is queueing, which fewer and larger batches relieve.
-  const Duration base_latency = std::min(min_latency_, smoothed_latency_);
-  return last_batch_time_ + base_latency / depth + (smoothed_latency_ - base_latency) / 2;
+  const double congestion = std::clamp(smoothed_latency_ / (1.0 * min_latency_), 1.0, max_congestion_factor);
+  return last_batch_time_ +
+         std::chrono::duration_cast<Duration>(smoothed_latency_ * congestion /
+                                              static_cast<double>(options_.pipeline_depth));
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
