@@ -33,7 +33,7 @@ def check_entry_order(history, entries):
 
 def check_durability(history, entries):
     for entry in entries:
-        if entry.content.member in history.feed_ends and entry.log_index not in history.feed_indexes:
+        if entry.content.member in history.feed_members and entry.log_index not in history.feed_indexes:
             history.report_violation("durability", f"the final feed lacks {entry}")
 
 
@@ -80,6 +80,8 @@ def check_final_statuses(history, entries):
             if committed_terms.setdefault(index, term) != term or (term, index) not in known_ids:
                 history.report_violation("final_status", f"a receipt or status contradicts {line}")
     for line in lines:
+        if line.get("is_audit") and line["answer"]["status"] not in FINAL_STATUSES:
+            history.report_violation("final_status", f"the status never became final: {line}")
         if line["answer"]["status"] == "invalid":
             history.counts["invalid_status"] += 1
             term, index = get_status_key(line)
@@ -179,7 +181,7 @@ def check_accounts(history, entries, requests, is_exclusive):
     hidden_counts = Counter(
         (name, request.currency)
         for request in unresolved_requests
-        if request[:3] not in history.expired_keys and request.member not in history.feed_ends
+        if request[:3] not in history.expired_keys and request.member not in history.feed_members
         for name in (request.debtor_account, request.creditor_account)
     )
     opened_accounts = {

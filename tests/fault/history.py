@@ -3,11 +3,11 @@
 A record file has the JSON Lines format of `lemark bench --record` (docs/cli.md), with these extensions:
 
 - An answer may hold `receipt`, the text of its receipt, or `verification_error`.
-- `entry` has an answer from a member's feed. `feed_end` says that the feed of `member` was read from its
-  start through `index`.
+- `entry` has an answer from a member's feed. `feed_end` says that the feed of `member` was read in full,
+  after all other requests had their answers.
 - `consistency` has the proof that the checkpoint in `note` extends `old_tree_size` and `old_root`.
 - `outage` says that no majority could commit from `at_ms` to `until_ms`.
-- `balance` with `is_audit` is part of a read of a closed set of accounts from one replica.
+- `is_audit` marks a read after all transfers were resolved. Such balances cover a closed set of accounts.
 
 Times are comparable only within one file.
 """
@@ -135,7 +135,7 @@ class History:
         self.expired_keys = set()  # (member, reference, created_at)
         self.pending_references = {}  # (member, reference) by transaction ID.
         self.feed_indexes = set()
-        self.feed_ends = {}  # By member.
+        self.feed_members = set()
         self.proof_lines = []
         self.audit_sums = defaultdict(int)  # By replica and currency.
 
@@ -191,7 +191,7 @@ class History:
             case "entry" if entry:
                 self.feed_indexes.add(entry.log_index)
             case "feed_end":
-                self.feed_ends[line["member"]] = line["index"]
+                self.feed_members.add(line["member"])
             case "consistency":
                 self.proof_lines.append(line)
             case "outage":

@@ -1,0 +1,142 @@
+"""Runs seeded faults on a loaded seven-replica loopback cluster, and checks what its clients recorded."""
+
+import argparse
+import itertools
+import json
+import random
+import shutil
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from fault.audit import read_consistency_proofs, read_final_state
+from fault.bench_load import MEMBER_NAMES, RECORDED_MEMBERS, BenchLoad
+from fault.checks import check_history
+from fault.faults import FAULT_NAMES, FaultInjector
+from fault.history import History
+from fault.proxy import Network
+from fault.recording_client import Recorder, load_verifier
+from fault.workload import MEMBERS, Workload
+from support.cluster import Cluster
+from support.history import format_archives_option
+from support.programs import find_free_ports
+
+
+def start_cluster(cluster, rate):
+    """Scales segments and snapshots to `rate`, so that a run seals, evicts and installs them."""
+    archives = [cluster.directory / "archives" / name for name in ("first", "second")]
+    settings = {
+        # One proxy thread carries all peer traffic, and on a busy host needs this long for the handshakes.
+        # A one-way partition also stays one-way only until this timeout.
+        "peer_timeout_ms": 5000,
+        "segment_bytes": min(rate * 1024, 64 << 20),
+        "frame_cache_bytes": min(rate * 4096, 96 << 20),
+        "history.segment_entry_count": min(1 << (2 * rate).bit_length(), 1 << 17),
+        "history.local_retention_bytes": rate * 4096,
+        "history.scrub_interval_ms": 1000,
+        "snapshot_interval_entry_count": min(rate * 8, 400_000),
+        "snapshot_catch_up_entry_count": min(rate * 4, 1_000_000),
+    }
+    archives_option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+    layout = ["--replicas", 7, "--members", len(MEMBER_NAMES), "--base-port", find_free_ports(3 * 7 + 2)[0]]
+    cluster.start_all(*layout, archives_option, settings=settings)
+    for archive in archives:
+        archive.mkdir(parents=True)
+
+
+def check_records(cluster, seed, bench_reports):
+    history = History(load_verifier(cluster))
+    for path in sorted(cluster.directory.glob("*.record")):
+        history.add_file(path)
+    proofs_path = cluster.directory / "proofs.record"
+    read_consistency_proofs(cluster, proofs_path, history, seed)
+    history.add_file(proofs_path)
+    for report in bench_reports:
+        # A miss is no violation: without a majority, the bench's queues overflow.
+        is_correct = report["balances_correct"] and not report["wrong_answer_count"]
+        if not is_correct or report["validator_verdict"] == "invalid":
+            history.report_violation("bench", json.dumps(report))
+    totals = {
+        name: sum(report[name] for report in bench_reports)
+        for name in ("offered_count", "receipted_count", "missed_count", "read_count")
+    }
+    return check_history(history, is_exclusive=True) | {"seed": seed, "bench": totals}
+
+
+def run_faults(cluster, fault_names, seed, rate=200, duration=None, max_hold_seconds=1):
+    """Starts `cluster`, and returns the checker's report. The caller's tear_down validates the traces.
+
+    With `duration`, the load lasts that many seconds, and no fault starts later.
+    """
+    start_cluster(cluster, rate)
+    with ExitStack() as stack:
+        network, recorder = Network(), Recorder(cluster.directory / "clients.record")
+        stack.callback(network.stop_process)
+        stack.callback(recorder.close_file)
+        injector = FaultInjector(cluster, network, recorder, seed, max_hold_seconds)
+        injector.route_through_proxies()
+        workload = injector.workload = Workload(cluster, recorder, seed)
+        stack.callback(workload.stop_clients)
+        workload.wait_for_commit()
+
+        bench_load = BenchLoad(cluster, rate, duration)
+        stack.callback(bench_load.kill_processes)
+        deadline = time.monotonic() + (duration or float("inf"))
+        for fault_name in itertools.takewhile(lambda _: time.monotonic() < deadline, fault_names):
+            injector.run_fault(fault_name)
+            recorder.write_line({"type": "fault", "name": fault_name})
+
+        injector.log_action("wait for the load to end")
+        bench_reports = bench_load.collect_reports()
+        workload.wait_for_commit()
+        workload.resolve_transfers()
+        cluster.wait_until_healthy()
+        injector.log_action("read the final state")
+        read_final_state(cluster, recorder, workload, [*MEMBERS, *RECORDED_MEMBERS], seed)
+        recorder.close_file()
+        injector.log_action("check the records")
+        return check_records(cluster, seed, bench_reports)
+
+
+def generate_fault_names(names, seed):
+    """Every fault occurs once before any is repeated."""
+    generator = random.Random(seed)
+    while True:
+        yield from generator.sample(names, len(names))
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="scripts/run_faults.sh", description=__doc__)
+    parser.add_argument("--rate", type=int, default=5000, help="transfers per second (default: 5000)")
+    parser.add_argument("--duration", type=float, default=120, help="seconds of load (default: 120)")
+    parser.add_argument("--seed", type=int, default=1, help="selects the faults (default: 1)")
+    parser.add_argument(
+        "--hold", type=float, default=3, help="most seconds that a fault is held (default: 3)"
+    )
+    parser.add_argument(
+        "--faults",
+        nargs="+",
+        choices=FAULT_NAMES,
+        default=FAULT_NAMES,
+        metavar="FAULT",
+        help=f"default: all of {', '.join(FAULT_NAMES)}",
+    )
+    options = parser.parse_args()
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="faults-")))
+    print(f"The cluster is in {cluster.directory}, which is kept if the run fails", flush=True)
+    try:
+        fault_names = generate_fault_names(options.faults, options.seed)
+        report = run_faults(cluster, fault_names, options.seed, options.rate, options.duration, options.hold)
+        print(json.dumps(report, indent=2), flush=True)
+    finally:
+        cluster.tear_down()
+    print("The traces are valid")
+    if report["valid"]:
+        shutil.rmtree(cluster.directory)
+    return 0 if report["valid"] else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
