@@ -188,8 +188,10 @@ class FaultInjector:
         (name,) = self._pick_replicas(1)
         offset_path = self._cluster.directory / "clock_offset"
         offset_path.write_text("+0")
+        library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         environment = os.environ | {
-            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            # libfaketime deadlocks in the initialization of jemalloc, so the default allocator is used.
+            "LD_PRELOAD": f"{library_path} libstdc++.so.6 libc.so.6",
             "FAKETIME_TIMESTAMP_FILE": str(offset_path),
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
@@ -197,6 +199,7 @@ class FaultInjector:
         }
         self._kill_replicas([name])
         self._cluster.run_command("cluster", "start", "--replica", name, env=environment)
+        assert library_path.name in Path(f"/proc/{self._cluster.get_pid(name)}/maps").read_text()
         wait_until(self._are_all_recovered, "no replica is recovering")
         self._cluster.run_command("replica", "transfer-leadership", "--to", name, check=False)
         for offset in self._random.sample(["+10d", "-10d", "+7", "-7"], 2):
