@@ -5,19 +5,29 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
+summary_lines=()
+
+# Runs COMMAND, and keeps the lines of its output that match PATTERN for the summary.
+# Usage: run_tests LOG_PATH PATTERN COMMAND...
+run_tests() {
+  "${@:3}" | tee "$1"
+  mapfile -t -O "${#summary_lines[@]}" summary_lines < <(grep -E "$2" "$1")
+}
+
 # Usage: test_preset PRESET [PYTEST_ARGUMENT...]
 test_preset() {
   build_preset "$1"
-  ctest --preset "$1" -j "$(get_job_count)"
+  run_tests "build/$1/ctest.log" '^[0-9]+% tests passed' ctest --preset "$1" -j "$(get_job_count)"
   # A test runs up to eight server processes, so each worker gets four cores.
-  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" /usr/bin/python3 -m pytest -n "$((($(nproc) + 3) / 4))" "${@:2}"
+  LEMARK_BIN_DIRECTORY="$PWD/build/$1/bin" run_tests "build/$1/pytest.log" '^=+ [0-9]+ passed' \
+    /usr/bin/python3 -m pytest -n "$((($(nproc) + 3) / 4))" "${@:2}"
 }
 
 # gRPC, OpenSSL and spdlog are not instrumented, so their calls of memcpy and free would look like races.
 export TSAN_OPTIONS="ignore_interceptors_accesses=1 suppressions=$PWD/tests/support/thread_sanitizer_suppressions.txt"
 
 stages=("$@")
-((${#stages[@]} > 0)) || stages=(release lint asan tsan fuzz)
+((${#stages[@]} > 0)) || stages=(release lint fuzz asan tsan)
 install_packages
 for stage in "${stages[@]}"; do
   start_seconds=$SECONDS
@@ -34,5 +44,6 @@ for stage in "${stages[@]}"; do
       exit 2
       ;;
   esac
-  echo "Stage $stage passed in $((SECONDS - start_seconds)) s"
+  summary_lines+=("Stage $stage passed in $((SECONDS - start_seconds)) s")
 done
+printf '%s\n' "" "${summary_lines[@]}"
