@@ -44,7 +44,7 @@ def kill_leader_with_tail(cluster: Cluster, paused_count: int) -> Report:
 
 
 def measure_first_certificate_ms(cluster: Cluster, old_term: int) -> float:
-    command = [LEMARK, "trace", "dump", cluster.directory / "traces", "--json"]
+    command = [str(LEMARK), "trace", "dump", str(cluster.directory / "traces"), "--json"]
     output = subprocess.check_output([*command, "--step", "become_leader,advance_commit"], text=True)
     times: dict[str, datetime] = {}
     for event in map(json.loads, output.splitlines()):
