@@ -12,9 +12,6 @@
 namespace lemark {
 namespace {
 
-// A candidate moves less far than its voters, so that they reach its term in one step.
-constexpr Term max_reply_term_step = 256;
-constexpr Term max_request_term_step = 1024;
 // Correct replicas are rarely further apart. Each larger step doubles the delay before the peer's next one.
 constexpr Term max_usual_term_step = 16;
 constexpr int max_large_step_count = 6;
@@ -48,8 +45,7 @@ bool Election::is_election_young() const {
   return context_.consensus.get_role() == Role::candidate && context_.get_time() < claim_resume_time_;
 }
 
-void Election::observe_claimed_term(Term term, const Cause& cause, bool is_vote_request) {
-  const Term max_step = is_vote_request ? max_request_term_step : max_reply_term_step;
+void Election::observe_claimed_term(Term term, const Cause& cause, Term max_step) {
   Consensus& consensus = context_.consensus;
   Duration& next_claim_time = next_term_claim_times_.at(cause.sender);
   if (term <= consensus.get_term() || context_.get_time() < next_claim_time || is_election_young()) return;
@@ -173,7 +169,7 @@ void Election::handle_message(const Cause& cause, const VoteRequest& message) {
   const bool is_supported = consensus.can_support_candidate(ballot.checkpoint.id) &&
                             verify_vote_evidence(context_, ballot.checkpoint, message.evidence);
   const Term previous_term = consensus.get_term();
-  observe_claimed_term(ballot.term, cause, /*is_vote_request=*/true);
+  observe_claimed_term(ballot.term, cause, max_voter_term_step);
   // A correct candidate that is far ahead needs several steps, which observe_claimed_term limits.
   const bool has_moved_term = consensus.get_term() != previous_term && consensus.get_term() == ballot.term;
   const bool is_eligible = is_supported && ballot.term == consensus.get_term();

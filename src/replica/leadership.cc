@@ -80,7 +80,7 @@ void Leadership::handle_message(const Cause& cause, const HeartbeatReply& messag
   next_reelection_time_ = context_.get_time() + context_.options.election_timeout * reelection_interval;
   context_.environment.increment_counter("leader_saw_higher_term");
   resign(context_.get_self());
-  context_.election->observe_claimed_term(message.term, cause);
+  context_.election->observe_claimed_term(message.term, cause, max_leader_term_step);
   context_.election->start_election();
 }
 
