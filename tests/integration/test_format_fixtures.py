@@ -1,0 +1,174 @@
+"""The current programs open the files of every stored format version in tests/fixtures."""
+
+import json
+import shutil
+import subprocess
+import urllib.error
+from contextlib import contextmanager
+
+import pytest
+
+from lemark import Verifier
+from support.cluster import Cluster
+from support.governance import generate_replica_key, run_transfer, sign_proposal
+from support.history import get_history_metric
+from support.programs import (
+    BIN_DIRECTORY,
+    SOURCE_DIRECTORY,
+    TIMEOUT_SECONDS,
+    find_free_ports,
+    run_lemark,
+    run_lemark_json,
+    wait_until,
+)
+
+
+@pytest.fixture(params=["v1"])
+def stored(request, tmp_path):
+    """A copy of the fixture, as a stopped cluster."""
+    return Cluster(shutil.copytree(SOURCE_DIRECTORY / "tests/fixtures" / request.param, tmp_path / "stored"))
+
+
+@pytest.fixture
+def expected(stored):
+    return json.loads((stored.directory / "expected.json").read_text())
+
+
+def find_free_addresses():
+    """Returns a peer, a client and a monitoring address."""
+    return [f"127.0.0.1:{port}" for port in find_free_ports(3)]
+
+
+def is_monitoring(cluster, name):
+    try:
+        return cluster.fetch_page(name, "/metrics")[0] == 200
+    except urllib.error.URLError:
+        return False
+
+
+@contextmanager
+def run_replica(cluster, name, addresses):
+    """Runs lemarkd on `addresses`, since the ports in the stored genesis file may be in use."""
+    config = {
+        "replica": name,
+        "genesis": "../genesis.toml",
+        "data_directory": f"../data/{name}",
+        "signer_directory": f"../signers/{name}",
+        "trace_directory": f"../traces/{name}",
+        **{
+            f"{kind}_listen_address": address
+            for kind, address in zip(("peer", "client", "monitoring"), addresses)
+        },
+    }
+    config_path = cluster.get_config_path(name)
+    config_path.parent.mkdir(exist_ok=True)
+    config_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in config.items()))
+    with subprocess.Popen([BIN_DIRECTORY / "lemarkd", "--config", config_path]) as process:
+        try:
+            wait_until(lambda: process.poll() is not None or is_monitoring(cluster, name), f"{name} starts")
+            yield
+        finally:
+            process.terminate()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    report = cluster.validate_traces()
+    assert report["valid"] and report["lost_event_count"] == 0, report
+
+
+def test_receipts_verify(stored, expected):
+    history_path = stored.directory / "history.txt"
+    verifier = Verifier.load_files(stored.genesis_path, history_path)
+    assert [receipt["outcome"] for receipt in expected["receipts"]] == ["settled", "rejected", "settled"]
+    for receipt in expected["receipts"]:
+        path = stored.directory / "receipts" / f"{receipt['reference']}.tlog-proof"
+        report = run_lemark_json(
+            "receipt", "verify", path, "--genesis", stored.genesis_path, "--history", history_path
+        )
+        assert receipt.items() <= report.items()
+        assert verifier.verify_receipt(path.read_text()).transfer.reference == receipt["reference"]
+
+
+def test_trace_validates(stored, expected):
+    report = stored.validate_traces()
+    assert report["valid"] and report["authenticated"], report
+    assert (report["event_count"], report["lost_event_count"]) == (expected["event_count"], 0)
+
+
+def test_validator_resumes_from_the_checkpoint(stored, expected):
+    address = find_free_addresses()[0]
+    command = [
+        *(
+            BIN_DIRECTORY / "lemark",
+            "validator",
+            "run",
+            "--genesis",
+            stored.genesis_path,
+            "--listen",
+            address,
+        ),
+        *("--key", stored.directory / "keys/validator.pem"),
+        *("--state-directory", stored.directory / "traces/validator"),
+    ]
+    with subprocess.Popen(command) as process:
+        try:
+            status_command = ("validator", "status", "--validator", address, "--json")
+            output = wait_until(
+                lambda: process.poll() is not None or stored.run_command(*status_command, check=False).stdout,
+                "the validator answers",
+            )
+            assert process.poll() is None
+        finally:
+            process.terminate()
+    report = json.loads(output)
+    assert report["valid"] and report["event_count"] == expected["event_count"], report
+
+
+def test_ledger_passes_the_audit(stored, expected):
+    report = run_lemark_json(
+        *("audit", "--genesis", stored.genesis_path, stored.directory / "data/r0"),
+        *("--receipts", stored.directory / "receipts"),
+    )
+    assert (report["problems"], report["receipt_count"]) == ([], len(expected["receipts"]))
+    (directory,) = report["directories"]
+    assert directory["transfer_count"] == expected["transfer_count"] and directory["snapshot_count"] > 0
+
+
+def test_replica_restores_the_snapshot_the_log_and_the_sealed_segments(stored, expected, capfd):
+    """A copied signer state counts as lost, so this replica opens its files but does not vote."""
+    first_indexes = [int(path.stem) for path in stored.directory.glob("data/r0/history/*.manifest")]
+    with run_replica(stored, "r0", find_free_addresses()):
+        wait_until(lambda: stored.get_metric("r0", "lemark_last_index") > 0, "r0 reports its state")
+        assert stored.get_metric("r0", "lemark_last_index") == expected["commit_index"]
+        assert stored.get_metric("r0", "lemark_events_total", event="snapshot_restored") == 1
+        wait_until(lambda: get_history_metric(stored, "r0", "missing_entries") == 0, "history has no gap")
+        assert get_history_metric(stored, "r0", "segments") >= len(first_indexes) > 0
+    # The replica would rebuild a segment that it cannot read from the log.
+    log = capfd.readouterr().err
+    assert "serves clients" in log and not any(f"rebuilt entries {index} " in log for index in first_indexes)
+
+
+def test_recovered_replica_continues_the_ledger(stored, expected):
+    directory = stored.directory
+    addresses = find_free_addresses()
+    generate_replica_key(directory / "signers/r1", directory / "r1.toml", "site1", *addresses[:2])
+    proposal_path = directory / "recovery.toml"
+    run_lemark(
+        *("recovery", "prepare", "--genesis", stored.genesis_path, "--source", directory / "data/r0"),
+        *("--replica", directory / "r1.toml", "--data-directory", directory / "data/r1"),
+        *("--output", proposal_path, "--allow-site-majority"),
+    )
+    sign_proposal(stored, proposal_path)
+    run_lemark(
+        *("recovery", "finish", proposal_path, "--genesis", stored.genesis_path),
+        *("--output", directory / "history.txt"),
+    )
+    shutil.rmtree(directory / "traces")
+    with run_replica(stored, "r1", addresses):
+        timeout = ("--timeout", TIMEOUT_SECONDS)
+        run_transfer(stored, "bank01", "bank02", *timeout, check=True)
+        first = expected["receipts"][0]
+        retry = run_transfer(
+            stored, "bank01", "bank02", "--reference", "first", "--json", *timeout, amount=first["amount"]
+        )
+        assert first.items() <= json.loads(retry.stdout).items()
+        balance = stored.run_json("balance", "--account", "bank02", "--currency", "EUR", *timeout)
+        assert balance["balance_minor"] == expected["balance_minor"] + 100
