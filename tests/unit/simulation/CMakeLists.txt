@@ -1,1 +1,6 @@
+# The simulator has one thread.
+if(LEMARK_SANITIZERS STREQUAL "thread")
+  return()
+endif()
+
 lemark_add_test(simulation lemark_simulation)
