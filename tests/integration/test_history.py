@@ -6,7 +6,7 @@ from datetime import datetime, timedelta, timezone
 
 import pytest
 
-from lemark import Status, Transfer
+from lemark import InvalidArgumentError, Status, Transfer
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
@@ -75,8 +75,12 @@ def test_retry_of_archived_transfers_pays_nothing(start_cluster, archives, is_pa
         check_receipts(cluster, name, history, stride=250)
     check_retry()
     assert client.get_status("never-submitted").status == Status.UNKNOWN
-    changed = client.submit_transfer(dataclasses.replace(history[0][0], amount_minor=2))
-    assert changed.status == (Status.EXPIRED if is_past_window else Status.COMMITTED)
+    changed = dataclasses.replace(history[0][0], amount_minor=2)
+    if is_past_window:
+        with pytest.raises(InvalidArgumentError, match=f"transaction {history[0][1].leaf.transaction_id},"):
+            client.submit_transfer(changed)
+    else:
+        assert client.submit_transfer(changed).status == Status.COMMITTED
     assert client.get_balance("bank01", "EUR").balance_minor == -len(history)
 
 
