@@ -48,15 +48,15 @@ CitationStatus ReplicaTrace::match_citation(const Stamp& stamp) {
   if (!has_arrived && !incarnation->is_tail_lost) return CitationStatus::missing;
   const uint64_t end_number =
       incarnation->first_event_number + std::min(stamp.sequence, incarnation->event_count);
-  if (queue.get_replayed_count() < end_number) return CitationStatus::pending;
-  if (!has_arrived) {
-    incarnation->highest_cited_sequence = std::max(incarnation->highest_cited_sequence, stamp.sequence);
-    return CitationStatus::lost;
+  // Compared before the replay: a false citation of a later event can form a cycle, which never replays.
+  if (has_arrived && end_number > queue.get_first_retained_number() &&
+      queue.get_event(end_number - 1).record.event.stamp.lamport_time != stamp.lamport_time) {
+    return CitationStatus::altered;
   }
-  const bool is_altered =
-      end_number > queue.get_first_retained_number() &&
-      queue.get_event(end_number - 1).record.event.stamp.lamport_time != stamp.lamport_time;
-  return is_altered ? CitationStatus::altered : CitationStatus::replayed;
+  if (queue.get_replayed_count() < end_number) return CitationStatus::pending;
+  if (has_arrived) return CitationStatus::replayed;
+  incarnation->highest_cited_sequence = std::max(incarnation->highest_cited_sequence, stamp.sequence);
+  return CitationStatus::lost;
 }
 
 bool ReplicaTrace::try_add_lost_incarnation(uint64_t incarnation_id) {

@@ -77,6 +77,22 @@ TEST_F(VerdictTest, ChargesTheSenderOfAFrameThatItsTraceLacks) {
   EXPECT_THAT(report.violations.at(0).condition, HasSubstr("was_appended"));
 }
 
+TEST_F(VerdictTest, ChargesASenderWhoseFalseCitationFormsACycle) {
+  const size_t index = find_received_checkpoint();
+  const ReplicaId receiver = recording_[index].replica;
+  TraceEvent& received = *recording_[index].event;
+  const auto reply = std::ranges::find_if(recording_, [&](const RecordedEvent& recorded) {
+    const Cause& cause = recorded.event->cause;
+    return recorded.replica == leader_ && cause.sender == receiver &&
+           cause.stamp.incarnation == received.stamp.incarnation &&
+           cause.stamp.sequence >= received.stamp.sequence;
+  });
+  ASSERT_NE(reply, recording_.end());
+  ASSERT_EQ(reply->event->stamp.incarnation, received.cause.stamp.incarnation);
+  received.cause.stamp.sequence = reply->event->stamp.sequence;
+  expect_only_invalid_replica(validate_recording(recording_), leader_);
+}
+
 TEST_F(VerdictTest, ChargesASenderWhoseTraceEndsWhileItGoesOnSending) {
   remove_tail(leader_, first_frame_index_);
   expect_only_invalid_replica(validate_recording(recording_), leader_);
