@@ -6,7 +6,6 @@ import random
 import shutil
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -37,7 +36,7 @@ def copy_directory(source, destination):
 class FaultInjector:
     """Each method inject_NAME is the fault NAME. The seed fixes the choices, but not the leaders."""
 
-    def __init__(self, cluster, network, recorder, seed, max_hold_seconds):
+    def __init__(self, cluster, supervisor, network, recorder, seed, max_hold_seconds):
         self.workload = None
         self._cluster = cluster
         self._network = network
@@ -46,7 +45,7 @@ class FaultInjector:
         self._max_hold_seconds = max_hold_seconds
         self._copies_directory = cluster.directory / "copies"
         self._copies_directory.mkdir()
-        self._routes = {}
+        self._supervisor = supervisor
         self._names = [replica.name for replica in load_verifier(cluster).configuration.replicas]
 
     def route_through_proxies(self):
@@ -55,7 +54,7 @@ class FaultInjector:
         self._names = [replica.name for replica in replicas]
         for source, target in itertools.permutations(replicas, 2):
             address = self._network.open_route(source.name, target.name, target.peer_address)
-            self._routes.setdefault(source.name, {})[f"peer_addresses.{target.name}"] = address
+            self._supervisor.settings.setdefault(source.name, {})[f"peer_addresses.{target.name}"] = address
         self._kill_replicas(self._names)
         for name in self._names:
             self._save_copy(name)
@@ -99,7 +98,7 @@ class FaultInjector:
         self.log_action(f"pause {names}")
         try:
             for name in names:
-                self._cluster.pause_replica(name)
+                self._supervisor.pause_replica(name)
             self._hold_with_progress()
         finally:
             for name in names:
@@ -254,12 +253,11 @@ class FaultInjector:
 
     def _kill_replicas(self, names):
         self.log_action(f"kill {names}")
-        self._cluster.kill_replicas(*names)
+        self._supervisor.kill_replicas(names)
 
     def _start_replicas(self, names):
         self.log_action(f"start {names}")
-        with ThreadPoolExecutor(len(names)) as executor:
-            list(executor.map(lambda name: self._cluster.start_replica(name, self._routes[name]), names))
+        self._supervisor.start_replicas(names)
 
     def _kill_minority(self, names):
         self._kill_replicas(names)
@@ -330,6 +328,8 @@ class FaultInjector:
             offset = generator.randrange(len(content.rstrip(b"\0")) or 1)
             action = generator.choice(("invert", "invert", "truncate", "remove")) if content else "remove"
             self.log_action(f"{action} {path.relative_to(self._cluster.directory)} at offset {offset}")
+            if path.parent.name == "pieces":
+                self._supervisor.damaged_pieces.append(path)
             if action == "remove":
                 path.unlink()
             else:

@@ -18,6 +18,7 @@ from fault.faults import FAULT_NAMES, FaultInjector
 from fault.history import History
 from fault.proxy import Network
 from fault.recording_client import Recorder, load_verifier
+from fault.supervisor import Supervisor
 from fault.workload import MEMBERS, Workload
 from support.cluster import Cluster
 from support.history import format_archives_option
@@ -62,6 +63,7 @@ def check_records(cluster, seed, bench_reports):
         name: sum(report[name] for report in bench_reports)
         for name in ("offered_count", "receipted_count", "missed_count", "read_count")
     }
+    totals["failures"] = [failure for report in bench_reports for failure in report["failures"]]
     return check_history(history, is_exclusive=True) | {"seed": seed, "bench": totals}
 
 
@@ -75,7 +77,9 @@ def run_faults(cluster, fault_names, seed, rate=200, duration=None, max_hold_sec
         network, recorder = Network(), Recorder(cluster.directory / "clients.record")
         stack.callback(network.stop_process)
         stack.callback(recorder.close_file)
-        injector = FaultInjector(cluster, network, recorder, seed, max_hold_seconds)
+        supervisor = Supervisor(cluster)
+        stack.callback(supervisor.stop_polling)
+        injector = FaultInjector(cluster, supervisor, network, recorder, seed, max_hold_seconds)
         injector.route_through_proxies()
         workload = injector.workload = Workload(cluster, recorder, seed)
         stack.callback(workload.stop_clients)
