@@ -21,6 +21,13 @@ where one now covers the bug.
 | A voter held the uncommitted promotion of a learner, and that learner alone held a later term | Nobody could win an election until a further voter returned, although majorities of both voter sets were up | The progress check, 1 seed in the run of 100,000 | Without a leader, a follower fetches the log of a learner that is ahead. Scenario `learner_with_latest_log_does_not_block_election`. A follower whose log diverges from the learner's still has to wait |
 | The validator rebuilt lost trace tails in an order that no real run had | False alarms in 1% of seeds, on read barriers and late certificates | Simulated power loss on several hosts at once | Commit 966781c |
 
+## Open
+
+A replica can answer a read barrier with a mark that is not yet saved, lose power, and answer the same barrier again with a
+lower checkpoint. Both answers are safe, but `record_barrier_answer` in the spec keeps only the first, so the validator rejects
+the requester's `confirm_barrier`. This false alarm occurs in seed 84194 at commit 74c5e78. The likely fix is to keep the lowest
+answer, and it needs a new run of the model checker.
+
 ## Mistakes in the simulator
 
 - It first required every status to be as recent as the latest receipt. A final status needs no barrier, so 60% of seeds failed.

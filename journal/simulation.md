@@ -35,6 +35,17 @@ hidden a replica that never repaired its history.
 The mutants measure the search. Of the first 34, the random simulation found 31 within 200 seeds. Two of the others need a
 forged message, and `late_sync_counts` needs a delayed completion across a truncation. Their scenarios find all three.
 
+## The run of 100,000 seeds
+
+Seeds 1 to 100,000 ran once each, at about 90 ms of CPU per seed, but on two commits, and two failed.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 2aa9666 | 30,001 to 80,000 | Seed 72815: an election that nobody could win. The next row's commit fixes it |
+| 74c5e78 | 1 to 30,000, and 80,001 to 100,000 | Seed 84194: the open false alarm in [bugs-found.md](bugs-found.md) |
+
+No seed gave a wrong answer or lost a receipted transfer. No single commit has passed all 100,000 yet.
+
 ## Mutants
 
 | Option | Verdict |
