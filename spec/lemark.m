@@ -131,7 +131,8 @@ type
     certified_index: Index;
     -- The terms of the entries below this index are unknown. Only gaps.m raises it above 0.
     first_known_index: Index;
-    -- Each replica's latest read barrier, and the first answer of each peer to it.
+    -- Each replica's latest read barrier, and the lowest answer of each peer to it. A peer that
+    -- restarts before its mark is saved can answer again, with a lower checkpoint.
     barriers: array [Replica] of record
       nonce: Nonce;
       certified_term: Term;
@@ -564,7 +565,7 @@ end;
 procedure record_barrier_answer(responder: Replica; requester: Replica; nonce: Nonce; term: Term; index: Index);
 begin
   if history.barriers[requester].nonce = nonce
-    & !contains_replica(history.barriers[requester].responders, responder) then
+    & !was_barrier_answered(requester, responder, nonce, term, index) then
     history.barriers[requester].responders := add_replica(history.barriers[requester].responders, responder);
     history.barriers[requester].answers[responder].term := term;
     history.barriers[requester].answers[responder].index := index;

@@ -32,7 +32,11 @@ void PieceStore::remove_other_pieces(const std::set<PieceId>& retained_pieces) c
   }
 }
 
-bool PieceStore::has_piece(const PieceId& id) const { return file_system_->has_path(get_path(id)); }
+bool PieceStore::has_piece(const PieceId& id) const {
+  const std::filesystem::path path = get_path(id);
+  return file_system_->has_path(path) &&
+         file_system_->open_file(path, OpenMode::read_only)->get_size() == id.size;
+}
 
 Bytes PieceStore::read_piece(const PieceId& id) const {
   Bytes content = read_range(id, 0, id.size);
