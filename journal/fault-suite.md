@@ -43,3 +43,15 @@ selects the default allocator. A replica's log timestamps confirmed the jump.
 A truncated reference run passed the start, and stopped the replica 0.1 s later at the first lookup (seed 3, 25,000/s). The stop
 is documented, and the runner had wrongly assumed that a corrupt replica always stays up. It now restarts a replica only if the
 fatal message names a piece that the runner damaged.
+The start now checks the size of each piece.
+
+## Runs on commit 913ed0b
+
+One shared host with 32 cores and a load average of 45 to 70, with one fault after another. No check failed, and all traces
+were valid. In both runs with misses, the first was an overflow of the bench's 256 MiB client queue.
+
+| Offered per second | Seconds | Seed | Faults | Offered | Receipted | Missed | Entries in the records | Last fault to healthy and drained |
+|---|---|---|---|---|---|---|---|---|
+| 25,000 | 240 | 21 | 49 | 6,000,000 | 6,000,000 | 0 | 149,017 | 21 s |
+| 80,000 | 40 | 22 | 9 | 3,200,000 | 3,142,019 | 57,981 | 26,069 | 8 s |
+| 130,000 | 40 | 23 | 9 | 5,200,000 | 5,147,708 | 52,292 | 27,073 | 15 s |
