@@ -69,3 +69,6 @@ snapshot the same entries at the same moment, so the load comes in bursts. Three
 
 Without the 5% of reads, p50 is 38 ms instead of 66, for only 1.3 cores less; why is not understood. The next things to try are
 fewer threads on the commit path, indexing with a per-replica offset, and multi-buffer SHA-256.
+
+The second pacing rule did not deliver what its estimate promised, which was 150,000/s within 50 ms. At 75,000/s it still sends 6,300
+batches a second, and p99 is 63 ms. The first rule had 56 ms at 100,000/s in one run, so the change may be a small loss; the two were not run alternately.
