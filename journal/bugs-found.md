@@ -20,13 +20,13 @@ where one now covers the bug.
 | A leader with a corrupt frame in the unsealed part of its log kept leading | A follower that needed the frame never caught up | The progress check, 1 seed in 25,000 | The leader hands over. Scenario `leader_with_corrupt_frame_hands_over` |
 | A voter held the uncommitted promotion of a learner, and that learner alone held a later term | Nobody could win an election until a further voter returned, although majorities of both voter sets were up | The progress check, 1 seed in the run of 100,000 | Without a leader, a follower fetches the log of a learner that is ahead. Scenario `learner_with_latest_log_does_not_block_election`. A follower whose log diverges from the learner's still has to wait |
 | The validator rebuilt lost trace tails in an order that no real run had | False alarms in 1% of seeds, on read barriers and late certificates | Simulated power loss on several hosts at once | Commit 966781c |
+| The spec kept only a peer's first answer to a read barrier, but a peer can lose power and answer again with a lower checkpoint | A false alarm on `confirm_barrier` | Seed 84194 | Commit 913ed0b |
 
 ## Open
 
-A replica can answer a read barrier with a mark that is not yet saved, lose power, and answer the same barrier again with a
-lower checkpoint. Both answers are safe, but `record_barrier_answer` in the spec keeps only the first, so the validator rejects
-the requester's `confirm_barrier`. This false alarm occurs in seed 84194 at commit 74c5e78. The likely fix is to keep the lowest
-answer, and it needs a new run of the model checker.
+In seed 64818 at commit 913ed0b, a correct candidate sends a vote request with an empty consistency proof, and the voter refuses it
+as a bad signature. The likely cause is that `build_vote_evidence` omits the proof when its anchor is below the pruned tree.
+The simulator reported only that refusal.
 
 ## Mistakes in the simulator
 

@@ -42,9 +42,10 @@ Seeds 1 to 100,000 ran once each, at about 90 ms of CPU per seed, but on two com
 | Commit | Seeds | Failures |
 |---|---|---|
 | 2aa9666 | 30,001 to 80,000 | Seed 72815: an election that nobody could win. The next row's commit fixes it |
-| 74c5e78 | 1 to 30,000, and 80,001 to 100,000 | Seed 84194: the open false alarm in [bugs-found.md](bugs-found.md) |
+| 74c5e78 | 1 to 30,000, and 80,001 to 100,000 | Seed 84194: a false alarm, in [bugs-found.md](bugs-found.md) |
 
-No seed gave a wrong answer or lost a receipted transfer. No single commit has passed all 100,000 yet.
+No seed gave a wrong answer or lost a receipted transfer. A second run, on the code of 913ed0b alone, passed 99,999 in under 6 minutes on
+32 cores; seed 64818 is open in [bugs-found.md](bugs-found.md).
 
 ## Mutants
 
