@@ -1,17 +1,22 @@
 # Functions that the other scripts share. Sourcing this file changes to the repository root.
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
-# Installs the Debian packages of scripts/packages.txt that are missing.
+run_as_root() {
+  if ((EUID == 0)); then "$@"; else sudo "$@"; fi
+}
+
+# Installs what is missing of the Debian packages in scripts/packages.txt, and in each further LIST_FILE.
+# Usage: install_packages [LIST_FILE...]
 install_packages() {
-  local missing_packages privilege_prefix=()
+  local missing_packages
   mapfile -t missing_packages < <(
-    grep -vxFf <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p') scripts/packages.txt
+    grep -hvxFf <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p') \
+      scripts/packages.txt "$@"
   )
   ((${#missing_packages[@]} > 0)) || return 0
-  ((EUID == 0)) || privilege_prefix=(sudo)
   echo "Installing ${missing_packages[*]}"
-  "${privilege_prefix[@]}" apt-get update -qq
-  "${privilege_prefix[@]}" env DEBIAN_FRONTEND=noninteractive \
+  run_as_root apt-get update -qq
+  run_as_root env DEBIAN_FRONTEND=noninteractive \
     apt-get install -y -qq --no-install-recommends "${missing_packages[@]}"
 }
 

@@ -3,6 +3,6 @@
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
-install_packages
+install_packages scripts/test_packages.txt
 build_preset release lemark lemarkd
 cpack --config build/release/CPackConfig.cmake -B build/packages

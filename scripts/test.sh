@@ -1,11 +1,26 @@
 #!/usr/bin/env bash
-# Installs missing packages, builds, and runs the linters and every test, also under sanitizers.
+# Installs missing packages, builds, and runs the given stages. The default, `release`, runs every test.
+# `all` adds the linters, the fuzzers and the sanitizer builds, which take several times as long.
 # Tests that read public data skip unless LEMARK_TEST_DATA names its directory.
-# Usage: scripts/test.sh [release|lint|asan|tsan|fuzz]...
+# Usage: scripts/test.sh [all | {release|lint|fuzz|asan|tsan}...]
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 
+all_stages=(release lint fuzz asan tsan)
 summary_lines=()
+
+exit_with_error() {
+  echo "$1" >&2
+  exit 2
+}
+
+# Installing Debian's prometheus would start a service, so the package is only unpacked, for its promtool.
+unpack_promtool() {
+  [[ ! -x build/prometheus/usr/bin/promtool ]] || return 0
+  mkdir -p build/prometheus
+  run_as_root apt-get update -qq
+  (cd build/prometheus && apt-get download -qq prometheus && dpkg-deb --extract ./*.deb . && rm ./*.deb)
+}
 
 # Runs COMMAND, and keeps the lines of its output that match PATTERN for the summary.
 # Usage: run_tests LOG_PATH PATTERN COMMAND...
@@ -26,9 +41,20 @@ test_preset() {
 # gRPC, OpenSSL and spdlog are not instrumented, so their calls of memcpy and free would look like races.
 export TSAN_OPTIONS="ignore_interceptors_accesses=1 suppressions=$PWD/tests/support/thread_sanitizer_suppressions.txt"
 
-stages=("$@")
-((${#stages[@]} > 0)) || stages=(release lint fuzz asan tsan)
-install_packages
+stages=("${@:-release}")
+[[ ${stages[*]} != all ]] || stages=("${all_stages[@]}")
+for stage in "${stages[@]}"; do
+  [[ " ${all_stages[*]} " == *" $stage "* ]] ||
+    exit_with_error "unknown stage '$stage'; expected all, or any of: ${all_stages[*]}"
+done
+if [[ ${CI:-} == true ]]; then
+  for program in micromamba npm; do
+    command -v "$program" >/dev/null || exit_with_error "CI=true requires $program, so that its tests do not skip"
+  done
+fi
+
+install_packages scripts/test_packages.txt
+unpack_promtool
 for stage in "${stages[@]}"; do
   start_seconds=$SECONDS
   case "$stage" in
@@ -39,10 +65,6 @@ for stage in "${stages[@]}"; do
       ;;
     asan | tsan) test_preset "$stage" -m sanitizer ;;
     fuzz) scripts/fuzz.sh ;;
-    *)
-      echo "unknown stage '$stage'; expected release, lint, asan, tsan or fuzz" >&2
-      exit 2
-      ;;
   esac
   summary_lines+=("Stage $stage passed in $((SECONDS - start_seconds)) s")
 done

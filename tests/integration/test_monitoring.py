@@ -11,6 +11,8 @@ from support.cluster import fetch_page
 from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_ports, wait_until
 
 ALERTS_PATH = SOURCE_DIRECTORY / "packaging/alerts.yml"
+# scripts/test.sh unpacks it.
+PROMTOOL_PATH = SOURCE_DIRECTORY / "build/prometheus/usr/bin/promtool"
 RUNBOOK_PATH = SOURCE_DIRECTORY / "docs/operations.md"
 
 
@@ -22,14 +24,14 @@ def test_promtool_accepts_metrics_and_alerts_use_only_those(shared_cluster):
     wait_until(lambda: shared_cluster.get_metric(leader, "lemark_commit_index") > 5, "the commit is sampled")
     pages = [shared_cluster.fetch_page(name, "/metrics")[1] for name in (leader, "validator")]
     for page in pages:
-        subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
+        subprocess.run([PROMTOOL_PATH, "check", "metrics"], input=page, text=True, check=True)
     exported_names = set(re.findall(r"(?m)^lemark_\w+", "".join(pages)))
     assert set(re.findall(r"lemark_\w+", ALERTS_PATH.read_text())) <= exported_names
 
 
 def test_alert_rules_fire_and_have_runbook_entries():
-    subprocess.run(["promtool", "check", "rules", ALERTS_PATH], check=True)
-    subprocess.run(["promtool", "test", "rules", Path(__file__).with_name("alert_cases.yml")], check=True)
+    subprocess.run([PROMTOOL_PATH, "check", "rules", ALERTS_PATH], check=True)
+    subprocess.run([PROMTOOL_PATH, "test", "rules", Path(__file__).with_name("alert_cases.yml")], check=True)
     alert_names = re.findall(r"alert: (\w+)", ALERTS_PATH.read_text())
     assert alert_names == re.findall(r"(?m)^### (Lemark\w+)$", RUNBOOK_PATH.read_text())
 
