@@ -18,15 +18,12 @@ where one now covers the bug.
 | A repeated snapshot request moved the lease to a later snapshot | Correct chunk requests were rejected | The rule that no correct message is rejected, 1 seed in 4,000 | An unknown piece ends the transfer |
 | Log replay caught every error of a commit as an invalid certificate, also a full disk while it built a snapshot | The replica ran on with a half-built snapshot, and halted later because its state differed from the majority's | The rule that no replica stops without a disk fault, 1 seed in 40,000 | Only the certificate's verification is caught. Scenario `full_disk_during_replay_stops_replica` |
 | A leader with a corrupt frame in the unsealed part of its log kept leading | A follower that needed the frame never caught up | The progress check, 1 seed in 25,000 | The leader hands over. Scenario `leader_with_corrupt_frame_hands_over` |
-| A voter held the uncommitted promotion of a learner, and that learner alone held a later term | Nobody could win an election until a further voter returned, although majorities of both voter sets were up | The progress check, 1 seed in the run of 100,000 | Without a leader, a follower fetches the log of a learner that is ahead. Scenario `learner_with_latest_log_does_not_block_election`. A follower whose log diverges from the learner's still has to wait |
+| A voter held the uncommitted promotion of a learner, and that learner alone held a later term | Nobody could win an election until a further voter returned, although majorities of both voter sets were up | The progress check, 1 seed in the run of 100,000 | Without a leader, a follower fetches the log of a learner that is ahead. Scenario `learner_with_latest_log_does_not_block_election`. |
 | The validator rebuilt lost trace tails in an order that no real run had | False alarms in 1% of seeds, on read barriers and late certificates | Simulated power loss on several hosts at once | Commit 966781c |
 | The spec kept only a peer's first answer to a read barrier, but a peer can lose power and answer again with a lower checkpoint | A false alarm on `confirm_barrier` | Seed 84194 | Commit 913ed0b |
-
-## Open
-
-In seed 64818 at commit 913ed0b, a correct candidate sends a vote request with an empty consistency proof, and the voter refuses it
-as a bad signature. The likely cause is that `build_vote_evidence` omits the proof when its anchor is below the pruned tree.
-The simulator reported only that refusal.
+| A candidate that had only a snapshot, and so no certificate, chose an anchor below its pruned tree and sent no proof | A correct replica was reported for a bad signature | Seed 64818 | The anchor is never below the commit index. Scenario `candidate_with_only_a_snapshot_sends_valid_evidence` |
+| Fetching a learner's log, an earlier fix, failed if every voter's log diverged from it | No election until a further voter returned | Reasoning, then a scenario that timed out | The learner drops its own entries above its mark when a candidate needs its vote, and nobody fetches from it. Scenario `learner_that_diverges_from_every_voter_does_not_block_election` |
+| A voter ignored a successor's vote request that overtook the leader's handover message | The handover could take one more heartbeat interval | Counting the messages of a handover | The voter keeps the request. Scenario `vote_request_that_overtakes_handover_is_answered` |
 
 ## Mistakes in the simulator
 

@@ -1,5 +1,6 @@
 #include "replica/certifier.h"
 
+#include "replica/leadership.h"
 #include "replica/signature_checks.h"
 #include "replica/signer_keeper.h"
 
@@ -15,6 +16,7 @@ Bytes Certifier::encode_checkpoint(const Checkpoint& checkpoint) const {
 }
 
 void Certifier::handle_message(const Cause& cause, const CoSignature& message) {
+  context_.leadership->observe_cosignature(cause.sender, message.checkpoint);
   const Checkpoint* checkpoint = context_.consensus.find_checkpoint(message.checkpoint);
   if (checkpoint == nullptr || message.checkpoint <= context_.consensus.get_commit_id()) return;
   if (contains_replica(cosignatures_[message.checkpoint].signers, cause.sender)) return;

@@ -5,6 +5,7 @@
 #include "replica/certifier.h"
 #include "replica/leader_monitor.h"
 #include "replica/leadership.h"
+#include "replica/replicated_log.h"
 #include "replica/signature_checks.h"
 #include "replica/signer_keeper.h"
 #include "replica/vote_evidence.h"
@@ -62,15 +63,17 @@ bool Election::is_open_to_candidate(ReplicaId candidate) const {
   return monitor.get_leader() == no_replica && !monitor.is_distrusted_candidate(candidate);
 }
 
-ReplicaId Election::find_advanced_learner() const {
+// A learner cannot stand, but a candidate that holds its uncommitted promotion needs its vote. It has
+// co-signed nothing above its mark, so it drops those entries if they would make it refuse.
+void Election::yield_learner_log(EntryId candidate_checkpoint) {
   const Consensus& consensus = context_.consensus;
-  for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
-    if (!consensus.is_voter(replica.id) &&
-        peer_checkpoints_.at(replica.id) > consensus.get_last_checkpoint().id) {
-      return replica.id;
-    }
+  const EntryId kept_id = std::max(consensus.get_commit_id(), consensus.get_signer_state().mark);
+  if (consensus.is_eligible_to_lead() || consensus.is_recovering() || candidate_checkpoint < kept_id ||
+      consensus.can_support_candidate(candidate_checkpoint) || !consensus.can_truncate_log(kept_id, {})) {
+    return;
   }
-  return no_replica;
+  context_.environment.increment_counter("learner_log_yielded");
+  context_.log->truncate_log(kept_id, {});
 }
 
 bool Election::is_collecting_votes() const {
@@ -104,7 +107,10 @@ void Election::send_requests() {
   next_request_time_ = context_.get_time() + context_.options.heartbeat_interval;
   if (pre_vote_term_ != 0) {
     pre_vote_term_ = std::max(pre_vote_term_, consensus.get_term() + 1);
-    context_.broadcast_message(PreVoteRequest{pre_vote_term_, consensus.get_last_checkpoint().id});
+    for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
+      if (consensus.is_voter(replica.id) && replica.id != context_.get_self())
+        context_.send_message(replica.id, PreVoteRequest{pre_vote_term_, consensus.get_last_checkpoint().id});
+    }
   } else if (is_collecting_votes()) {
     for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
       if (consensus.is_voter(replica.id) && !contains_replica(voters_, replica.id))
@@ -115,8 +121,9 @@ void Election::send_requests() {
 
 void Election::handle_message(const Cause& cause, const PreVoteRequest& message) {
   const Consensus& consensus = context_.consensus;
-  const EntryId own_checkpoint = consensus.get_last_checkpoint().id;
   const bool is_open = is_open_to_candidate(cause.sender);
+  if (is_open) yield_learner_log(message.checkpoint);
+  const EntryId own_checkpoint = consensus.get_last_checkpoint().id;
   const bool is_granted =
       is_open && message.term > consensus.get_term() && consensus.can_support_candidate(message.checkpoint);
   // Of two simultaneous pre-votes one yields, which avoids most split votes.
@@ -163,7 +170,10 @@ void Election::handle_message(const Cause& cause, const VoteRequest& message) {
   if (ballot.candidate != cause.sender) {
     throw_error(ErrorCode::permission_denied, "the ballot of term {} is for another replica", ballot.term);
   }
-  if (!is_open_to_candidate(cause.sender)) return;
+  if (!is_open_to_candidate(cause.sender)) {
+    early_request_ = {cause, message};
+    return;
+  }
   if (message.evidence.certificate)
     context_.certifier->learn_certificate(*message.evidence.certificate, cause);
   const bool is_supported = consensus.can_support_candidate(ballot.checkpoint.id) &&
@@ -188,6 +198,20 @@ void Election::handle_message(const Cause& cause, const VoteRequest& message) {
   if (consensus.get_signer_state().vote == ballot.candidate) {
     unsent_ballot_ = ballot;
     checkpoint_at_request_ = consensus.get_last_checkpoint();
+  }
+}
+
+void Election::handle_early_request(ReplicaId successor) {
+  const auto request = std::exchange(early_request_, std::nullopt);
+  if (!request || request->first.sender != successor ||
+      request->second.ballot.term != context_.consensus.get_term() + 1) {
+    return;
+  }
+  context_.environment.increment_counter("vote_request_overtook_handover");
+  try {
+    handle_message(request->first, request->second);
+  } catch (const Error& error) {
+    context_.reject_message(request->first, VoteRequest::name, error);
   }
 }
 

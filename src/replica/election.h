@@ -31,14 +31,15 @@ class Election {
   // so that a bad replica can neither exhaust the terms nor prevent every election.
   void observe_claimed_term(Term term, const Cause& cause, Term max_step = max_candidate_term_step);
 
-  // Returns a learner whose pre-vote reply showed a later checkpoint than this replica's, or no_replica.
-  ReplicaId find_advanced_learner() const;
+  // Handles the vote request of `successor`, if it overtook the leader's announcement of the handover.
+  void handle_early_request(ReplicaId successor);
 
   void handle_tick();
   void make_progress();
 
  private:
   bool is_open_to_candidate(ReplicaId candidate) const;
+  void yield_learner_log(EntryId candidate_checkpoint);
   bool is_collecting_votes() const;
   bool is_election_young() const;
   void start_pre_vote();
@@ -66,6 +67,8 @@ class Election {
   // As a voter.
   std::optional<Ballot> unsent_ballot_;  // Waits for the vote to become durable.
   Checkpoint checkpoint_at_request_;
+  std::optional<std::pair<Cause, VoteRequest>>
+      early_request_;                                        // The latest that arrived under a live leader.
   std::array<int, max_replica_count> unused_vote_counts_{};  // Votes given since the last leader.
 };
 

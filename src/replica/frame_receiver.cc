@@ -2,7 +2,6 @@
 
 #include "replica/frame_receiver.h"
 
-#include "replica/election.h"
 #include "replica/leader_monitor.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
@@ -36,8 +35,9 @@ ReplicaId FrameReceiver::select_source() const {
                                consensus.get_last_id().term == consensus.get_term();
     return can_use_relay ? monitor.get_relay() : monitor.get_leader();
   }
-  // A learner cannot stand, but its log can defeat a candidate that holds its uncommitted promotion.
-  if (!consensus.is_recovering()) return context_.election->find_advanced_learner();
+  // A subscription that precedes the successor's election saves a round trip before its first commit.
+  if (!consensus.is_recovering())
+    return monitor.get_successor() == context_.get_self() ? no_replica : monitor.get_successor();
   const auto configuration = context_.get_configuration();
   const std::vector<ReplicaRecord>& replicas = configuration->replicas;
   size_t offset = recovery_source_offset_ % replicas.size();

@@ -8,8 +8,8 @@ namespace lemark {
 
 // Keeps a follower subscribed to one source, and appends the frames that it sends.
 //
-// The source is the leader, the site's relay, or any peer while recovering without a leader. No source
-// is trusted: an unsigned tail counts for nothing until a checkpoint confirms it, and it is dropped
+// The source is the leader or its successor, the site's relay, or any peer while recovering without a leader.
+// No source is trusted: an unsigned tail counts for nothing until a checkpoint confirms it, and it is dropped
 // whenever a subscription starts.
 class FrameReceiver {
  public:

@@ -22,6 +22,15 @@ ReplicaId LeaderMonitor::get_leader() const {
   return is_leader_live_ && find_leader_ballot() != nullptr ? ballot_.candidate : no_replica;
 }
 
+ReplicaId LeaderMonitor::get_successor() const {
+  return context_.get_time() < successor_deadline_ ? successor_ : no_replica;
+}
+
+bool LeaderMonitor::is_taking_over() const {
+  return context_.consensus.get_role() == Role::candidate && get_successor() == context_.get_self() &&
+         context_.consensus.get_term() == resigned_term_ + 1;
+}
+
 const Ballot* LeaderMonitor::find_leader_ballot() const {
   return ballot_.term > 0 && ballot_.term == context_.consensus.get_term() ? &ballot_ : nullptr;
 }
@@ -44,6 +53,7 @@ void LeaderMonitor::handle_message(const Cause& cause, const Heartbeat& message)
     if (consensus.get_role() != Role::follower) consensus.step_down();
     ballot_ = ballot;
     is_leader_live_ = true;
+    successor_ = no_replica;
     last_heartbeat_time_ = context_.get_time();
     leader_last_id_ = {ballot.term, message.last_index};
     relay_ = message.relay < max_replica_count && message.relay != context_.get_self() ? message.relay
@@ -66,7 +76,13 @@ void LeaderMonitor::handle_message(const Cause& cause, const Handover& message) 
   resigned_term_ = message.term;
   is_leader_live_ = false;
   context_.election->postpone_election();
-  if (message.successor == context_.get_self()) context_.election->start_election();
+  if (message.successor == no_replica ||
+      context_.get_configuration()->find_replica(message.successor) == nullptr)
+    return;
+  successor_ = message.successor;
+  successor_deadline_ = context_.get_time() + context_.options.election_timeout;
+  if (successor_ == context_.get_self()) return context_.election->start_election();
+  context_.election->handle_early_request(successor_);
 }
 
 void LeaderMonitor::handle_disconnect(ReplicaId peer) {

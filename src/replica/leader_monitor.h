@@ -16,6 +16,11 @@ class LeaderMonitor {
 
   // The live leader of the current term, which may be this replica, or no_replica.
   ReplicaId get_leader() const;
+  // The replica that the last leader handed over to, while its election may still be in progress, or
+  // no_replica.
+  ReplicaId get_successor() const;
+  // Whether this replica stands as that successor. It then queues batches instead of redirecting them.
+  bool is_taking_over() const;
   // The verified ballot of the current term's leader, or nullptr.
   const Ballot* find_leader_ballot() const;
   EntryId get_leader_last_id() const { return leader_last_id_; }
@@ -34,6 +39,8 @@ class LeaderMonitor {
   Ballot ballot_;
   bool is_leader_live_ = false;
   Term resigned_term_ = 0;
+  ReplicaId successor_ = no_replica;
+  Duration successor_deadline_{};
   Duration last_heartbeat_time_{};
   EntryId leader_last_id_;
   ReplicaId relay_ = no_replica;

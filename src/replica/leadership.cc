@@ -217,7 +217,9 @@ void Leadership::start_handover(ReplicaId successor) {
 // Once everything has committed, no client waits on this leader and the successor can win.
 void Leadership::advance_handover() {
   const bool is_drained = context_.log->count_uncommitted_entries() == 0;
-  if (is_drained && followers_.at(successor_).reply.last_id == context_.consensus.get_last_id()) {
+  const Follower& successor = followers_.at(successor_);
+  if (is_drained &&
+      std::max(successor.reply.last_id, successor.cosigned_id) == context_.consensus.get_last_id()) {
     context_.environment.increment_counter("handover_completed");
     return resign(successor_);
   }

@@ -12,6 +12,10 @@ class Leadership {
 
   void start_term(const ElectionCertificate& election, const Cause& cause);
   void handle_message(const Cause& cause, const HeartbeatReply& message);
+  // A co-signature shows sooner than a heartbeat reply that `peer` holds `checkpoint`.
+  void observe_cosignature(ReplicaId peer, EntryId checkpoint) {
+    followers_.at(peer).cosigned_id = checkpoint;
+  }
   void observe_clock(ReplicaId peer, Timestamp wall_time);
 
   // The latest time that the clocks of a majority have reached, or 0 if too few are known.
@@ -32,6 +36,7 @@ class Leadership {
   struct Follower {
     HeartbeatReply reply;
     Duration reply_time{};
+    EntryId cosigned_id;
     Timestamp wall_time = 0;       // The latest that it has reported, or 0.
     Duration wall_time_arrival{};  // On this replica's monotonic clock.
   };

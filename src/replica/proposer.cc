@@ -1,6 +1,7 @@
 #include "replica/proposer.h"
 
 #include "replica/governance.h"
+#include "replica/leader_monitor.h"
 #include "replica/leadership.h"
 #include "replica/log_writer.h"
 #include "replica/signer_keeper.h"
@@ -41,8 +42,12 @@ std::optional<Error> Proposer::find_admission_error(const SignedBatch& batch) co
   return std::nullopt;
 }
 
+bool Proposer::accepts_batches() const {
+  return context_.consensus.is_leader() || context_.leader_monitor->is_taking_over();
+}
+
 void Proposer::submit_batch(Submission submission) {
-  if (!context_.consensus.is_leader()) return context_.submissions->redirect_submission(submission.callback);
+  if (!accepts_batches()) return context_.submissions->redirect_submission(submission.callback);
   if (auto error = find_admission_error(*submission.batch)) {
     return submission.callback({.error = std::move(error), .is_final = true});
   }
@@ -145,8 +150,8 @@ void Proposer::refuse_waiting_batches() {
 
 void Proposer::make_progress() {
   const Consensus& consensus = context_.consensus;
-  if (!consensus.is_leader()) return refuse_waiting_batches();
-  if (context_.governance->is_change_pending()) return;
+  if (!accepts_batches()) return refuse_waiting_batches();
+  if (!consensus.is_leader() || context_.governance->is_change_pending()) return;
   for (const auto& frame : pending_frames_) {
     if (frame->compressed_batches && !context_.are_lookups_current(frame->lookups)) prepare_frame(frame);
   }

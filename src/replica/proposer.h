@@ -11,6 +11,7 @@ class Proposer {
  public:
   explicit Proposer(ReplicaContext& context) : context_(context) {}
 
+  bool accepts_batches() const;
   void submit_batch(Submission submission);
   void handle_message(const Cause& cause, const NonceRequest& message);
   // Appends `entry` at once, first in a frame that ends with a checkpoint. Requires leadership.

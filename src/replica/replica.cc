@@ -132,6 +132,8 @@ void Replica::handle_disconnect(ReplicaId peer) {
   context_->make_progress();
 }
 
+bool Replica::accepts_batches() const { return context_->proposer->accepts_batches(); }
+
 void Replica::submit_batch(SharedBatch batch, SubmitCallback callback) {
   context_->proposer->submit_batch({std::move(batch), std::move(callback)});
   context_->make_progress();

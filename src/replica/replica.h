@@ -25,6 +25,8 @@ class Replica {
   // Reports that the control connection with `peer` closed. It is only a hint for faster failover.
   void handle_disconnect(ReplicaId peer);
 
+  // True for the leader, and for its successor during a handover.
+  bool accepts_batches() const;
   // The caller has run verify_batch_signature on `batch`.
   void submit_batch(SharedBatch batch, SubmitCallback callback);
   // Reads are linearizable. The caller checks who may read what.

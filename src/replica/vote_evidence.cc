@@ -1,5 +1,7 @@
 #include "replica/vote_evidence.h"
 
+#include <algorithm>
+
 #include "replica/replicated_log.h"
 #include "replica/signature_checks.h"
 
@@ -37,11 +39,12 @@ VoteEvidence build_vote_evidence(const ReplicaContext& context, EntryId voter_ch
   } else {
     evidence.anchor_index = election->ballot.checkpoint.id.index;
   }
-  const MerkleTree& tree = context.ledger.get_tree();
-  if (evidence.anchor_index < checkpoint.id.index && evidence.anchor_index + 1 >= tree.get_base_size()) {
-    evidence.consistency_proof = build_consistency_proof(tree.get_node_reader(), evidence.anchor_index + 1,
-                                                         checkpoint.get_tree_size());
-  }
+  // The tree may be pruned below the commit index. A lower anchor arises if a snapshot has left the candidate
+  // without a certificate, or if voter_checkpoint is out of date. The voter then finds no suitable anchor.
+  evidence.anchor_index =
+      std::clamp(evidence.anchor_index, context.consensus.get_commit_id().index, checkpoint.id.index);
+  evidence.consistency_proof = build_consistency_proof(context.ledger.get_tree().get_node_reader(),
+                                                       evidence.anchor_index + 1, checkpoint.get_tree_size());
   return evidence;
 }
 

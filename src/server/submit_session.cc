@@ -179,7 +179,7 @@ void SubmitSession::answer_probe(const Ticket& ticket) {
   context_.host.post_request([self = shared_from_this(), ticket](Replica& replica) {
     const ReplicaStatus status = replica.get_status();
     SubmitUpdate update{.leader_hint = status.leader, .is_final = true};
-    if (status.role != "leader") {
+    if (!replica.accepts_batches()) {
       update.error = Error(ErrorCode::not_leader, fmt::format("r{} is not the leader", status.id));
     }
     self->queue_response(ticket, std::move(update));

@@ -171,4 +171,34 @@ LEMARK_SCENARIO(leader_with_stalled_disk_hands_over, 5) {
   LEMARK_REQUIRE(script.get_counter("handover_for_stalled_disk") > 0);
 }
 
+// The path is: the last commit (2 one-way delays), the handover (1), the votes (2) and the first commit (2).
+LEMARK_SCENARIO(handover_takes_seven_message_delays, 5) {
+  constexpr Duration message_delay = 10ms;
+  script.get_options().network = {.min_latency = message_delay, .max_latency = message_delay};
+  script.get_options().latencies = {.disk_job = 200us, .cpu_job = 50us, .completion = 10us};
+  script.get_options().replica.relay_within_site = false;
+  script.start_cluster(7);
+  SimulationContext& context = script.get_cluster().get_context();
+  const auto last_batch = script.submit_batch(0, script.make_batch());
+  script.wait_for_step(0, Step::append_frame);
+  const Duration start_time = context.get_time();
+  script.get_host(0).post_call([](Replica& replica) { replica.transfer_leadership(1, [](const auto&) {}); });
+  script.wait_for_step(1, Step::start_election);
+  const auto first_batch = script.submit_batch(1, script.make_batch());
+  script.wait_until([&] { return first_batch->final_update.has_value(); });
+  LEMARK_REQUIRE(last_batch->has_receipts() && first_batch->has_receipts());
+  LEMARK_REQUIRE(context.get_time() - start_time < 8 * message_delay);
+}
+
+LEMARK_SCENARIO(vote_request_that_overtakes_handover_is_answered, 3) {
+  script.start_cluster(5);
+  script.hold_messages<Handover>(make_set({0}), make_set({2, 3, 4}));
+  script.get_host(0).post_call([](Replica& replica) { replica.transfer_leadership(1, [](const auto&) {}); });
+  script.wait_for_step(1, Step::send_vote);
+  script.run_for(2ms);
+  script.drop_messages<VoteRequest>(all_replicas);
+  for (const Packet& packet : script.wait_for_held_packets()) script.get_network().inject_packet(packet);
+  script.wait_for_step(1, Step::become_leader);
+}
+
 }  // namespace lemark::simulation

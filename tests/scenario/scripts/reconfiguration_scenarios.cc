@@ -194,7 +194,7 @@ LEMARK_SCENARIO(demoted_voters_cannot_elect_leader, 1) {
 }
 
 // Only r0 holds the promotion of r3, so it needs the vote of r3, which alone holds a later term. r3 cannot
-// stand, and r2 is behind r0. So r2 must fetch the log of r3.
+// stand, and r2 is behind r0. So r3 must drop that term.
 LEMARK_SCENARIO(learner_with_latest_log_does_not_block_election, 5) {
   script.start_cluster(3);
   commit_change(script, old_voters, make_set({3}));
@@ -212,6 +212,37 @@ LEMARK_SCENARIO(learner_with_latest_log_does_not_block_election, 5) {
   script.heal_network();
   script.start_processes(make_set({0}));
   script.commit_transfer();
+}
+
+// As above, but r2 cannot fetch the log of r3 either: it holds an uncommitted entry of a still earlier term.
+LEMARK_SCENARIO(learner_that_diverges_from_every_voter_does_not_block_election, 5) {
+  script.start_cluster(3);
+  commit_change(script, old_voters, make_set({3}));
+  script.wait_until_converged();
+  script.drop_messages<FrameDelivery>(make_set({2}));
+  script.get_host(0).post_call([](Replica& replica) { replica.transfer_leadership(2, [](const auto&) {}); });
+  script.wait_for_step(2, Step::raise_mark);
+  script.run_for(20ms);
+  script.crash_replicas(make_set({2}));
+
+  script.elect_leader(0);
+  script.wait_until_converged(make_set({0, 1, 3}));
+  script.run_for(200ms);
+  script.drop_messages<FrameDelivery>(make_set({0}));
+  submit_change(script, 0, make_replica_proposal(script.get_cluster(), old_voters | make_set({3}), 0));
+  script.wait_for_step(0, Step::stage_quorum);
+  script.run_for(20ms);
+  script.crash_replicas(make_set({0}));
+
+  script.drop_messages<Subscribe>(make_set({2}));
+  script.start_processes(make_set({2}));
+  script.elect_leader(1);
+  script.wait_for_step(3, Step::accept_frame);
+  script.crash_replicas(make_set({1}));
+  script.heal_network();
+  script.start_processes(make_set({0}));
+  script.commit_transfer();
+  LEMARK_REQUIRE(script.get_counter("learner_log_yielded") > 0);
 }
 
 }  // namespace lemark::simulation

@@ -5,14 +5,14 @@
 namespace lemark::simulation {
 namespace {
 
-void start_cluster(Script& script) {
+void start_cluster(Script& script, size_t replica_count = 3) {
   ReplicaOptions& options = script.get_options().replica;
   options.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 100, .chunk_bytes = 1024};
   options.history.segment_entry_count = 128;
   options.history.local_retention_bytes = 0;
   options.log.segment_bytes = 8 << 10;
   options.frame_cache_bytes = 1;
-  script.start_cluster(3);
+  script.start_cluster(replica_count);
 }
 
 // Commits enough transfers for several snapshots and segments.
@@ -251,6 +251,26 @@ LEMARK_SCENARIO(full_disk_during_replay_stops_replica, 2) {
   script.start_processes(make_set({2}));
   LEMARK_REQUIRE(script.get_counter("stored_certificate_invalid") == 0);
   LEMARK_REQUIRE(!host.is_running());
+}
+
+// r4 holds only a snapshot: no certificate, and no tree below it. It stands, and r3 is further behind.
+LEMARK_SCENARIO(candidate_with_only_a_snapshot_sends_valid_evidence, 3) {
+  start_cluster(script, 5);
+  script.crash_replicas(make_set({3, 4}));
+  grow_ledger(script);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({3, 4}));
+  script.drop_messages<Heartbeat, SnapshotOffer>(all_replicas, make_set({3}));
+  script.start_processes(make_set({3, 4}));
+  script.wait_for_step(4, Step::install_snapshot);
+  script.get_network().isolate_group(make_set({3, 4}));
+  script.hold_messages<VoteRequest, VoteReply>(make_set({3}));
+  // A pre-vote binds nobody, so the grant of r0 stands for one that was delayed.
+  for (int count = 0; count < 100 && script.get_status(4).role != "candidate"; ++count) {
+    script.run_for(10ms);
+    script.forge_message(0, 4, PreVoteReply{script.get_status(4).term + 1, true});
+  }
+  script.wait_for_held_packets();
+  LEMARK_REQUIRE(script.get_step_count(3, Step::reject_message) == 0);
 }
 
 }  // namespace lemark::simulation
