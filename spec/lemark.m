@@ -21,6 +21,8 @@ const
   MAX_INDEX: 2;
   MAX_ROOT: 0;
   MAX_NONCE: 1;
+  MAX_REFERENCE: 0;
+  MAX_TIME: 0;
   MAX_RESTART_COUNT: 0;
   ENABLE_SPLIT_VOTES: false;
   ENABLE_UNSIGNED_TAILS: false;
@@ -43,6 +45,8 @@ type
   Index: 0 .. MAX_INDEX;
   Root: 0 .. MAX_ROOT;
   Nonce: 0 .. MAX_NONCE;
+  Reference: 0 .. MAX_REFERENCE;  -- A hash of a transfer's member, reference and created_at, or 0 for none.
+  Time: 0 .. MAX_TIME;
   Role: enum { FOLLOWER, CANDIDATE, LEADER };
   Status: enum { UNKNOWN, PENDING, COMMITTED, INVALID };
   BarrierPhase: enum { IDLE, WAITING, FINISHED };
@@ -97,6 +101,7 @@ type
     barrier_phase: BarrierPhase;
     barrier_nonce: Nonce;
     barrier_responders: ReplicaSet;
+    absent_reference: Reference;  -- The latest that a search of the committed history did not find.
   end;
 
   History: record
@@ -338,6 +343,7 @@ begin
   replicas[self].role := FOLLOWER;
   replicas[self].barrier_phase := IDLE;
   replicas[self].barrier_responders := 0;
+  replicas[self].absent_reference := 0;
 end;
 
 procedure set_mark(self: Replica; term: Term; index: Index);
@@ -1005,10 +1011,13 @@ ruleset self: Replica; term: Term; previous_term: Term; first_index: Index; last
   end;
 end;
 
--- The log is on disk through (term, index).
-ruleset self: Replica; term: Term; index: Index do
+-- The log is on disk through (term, index). The log store itself reports stored_index, the last entry that its
+-- latest sync covered.
+ruleset self: Replica; term: Term; index: Index; stored_index: Index do
   rule "sync_log"
-    index > replicas[self].durable_index
+    is_explored_feature(stored_index = index)
+    & index <= stored_index
+    & index > replicas[self].durable_index
     & holds_entry(self, term, index)
   ==> begin
     replicas[self].durable_term := term;
@@ -1205,6 +1214,27 @@ ruleset self: Replica; term: Term; index: Index; status: Status do
     & (status = COMMITTED | status = INVALID | replicas[self].barrier_phase = FINISHED)
   ==> begin
     record_status(term, index, status);
+  end;
+end;
+
+-- A search of the committed history has not found a transfer that was created before `horizon`, the start of
+-- the duplicate window in committed ledger time. Such a transfer can no longer execute.
+ruleset self: Replica; reference: Reference; created_at: Time; horizon: Time do
+  rule "confirm_absence"
+    reference != 0
+    & created_at < horizon
+  ==> begin
+    replicas[self].absent_reference := reference;
+  end;
+end;
+
+-- The replica answers `expired`, which is final, for the transfer that it has just failed to find.
+ruleset self: Replica; reference: Reference do
+  rule "answer_expired"
+    reference != 0
+    & reference = replicas[self].absent_reference
+  ==> begin
+    replicas[self].absent_reference := 0;
   end;
 end;
 

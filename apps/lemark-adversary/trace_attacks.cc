@@ -78,6 +78,48 @@ Json truncate_trace(const ServerConfig& config, RandomSource& /*random*/) {
   return {{"path", segment.path}};
 }
 
+// Edits the wall time of the last event, which no seal covers, in place, so the replica may be running or
+// killed. The edit keeps every step legal, and no other replica's trace contradicts it.
+Json edit_trace_tail(const ServerConfig& config, RandomSource& /*random*/) {
+  TraceSegment segment = read_last_segment(config);
+  Bytes& content = segment.content;
+  size_t last_offset = 0;
+  SegmentContext context;
+  for (; last_offset + content[last_offset] < content.size(); last_offset += content[last_offset]) {
+    context.advance_checksum(ByteView(content).subspan(last_offset, content[last_offset] - sizeof(uint32_t)));
+  }
+  if (content[last_offset + 1] == seal_record_type) {
+    throw_error(ErrorCode::not_found, "{} has no unsealed event", segment.path.string());
+  }
+  SegmentEncoder encoder;
+  for (const auto& [event, wall_time] : std::span(segment.records).first(segment.records.size() - 1)) {
+    encoder.encode_event(event, wall_time);
+  }
+  Bytes record =
+      to_bytes(encoder.encode_event(segment.records.back().event, segment.records.back().wall_time ^ 1));
+  record.resize(record.size() - sizeof(uint32_t));
+  ByteWriter(record).write_fields(context.advance_checksum(record));
+  get_posix_file_system().open_file(segment.path, OpenMode::read_write)->write_at(last_offset, record);
+  return {{"path", segment.path}};
+}
+
+// Removes the events after the last seal, as a power loss can.
+Json drop_trace_tail(const ServerConfig& config, RandomSource& /*random*/) {
+  const TraceSegment segment = read_last_segment(config);
+  const Bytes& content = segment.content;
+  size_t sealed_size = 0;
+  for (size_t offset = 0; offset < content.size(); offset += content[offset]) {
+    if (content[offset + 1] == seal_record_type) sealed_size = offset + content[offset];
+  }
+  if (sealed_size == content.size()) {
+    throw_error(ErrorCode::not_found, "{} has no unsealed event", segment.path.string());
+  }
+  get_posix_file_system()
+      .open_file(segment.path, OpenMode::read_write)
+      ->write_at(sealed_size, Bytes(content.size() - sealed_size));
+  return {{"path", segment.path}, {"dropped_bytes", content.size() - sealed_size}};
+}
+
 Json drop_trace_segment(const ServerConfig& config, RandomSource& /*random*/) {
   const std::filesystem::path path = read_last_segment(config).path;
   std::filesystem::remove(path);
@@ -95,9 +137,14 @@ Json replay_trace_segment(const ServerConfig& config, RandomSource& /*random*/) 
 }  // namespace
 
 DiskAttacks list_trace_attacks() {
-  return {{"edit_trace_event", make_rewrite(edit_event)},   {"drop_trace_event", make_rewrite(drop_event)},
-          {"replace_trace_key", make_rewrite(replace_key)}, {"truncate_trace", truncate_trace},
-          {"drop_trace_segment", drop_trace_segment},       {"replay_trace_segment", replay_trace_segment}};
+  return {{"edit_trace_event", make_rewrite(edit_event)},
+          {"drop_trace_event", make_rewrite(drop_event)},
+          {"replace_trace_key", make_rewrite(replace_key)},
+          {"truncate_trace", truncate_trace},
+          {"drop_trace_segment", drop_trace_segment},
+          {"replay_trace_segment", replay_trace_segment},
+          {"edit_trace_tail", edit_trace_tail},
+          {"drop_trace_tail", drop_trace_tail}};
 }
 
 }  // namespace lemark::adversary

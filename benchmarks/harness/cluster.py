@@ -53,7 +53,8 @@ class BenchRun:
         if not output:
             raise RuntimeError(f"lemark bench failed: {errors}")
         report: Report = json.loads(output)
-        if not report["balances_correct"] or report["validator_verdict"] not in ("valid", "incomplete"):
+        is_trace_legal = report["validator_verdict"] in ("valid", "partial", "incomplete")
+        if not report["balances_correct"] or not is_trace_legal:
             raise RuntimeError(f"lemark bench found an error: {output}")
         return report
 

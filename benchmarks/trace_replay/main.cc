@@ -22,7 +22,7 @@ constexpr Duration catch_up_timeout = std::chrono::seconds(60);
 
 struct ReplayedReplica {
   ReplayedReplica(ReplicaId id, const TraceStreamerOptions& options, const SigningKey& key)
-      : writer({options.directory, id}, key), streamer(options, key) {}
+      : writer({options.directory, options.anchor_path, id}, key), streamer(options, key) {}
 
   TraceWriter writer;
   TraceStreamer streamer;
@@ -37,7 +37,8 @@ Json replay_traces(const std::filesystem::path& directory, double events_per_sec
   for (const ReplicaRecord& record : genesis.replicas) {
     const std::string name = format_replica_name(record.id);
     replicas.try_emplace(record.id, record.id,
-                         TraceStreamerOptions{output_directory.get_path() / name, address,
+                         TraceStreamerOptions{output_directory.get_path() / name,
+                                              output_directory.get_path() / (name + ".anchor"), address,
                                               [key = get_validator_key(genesis)] { return key; }},
                          load_signing_key(directory / "signers" / name / "key.pem"));
   }

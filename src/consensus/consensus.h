@@ -98,7 +98,8 @@ class Consensus {
   void stage_quorum(const Quorum& quorum);
   void append_frame(LogIndex last_index, const Checkpoint* checkpoint);
   void accept_frame(EntryId previous_id, EntryId last_id, const Checkpoint* checkpoint, const Cause& cause);
-  void sync_log(EntryId id);
+  // `stored_index` is LogStore::get_synced_index.
+  void sync_log(EntryId id, LogIndex stored_index);
   bool can_lower_mark(EntryId checkpoint) const;
   void lower_mark(EntryId checkpoint, const Cause& cause);
   // `certified` is the highest checkpoint for which the replica has verified a certificate.
@@ -130,6 +131,9 @@ class Consensus {
   void finish_barrier();
   void answer_read();
   EntryStatus answer_status(EntryId id);
+  // `reference` is a non-zero hash that identifies the transfer.
+  void confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon);
+  void answer_expired(uint64_t reference);
   void issue_receipts(LogIndex last_index);
   void reject_message(const Cause& cause);
 

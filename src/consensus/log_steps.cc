@@ -59,9 +59,9 @@ void Consensus::accept_frame(EntryId previous_id, EntryId last_id, const Checkpo
               cause);
 }
 
-void Consensus::sync_log(EntryId id) {
+void Consensus::sync_log(EntryId id, LogIndex stored_index) {
   durable_id_ = id;
-  record_step(Step::sync_log, {id.term, id.index});
+  record_step(Step::sync_log, {id.term, id.index, stored_index});
 }
 
 bool Consensus::can_lower_mark(EntryId checkpoint) const {

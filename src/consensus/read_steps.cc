@@ -46,6 +46,12 @@ EntryStatus Consensus::answer_status(EntryId id) {
   return status;
 }
 
+void Consensus::confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon) {
+  record_step(Step::confirm_absence, {reference, created_at, horizon});
+}
+
+void Consensus::answer_expired(uint64_t reference) { record_step(Step::answer_expired, {reference}); }
+
 void Consensus::issue_receipts(LogIndex last_index) {
   const Checkpoint& checkpoint = checkpoints_.front();
   record_step(Step::issue_receipts,

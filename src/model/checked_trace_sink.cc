@@ -39,7 +39,7 @@ void CheckedTraceSink::record_event(const TraceEvent& event) {
 
 TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key)
     : options_(check_not_halted(options)),
-      writer_({.directory = options.directory, .replica = options.replica}, key),
+      writer_({options.directory, options.anchor_path, options.replica}, key),
       checked_sink_(options.replica, writer_) {}
 
 void TraceRecorder::record_event(const TraceEvent& event) {

@@ -28,6 +28,7 @@ class CheckedTraceSink : public TraceSink {
 
 struct TraceRecorderOptions {
   std::filesystem::path directory;
+  std::filesystem::path anchor_path;
   ReplicaId replica = 0;
   // Off only to measure what the check costs.
   bool check_steps = true;

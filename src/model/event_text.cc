@@ -13,7 +13,8 @@ std::string format_replica(uint64_t replica) {
 }
 
 std::string format_argument(const model::ParameterDescription& parameter, uint64_t value) {
-  if (parameter.type_name == "Root" || parameter.type_name == "Nonce") return fmt::format("{:#x}", value);
+  if (parameter.type_name == "Root" || parameter.type_name == "Nonce" || parameter.type_name == "Reference")
+    return fmt::format("{:#x}", value);
   if (parameter.type_name.ends_with("Replica")) return format_replica(value);
   if (parameter.type_name != "ReplicaSet") return model::format_value(value, parameter.member_names);
   std::vector<std::string> names;

@@ -38,7 +38,9 @@ class LogReplay {
       }
       index += frame.header.entry_count;
     }
-    if (consensus.get_last_id() > consensus.get_durable_id()) consensus.sync_log(consensus.get_last_id());
+    if (consensus.get_last_id() > consensus.get_durable_id()) {
+      consensus.sync_log(consensus.get_last_id(), context_.log_writer->get_store().get_synced_index());
+    }
   }
 
  private:

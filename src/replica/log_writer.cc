@@ -72,13 +72,13 @@ void LogWriter::start_job() {
                         if (needs_sync) store_.sync_records();
                         const uint64_t available_bytes =
                             file_system.get_available_bytes(context_.options.data_directory);
-                        return [=, this] {
+                        return [=, this, stored_index = store_.get_synced_index()] {
                           is_running_ = false;
                           running_bytes_ = 0;
                           available_bytes_ = available_bytes;
                           if (needs_sync && log_epoch == log_epoch_ &&
                               last_id.index > context_.consensus.get_durable_id().index) {
-                            context_.consensus.sync_log(last_id);
+                            context_.consensus.sync_log(last_id, stored_index);
                           }
                         };
                       });

@@ -131,7 +131,12 @@ void Queries::answer_from_history(const StatusQuery& query, const Callback<Statu
     return callback(std::move(answer));
   }
   if (key.created_at) answer.status = TransferStatus::expired;
-  search_history(query, callback, [answer, callback] { callback(answer); });
+  search_history(query, callback, [this, key, answer, callback] {
+    if (answer.status == TransferStatus::expired) {
+      context_.receipt_lookup->record_expiry(key.member, key.reference, key.created_at.value_or(0));
+    }
+    callback(answer);
+  });
 }
 
 void Queries::search_history(const StatusQuery& query, const Callback<StatusAnswer>& callback,

@@ -1,10 +1,22 @@
 #include "replica/receipt_lookup.h"
 
+#include "io/checksum.h"
 #include "replica/history_queries.h"
 #include "replica/read_barrier.h"
 #include "replica/replicated_log.h"
 
 namespace lemark {
+namespace {
+
+uint64_t compute_trace_reference(std::string_view member, std::string_view reference, Timestamp created_at) {
+  return compute_checksum(to_byte_view(reference), compute_checksum(to_byte_view(member), created_at)) | 1;
+}
+
+}  // namespace
+
+void ReceiptLookup::record_expiry(std::string_view member, std::string_view reference, Timestamp created_at) {
+  context_.consensus.answer_expired(compute_trace_reference(member, reference, created_at));
+}
 
 void ReceiptLookup::record_receipts(const ReceiptRange& receipts) {
   const LogIndex last_index = receipts.first_index + receipts.leaves.size() - 1;
@@ -54,14 +66,21 @@ void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Call
 
 void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
   using Receipt = std::optional<ReceiptRange>;
+  const Timestamp created_at = search.created_at.max_time;
+  const Timestamp horizon = context_.ledger.get_committed_retention_horizon();
+  const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
   context_.history_queries->run_query<Receipt>(
       context_.consensus.get_commit_id().index,
       [search = std::move(search)](const History& history) { return history.find_reference(search); },
-      [this, callback = std::move(callback)](Result<Receipt> result) {
+      [=, this, callback = std::move(callback)](Result<Receipt> result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
         callback(capture_error([&] {
           auto& receipt = std::get<Receipt>(result);
-          if (receipt) record_receipts(*receipt);
+          if (receipt) {
+            record_receipts(*receipt);
+          } else {
+            context_.consensus.confirm_absence(reference, created_at, horizon);
+          }
           return std::move(receipt);
         }));
       });

@@ -20,6 +20,8 @@ class ReceiptLookup {
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
   // Takes the issue_receipts step. Throws Error(unavailable) if the replica may not.
   void record_receipts(const ReceiptRange& receipts);
+  // Takes the answer_expired step. Call it from the callback of the search that found nothing.
+  void record_expiry(std::string_view member, std::string_view reference, Timestamp created_at);
 
  private:
   std::optional<LeafList> copy_recent_leaves(IndexRange range) const;

@@ -141,7 +141,7 @@ void Submissions::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32
        std::string(fields.reference),
        {fields.created_at, fields.created_at},
        tracked->batch->items[offset].transfer_digest},
-      [tracked, offset](Result<std::optional<ReceiptRange>> result) {
+      [this, tracked, offset](Result<std::optional<ReceiptRange>> result) {
         SubmitUpdate& update = tracked->final_update;
         if (const auto* error = std::get_if<Error>(&result)) {
           update.error = *error;
@@ -155,6 +155,13 @@ void Submissions::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32
 }
 
 void Submissions::finish_lookup(TrackedBatch& tracked) {
+  // The events come from the answer itself, so that no path can add `expired` unchecked.
+  const auto& expired_offsets = tracked.final_update.expired_offsets;
+  while (tracked.recorded_expiry_count < expired_offsets.size()) {
+    const TransferFields& fields =
+        tracked.batch->items[expired_offsets[tracked.recorded_expiry_count++]].fields;
+    context_.receipt_lookup->record_expiry(fields.member, fields.reference, fields.created_at);
+  }
   if (--tracked.lookup_count > 0) return;
   tracked.final_update.is_final = true;
   tracked.callback(std::move(tracked.final_update));

@@ -28,6 +28,7 @@ class Submissions {
     SharedBatch batch;  // Kept only for the transfers in old_offsets.
     std::vector<uint32_t> old_offsets;
     SubmitUpdate final_update;
+    size_t recorded_expiry_count = 0;  // Of final_update.expired_offsets.
     size_t lookup_count = 0;
   };
   using SharedTrackedBatch = std::shared_ptr<TrackedBatch>;
@@ -38,7 +39,7 @@ class Submissions {
   void answer_batch(const SharedTrackedBatch& tracked);
   void resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run);
   void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);
-  static void finish_lookup(TrackedBatch& tracked);
+  void finish_lookup(TrackedBatch& tracked);
 
   ReplicaContext& context_;
   std::multimap<LogIndex, SharedTrackedBatch> waiting_batches_;  // By the index that must commit.

@@ -31,9 +31,10 @@ class Daemon {
   Daemon(const ServerConfig& config, const SigningKey& key)
       : config_(config),
         certificate_(config, key),
-        trace_recorder_({config.trace_directory, config.replica.id, config.check_steps,
-                         config.sync_trace_before_send, [this] { flush_trace(); }},
-                        key),
+        trace_recorder_(
+            {config.trace_directory, get_anchor_path(config.replica.signer_directory), config.replica.id,
+             config.check_steps, config.sync_trace_before_send, [this] { flush_trace(); }},
+            key),
         callers_(config.limits),
         host_(config, key, trace_recorder_, callers_, metrics_),
         workers_("worker", config.worker_thread_count),
@@ -41,8 +42,9 @@ class Daemon {
         rpc_server_(context_, certificate_.get_identity()) {
     if (config.validator_address.empty()) return;
     trace_streamer_.emplace(
-        TraceStreamerOptions{config.trace_directory, config.validator_address,
-                             [this] { return get_latest_validator_key(); }, config.trace_retention_bytes},
+        TraceStreamerOptions{config.trace_directory, get_anchor_path(config_.replica.signer_directory),
+                             config.validator_address, [this] { return get_latest_validator_key(); },
+                             config.trace_retention_bytes},
         key);
   }
 

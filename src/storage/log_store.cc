@@ -49,6 +49,7 @@ struct LogStore::State {
   void sync_active_segment() {
     flush_buffer();
     active_file->sync_data();
+    synced_end_index = next_index;
     const std::lock_guard lock(mutex);
     synced_offset = written_offset;
   }
@@ -184,11 +185,13 @@ struct LogStore::State {
       for (--segment; replay_segment(*segment, first_index, accept_record);) ++segment;
     }
     if (!active_file || next_index < first_index) start_segment(first_index);
+    synced_end_index = next_index;
   }
 
   // Removes the frames from `index` on. If no frame holds `index`, the log ends before it.
   void truncate_from(LogIndex index) {
     if (index >= next_index) return;
+    synced_end_index = std::min(synced_end_index, index);
     flush_buffer();
     const std::lock_guard lock(mutex);
     ++truncation_count;
@@ -271,6 +274,7 @@ struct LogStore::State {
   // Only the writer uses these.
   bool has_failed = false;
   LogIndex next_index = 0;
+  LogIndex synced_end_index = 0;  // The entries below it are durable.
   uint64_t written_offset = 0;
   Bytes buffer;  // The records after written_offset.
   std::optional<CommitCertificate> highest_certificate;
@@ -334,6 +338,8 @@ void LogStore::sync_records() {
   state_->run_mutation([&] { state_->sync_active_segment(); });
 }
 
+LogIndex LogStore::get_synced_index() const { return std::max<LogIndex>(state_->synced_end_index, 1) - 1; }
+
 void LogStore::restart_at(LogIndex next_index) {
   State& state = *state_;
   state.run_mutation([&] {
@@ -347,6 +353,7 @@ void LogStore::restart_at(LogIndex next_index) {
         std::min(next_index, certificate ? certificate->checkpoint.get_tree_size() : state.active_segment));
     if (state.next_index == next_index) return state.sync_active_segment();
     state.start_segment(next_index);
+    state.synced_end_index = next_index;
   });
 }
 

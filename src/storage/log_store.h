@@ -37,6 +37,8 @@ class LogStore {
   // unless the process crashes during the call.
   void truncate_after(LogIndex last_index);
   void sync_records();
+  // The last entry that is durable. Only the thread of the mutating methods may call it.
+  LogIndex get_synced_index() const;
 
   // Durably continues the log at `next_index`, which follows an installed snapshot. Keeps the older
   // frames that a stored certificate covers, and removes all others. Idempotent until the next append.

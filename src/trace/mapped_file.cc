@@ -30,8 +30,9 @@ MappedFile::MappedFile(std::filesystem::path path, size_t size) : path_(std::mov
 
 MappedFile::~MappedFile() { munmap(bytes_.data(), bytes_.size()); }
 
-void MappedFile::sync_data() const {
-  if (msync(bytes_.data(), bytes_.size(), MS_SYNC) != 0) throw_system_error("sync", path_, errno);
+void MappedFile::sync_data(size_t offset) const {
+  offset -= offset % static_cast<size_t>(getpagesize());
+  if (msync(&bytes_[offset], bytes_.size() - offset, MS_SYNC) != 0) throw_system_error("sync", path_, errno);
 }
 
 }  // namespace lemark

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <span>
 
@@ -16,8 +17,12 @@ class MappedFile {
 
   std::span<uint8_t> get_bytes() const { return bytes_; }
   const std::filesystem::path& get_path() const { return path_; }
-  // Thread-safe.
-  void sync_data() const;
+  // Atomic, and ordered after earlier stores. `offset` is a multiple of 8.
+  void store_word(size_t offset, uint64_t word) const {
+    std::atomic_ref(*reinterpret_cast<uint64_t*>(&bytes_[offset])).store(word, std::memory_order_release);
+  }
+  // Syncs the pages from `offset` on. Thread-safe.
+  void sync_data(size_t offset = 0) const;
 
  private:
   std::filesystem::path path_;

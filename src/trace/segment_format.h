@@ -29,12 +29,14 @@ struct TraceRecord {
 };
 
 enum class SegmentEnd : uint8_t {
-  none,     // In a header: the directory was empty. In a seal: more records follow.
-  rotated,  // The same process continues in the next segment.
-  stopped,  // The process closed the trace.
-  killed,   // The process died, and every event that it recorded is in the segment.
-  lost,     // The page cache was lost, so later events may have existed.
-  damaged,  // The next process found the segment altered.
+  none,         // In a header: the directory was empty. In a seal: more records follow.
+  rotated,      // The same process continues in the next segment.
+  stopped,      // The process closed the trace.
+  killed,       // The process died, and every event that it recorded is in the segment.
+  lost,         // The page cache was lost, so later events may have existed.
+  damaged,      // The next process found the segment altered.
+  dropped,      // The next process found less trace than its anchor states to be durable.
+  unconfirmed,  // Nothing seems lost, but the next process had no current anchor to confirm that.
 };
 
 struct TracePosition {
@@ -44,6 +46,15 @@ struct TracePosition {
   auto operator<=>(const TracePosition&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.segment_number, self.offset); }
 };
+
+// A position as one word, which can be stored atomically.
+constexpr unsigned packed_offset_bit_count = 28;
+inline uint64_t pack_position(TracePosition position) {
+  return position.segment_number << packed_offset_bit_count | position.offset;
+}
+inline TracePosition unpack_position(uint64_t word) {
+  return {word >> packed_offset_bit_count, word & ((uint64_t{1} << packed_offset_bit_count) - 1)};
+}
 
 struct SegmentHeader {
   uint32_t version = trace_format_version;

@@ -38,6 +38,8 @@ enum class Step : uint8_t {
   reject_message,
   stage_quorum,
   load_recovery,
+  confirm_absence,
+  answer_expired,
 };
 
 }  // namespace lemark

@@ -78,7 +78,7 @@ void TraceDecoder::start_segment(uint64_t segment_number, ByteView record) {
   }
   const auto header = decode_value<SegmentHeader>(payload);
   if (header.segment_number != segment_number || header.replica >= max_replica_count ||
-      header.previous_end > SegmentEnd::damaged) {
+      header.previous_end > SegmentEnd::unconfirmed) {
     throw_error(ErrorCode::corrupt_data, "the header describes segment {} of replica {}, with end kind {}",
                 header.segment_number, header.replica, static_cast<int>(header.previous_end));
   }
@@ -193,9 +193,15 @@ TraceDecoder::Seal TraceDecoder::decode_seal(ByteReader payload) {
   return seal;
 }
 
+bool TraceDecoder::is_last_seal_valid() const {
+  return !unverified_seal_ ||
+         is_signature_valid(header_.public_key, unverified_seal_->message, unverified_seal_->signature);
+}
+
 void TraceDecoder::verify_last_seal() {
-  const std::optional<Seal> seal = std::exchange(unverified_seal_, std::nullopt);
-  if (seal && !is_signature_valid(header_.public_key, seal->message, seal->signature)) {
+  const bool is_valid = is_last_seal_valid();
+  unverified_seal_.reset();
+  if (!is_valid) {
     throw_error(ErrorCode::corrupt_data,
                 "trace segment {}: the signature of the last seal does not verify, so the trace before "
                 "offset {} was edited",

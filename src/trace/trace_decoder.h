@@ -34,6 +34,9 @@ class TraceDecoder {
   // decoder has already seen, which it saw before that power loss.
   void mark_resumed() { is_resumed_ = true; }
 
+  // Performs a check that was deferred.
+  bool is_last_seal_valid() const;
+
   TracePosition get_position() const { return position_; }
   const SegmentHeader& get_header() const { return header_; }
   // The kind of the last seal of the current segment.

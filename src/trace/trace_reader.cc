@@ -55,7 +55,7 @@ TraceReader::TraceReader(std::filesystem::path directory, TracePosition position
   }
 }
 
-TraceChunk TraceReader::read_chunk(size_t max_bytes) {
+TraceChunk TraceReader::read_chunk(size_t max_bytes, TracePosition end) {
   Bytes records = read_records(max_bytes);
   if (records.empty()) {
     const std::optional<uint64_t> next_number = find_next_segment();
@@ -66,6 +66,12 @@ TraceChunk TraceReader::read_chunk(size_t max_bytes) {
       file_ = get_posix_file_system().open_file(get_path(), OpenMode::read_only);
       records = read_records(max_bytes);
     }
+  }
+  if (position_ >= end) {
+    records.clear();
+  } else if (position_.segment_number == end.segment_number &&
+             records.size() > end.offset - position_.offset) {
+    records.resize(measure_whole_records(ByteView(records).first(end.offset - position_.offset)));
   }
   TraceChunk chunk{position_, std::move(records)};
   position_.offset += chunk.records.size();

@@ -20,7 +20,9 @@ class TraceReader {
 
   // Returns no records only if all that were written before the call have been returned.
   // `max_bytes` is at least max_trace_record_bytes. Throws Error(corrupt_data) if a record is cut off.
-  TraceChunk read_chunk(size_t max_bytes);
+  // No record that ends after `end` is returned.
+  TraceChunk read_chunk(size_t max_bytes, TracePosition end = {UINT64_MAX, UINT64_MAX});
+  TracePosition get_position() const { return position_; }
   // Once read_chunk has returned nothing: throws Error(corrupt_data) if the last segment is truncated or
   // has data after its end. `decoder` has decoded every chunk.
   void check_end(const TraceDecoder& decoder);

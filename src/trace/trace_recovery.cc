@@ -1,48 +1,88 @@
 #include "trace/trace_recovery.h"
 
-#include <atomic>
-
 #include "common/text.h"
-#include "trace/trace_reader.h"
 
 namespace lemark {
 namespace {
-
-// A position is one atomic word, with the offset in its low bits.
-constexpr unsigned offset_bit_count = 28;
 
 std::filesystem::path get_volatile_path(const std::filesystem::path& directory, const PublicKey& public_key) {
   const Digest digest = compute_sha256({public_key, to_byte_view(canonical(directory).string())});
   return "/dev/shm/lemark-trace-" + to_hex(ByteView(digest).first(16));
 }
 
-std::atomic_ref<uint64_t> get_word(const MappedFile& file) {
-  return std::atomic_ref(*reinterpret_cast<uint64_t*>(file.get_bytes().data()));
-}
-
 struct SegmentScan {
   TraceDecoder decoder;
+  TracePosition sealed_position;  // The end of the last seal.
   bool is_damaged = false;
 };
 
-SegmentScan scan_segment(const std::filesystem::path& directory, uint64_t segment_number) {
-  TraceChunk chunk{{segment_number, 0},
-                   read_file(get_posix_file_system(), get_segment_path(directory, segment_number))};
-  const size_t file_size = chunk.records.size();
-  chunk.records.resize(measure_whole_records(chunk.records));
+// Decodes the segment's intact records, up to `end`.
+SegmentScan scan_segment(const std::filesystem::path& directory, TracePosition end) {
+  TraceChunk chunk{{end.segment_number, 0},
+                   read_file(get_posix_file_system(), get_segment_path(directory, end.segment_number))};
+  Bytes& records = chunk.records;
+  const size_t file_size = records.size();
+  records.resize(measure_whole_records(ByteView(records).first(std::min(file_size, end.offset))));
   SegmentScan scan;
   try {
     TraceConsumer consumer;
-    scan.decoder.decode_chunk(chunk, consumer);
+    scan.decoder.decode_chunk(chunk, consumer, SealCheck::deferred);
   } catch (const Error&) {
     // A page that never reached the disk reads as zeros, so a torn record ends with a zero.
     const size_t offset = scan.decoder.get_position().offset;
-    scan.is_damaged =
-        offset == chunk.records.size() || chunk.records[offset + chunk.records[offset] - 1] != 0;
+    scan.is_damaged = records[offset + records[offset] - 1] != 0;
+  }
+  for (size_t offset = 0; offset < scan.decoder.get_position().offset; offset += records[offset]) {
+    if (records[offset + 1] == seal_record_type) {
+      scan.sealed_position = {end.segment_number, offset + records[offset]};
+    }
   }
   scan.is_damaged |=
-      scan.decoder.get_end() == SegmentEnd::none && file_size != scan.decoder.get_header().capacity_bytes;
+      scan.sealed_position.offset == 0 || !scan.decoder.is_last_seal_valid() ||
+      (scan.decoder.get_end() == SegmentEnd::none && file_size != scan.decoder.get_header().capacity_bytes);
   return scan;
+}
+
+SegmentScan scan_last_segment(const std::filesystem::path& directory, const std::vector<uint64_t>& numbers) {
+  SegmentScan scan = scan_segment(directory, {numbers.back(), UINT64_MAX});
+  if (numbers.size() == 1 || scan.decoder.get_header().previous_end != SegmentEnd::rotated) return scan;
+  // The segment before the last may not have been synced. All earlier ones were.
+  SegmentScan previous_scan = scan_segment(directory, {numbers[numbers.size() - 2], UINT64_MAX});
+  return !previous_scan.is_damaged && previous_scan.decoder.get_end() == SegmentEnd::none ? previous_scan
+                                                                                          : scan;
+}
+
+// Whether the scanned segment reaches the position that the anchor's tag describes.
+bool holds_written_position(const SegmentScan& scan, const std::optional<TraceAnchor>& anchor) {
+  const TracePosition end = scan.decoder.get_position();
+  return anchor && anchor->written_position.segment_number == end.segment_number &&
+         anchor->written_position <= end;
+}
+
+bool matches_anchor(const std::filesystem::path& directory, const TraceAnchor& anchor) {
+  try {
+    verify_anchored_segment(directory, anchor);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corrupt_data) throw;
+    return false;
+  }
+}
+
+SegmentEnd classify_end(const std::filesystem::path& directory, const SegmentScan& scan,
+                        const std::optional<TraceAnchor>& anchor, TracePosition volatile_position) {
+  const TracePosition end = scan.decoder.get_position();
+  if (scan.is_damaged) return SegmentEnd::damaged;
+  if (anchor && scan.sealed_position < anchor->synced_position) return SegmentEnd::dropped;
+  if (holds_written_position(scan, anchor) && !matches_anchor(directory, *anchor)) return SegmentEnd::damaged;
+  const bool is_anchor_current = anchor && !anchor->is_copy;
+  if (scan.decoder.get_end() == SegmentEnd::stopped) {
+    return is_anchor_current ? SegmentEnd::stopped : SegmentEnd::unconfirmed;
+  }
+  if (volatile_position.segment_number == 0 || volatile_position > end) return SegmentEnd::lost;
+  // The host keeps the volatile position, so only the anchor can confirm that nothing is missing.
+  if (is_anchor_current && anchor->written_position > end) return SegmentEnd::lost;
+  return is_anchor_current && anchor->written_position == end ? SegmentEnd::killed : SegmentEnd::unconfirmed;
 }
 
 // Ends the trace at `position`, durably.
@@ -56,50 +96,51 @@ void cut_trace(const std::filesystem::path& directory, TracePosition position) {
   }
 }
 
+uint64_t choose_segment_number(const std::vector<uint64_t>& numbers,
+                               const std::optional<TraceAnchor>& anchor) {
+  // The clock keeps the numbers increasing for a live validator when the directory has been replaced.
+  const uint64_t number =
+      numbers.empty() ? static_cast<uint64_t>(std::time(nullptr)) * 16 : numbers.back() + 1;
+  return anchor ? std::max(number, anchor->written_position.segment_number + 1) : number;
+}
+
 }  // namespace
 
 VolatilePosition::VolatilePosition(const std::filesystem::path& directory, const PublicKey& public_key)
     : file_(get_volatile_path(directory, public_key), sizeof(uint64_t)) {}
 
 TracePosition VolatilePosition::load_position() const {
-  const uint64_t word = get_word(file_).load();
-  return {word >> offset_bit_count, word & ((uint64_t{1} << offset_bit_count) - 1)};
+  return unpack_position(decode_value<uint64_t>(ByteView(file_.get_bytes())));
 }
 
 void VolatilePosition::store_position(TracePosition position) {
-  get_word(file_).store(position.segment_number << offset_bit_count | position.offset,
-                        std::memory_order_release);
+  file_.store_word(0, pack_position(position));
 }
 
 void VolatilePosition::remove_file() { get_posix_file_system().remove_file(file_.get_path()); }
 
-SegmentHeader recover_trace(const std::filesystem::path& directory, TracePosition volatile_position) {
+SegmentHeader recover_trace(const std::filesystem::path& directory, const std::optional<TraceAnchor>& anchor,
+                            TracePosition volatile_position) {
   std::vector<uint64_t> numbers = list_segments(directory);
-  // The clock keeps the numbers increasing for a live validator when the directory has been replaced.
-  const auto clock_seconds = static_cast<uint64_t>(std::time(nullptr));
-  SegmentHeader header{.segment_number = numbers.empty() ? clock_seconds * 16 : numbers.back() + 1};
+  SegmentHeader header{.segment_number = choose_segment_number(numbers, anchor)};
   std::erase_if(numbers, [&](uint64_t number) { return !is_segment_started(directory, number); });
-  if (numbers.empty()) return header;
+  if (numbers.empty()) {
+    if (anchor) header.previous_end = SegmentEnd::dropped;
+    return header;
+  }
 
-  SegmentScan scan = scan_segment(directory, numbers.back());
-  if (numbers.size() > 1 && scan.decoder.get_header().previous_end == SegmentEnd::rotated) {
-    // The segment before the last may not have been synced. All earlier ones were.
-    SegmentScan previous_scan = scan_segment(directory, numbers[numbers.size() - 2]);
-    if (!previous_scan.is_damaged && previous_scan.decoder.get_end() == SegmentEnd::none)
-      scan = previous_scan;
+  SegmentScan scan = scan_last_segment(directory, numbers);
+  header.previous_end = classify_end(directory, scan, anchor, volatile_position);
+  if (header.previous_end == SegmentEnd::lost) {
+    // The next seal would sign whatever is kept, so only authenticated records may stay.
+    const TracePosition end = holds_written_position(scan, anchor)
+                                  ? std::max(scan.sealed_position, anchor->written_position)
+                                  : scan.sealed_position;
+    scan = scan_segment(directory, end);
+    cut_trace(directory, end);
   }
   header.previous_position = scan.decoder.get_position();
   header.previous_digest = scan.decoder.get_context().compute_digest();
-  if (scan.is_damaged) {
-    header.previous_end = SegmentEnd::damaged;
-  } else if (scan.decoder.get_end() == SegmentEnd::stopped) {
-    header.previous_end = SegmentEnd::stopped;
-  } else if (volatile_position.segment_number != 0 && volatile_position <= header.previous_position) {
-    header.previous_end = SegmentEnd::killed;
-  } else {
-    header.previous_end = SegmentEnd::lost;
-    cut_trace(directory, header.previous_position);
-  }
   // A later power loss must not shorten what the new header describes.
   for (const uint64_t number : std::span(numbers).last(std::min<size_t>(numbers.size(), 2))) {
     get_posix_file_system().open_file(get_segment_path(directory, number), OpenMode::read_write)->sync_data();

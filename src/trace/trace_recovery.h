@@ -2,13 +2,12 @@
 
 // How a new process finds out the way in which its predecessor's trace ended.
 
-#include "trace/mapped_file.h"
-#include "trace/segment_format.h"
+#include "trace/trace_anchor.h"
 
 namespace lemark {
 
-// The writer's position, kept in shared memory. It outlives a killed process but not its machine, so a
-// trace that reaches this position has lost nothing.
+// The writer's position, kept in shared memory. It outlives a killed process but not its machine, so it
+// tells a kill from a power loss.
 class VolatilePosition {
  public:
   VolatilePosition(const std::filesystem::path& directory, const PublicKey& public_key);
@@ -23,7 +22,8 @@ class VolatilePosition {
 };
 
 // Returns a header for the next segment of `directory`, with its number and its previous_* fields set.
-// After a lost tail, it first removes what follows the last intact record.
-SegmentHeader recover_trace(const std::filesystem::path& directory, TracePosition volatile_position);
+// After a lost tail, it first removes what follows the last authenticated record.
+SegmentHeader recover_trace(const std::filesystem::path& directory, const std::optional<TraceAnchor>& anchor,
+                            TracePosition volatile_position);
 
 }  // namespace lemark

@@ -23,10 +23,14 @@ void truncate_segment(const std::filesystem::path& directory, TracePosition end)
 TraceWriter::TraceWriter(TraceWriterOptions options, const SigningKey& key)
     : options_(std::move(options)),
       key_(key),
-      volatile_position_(ensure_directory(options_.directory), key.get_public_key()) {
-  const SegmentHeader header = recover_trace(options_.directory, volatile_position_.load_position());
+      volatile_position_(ensure_directory(options_.directory), key.get_public_key()),
+      anchor_(options_.anchor_path) {
+  const SegmentHeader header = recover_trace(options_.directory, load_trace_anchor(options_.anchor_path),
+                                             volatile_position_.load_position());
   start_segment(create_segment(header.segment_number), header);
   segment_->sync_data();
+  // Only now, because the previous anchor is the evidence for the header.
+  anchor_.publish_anchor(position_);
   remove_unused_space(header);
   next_segment_ = std::async(std::launch::async,
                              [this, number = header.segment_number + 1] { return create_segment(number); });
@@ -41,10 +45,12 @@ TraceWriter::~TraceWriter() {
 }
 
 void TraceWriter::close_trace() {
-  append_record(encoder_.encode_seal(SegmentEnd::stopped, key_));
+  append_records(encoder_.encode_seal(SegmentEnd::stopped, key_));
   const Segment segment = std::exchange(segment_, nullptr);
   get_posix_file_system().remove_file(next_segment_.get()->get_path());
   segment->sync_data();
+  if (background_sync_.valid()) background_sync_.get();
+  anchor_.save_synced_position(position_);
   truncate_segment(options_.directory, position_);
   volatile_position_.remove_file();
 }
@@ -53,10 +59,10 @@ void TraceWriter::record_event(const TraceEvent& event) {
   // The space for an event, a periodic seal and a closing seal.
   if (position_.offset + 3 * max_trace_record_bytes > options_.segment_bytes) rotate_segment();
   const Timestamp now = get_current_timestamp();
-  append_record(encoder_.encode_event(event, now));
+  append_records(encoder_.encode_event(event, now));
   const bool is_sync_due = now - last_seal_time_ >= static_cast<uint64_t>(options_.sync_interval.count());
   if (is_sync_due || encoder_.get_context().unsealed_event_count == max_unsealed_event_count) {
-    append_record(encoder_.encode_seal(SegmentEnd::none, key_));
+    append_records(encoder_.encode_seal(SegmentEnd::none, key_));
   }
   if (is_sync_due) {
     last_seal_time_ = now;
@@ -65,7 +71,11 @@ void TraceWriter::record_event(const TraceEvent& event) {
 }
 
 void TraceWriter::sync_events() {
-  if (std::exchange(synced_position_, position_) == position_) return;
+  if (synced_position_ == position_) return;
+  // After a power loss, only sealed events are certain to be kept.
+  if (encoder_.get_context().unsealed_event_count > 0)
+    append_records(encoder_.encode_seal(SegmentEnd::none, key_));
+  synced_position_ = position_;
   next_segment_.get();
   segment_->sync_data();
 }
@@ -85,13 +95,14 @@ void TraceWriter::start_segment(Segment segment, SegmentHeader header) {
   segment_ = std::move(segment);
   position_ = {header.segment_number, 0};
   encoder_ = {};
-  append_record(encoder_.encode_header(header));
-  append_record(encoder_.encode_seal(SegmentEnd::none, key_));
+  Bytes records = to_bytes(encoder_.encode_header(header));
+  ByteWriter(records).write_raw(encoder_.encode_seal(SegmentEnd::none, key_));
+  append_records(records);
 }
 
 void TraceWriter::rotate_segment() {
   Segment next_segment = next_segment_.get();
-  append_record(encoder_.encode_seal(SegmentEnd::rotated, key_));
+  append_records(encoder_.encode_seal(SegmentEnd::rotated, key_));
   Segment previous_segment = segment_;
   start_segment(std::move(next_segment), {.segment_number = position_.segment_number + 1,
                                           .previous_end = SegmentEnd::rotated,
@@ -105,7 +116,7 @@ void TraceWriter::rotate_segment() {
 }
 
 void TraceWriter::remove_unused_space(const SegmentHeader& header) const {
-  if (header.previous_end == SegmentEnd::damaged) return;
+  if (header.previous_end == SegmentEnd::damaged || header.previous_end == SegmentEnd::dropped) return;
   if (header.previous_end != SegmentEnd::none) truncate_segment(options_.directory, header.previous_position);
   for (const uint64_t number : list_segments(options_.directory)) {
     if (number > header.previous_position.segment_number && number < header.segment_number) {
@@ -114,12 +125,13 @@ void TraceWriter::remove_unused_space(const SegmentHeader& header) const {
   }
 }
 
-void TraceWriter::append_record(ByteView record) {
+void TraceWriter::append_records(ByteView records) {
   uint8_t* output = segment_->get_bytes().data() + position_.offset;
-  std::memcpy(output + 1, record.data() + 1, record.size() - 1);
-  // The size makes the record visible, so a kill never leaves a partial one.
-  std::atomic_ref(*output).store(record[0], std::memory_order_release);
-  position_.offset += record.size();
+  std::memcpy(output + 1, records.data() + 1, records.size() - 1);
+  // The first size makes the records visible, so a kill never leaves a partial one.
+  std::atomic_ref(*output).store(records[0], std::memory_order_release);
+  anchor_.add_records(position_, records);
+  position_.offset += records.size();
   volatile_position_.store_position(position_);
 }
 
@@ -128,7 +140,12 @@ void TraceWriter::start_background_sync() {
     if (background_sync_.wait_for(Duration::zero()) != std::future_status::ready) return;
     background_sync_.get();
   }
-  background_sync_ = std::async(std::launch::async, [segment = segment_] { segment->sync_data(); });
+  background_sync_ = std::async(
+      std::launch::async, [this, segment = segment_, next_segment = next_segment_, position = position_] {
+        next_segment.get();  // The previous segment is then durable.
+        segment->sync_data();
+        anchor_.save_synced_position(position);
+      });
 }
 
 }  // namespace lemark

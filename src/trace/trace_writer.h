@@ -9,10 +9,11 @@ namespace lemark {
 
 struct TraceWriterOptions {
   std::filesystem::path directory;
+  std::filesystem::path anchor_path;
   ReplicaId replica = 0;
   size_t segment_bytes = size_t{4} << 20;
   // While events arrive, the trace is sealed and synced in the background this often. That bounds the
-  // tail that a power loss takes.
+  // tail that a power loss takes, or that a host can drop by feigning one.
   Duration sync_interval = std::chrono::seconds(1);
 };
 
@@ -38,12 +39,13 @@ class TraceWriter : public TraceSink {
   void start_segment(Segment segment, SegmentHeader header);
   void rotate_segment();
   void remove_unused_space(const SegmentHeader& header) const;
-  void append_record(ByteView record);
+  void append_records(ByteView records);
   void start_background_sync();
 
   TraceWriterOptions options_;
   SigningKey key_;
   VolatilePosition volatile_position_;
+  TraceAnchorWriter anchor_;
   SegmentEncoder encoder_;
   Segment segment_;
   TracePosition position_;

@@ -7,7 +7,7 @@
 #include "common/named_thread.h"
 #include "lemark/v1/validator.grpc.pb.h"
 #include "rpc/credentials.h"
-#include "trace/trace_reader.h"
+#include "trace/trace_anchor.h"
 
 namespace lemark {
 namespace {
@@ -17,11 +17,13 @@ constexpr auto flush_timeout = std::chrono::seconds(1);
 constexpr size_t chunk_bytes = size_t{32} << 10;
 constexpr int max_answer_chunk_count = 16;
 
-v1::TraceAnswer read_answer(TraceReader& reader) {
+v1::TraceAnswer read_answer(AnchoredTraceReader& reader, const std::filesystem::path& anchor_path) {
+  const std::optional<TraceAnchor> anchor = load_trace_anchor(anchor_path);
+  if (!anchor) throw_error(ErrorCode::not_found, "{} is missing or damaged", anchor_path.string());
   v1::TraceAnswer answer;
   try {
     while (answer.chunks_size() < max_answer_chunk_count && !answer.is_complete()) {
-      const TraceChunk chunk = reader.read_chunk(chunk_bytes);
+      const TraceChunk chunk = reader.read_chunk(chunk_bytes, *anchor);
       answer.set_is_complete(chunk.records.empty());
       if (chunk.records.empty()) break;
       v1::TraceAnswer::Chunk& message = *answer.add_chunks();
@@ -103,7 +105,7 @@ class TraceStreamer::State {
     }
     const auto stream = stub_->StreamTrace(&*context_);
     try {
-      std::optional<TraceReader> reader;
+      std::optional<AnchoredTraceReader> reader;
       uint64_t complete_poll = 0;
       for (v1::TracePoll poll; stream->Read(&poll);) {
         if (options_.get_validator_key() != pinned_key_) {
@@ -115,7 +117,7 @@ class TraceStreamer::State {
             poll.checkpoint_segment_number()) {
           prune_segments(options_, pruned_below_);
         }
-        const v1::TraceAnswer answer = read_answer(*reader);
+        const v1::TraceAnswer answer = read_answer(*reader, options_.anchor_path);
         if (answer.is_complete()) complete_poll = poll_number;
         stream->Write(answer);
       }

@@ -10,6 +10,7 @@ namespace lemark {
 
 struct TraceStreamerOptions {
   std::filesystem::path directory;
+  std::filesystem::path anchor_path;
   std::string validator_address;
   // Called on the streamer's thread for each connection and poll, because governance can rotate the key.
   std::function<PublicKey()> get_validator_key;
@@ -18,7 +19,8 @@ struct TraceStreamerOptions {
 };
 
 // Sends a replica's trace files to the live validator from its own thread, reconnects for ever, and
-// removes validated segments. It reads only the files, so a slow or dead validator delays nothing.
+// removes validated segments. It reads only the files, so a slow or dead validator delays nothing. It
+// compares them with the anchor, so the validator gets exactly what the process recorded.
 class TraceStreamer {
  public:
   TraceStreamer(TraceStreamerOptions options, const SigningKey& key);

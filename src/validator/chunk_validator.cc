@@ -55,6 +55,10 @@ class ChunkValidator::Consumer : public TraceConsumer {
       throw_error(ErrorCode::corrupt_data,
                   "the replica found its previous segment damaged when it restarted");
     }
+    if (header.previous_end == SegmentEnd::dropped) {
+      throw_error(ErrorCode::corrupt_data,
+                  "the replica found at its restart that synced records had been removed from its trace");
+    }
     if (is_first_segment_ && header.previous_end != SegmentEnd::none) {
       throw_error(ErrorCode::corrupt_data,
                   "segment {} before it is missing, and no validator checkpoint covers it",
@@ -64,6 +68,7 @@ class ChunkValidator::Consumer : public TraceConsumer {
         (header.previous_end == SegmentEnd::none && !is_first_segment_)) {
       owner_.validator_.report_lost_tail(replica_);
     }
+    if (header.previous_end == SegmentEnd::unconfirmed) owner_.validator_.report_unconfirmed_tail(replica_);
   }
 
   void consume_record(const TraceRecord& record) override { owner_.validator_.add_record(replica_, record); }

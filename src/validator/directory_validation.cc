@@ -1,6 +1,6 @@
 #include "validator/directory_validation.h"
 
-#include "trace/trace_reader.h"
+#include "trace/trace_anchor.h"
 
 namespace lemark {
 namespace {
@@ -47,11 +47,16 @@ class DirectoryValidator {
     }
     for (const TraceSource& source : sources_) chunks_.add_chunk(source.replica, {}, SealCheck::immediate);
     reject_absent_traces();
-    DirectoryValidation result{validator_.get_report(), checkpoint_event_count};
+    DirectoryValidation result{.checkpoint_event_count = checkpoint_event_count};
+    for (const ReplicaVerdict& verdict : validator_.get_report().replicas) {
+      if (try_confirm_tail(verdict.replica)) continue;
+      validator_.report_unconfirmed_tail(verdict.replica);
+      result.unsealed_event_count += chunks_.get_decoder(verdict.replica).get_context().unsealed_event_count;
+    }
     for (const TraceSource& source : sources_) {
       result.is_authenticated &= options_.trusted_keys.replica_keys.contains(source.replica);
-      result.unsealed_event_count += chunks_.get_decoder(source.replica).get_context().unsealed_event_count;
     }
+    result.report = validator_.get_report();
     return result;
   }
 
@@ -126,6 +131,27 @@ class DirectoryValidator {
                                 "the trace is missing; if its machine was lost, name it with --lost");
       }
     }
+  }
+
+  // Returns whether the replica's anchor covers everything that was read. Rejects a trace that contradicts
+  // it.
+  bool try_confirm_tail(ReplicaId replica) {
+    const std::string name = format_replica_name(replica);
+    if (options_.signers_directory.empty() || validator_.is_rejected(replica)) return false;
+    const auto anchor = load_trace_anchor(get_anchor_path(options_.signers_directory / name));
+    if (!anchor || contains_replica(options_.lost_replicas, replica)) return false;
+    const TraceDecoder& decoder = chunks_.get_decoder(replica);
+    const TracePosition end = decoder.get_position();
+    // An old copy of the anchor can describe a tail that a power loss has taken since.
+    if (anchor->written_position.segment_number < end.segment_number) return false;
+    try {
+      verify_anchored_segment(options_.directory / name, *anchor);
+    } catch (const Error& error) {
+      validator_.reject_trace(
+          replica, fmt::format("{}; if its machine lost power, name it with --lost", error.what()));
+      return false;
+    }
+    return anchor->written_position >= end || anchor->synced_position >= end;
   }
 
   const DirectoryValidationOptions& options_;

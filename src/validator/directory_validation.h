@@ -10,6 +10,8 @@ namespace lemark {
 
 struct DirectoryValidationOptions {
   std::filesystem::path directory;  // Holds r0, r1 and so on, and optionally the live validator's state.
+  // Holds rN/trace-anchor for each replica. Without its anchor, the end of a trace is unconfirmed.
+  std::filesystem::path signers_directory;
   TrustedKeys trusted_keys;
   // Replicas whose machines were lost, so that their traces are absent or end early.
   ReplicaSet lost_replicas = 0;
@@ -21,7 +23,7 @@ struct DirectoryValidation {
   // Those of report.event_count that the live validator's checkpoint covers. The checkpoint is used only if
   // segments have been pruned.
   uint64_t checkpoint_event_count = 0;
-  uint64_t unsealed_event_count = 0;  // At the ends of traces that are still open, and not yet signed.
+  uint64_t unsealed_event_count = 0;  // At the ends of open traces, and covered by no seal or anchor.
   bool is_authenticated = true;       // Whether every trace is signed with a trusted key.
 };
 

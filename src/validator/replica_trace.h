@@ -79,6 +79,7 @@ struct ReplicaTrace {
   // Every event that preceded the start of this poll has arrived.
   uint64_t complete_poll = 0;
   bool has_lost_tail = false;
+  bool has_unconfirmed_tail = false;
   bool is_silent = false;
   bool is_charged = false;   // A violation is charged to the replica.
   bool is_rejected = false;  // Its own trace is illegal, and its later events are ignored.
@@ -86,7 +87,8 @@ struct ReplicaTrace {
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
                     self.event_count, self.last_order_time, self.late_lamport_time, self.complete_poll,
-                    self.has_lost_tail, self.lost_tails, self.is_charged, self.is_rejected);
+                    self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails, self.is_charged,
+                    self.is_rejected);
   }
 };
 

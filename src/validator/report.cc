@@ -55,7 +55,8 @@ Violation Violation::decode_violation(const Bytes& bytes) {
 
 std::string_view ValidationReport::get_verdict() const {
   if (!violations.empty()) return "invalid";
-  return awaited_event_count > 0 ? "incomplete" : "valid";
+  if (awaited_event_count > 0) return "incomplete";
+  return std::ranges::all_of(replicas, &ReplicaVerdict::is_complete) ? "valid" : "partial";
 }
 
 std::string format_violation(const Violation& violation) {
@@ -79,8 +80,9 @@ std::string format_report(const ValidationReport& report) {
       fmt::format("{}: {} events, {} lost, certified through {}.{}\n", report.get_verdict(),
                   report.event_count, report.lost_event_count, report.certified_term, report.certified_index);
   for (const ReplicaVerdict& verdict : report.replicas) {
-    text += fmt::format("  r{}: {}, {} events{}\n", verdict.replica, verdict.is_valid ? "valid" : "invalid",
-                        verdict.event_count, verdict.is_silent ? ", silent" : "");
+    text += fmt::format("  r{}: {}, {} events{}{}\n", verdict.replica, verdict.is_valid ? "valid" : "invalid",
+                        verdict.event_count, verdict.is_silent ? ", silent" : "",
+                        verdict.is_complete ? "" : ", with a lost or unconfirmed tail");
   }
   for (const LostWindow& window : report.lost_windows) {
     text += fmt::format("r{}: the tail after event {} may be lost; other replicas cite {} events of it\n",
@@ -108,6 +110,7 @@ Json describe_report(const ValidationReport& report) {
     json["replicas"].push_back({{"id", format_replica_name(verdict.replica)},
                                 {"valid", verdict.is_valid},
                                 {"silent", verdict.is_silent},
+                                {"complete", verdict.is_complete},
                                 {"event_count", verdict.event_count},
                                 {"pending_event_count", verdict.pending_event_count}});
   }

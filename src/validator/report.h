@@ -41,14 +41,17 @@ struct ReplicaVerdict {
   ReplicaId replica = 0;
   bool is_valid = true;
   bool is_silent = false;
+  bool is_complete = true;  // False after a lost tail, or one that no anchor confirms.
   uint64_t event_count = 0;
   uint64_t pending_event_count = 0;  // Checked locally, but not yet against the history.
 };
 
 struct ValidationReport {
-  // "invalid"; or "incomplete" while events that other replicas cite have not arrived; or "valid".
+  // "invalid"; or "incomplete" while events that other replicas cite have not arrived; or "partial"
+  // if all events are legal but some trace is not known to be complete; or "valid".
   std::string_view get_verdict() const;
-  bool is_valid() const { return get_verdict() == "valid"; }
+  // True for "valid" and "partial", since a power loss must raise no alarm.
+  bool is_valid() const { return violations.empty() && awaited_event_count == 0; }
 
   uint64_t event_count = 0;
   uint64_t lost_event_count = 0;

@@ -176,7 +176,8 @@ ValidationReport Validator::get_report() const {
     if (!trace) continue;
     report.event_count += trace->event_count;
     report.awaited_event_count += trace->count_awaited_events();
-    report.replicas.push_back({trace->id, !trace->is_charged, trace->is_silent, trace->event_count,
+    report.replicas.push_back({trace->id, !trace->is_charged, trace->is_silent,
+                               !trace->has_lost_tail && !trace->has_unconfirmed_tail, trace->event_count,
                                trace->queue.get_pending_count()});
     for (const Incarnation& incarnation : trace->incarnations) {
       if (!incarnation.is_tail_lost) continue;

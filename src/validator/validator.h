@@ -35,6 +35,9 @@ class Validator {
   void add_event(ReplicaId replica, const TraceEvent& event);
   // Declares that events may be missing after the replica's last one. Its next is a process start.
   void report_lost_tail(ReplicaId replica);
+  // Declares that no anchor confirms the end of one of the replica's processes, so that the host may have
+  // edited its unsealed events or removed uncited ones.
+  void report_unconfirmed_tail(ReplicaId replica) { get_trace(replica).has_unconfirmed_tail = true; }
   // Declares that every event so far has arrived, and judges those that wait. More may be added later.
   void finish();
 

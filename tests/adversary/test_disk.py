@@ -10,12 +10,14 @@ from attack_support import Load, run_audit
 from lemark.v1 import ledger_pb2
 from support.cluster import Cluster
 from support.fixtures import create_cluster_factory
+from support.governance import run_transfer
 from support.programs import run_lemark, run_program, wait_until
 from support.raw_client import RawClient
 
 ATTACKS = json.loads(run_program("lemark-adversary", "list").stdout)["disk"]
-TRACE_ATTACKS = [name for name in ATTACKS if "trace" in name]
-DATA_ATTACKS = sorted(set(ATTACKS) - {*TRACE_ATTACKS, "assemble_receipts"})
+TAIL_ATTACKS = ["edit_trace_tail", "drop_trace_tail"]
+TRACE_ATTACKS = [name for name in ATTACKS if "trace" in name and name not in TAIL_ATTACKS]
+DATA_ATTACKS = sorted(set(ATTACKS) - {*TRACE_ATTACKS, *TAIL_ATTACKS, "assemble_receipts"})
 SETTINGS = {
     "segment_bytes": 16384,
     "frame_cache_bytes": 0,
@@ -144,7 +146,7 @@ def test_edited_traces_are_never_valid(stopped_load, tmp_path, attack):
     # The trace of a replica whose co-signatures others have used.
     name = stopped_load.receipts[-1].signer_names[0]
     cluster = copy_cluster(stopped_load.cluster, tmp_path / "copy")
-    assert cluster.validate_traces()["valid"]
+    assert cluster.validate_traces()["verdict"] == "valid"
     edit_files(cluster, name, attack)
     assert not cluster.validate_traces()["valid"]
 
@@ -158,20 +160,54 @@ def test_the_stream_of_an_edited_trace_is_never_valid(cluster, attack):
     edit_files(cluster, "r1", attack)
     for name in ("validator", "r0", "r1", "r2"):
         cluster.start_replica(name)
-    wait_until(
-        lambda: cluster.run_json("validator", "status", check=False)["verdict"] == "invalid",
-        "the verdict is invalid",
-    )
+    wait_until(lambda: fetch_live_verdict(cluster) == "invalid", "the verdict is invalid")
 
 
-def test_a_trace_that_is_dropped_before_a_restart_is_reported_as_lost(cluster):
-    # Nothing distinguishes this from a destroyed disk, which must not raise an alarm.
-    cluster.allow_lost_events = True
-    fill_ledger(cluster)
+def edit_unsealed_tail(cluster, name, attack):
+    """Repeats the attack after further transfers while the trace happens to end with a seal."""
+
+    def try_attack():
+        run_transfer(cluster, "bank01", "bank02", check=True)
+        options = ("--directory", cluster.directory, "--replica", name, "--attack", attack)
+        return run_program("lemark-adversary", "disk", *options, check=False).returncode == 0
+
+    wait_until(try_attack, f"{name} has an unsealed event")
+
+
+def fetch_live_verdict(cluster):
+    return cluster.run_json("validator", "status", check=False)["verdict"]
+
+
+@pytest.mark.parametrize("attack", TAIL_ATTACKS)
+def test_the_edited_tail_of_a_running_replica_is_never_valid(cluster, attack):
+    cluster.expect_violation = True
+    cluster.stop_replica("validator")
+    edit_unsealed_tail(cluster, cluster.wait_for_leader(), attack)
+    assert cluster.validate_traces()["verdict"] == "invalid"
+    cluster.start_replica("validator")
+    wait_until(lambda: fetch_live_verdict(cluster) == "invalid", "the verdict is invalid")
+
+
+@pytest.mark.parametrize("attack", TAIL_ATTACKS)
+def test_the_edited_tail_of_a_killed_replica_is_never_valid(cluster, attack):
+    cluster.expect_violation = True
     name = cluster.wait_for_leader()
+    edit_unsealed_tail(cluster, name, attack)
+    cluster.kill_replicas(name)
+    assert cluster.validate_traces()["verdict"] == "invalid"
+    cluster.start_all()
+    # A drop of events that were never synced is the same as a power loss.
+    expected_verdicts = ("invalid",) if attack == "edit_trace_tail" else ("invalid", "partial")
+    assert cluster.validate_traces()["verdict"] in expected_verdicts
+
+
+def test_a_trace_that_is_dropped_before_a_restart_is_never_valid(cluster):
+    cluster.expect_violation = True
+    fill_ledger(cluster)
     cluster.stop_all()
     shutil.rmtree(cluster.directory / "traces/validator")
-    edit_files(cluster, name, "drop_trace_segment")
+    edit_files(cluster, "r1", "drop_trace_segment")
     cluster.start_all()
-    report = cluster.validate_traces()
-    assert report["lost_event_count"] > 0 and report["lost_windows"][0]["replica"] == name
+    (violation,) = cluster.validate_traces()["violations"]
+    assert violation["replica"] == "r1" and "synced records had been removed" in violation["condition"]
+    wait_until(lambda: fetch_live_verdict(cluster) == "invalid", "the verdict is invalid")

@@ -44,7 +44,8 @@ def test_one_signature_per_transfer_with_the_live_validator(shared_cluster):
                                      "--payload", "random", "--payload-bytes", 100,
                                      "--transfers-per-signature", 1)
     assert (report["receipted_count"], report["transfers_per_signature"]) == (200, 1)
-    assert report["validator_verdict"] in ("valid", "incomplete") and report["validator_lag_p99_ms"] > 0
+    assert report["validator_verdict"] in ("valid", "partial", "incomplete")
+    assert report["validator_lag_p99_ms"] > 0
 
 
 def test_workload_and_its_record_replay_without_paying_twice(shared_cluster, tmp_path):

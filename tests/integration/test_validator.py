@@ -16,6 +16,9 @@ from support.governance import apply_change, generate_party_key
 from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.raw_client import CHANNEL_OPTIONS
 
+SEAL_BYTES = 71
+SEGMENT_BYTES = 4 << 20
+
 
 def run_load(cluster):
     cluster.run_command(
@@ -122,27 +125,33 @@ def test_tail_lost_with_the_page_cache_is_reported_and_rebuilt(cluster):
     cluster.allow_lost_events = True
     cluster.stop_replica("validator")
     leader = cluster.wait_for_leader()
+    anchor_path = cluster.directory / "signers" / leader / "trace-anchor"
+    (segment,) = list_segments(cluster.directory / "traces" / leader)
+    # The disk as it would be if no later write had reached it. write_bytes keeps the files' identities.
+    contents = {path: path.read_bytes() for path in (anchor_path, segment)}
     run_load(cluster)
     cluster.kill_replicas(*cluster.get_replica_names())
-    segment = list_segments(cluster.directory / "traces" / leader)[-1]
-    with segment.open("r+b") as file:
-        file.seek(4096)
-        file.write(bytes(segment.stat().st_size - 4096))
+    for path, content in contents.items():
+        path.write_bytes(content)
     cluster.start_all()
     run_load(cluster)
     for report in (stop_replicas_and_fetch_status(cluster), cluster.validate_traces()):
         assert report["valid"] and report["lost_event_count"] > 0 and report["rebuilt_step_count"] > 0, report
         assert [window["replica"] for window in report["lost_windows"]] == [leader]
+        assert report["verdict"] == "partial"
+        assert [name for name, replica in index_replicas(report).items() if not replica["complete"]] == [leader]
 
 
-def test_replica_returns_with_an_empty_trace_directory(cluster):
+def test_replica_returns_without_its_trace_and_its_anchor(cluster):
     cluster.allow_lost_events = True
     run_load(cluster)
     cluster.kill_replicas("r1")
     shutil.rmtree(cluster.directory / "traces" / "r1")
+    (cluster.directory / "signers/r1/trace-anchor").unlink()
     cluster.start_all()
     run_load(cluster)
-    assert stop_replicas_and_fetch_status(cluster)["valid"]
+    report = stop_replicas_and_fetch_status(cluster)
+    assert report["valid"] and report["verdict"] == "partial", report
 
 
 def test_live_verdict_is_invalid_after_an_edit_of_a_trace_that_was_not_streamed(cluster):
@@ -177,6 +186,18 @@ def test_only_replicas_stream_and_only_parties_ask_for_the_status(cluster):
             with pytest.raises(grpc.RpcError) as error:
                 channel.unary_unary(f"/lemark.v1.Validator/{method}")(b"", TIMEOUT_SECONDS)
         assert error.value.code() == grpc.StatusCode.PERMISSION_DENIED
+
+
+def test_only_the_anchors_confirm_the_ends_of_the_traces(traces, finished_directory):
+    assert run_lemark_json("trace", "validate", traces)["verdict"] == "partial"
+    arguments = ("trace", "validate", traces, "--signers", finished_directory / "signers")
+    assert run_lemark_json(*arguments)["verdict"] == "valid"
+    # Without its closing seal, the segment looks like that of a killed process.
+    segment = list_segments(traces / "r1")[-1]
+    segment.write_bytes(segment.read_bytes()[:-SEAL_BYTES].ljust(SEGMENT_BYTES, b"\0"))
+    assert run_lemark_json("trace", "validate", traces)["verdict"] == "partial"
+    (violation,) = run_lemark_json(*arguments, check=False)["violations"]
+    assert violation["replica"] == "r1" and "do not reach it" in violation["condition"]
 
 
 def test_traces_validate_and_dump(traces):

@@ -12,6 +12,7 @@ struct ValidateOptions {
   std::filesystem::path directory;
   std::filesystem::path genesis_path;
   std::filesystem::path history_path;
+  std::filesystem::path signers_directory;
   std::filesystem::path diagram_path;
   std::vector<std::string> lost_replica_names;
   bool use_json = false;
@@ -30,11 +31,15 @@ TrustedKeys load_trusted_keys(const ValidateOptions& options) {
 
 DirectoryValidation validate_with_progress(const ValidateOptions& options) {
   ProgressLine progress;
-  DirectoryValidationOptions validation{.directory = options.directory,
-                                        .trusted_keys = load_trusted_keys(options),
-                                        .report_progress = [&](uint64_t event_count) {
-                                          progress.update_text(fmt::format("{} events", event_count));
-                                        }};
+  DirectoryValidationOptions validation{
+      .directory = options.directory,
+      .signers_directory = options.signers_directory.empty()
+                               ? canonical(options.directory).parent_path() / "signers"
+                               : options.signers_directory,
+      .trusted_keys = load_trusted_keys(options),
+      .report_progress = [&](uint64_t event_count) {
+        progress.update_text(fmt::format("{} events", event_count));
+      }};
   for (const std::string& name : options.lost_replica_names) {
     validation.lost_replicas |= to_replica_set(parse_replica_name(name));
   }
@@ -87,12 +92,18 @@ void add_trace_validate_command(CLI::App& parent) {
                   "Later configurations (default: history.txt beside genesis)")
       ->check(CLI::ExistingFile);
   command
+      .add_option("--signers", options->signers_directory,
+                  "Holds rN/trace-anchor, which confirms the end of each trace (default: signers beside the "
+                  "directory)")
+      ->check(CLI::ExistingDirectory);
+  command
       .add_option("--lost", options->lost_replica_names,
                   "Replicas that lost power or their disk and have not restarted, such as r0,r3")
       ->delimiter(',');
   command.add_option("--diagram", options->diagram_path, "HTML file to draw the steps before a violation to");
   add_json_option(command, options->use_json);
-  command.footer("Exit status: 0 if the traces are valid.");
+  command.footer(
+      "Exit status: 0 if the verdict is valid, or partial (legal, with a lost or unconfirmed tail).");
   command.callback([options] {
     try {
       if (!run_validate_command(*options)) throw CLI::RuntimeError(1);

@@ -84,7 +84,7 @@ void add_status_command(CLI::App& parent) {
   add_connection_options(command, options->connection);
   add_validator_option(command, options->validator_address);
   add_json_option(command, options->use_json);
-  command.footer("Exit status: 0 if the verdict is valid.");
+  command.footer("Exit status: 0 if the verdict is valid or partial.");
   command.callback([options] {
     if (!print_status(*options)) throw CLI::RuntimeError(1);
   });

@@ -154,7 +154,13 @@ LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
   std::unique_lock lock(mutex_);
   replayed_.wait_for(lock, catch_up_timeout, [&] { return is_stopping_ || get_checked_time() >= call_time; });
   const Timestamp checked_time = get_checked_time();
-  return {validator_.get_report(), Duration(std::max(get_current_timestamp(), checked_time) - checked_time),
+  ValidationReport report = validator_.get_report();
+  for (ReplicaVerdict& verdict : report.replicas) {
+    // The host may be withholding the stream.
+    verdict.is_complete &=
+        !verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == SegmentEnd::stopped;
+  }
+  return {std::move(report), Duration(std::max(get_current_timestamp(), checked_time) - checked_time),
           lag_counts_};
 }
 

@@ -21,7 +21,8 @@ std::string format_metrics(const LiveStatus& status) {
     family.Add(labels).Increment(static_cast<double>(value));
   };
   const ValidationReport& report = status.report;
-  add_gauge("valid", "1 if the verdict is valid, 0 if it is invalid or incomplete", report.is_valid());
+  add_gauge("valid", "1 if the verdict is valid or partial, 0 if it is invalid or incomplete",
+            report.is_valid());
   add_gauge("violations", "Violations found", report.violations.size());
   add_gauge("lag_seconds", "Age of the oldest unchecked event of a replica that is not silent",
             std::chrono::duration<double>(status.lag).count());
@@ -35,6 +36,8 @@ std::string format_metrics(const LiveStatus& status) {
     const prometheus::Labels labels{{"replica", format_replica_name(verdict.replica)}};
     add_gauge("replica_valid", "0 if a violation is charged to the replica", verdict.is_valid, labels);
     add_gauge("replica_silent", "1 if the replica does not stream its trace", verdict.is_silent, labels);
+    add_gauge("replica_complete", "0 if the replica's trace has a lost or unconfirmed tail",
+              verdict.is_complete, labels);
     add_gauge("pending_events", "Events that wait for another replica's", verdict.pending_event_count,
               labels);
     add_counter("events_total", "Events received", verdict.event_count, labels);

@@ -15,7 +15,9 @@ const TraceEvent illegal_event{Step::step_down, 0, {}, {}, {7, 2, 2}};
 TEST_F(RecorderTest, HaltsAtAnIllegalStepUntilAnOperatorAcknowledges) {
   int halt_count = 0;
   const TraceRecorderOptions options{
-      .directory = directory_, .replica = 3, .before_halt = [&] { ++halt_count; }};
+      .directory = directory_, .anchor_path = anchor_path_, .replica = 3, .before_halt = [&] {
+        ++halt_count;
+      }};
   EXPECT_ERROR(acknowledge_halt(directory_), not_found, "has not halted");
   {
     TraceRecorder recorder(options, make_replica_key(3));

@@ -25,6 +25,11 @@ class KilledTraceTest : public TraceFileTest {
     open_writer();
     return read_trace();
   }
+
+  void drop_volatile_position() const {
+    VolatilePosition(directory_, make_replica_key(3).get_public_key()).remove_file();
+  }
+  TraceAnchor load_anchor() const { return load_trace_anchor(anchor_path_).value(); }
 };
 
 TEST_F(TraceFileTest, ReadsBackEveryFieldAcrossRotationsAndRestarts) {
@@ -59,7 +64,7 @@ TEST_F(KilledTraceTest, LosesNoEvent) {
 
 TEST_F(KilledTraceTest, ReportsAPossibleLossAfterAReboot) {
   record_and_kill(100);
-  VolatilePosition(directory_, make_replica_key(3).get_public_key()).remove_file();
+  drop_volatile_position();
   const DecodedTrace trace = restart_and_read();
   expect_first_events(trace, 100);
   EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::lost);
@@ -69,8 +74,9 @@ TEST_F(KilledTraceTest, CutsTheTraceAtALostPage) {
   record_and_kill(200);
   overwrite_bytes(0, 4096, Bytes(4096));
   const DecodedTrace trace = restart_and_read();
-  EXPECT_LT(trace.events.size(), 100);
-  expect_first_events(trace, std::max<size_t>(trace.events.size(), 10));
+  // A seal follows the first event.
+  EXPECT_EQ(trace.events.size(), 1);
+  expect_first_events(trace, 1);
   EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::lost);
 }
 
@@ -118,18 +124,76 @@ TEST_F(TraceFileTest, RejectsGarbage) {
 
 TEST_F(TraceFileTest, RejectsAnEditWhoseChecksumsAreRepaired) {
   record_events(*open_writer(), 0, 5);
-  Bytes content = read_file(get_posix_file_system(), get_path(0));
-  SegmentContext context;
-  for (size_t offset = 0, index = 0; offset < content.size(); offset += content[offset], ++index) {
-    const size_t checksum_offset = offset + content[offset] - sizeof(uint32_t);
-    // The lowest bits of the first event's first value.
-    if (index == 2) content[offset + 6] ^= 2;
-    const uint32_t checksum =
-        context.advance_checksum(ByteView(content).subspan(offset, checksum_offset - offset));
-    std::memcpy(&content[checksum_offset], &checksum, sizeof checksum);
-  }
-  overwrite_bytes(0, 0, content);
+  edit_record(2);
   EXPECT_ERROR(read_trace(), corrupt_data, "signature of the last seal does not verify");
+}
+
+TEST_F(KilledTraceTest, DetectsAnEditOfAnUnsealedEventWithOrWithoutAFeignedPowerLoss) {
+  for (const bool is_power_loss_feigned : {false, true}) {
+    std::filesystem::remove_all(directory_);
+    std::filesystem::remove(anchor_path_);
+    record_and_kill(100);
+    verify_anchored_segment(directory_, load_anchor());
+    edit_record(50);
+    ASSERT_EQ(read_trace().events.size(), 100);
+    EXPECT_ERROR(verify_anchored_segment(directory_, load_anchor()), corrupt_data, "it was edited");
+    if (is_power_loss_feigned) drop_volatile_position();
+    EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::damaged);
+  }
+}
+
+TEST_F(KilledTraceTest, DiscardsAnEditedTailThatTheAnchorCannotCheck) {
+  record_and_kill(100);
+  edit_record(10);
+  overwrite_bytes(0, 4096, Bytes(8192));
+  const DecodedTrace trace = restart_and_read();
+  EXPECT_EQ(trace.events.size(), 1);
+  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::lost);
+}
+
+TEST_F(KilledTraceTest, DoesNotTakeARewoundVolatilePositionForAKill) {
+  record_and_kill(100);
+  const TracePosition end{list_segments(directory_)[0],
+                          TraceReader(directory_, {}).read_chunk(2000).records.size()};
+  overwrite_bytes(0, end.offset, Bytes(16384));
+  VolatilePosition(directory_, make_replica_key(3).get_public_key()).store_position(end);
+  EXPECT_ERROR(verify_anchored_segment(directory_, load_anchor()), corrupt_data, "do not reach it");
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::lost);
+}
+
+TEST_F(KilledTraceTest, DoesNotTakeTheRemovalOfSyncedRecordsForAPowerLoss) {
+  record_events(*open_writer(), 0, 5);
+  record_and_kill(100);
+  std::filesystem::remove(get_path(1));
+  drop_volatile_position();
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::dropped);
+  std::filesystem::remove_all(directory_);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::dropped);
+}
+
+TEST_F(KilledTraceTest, KeepsEveryEventButConfirmsNothingWithoutACurrentAnchor) {
+  record_and_kill(100);
+  std::filesystem::remove(anchor_path_);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::unconfirmed);
+  replace_file(get_posix_file_system(), anchor_path_, read_file(get_posix_file_system(), anchor_path_));
+  const DecodedTrace trace = restart_and_read();
+  expect_first_events(trace, 100);
+  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::unconfirmed);
+}
+
+TEST_F(TraceFileTest, AnchoredReaderFollowsARunningWriterAndResumes) {
+  constexpr uint64_t event_count = 20'000;
+  const auto writer = open_writer();
+  std::jthread thread([&] { record_events(*writer, 0, event_count); });
+  TraceDecoder decoder;
+  DecodedTrace trace;
+  while (trace.events.size() < event_count) {
+    AnchoredTraceReader reader(directory_, decoder.get_position());
+    for (int poll = 0; poll < 10; ++poll) {
+      decoder.decode_chunk(reader.read_chunk(4096, load_trace_anchor(anchor_path_).value()), trace);
+    }
+  }
+  expect_first_events(trace, event_count);
 }
 
 TEST_F(TraceFileTest, RejectsADroppedSegment) {

@@ -42,8 +42,9 @@ struct DecodedTrace : TraceConsumer {
 class TraceFileTest : public ::testing::Test {
  protected:
   std::unique_ptr<TraceWriter> open_writer(size_t segment_bytes = 64 << 10) const {
-    return std::make_unique<TraceWriter>(TraceWriterOptions{directory_, 3, segment_bytes},
-                                         make_replica_key(3));
+    return std::make_unique<TraceWriter>(
+        TraceWriterOptions{directory_, anchor_path_, 3, segment_bytes, std::chrono::hours(1)},
+        make_replica_key(3));
   }
 
   // Event N of a test is make_random_event(N).
@@ -76,8 +77,24 @@ class TraceFileTest : public ::testing::Test {
     get_posix_file_system().open_file(get_path(segment_index), OpenMode::read_write)->write_at(offset, bytes);
   }
 
+  // Changes the first value of a record of the first segment, and repairs the checksums.
+  void edit_record(size_t record_index) const {
+    Bytes content = read_file(get_posix_file_system(), get_path(0));
+    content.resize(measure_whole_records(content));
+    SegmentContext context;
+    for (size_t offset = 0, index = 0; offset < content.size(); offset += content[offset], ++index) {
+      const size_t checksum_offset = offset + content[offset] - sizeof(uint32_t);
+      if (index == record_index) content[offset + 6] ^= 2;
+      const uint32_t checksum =
+          context.advance_checksum(ByteView(content).subspan(offset, checksum_offset - offset));
+      std::memcpy(&content[checksum_offset], &checksum, sizeof checksum);
+    }
+    overwrite_bytes(0, 0, content);
+  }
+
   TemporaryDirectory root_;
   std::filesystem::path directory_ = root_.get_path() / "r3";
+  std::filesystem::path anchor_path_ = get_anchor_path(root_.get_path());
 };
 
 }  // namespace lemark
