@@ -139,7 +139,7 @@ def test_tail_lost_with_the_page_cache_is_reported_and_rebuilt(cluster):
         assert report["valid"] and report["lost_event_count"] > 0 and report["rebuilt_step_count"] > 0, report
         assert [window["replica"] for window in report["lost_windows"]] == [leader]
         assert report["verdict"] == "partial"
-        assert [name for name, replica in index_replicas(report).items() if not replica["complete"]] == [leader]
+        assert [replica["id"] for replica in report["replicas"] if not replica["complete"]] == [leader]
 
 
 def test_replica_returns_without_its_trace_and_its_anchor(cluster):

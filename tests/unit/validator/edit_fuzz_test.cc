@@ -129,7 +129,10 @@ TEST(EditFuzzTest, RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun) {
       "answer_status.index", "answer_status.term", "issue_receipts.last_index", "confirm_barrier.index",
       "confirm_barrier.term", "confirm_barrier.responder",
       // Another reason that is also sufficient.
-      "truncate_log.certified_index", "truncate_log.certified_term",
+      "truncate_log.certified_index", "truncate_log.certified_term", "sync_log.stored_index",
+      "confirm_absence.created_at", "confirm_absence.horizon",
+      // A search whose result no answer used.
+      "confirm_absence.reference",
       // A stronger promise than the replica had made.
       "restart.mark_index", "restart.mark_term", "restart.signed_index", "restart.signed_term"};
   for (const std::string& name : survivors) EXPECT_TRUE(explained_edits.contains(name)) << name;
