@@ -52,6 +52,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/reference"
         - $ref: "#/components/parameters/createdAt"
+        - $ref: "#/components/parameters/minCommitIndex"
         - $ref: "#/components/parameters/receipt"
       responses:
         "200":
@@ -67,6 +68,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/reference"
         - $ref: "#/components/parameters/createdAt"
+        - $ref: "#/components/parameters/minCommitIndex"
       responses:
         "200":
           description: A C2SP tlog-proof file
@@ -80,6 +82,7 @@ paths:
       summary: Read the status of an entry that the member is party to
       parameters:
         - $ref: "#/components/parameters/transactionId"
+        - $ref: "#/components/parameters/minCommitIndex"
         - $ref: "#/components/parameters/receipt"
       responses:
         "200":
@@ -107,6 +110,7 @@ paths:
       parameters:
         - {name: currency, in: path, required: true, schema: {type: string, examples: [EUR]}}
         - {name: account, in: query, description: Defaults to the settlement account, schema: {type: string}}
+        - $ref: "#/components/parameters/minCommitIndex"
       responses:
         "200":
           description: A balance that includes every transfer receipted before the request
@@ -154,6 +158,11 @@ components:
       in: query
       description: Narrows the search of history, and permits the status `expired`
       schema: {type: string, format: date-time}
+    minCommitIndex:
+      name: min_commit_index
+      in: query
+      description: The `index` of a receipt from another gateway. The answer is no older, even if a replica lies
+      schema: {type: integer, minimum: 0, default: 0}
     receipt:
       name: receipt
       in: query

@@ -8,8 +8,10 @@
 
 namespace lemark {
 
-ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count)
+ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count,
+                             std::shared_ptr<std::atomic<LogIndex>> commit_index)
     : history_(std::make_shared<const ConfigurationHistory>(std::move(history))),
+      commit_index_(std::move(commit_index)),
       certificates_(std::make_unique<CertificateCache>()),
       tracker_(std::make_unique<ReplicaTracker>(history_->get_latest().get_voters())) {
   if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
@@ -40,10 +42,14 @@ void ClientContext::extend_history(uint64_t first_number, const HistoryPage& pag
 
 std::shared_ptr<const CommitCertificate> ClientContext::verify_certificate(
     const CommitCertificate& certificate) {
-  return certificates_->verify_certificate(
-      get_history()->get_certifying_configuration(certificate.checkpoint),
-      std::make_shared<const CommitCertificate>(certificate));
+  auto verified =
+      certificates_->verify_certificate(get_history()->get_certifying_configuration(certificate.checkpoint),
+                                        std::make_shared<const CommitCertificate>(certificate));
+  raise_commit_index(verified->checkpoint.id.index);
+  return verified;
 }
+
+void ClientContext::raise_commit_index(LogIndex index) { store_max(*commit_index_, index); }
 
 std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange range) {
   const auto history = get_history();
@@ -51,7 +57,7 @@ std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange
       history, &history->get_certifying_configuration(range.certificate->checkpoint));
   range.certificate = certificates_->verify_certificate(*configuration, range.certificate);
   verify_receipt_range(range);
-  store_max(commit_index_, range.certificate->checkpoint.id.index);
+  raise_commit_index(range.certificate->checkpoint.id.index);
   return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});
 }
 

@@ -18,7 +18,10 @@ class ReplicaTracker;
 class ClientContext {
  public:
   // Each client runs on one of `thread_count` threads, assigned in turn.
-  explicit ClientContext(ConfigurationHistory history, size_t thread_count = 1);
+  // `commit_index` stores the value of get_commit_index. It may be in memory that processes share.
+  explicit ClientContext(
+      ConfigurationHistory history, size_t thread_count = 1,
+      std::shared_ptr<std::atomic<LogIndex>> commit_index = std::make_shared<std::atomic<LogIndex>>(0));
   ~ClientContext();
 
   // The latest known configuration.
@@ -33,7 +36,9 @@ class ClientContext {
   // Verifies the certificate, unless it is cached, and the range proof. Throws an Error if either fails.
   std::shared_ptr<const VerifiedRange> verify_receipts(ReceiptRange range);
   // The highest index that a verified certificate covers. Every read is at least this fresh.
-  LogIndex get_commit_index() const { return commit_index_; }
+  LogIndex get_commit_index() const { return *commit_index_; }
+  // Takes the index of a receipt that this context has not seen, such as one from an earlier process.
+  void raise_commit_index(LogIndex index);
 
   // For the library's own use.
   EventLoop& assign_event_loop();
@@ -42,7 +47,7 @@ class ClientContext {
  private:
   mutable std::mutex history_mutex_;
   std::shared_ptr<const ConfigurationHistory> history_;
-  std::atomic<LogIndex> commit_index_ = 0;
+  std::shared_ptr<std::atomic<LogIndex>> commit_index_;
   std::atomic<size_t> client_count_ = 0;
   std::unique_ptr<CertificateCache> certificates_;
   std::unique_ptr<ReplicaTracker> tracker_;

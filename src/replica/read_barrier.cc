@@ -6,6 +6,8 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_waiting_read_count = 100'000;
+// In election timeouts. After this long without a barrier, a peer that was silent may have returned.
+constexpr int silence_expiry_duration = 4;
 
 }  // namespace
 
@@ -25,6 +27,7 @@ void ReadBarrier::handle_message(const Cause& cause, const BarrierRequest& messa
 }
 
 void ReadBarrier::handle_message(const Cause& cause, const BarrierReply& message) {
+  silence_start_times_.at(cause.sender).reset();
   if (!active_reads_.empty() && message.nonce == nonce_) {
     replies_.try_emplace(cause.sender, Reply{message.highest_signed, cause});
   }
@@ -37,7 +40,14 @@ void ReadBarrier::fail_reads(Duration deadline, const std::string& reason) {
     const std::vector<Read> failed_reads(std::make_move_iterator(reads->begin()),
                                          std::make_move_iterator(end));
     reads->erase(reads->begin(), end);
-    for (const Read& read : failed_reads) read.action(Error(ErrorCode::unavailable, reason));
+    const LogIndex commit_index = context_.consensus.get_commit_id().index;
+    for (const Read& read : failed_reads) {
+      read.action(Error(ErrorCode::unavailable,
+                        read.min_commit_index <= commit_index
+                            ? reason
+                            : fmt::format("{}; its commit index {} is below min_commit_index {}", reason,
+                                          commit_index, read.min_commit_index)));
+    }
   }
 }
 
@@ -71,6 +81,10 @@ void ReadBarrier::start_barrier() {
     (is_ready(read) ? active_reads_ : waiting_reads_).push_back(std::move(read));
   }
   nonce_ = context_.environment.draw_random_number();
+  const Duration previous_start_time = std::exchange(start_time_, context_.get_time());
+  if (start_time_ - previous_start_time > context_.options.election_timeout * silence_expiry_duration)
+    silence_start_times_ = {};
+  confirmed_replicas_ = 0;
   consensus.start_barrier(nonce_);
   replies_ = {{context_.get_self(), {consensus.answer_barrier(context_.get_self(), nonce_, {}), {}}}};
   send_requests();
@@ -80,21 +94,46 @@ void ReadBarrier::start_barrier() {
 void ReadBarrier::send_requests() {
   next_request_time_ = context_.get_time() + context_.options.heartbeat_interval;
   for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
-    if (!replies_.contains(replica.id)) context_.send_message(replica.id, BarrierRequest{nonce_});
+    if (replies_.contains(replica.id)) continue;
+    context_.send_message(replica.id, BarrierRequest{nonce_});
+    if (auto& start_time = silence_start_times_.at(replica.id); !start_time) start_time = context_.get_time();
   }
 }
 
-// Any majority suffices, so a peer that claims an absurd checkpoint delays nothing.
+bool ReadBarrier::tolerates_false_reply() const {
+  return std::ranges::all_of(replies_, [this](const auto& entry) {
+    return entry.first == context_.get_self() ||
+           context_.consensus.has_quorum(confirmed_replicas_ & ~to_replica_set(entry.first));
+  });
+}
+
+// One voter that is ahead may be the liar, so it delays a read only as long as a silent one. Of two, one is
+// correct.
+bool ReadBarrier::should_wait_for_further_voter() const {
+  const Duration oldest_time = context_.get_time() - context_.options.election_timeout / 2;
+  int advanced_voter_count = 0;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (!context_.consensus.is_voter(peer) || contains_replica(confirmed_replicas_, peer)) continue;
+    const bool has_replied = replies_.contains(peer);
+    if (has_replied && ++advanced_voter_count > 1) return true;
+    if ((has_replied ? start_time_ : silence_start_times_.at(peer).value_or(start_time_)) > oldest_time)
+      return true;
+  }
+  return false;
+}
+
 void ReadBarrier::confirm_replies() {
   Consensus& consensus = context_.consensus;
   for (const auto& [responder, reply] : replies_) {
     if (!consensus.can_confirm_barrier(responder, reply.highest_signed)) continue;
     consensus.confirm_barrier(responder, reply.highest_signed, reply.cause);
-    if (!consensus.can_finish_barrier()) continue;
-    consensus.finish_barrier();
-    for (const Read& read : std::exchange(active_reads_, {})) read.action(std::nullopt);
-    return;
+    confirmed_replicas_ |= to_replica_set(responder);
   }
+  const bool can_finish =
+      consensus.can_finish_barrier() && (tolerates_false_reply() || !should_wait_for_further_voter());
+  if (!can_finish) return;
+  consensus.finish_barrier();
+  for (const Read& read : std::exchange(active_reads_, {})) read.action(std::nullopt);
 }
 
 }  // namespace lemark

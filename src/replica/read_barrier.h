@@ -9,6 +9,9 @@ namespace lemark {
 // Makes reads linearizable without leases. A barrier asks a majority for the highest checkpoint that
 // each has co-signed, and finishes when the local commit has reached those. One barrier serves all the
 // reads that were waiting when it started.
+//
+// That majority can share only one replica with a certificate's signers, and that one may lie. So the
+// barrier also waits for one more voter, unless no further voter responds in time.
 class ReadBarrier {
  public:
   // Gets no error if the committed state may be read now, synchronously.
@@ -38,13 +41,20 @@ class ReadBarrier {
   void start_barrier();
   void send_requests();
   void confirm_replies();
+  // Whether the confirmed voters remain a quorum without any one peer.
+  bool tolerates_false_reply() const;
+  bool should_wait_for_further_voter() const;
 
   ReplicaContext& context_;
   std::vector<Read> waiting_reads_;
   std::vector<Read> active_reads_;  // Empty exactly if no barrier is in progress.
   uint64_t nonce_ = 0;
   std::map<ReplicaId, Reply> replies_;
+  ReplicaSet confirmed_replicas_ = 0;
+  Duration start_time_{};
   Duration next_request_time_{};
+  // The time of each peer's oldest request without a later reply, during a series of barriers.
+  std::array<std::optional<Duration>, max_replica_count> silence_start_times_;
 };
 
 }  // namespace lemark

@@ -86,6 +86,15 @@ class Client:
         """The latest known configuration."""
         return self._connections.verifier.configuration
 
+    @property
+    def commit_index(self) -> int:
+        """The highest index that a verified certificate covers. Every read is at least this fresh."""
+        return self._connections.commit_index
+
+    def raise_commit_index(self, index: int) -> None:
+        """Takes the index of a receipt that this client has not seen, such as one from an earlier process."""
+        self._connections.raise_commit_index(index)
+
     def submit_transfer(self, transfer: Transfer) -> Answer:
         """Returns COMMITTED with a verified receipt, which may be a rejection, or EXPIRED."""
         return self.submit_transfers([transfer])[0]

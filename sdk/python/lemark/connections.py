@@ -107,6 +107,10 @@ class Connections:
             for channel in self._channels.values():
                 channel.close()
 
+    def raise_commit_index(self, index: int) -> None:
+        with self._lock:
+            self.commit_index = max(self.commit_index, index)
+
     def get_method(self, replica: Replica, call_type: str, method: str, response_type: Any) -> Any:
         """`call_type` names a method of grpc.Channel, such as "unary_unary"."""
         with self._lock:
@@ -213,11 +217,11 @@ class Connections:
                 if entry.replica_id in replicas
             },
         )
+        self.raise_commit_index(checkpoint.tree_size - 1)
         with self._lock:
             if len(self._certificates) >= _MAX_CACHED_CERTIFICATE_COUNT:
                 self._certificates.clear()
             self._certificates[checkpoint] = certificate
-            self.commit_index = max(self.commit_index, checkpoint.tree_size - 1)
         return certificate
 
     def _update_history(self, source: Replica, configuration_number: int) -> None:

@@ -1,10 +1,28 @@
 #include "tools/common/connect.h"
 
+#include "tools/common/commit_index_file.h"
+
 namespace lemark {
+namespace {
+
+// A read-only home directory must not prevent a payment, so the failure is only a warning.
+std::shared_ptr<std::atomic<LogIndex>> open_commit_index(const ConnectionOptions& options,
+                                                         const ConfigurationHistory& history) {
+  try {
+    return map_commit_index_file(get_state_directory(options), history);
+  } catch (const Error& error) {
+    fmt::print(stderr, "warning: the newest receipted index is not shared with other commands: {}\n",
+               error.what());
+    return std::make_shared<std::atomic<LogIndex>>(0);
+  }
+}
+
+}  // namespace
 
 std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::string_view default_party) {
-  auto context = std::make_shared<ClientContext>(load_history(options));
+  const ConfigurationHistory history = load_history(options);
   const Identity identity = load_identity(options, default_party);
+  auto context = std::make_shared<ClientContext>(history, 1, open_commit_index(options, history));
   return std::make_unique<Client>(std::move(context), identity.name, identity.key,
                                   ClientOptions{.timeout = options.get_timeout()});
 }

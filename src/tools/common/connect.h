@@ -6,6 +6,7 @@
 namespace lemark {
 
 // Creates a client with its own context, as the identity that load_identity returns.
+// Its reads are no older than any receipt of a client with the same state directory.
 std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::string_view default_party);
 // Connects as `member`, the value of --member, which may be empty if another option names the party.
 // Throws unless that party is `member` and is a member of the ledger.

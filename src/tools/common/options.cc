@@ -13,6 +13,7 @@ struct ClientConfig {
   std::filesystem::path key_path;
   std::string name;
   std::filesystem::path history_path;
+  std::filesystem::path state_directory;
 };
 
 ClientConfig load_client_config(const std::filesystem::path& path) {
@@ -23,6 +24,8 @@ ClientConfig load_client_config(const std::filesystem::path& path) {
                       {}};
   config.history_path = table.has_key("history") ? path.parent_path() / table.get_string("history")
                                                  : get_default_history_path(config.genesis_path);
+  if (table.has_key("state_directory"))
+    config.state_directory = path.parent_path() / table.get_string("state_directory");
   table.reject_unknown_keys();
   return config;
 }
@@ -70,6 +73,18 @@ CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::s
 std::filesystem::path get_history_path(const ConnectionOptions& options) {
   return options.config_path.empty() ? get_default_history_path(options.directory / "genesis.toml")
                                      : load_client_config(options.config_path).history_path;
+}
+
+std::filesystem::path get_state_directory(const ConnectionOptions& options) {
+  if (options.config_path.empty()) return options.directory / "client-state";
+  if (auto path = load_client_config(options.config_path).state_directory; !path.empty()) return path;
+  for (const auto& [name, suffix] :
+       {std::pair("XDG_STATE_HOME", "lemark"), {"HOME", ".local/state/lemark"}}) {
+    const char* value = std::getenv(name);
+    if (value != nullptr && *value == '/') return std::filesystem::path(value) / suffix;
+  }
+  throw_error(ErrorCode::not_found, "{} has no state_directory, and HOME is not set",
+              options.config_path.string());
 }
 
 ConfigurationHistory load_history(const ConnectionOptions& options) {

@@ -39,6 +39,8 @@ CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::s
 
 // The config file's `history`, or else history.txt beside the genesis file. The file need not exist.
 std::filesystem::path get_history_path(const ConnectionOptions& options);
+// D/client-state, the config file's `state_directory`, or else the user's XDG state directory.
+std::filesystem::path get_state_directory(const ConnectionOptions& options);
 ConfigurationHistory load_history(const ConnectionOptions& options);
 // Whether the directory of --directory holds the key of `party`.
 bool has_identity(const ConnectionOptions& options, std::string_view party);

@@ -24,6 +24,9 @@ struct GatewayApi::Call {
     const auto parameter = target.parameters.find(name);
     return parameter == target.parameters.end() ? std::nullopt : std::optional(parameter->second);
   }
+  LogIndex get_min_commit_index() const {
+    return parse_decimal("min_commit_index", find_parameter("min_commit_index").value_or("0"));
+  }
   bool get_flag(const std::string& name) const {
     const std::string value = find_parameter(name).value_or("false");
     if (value != "true" && value != "false") {
@@ -140,10 +143,13 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
   };
   static const std::vector<Route> routes = {
       {"POST", {"v1", "transfers"}, {"receipt"}, &GatewayApi::post_transfers},
-      {"GET", {"v1", "transfers", "*"}, {"created_at", "receipt"}, &GatewayApi::get_transfer},
-      {"GET", {"v1", "transactions", "*"}, {"receipt"}, &GatewayApi::get_transaction},
-      {"GET", {"v1", "receipts", "*"}, {"created_at"}, &GatewayApi::get_receipt},
-      {"GET", {"v1", "balances", "*"}, {"account"}, &GatewayApi::get_balance},
+      {"GET",
+       {"v1", "transfers", "*"},
+       {"created_at", "receipt", "min_commit_index"},
+       &GatewayApi::get_transfer},
+      {"GET", {"v1", "transactions", "*"}, {"receipt", "min_commit_index"}, &GatewayApi::get_transaction},
+      {"GET", {"v1", "receipts", "*"}, {"created_at", "min_commit_index"}, &GatewayApi::get_receipt},
+      {"GET", {"v1", "balances", "*"}, {"account", "min_commit_index"}, &GatewayApi::get_balance},
       {"GET", {"v1", "transactions", "*", "payload"}, {}, &GatewayApi::get_payload},
       {"GET",
        {"v1", "incoming-payments"},
@@ -240,6 +246,7 @@ ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
 
 void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const {
   query.include_receipt = true;
+  query.min_commit_index = call.get_min_commit_index();
   const auto format_response = [include_receipt = call.get_flag("receipt")](const TransferAnswer& answer) {
     ReceiptFormatter formatter;
     return make_json_response(describe_answer(answer, include_receipt, formatter));
@@ -264,13 +271,13 @@ void GatewayApi::get_receipt(const Call& call) const {
         HttpStatus::not_found,
         fmt::format("the transfer has no receipt: its status is {}", format_status(answer.status)));
   };
-  client_.get_status_async({parse_reference_key(call), true},
+  client_.get_status_async({parse_reference_key(call), true, call.get_min_commit_index()},
                            make_response_callback<TransferAnswer>(call.respond, format_response));
 }
 
 void GatewayApi::get_balance(const Call& call) const {
-  const BalanceQuery query{call.find_parameter("account").value_or(client_.get_name()),
-                           call.get_identifier()};
+  const BalanceQuery query{call.find_parameter("account").value_or(client_.get_name()), call.get_identifier(),
+                           call.get_min_commit_index()};
   if (!is_printable_ascii(query.account)) {
     throw_error(ErrorCode::invalid_argument, "account {} is not printable ASCII", quote_text(query.account));
   }

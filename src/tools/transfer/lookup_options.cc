@@ -23,6 +23,11 @@ void add_read_options(CLI::App& command, ReadOptions& options) {
   add_json_option(command, options.use_json);
 }
 
+void add_min_commit_index_option(CLI::App& command, LogIndex& min_commit_index) {
+  command.add_option("--min-commit-index", min_commit_index,
+                     "Accept only an answer that includes this index");
+}
+
 void add_lookup_options(CLI::App& command, LookupOptions& options) {
   command.add_option("--member", options.member, "Member that submitted the transfer");
   CLI::App* key = command.add_option_group("Transfer", "Which transfer to look up");
@@ -36,6 +41,7 @@ void add_lookup_options(CLI::App& command, LookupOptions& options) {
       .add_option("--date", options.date, "The UTC date of its creation, YYYY-MM-DD, to narrow the search")
       ->needs(reference)
       ->excludes("--created-at");
+  add_min_commit_index_option(command, options.min_commit_index);
   add_read_options(command, options);
 }
 
@@ -49,7 +55,7 @@ std::unique_ptr<Client> connect_for_lookup(const LookupOptions& options) {
 }
 
 TransferAnswer look_up_transfer(Client& client, const LookupOptions& options, bool include_receipt) {
-  StatusQuery query{.include_receipt = include_receipt};
+  StatusQuery query{.include_receipt = include_receipt, .min_commit_index = options.min_commit_index};
   if (!options.transaction_id.empty()) {
     query.key = parse_transaction_id(options.transaction_id);
   } else {

@@ -23,10 +23,12 @@ struct LookupOptions : ReadOptions {
   std::string created_at;
   std::string date;
   std::string transaction_id;
+  LogIndex min_commit_index = 0;
   std::filesystem::path receipt_path;
 };
 
 void add_read_options(CLI::App& command, ReadOptions& options);
+void add_min_commit_index_option(CLI::App& command, LogIndex& min_commit_index);
 void add_lookup_options(CLI::App& command, LookupOptions& options);
 
 // Without --member, a lookup by transaction ID in a cluster directory acts as the auditor.

@@ -56,8 +56,7 @@ void add_balance_command(CLI::App& parent) {
   CLI::App& command = *parent.add_subcommand("balance", "Read an account's committed balance");
   command.add_option("--account", options->query.account, "MEMBER or MEMBER/LABEL")->required();
   add_currency_option(command, options->query.currency);
-  command.add_option("--min-commit-index", options->query.min_commit_index,
-                     "Accept only an answer that includes this index");
+  add_min_commit_index_option(command, options->query.min_commit_index);
   add_read_options(command, *options);
   command.callback([options] { run_balance_command(*options); });
 }

@@ -185,6 +185,21 @@ int count_voters(const Interception& interception) {
   return std::popcount(interception.context.get_configuration()->get_voters());
 }
 
+// Commits with one half of the peers, while the other half lags and gets barrier replies that deny it.
+bool understate_cosignatures(Interception& interception) {
+  const ReplicaContext& context = interception.context;
+  const ReplicaSet peers = context.get_configuration()->get_voters() & ~to_replica_set(context.get_self());
+  if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
+  if (std::popcount(peers >> interception.peer) > count_voters(interception) / 2) return false;
+  if (context.get_time() / context.options.election_timeout % 2 == 0) {
+    withhold_certificates(interception);
+    interception.is_withheld |= interception.find_outgoing<FrameDelivery>() != nullptr;
+  }
+  auto* reply = interception.find_outgoing<BarrierReply>();
+  if (reply != nullptr) reply->highest_signed = {};
+  return reply != nullptr;
+}
+
 }  // namespace
 
 std::vector<Attack> list_leader_attacks() {
@@ -196,6 +211,7 @@ std::vector<Attack> list_leader_attacks() {
       {"extend_unsigned_tail", leader, extend_unsigned_tail},
       {"extend_relayed_tail", relay, extend_unsigned_tail},
       {"flood_uncommitted_frames", leader, flood_uncommitted_frames},
+      {"understate_cosignatures", leader, understate_cosignatures},
       {"forge_candidacy", leader, forge_candidacy},
       {"truncate_committed_entries", leader, truncate_committed_entries},
       {"roll_back_receipts", leader,

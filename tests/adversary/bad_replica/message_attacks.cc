@@ -197,8 +197,6 @@ bool randomize_fields(Interception& interception) {
     randomize_integer(random, recorded);
     interception.send_envelope(interception.draw_peer(), recorded);
   }
-  // A barrier reply that is too low makes a read without min_commit_index stale; see docs/trust-model.md.
-  if (interception.find_outgoing<BarrierReply>() != nullptr) return false;
   if (!interception.is_outgoing || !random.draw_percent(10)) return false;
   Envelope envelope{interception.context.consensus.get_stamp(), interception.message};
   if (auto* delivery = std::get_if<FrameDelivery>(&envelope.message)) {

@@ -93,4 +93,39 @@ LEMARK_SCENARIO(old_receipt_verifies_after_growth_and_elections, 2) {
   }
 }
 
+// r0 to r3 commit. r3 then denies its co-signature to r4, which lags like r5 and r6. The barrier has a
+// majority, but must wait for the three correct signers, whose replies arrive later.
+LEMARK_SCENARIO(false_barrier_reply_causes_no_stale_read, 3) {
+  script.start_cluster(7);
+  script.get_cluster().get_trace_monitor().excuse_replica(3);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({4, 5, 6}));
+  script.hold_messages<BarrierReply>(make_set({0, 1, 2, 3}));
+  script.commit_transfer();
+  const auto answer = std::make_shared<std::optional<Result<BalanceAnswer>>>();
+  script.get_cluster().read_balance(4, {"bank02", "EUR"},
+                                    [answer](Result<BalanceAnswer> result) { *answer = std::move(result); });
+  script.run_for(10ms);
+  const std::vector<Packet> replies = script.wait_for_held_packets();
+  const uint64_t nonce = std::get<BarrierReply>(decode_envelope(replies.front().bytes).message).nonce;
+  script.forge_message(3, 4, BarrierReply{nonce});
+  script.run_for(100ms);
+  for (const Packet& packet : replies) script.get_network().inject_packet(packet);
+  script.run_for(500ms);
+  LEMARK_REQUIRE(!answer->has_value());
+  script.heal_network();
+  script.wait_until([&] { return answer->has_value(); });
+  LEMARK_REQUIRE(std::get<BalanceAnswer>(answer->value()).balance_minor == 2);
+}
+
+// With three of seven down, no further voter can reply. Only the first of a series of reads waits for one.
+LEMARK_SCENARIO(reads_on_bare_majority_wait_only_once, 3) {
+  script.start_cluster(7);
+  script.crash_replicas(make_set({4, 5, 6}));
+  LEMARK_REQUIRE(script.read_settled_count(1) == 1);
+  const SimulationContext& context = script.get_cluster().get_context();
+  const Duration start_time = context.get_time();
+  for (int count = 0; count < 10; ++count) LEMARK_REQUIRE(script.read_settled_count(1) == 1);
+  LEMARK_REQUIRE(context.get_time() - start_time < 50ms);
+}
+
 }  // namespace lemark::simulation
