@@ -19,10 +19,24 @@
 
 namespace {
 
+// CLI11 reports a mistyped subcommand as a missing one, and does not list the choices.
+std::string format_failure(const CLI::App* command, const CLI::Error& error) {
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(command, error);
+  std::vector<std::string> names;
+  for (const CLI::App* subcommand : command->get_subcommands({})) names.push_back(subcommand->get_name());
+  const std::vector<std::string> arguments = command->remaining();
+  return fmt::format("{}; expected one of: {}\nRun with --help for more information.\n",
+                     arguments.empty() ? "a subcommand is required"
+                                       : fmt::format("unknown subcommand '{}'", arguments.front()),
+                     fmt::join(names, ", "));
+}
+
 int run_command(int argument_count, char** arguments) {
   CLI::App app("Lemark: a replicated, tamper-evident settlement ledger", "lemark");
   app.set_version_flag("--version", LEMARK_VERSION);
   app.require_subcommand(1);
+  app.failure_message(format_failure);
   lemark::register_cluster_commands(app);
   lemark::register_transfer_commands(app);
   lemark::register_governance_commands(app);

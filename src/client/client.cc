@@ -44,12 +44,8 @@ void submit_with_resolved_time(Client& client, TransferRequest transfer,
         transfer.created_at = std::get<Timestamp>(time);
         if (duplicate) return client.submit_transfer_async(std::move(transfer), std::move(callback));
         client.submit_transfer_async(transfer, [&client, transfer, callback](Result<TransferAnswer> result) {
-          const auto* answer = std::get_if<TransferAnswer>(&result);
-          if (answer == nullptr || !answer->receipt ||
-              answer->receipt->get_transfer().result.outcome != Outcome::duplicate) {
-            return callback(std::move(result));
-          }
-          submit_with_resolved_time(client, transfer, *answer, callback);
+          if (!is_rejected_as_duplicate(result)) return callback(std::move(result));
+          submit_with_resolved_time(client, transfer, std::get<TransferAnswer>(result), callback);
         });
       });
 }

@@ -34,6 +34,12 @@ struct TransferAnswer {
   std::optional<Receipt> receipt;
 };
 
+inline bool is_rejected_as_duplicate(const Result<TransferAnswer>& result) {
+  const auto* answer = std::get_if<TransferAnswer>(&result);
+  return answer != nullptr && answer->receipt &&
+         answer->receipt->get_transfer().result.outcome == Outcome::duplicate;
+}
+
 struct ClientOptions {
   // How long a submission or a read is retried. A submission that times out may still commit.
   Duration timeout = std::chrono::seconds(30);

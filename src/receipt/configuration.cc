@@ -76,9 +76,7 @@ void validate_member(const Configuration& configuration, const MemberRecord& mem
   validate_party_name("member name", member.name);
   checker.add_party(member.name, member.public_key);
   if (!member.bic.empty()) {
-    require_condition((member.bic.size() == 8 || member.bic.size() == 11) &&
-                          std::ranges::all_of(member.bic, absl::ascii_isalnum),
-                      "{} bic {} must have 8 or 11 letters or digits", member.name, quote_text(member.bic));
+    validate_bic(member.name, member.bic);
     checker.add_value("bic", member.bic);
   }
   for (const DebitCap& cap : member.debit_caps) {
@@ -129,6 +127,11 @@ void validate_party_name(std::string_view field_name, std::string_view name) {
                 "{} {} must have 1 to {} letters, digits, '.', '_' or '-', starting with a letter or digit",
                 field_name, quote_text(name), max_party_name_bytes);
   }
+}
+
+void validate_bic(std::string_view member_name, std::string_view bic) {
+  require_condition((bic.size() == 8 || bic.size() == 11) && std::ranges::all_of(bic, absl::ascii_isalnum),
+                    "{} bic {} must have 8 or 11 letters or digits", member_name, quote_text(bic));
 }
 
 void validate_currency_code(std::string_view code) {

@@ -103,6 +103,7 @@ Digest compute_configuration_digest(const Configuration& configuration);
 // The name of a member, governor, auditor, operator, validator or site: 1 to 32 letters, digits, '.',
 // '_' or '-', starting with a letter or digit. `field_name` is for the error message.
 void validate_party_name(std::string_view field_name, std::string_view name);
+void validate_bic(std::string_view member_name, std::string_view bic);
 // Three upper-case letters.
 void validate_currency_code(std::string_view code);
 

@@ -9,7 +9,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_lemark_json
+from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, run_lemark_json, run_lemark
 
 
 def read_lines(path):
@@ -75,6 +75,27 @@ def test_malformed_workload_names_the_line_and_sends_nothing(shared_cluster, tmp
     result = shared_cluster.run_command("bench", "--workload", workload, check=False)
     assert result.returncode == 1 and "workload:2: " in result.stderr and message in result.stderr
     assert shared_cluster.run_json("balance", "--account", "bank04", "--currency", "USD")["sequence"] == 0
+
+
+def test_concurrent_runs_of_one_workload_settle_each_reference_once(shared_cluster, tmp_path):
+    # The delay lets both runs look the references up before either sends.
+    workload = write_lines(tmp_path / "workload", [
+        {"at_ms": 1000, "type": "transfer", "reference": f"race{index}", "debtor_account": "bank03",
+         "creditor_account": "bank04/race", "amount": "1", "currency": "GBP"} for index in range(20)])
+    shared_cluster.run_command("account", "open", "--account", "bank04/race", "--currency", "GBP")
+    processes = [shared_cluster.start_command("bench", "--workload", workload, "--json") for _ in range(2)]
+    reports = [json.loads(process.communicate()[0]) for process in processes]
+    assert [(report["receipted_count"], report["rejected_count"]) for report in reports] == [(20, 0)] * 2
+    balance = shared_cluster.run_json("balance", "--account", "bank04/race", "--currency", "GBP")
+    assert balance["sequence"] == 20
+
+
+def test_member_config_requires_consent_to_move_funds(shared_cluster):
+    config_path = shared_cluster.directory / "bank01.toml"
+    config_path.write_text('genesis = "genesis.toml"\nkey = "keys/bank01.pem"\nname = "bank01"\n')
+    command = ("bench", "--config", config_path, "--duration", 0.1, "--accounts", 2)
+    assert "add --move-real-funds" in run_lemark(*command, check=False).stderr
+    run_lemark(*command, "--move-real-funds")
 
 
 def test_miss_fails_the_run(shared_cluster, tmp_path):

@@ -199,6 +199,12 @@ def test_other_addresses_require_tls(shared_cluster, tmp_path):
     )
     assert result.returncode == 1 and "--tls-certificate" in result.stderr
     assert token_path.stat().st_mode & 0o077 == 0
+    token_path.chmod(0o644)
+    refusal = shared_cluster.run_command(
+        "gateway", "--member", "bank01", "--token-file", token_path, check=False
+    )
+    assert refusal.returncode == 1 and "every user can read" in refusal.stderr
+    token_path.chmod(0o600)
     request = "req -x509 -newkey ed25519 -nodes -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1".split()
     subprocess.run(
         ["openssl", *request, "-keyout", key_path, "-out", certificate_path], check=True, capture_output=True

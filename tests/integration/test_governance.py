@@ -56,6 +56,8 @@ def test_admitted_member_pays_within_its_cap(cluster, tmp_path):
     )
     assert "AM04" in run_transfer(cluster, "newbank", "bank01", amount="0.01", currency="CHF").stdout
 
+    assert "SETTLED" in verify_receipt_file(cluster, receipt_path).stdout
+    (cluster.directory / "history.txt").unlink()
     assert "history export" in verify_receipt_file(cluster, receipt_path).stderr
     cluster.run_command("history", "export", "--output", tmp_path / "history")
     assert "SETTLED" in verify_receipt_file(cluster, receipt_path, tmp_path / "history").stdout

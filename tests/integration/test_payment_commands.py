@@ -107,6 +107,7 @@ def test_config_file_selects_the_identity(shared_cluster):
     ({"currency": "XXX"}, (), "EUR"),
     ({"debtor": "nobody"}, (), "no key for 'nobody'"),
     ({}, ("--created-at", "yesterday"), "yesterday"),
+    ({}, ("--created-at", "2999-01-01T00:00:00Z"), "in the future"),
     ({}, ("--receipt", "missing-directory/receipt"), "writable directory"),
 ])
 def test_bad_input_names_its_cause_and_pays_nothing(shared_cluster, fields, options, message):
@@ -114,6 +115,37 @@ def test_bad_input_names_its_cause_and_pays_nothing(shared_cluster, fields, opti
     result = run_transfer(shared_cluster, *options, **fields)
     assert result.returncode == 1 and message in result.stderr
     assert get_balance(shared_cluster, "bank01") == balance
+
+
+@pytest.mark.parametrize("name, message", [("keys/bank03.pem", "a key"), ("genesis.toml", "a genesis")])
+def test_output_never_replaces_a_key_or_genesis(shared_cluster, name, message):
+    path = shared_cluster.directory / name
+    content, balance = path.read_bytes(), get_balance(shared_cluster, "bank01")
+    for result in (
+        run_transfer(shared_cluster, "--receipt", path),
+        shared_cluster.run_command("history", "export", "--output", path, check=False),
+        shared_cluster.run_command("checkpoint", "get", "--output", path, check=False),
+    ):
+        assert result.returncode == 1 and f"would replace {message}" in result.stderr
+    assert (path.read_bytes(), get_balance(shared_cluster, "bank01")) == (content, balance)
+
+
+def test_generated_reference_is_printed_for_a_safe_retry(shared_cluster):
+    result = run_transfer(shared_cluster, "--json")
+    repeated = run_transfer(shared_cluster, *result.stderr.split()[-2:], "--json")
+    assert read_report(repeated)["transaction_id"] == read_report(result)["transaction_id"]
+
+
+@pytest.mark.parametrize("arguments, message", [
+    ("trasnfer", "unknown subcommand 'trasnfer'; expected one of: cluster, transfer"),
+    ("receipt check", "unknown subcommand 'check'; expected one of: get, verify"),
+    ("governance show --timeout nan", "not a number"),
+    ("watch --member bank01 --account bank01/missing --currency eur", "no account bank01/missing in EUR"),
+    ("statement export --account bank01 --currency EUR --output out --csv ./out", "named for two files"),
+])
+def test_bad_arguments_name_their_cause(shared_cluster, tmp_path, arguments, message):
+    result = shared_cluster.run_command(*arguments.split(), check=False, cwd=tmp_path)
+    assert result.returncode != 0 and message in result.stderr
 
 
 def test_timeout_without_a_majority_gives_the_options_for_a_safe_retry(cluster):

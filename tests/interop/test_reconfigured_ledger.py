@@ -32,11 +32,12 @@ def test_feeds_statements_and_evidence_need_only_genesis(start_cluster, tmp_path
         receipt.transfer.reference for receipt in islice(creditor.watch_transfers(), len(old_history) + 1)
     ]
     assert references == [transfer.reference for transfer, _ in old_history] + ["new0"]
-    path = tmp_path / "export"
+    path = tmp_path / "statement"
     cluster.run_command("statement", "export", "--account", "bank02", "--currency", "EUR", "--output", path)
     assert run_lemark_json("statement", "verify", path, "--genesis", genesis_path)["entry_count"] == len(
         references
     )
+    path = tmp_path / "evidence"
     for reference in (references[0], references[-1]):
         cluster.run_command(
             "evidence",

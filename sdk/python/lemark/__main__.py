@@ -49,7 +49,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="lemark-verify", description="Verifies a Lemark file offline.")
     parser.add_argument("file", type=Path, help="a receipt or an evidence file")
     parser.add_argument("--genesis", type=Path, required=True, help="the ledger's genesis.toml")
-    parser.add_argument("--history", type=Path, help="output of `lemark history export`")
+    parser.add_argument(
+        "--history", type=Path, help="output of `lemark history export` (default: history.txt beside genesis)"
+    )
     parser.add_argument(
         "--checkpoint", type=Path, help="a checkpoint that the evidence must be consistent with"
     )

@@ -30,12 +30,6 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
 
 
-def _load_verifier(genesis_path: Path, history_path: Path | None) -> Verifier:
-    """A client needs no history file, since it fetches missing links from the replicas."""
-    history_path = history_path or genesis_path.with_name("history.txt")
-    return Verifier.load_files(genesis_path, history_path if history_path.exists() else None)
-
-
 class Client:
     """Finds the leader, batches, signs, retries and verifies every receipt. Thread-safe.
 
@@ -55,7 +49,7 @@ class Client:
         cls, directory: str | Path, name: str, timeout: float = DEFAULT_TIMEOUT_SECONDS
     ) -> "Client":
         """Connects as the party `name` to the local cluster in `directory`."""
-        verifier = _load_verifier(Path(directory, "genesis.toml"), None)
+        verifier = Verifier.load_files(Path(directory, "genesis.toml"))
         return cls(verifier, name, load_signing_key(Path(directory, "keys", f"{name}.pem")), timeout)
 
     @classmethod
@@ -65,8 +59,10 @@ class Client:
         if missing_names := {"genesis", "key", "name"} - fields.keys():
             raise InvalidArgumentError(f"{path} has no key {', '.join(sorted(missing_names))}")
         directory = Path(path).parent
-        verifier = _load_verifier(
-            directory / fields["genesis"], directory / fields["history"] if "history" in fields else None
+        history_path = directory / fields["history"] if "history" in fields else None
+        # A client needs no history file, since it fetches missing links from the replicas.
+        verifier = Verifier.load_files(
+            directory / fields["genesis"], history_path if history_path and history_path.exists() else None
         )
         return cls(verifier, fields["name"], load_signing_key(directory / fields["key"]), timeout)
 

@@ -27,8 +27,13 @@ class Verifier:
 
     @classmethod
     def load_files(cls, genesis_path: str | Path, history_path: str | Path | None = None) -> "Verifier":
-        """`history_path` is a file that `lemark history export` wrote."""
+        """`history_path` is a file that `lemark history export` wrote.
+
+        The default is history.txt beside the genesis file, if that exists.
+        """
         verifier = cls(load_genesis(genesis_path))
+        if history_path is None and (default_path := Path(genesis_path).with_name("history.txt")).exists():
+            history_path = default_path
         if history_path is not None:
             verifier.add_history(Path(history_path).read_text("utf-8", errors="replace"))
         return verifier

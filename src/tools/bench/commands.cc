@@ -1,18 +1,11 @@
 #include "tools/bench/commands.h"
 
 #include "tools/bench/bench.h"
+#include "tools/common/output_option.h"
 #include "tools/common/validator_address.h"
 
 namespace lemark {
 namespace {
-
-template <typename Value>
-CLI::Option* add_bounded_option(CLI::App& command, const std::string& name, Value& value, Value min_value,
-                                Value max_value, const std::string& description) {
-  return command.add_option(name, value, description)
-      ->check(CLI::Range(min_value, max_value).description(""))
-      ->capture_default_str();
-}
 
 // The first of `names` is the default. Their order is that of the enumerators.
 template <typename Enum>
@@ -35,34 +28,43 @@ void register_bench_commands(CLI::App& app) {
   add_bounded_option(command, "--duration", options->duration_seconds, 0.001, max_bench_seconds, "Seconds");
   add_enum_option(command, "--payload", options->payload_kind, {"xml", "random"},
                   "pacs.008 messages, or incompressible bytes");
-  add_bounded_option<size_t>(command, "--payload-bytes", options->payload_bytes, 0, max_payload_bytes,
-                             "Size of each payload");
-  add_bounded_option<size_t>(command, "--transfers-per-signature", options->transfers_per_signature, 1,
-                             max_batch_transfer_count, "Most transfers in a signed batch");
+  add_bounded_option(command, "--payload-bytes", options->payload_bytes, 0, max_payload_bytes,
+                     "Size of each payload");
+  add_bounded_option(command, "--transfers-per-signature", options->transfers_per_signature, 1,
+                     max_batch_transfer_count, "Most transfers in a signed batch");
   command.add_flag("--uncompressed", options->send_uncompressed, "Do not compress batches in the client");
-  add_bounded_option<size_t>(command, "--pipeline-depth", options->pipeline_depth, 1, 1024,
-                             "Partial batches per connection and commit latency");
+  add_bounded_option(command, "--pipeline-depth", options->pipeline_depth, 1, 1024,
+                     "Partial batches per connection and commit latency");
   add_bounded_option(command, "--read-fraction", options->read_fraction, 0.0, 0.9999,
                      "Share of reads among all requests; they are in addition to --rate");
   add_enum_option(command, "--read-kind", options->read_kind, {"mixed", "balance", "status", "receipt"},
                   "What reads ask for; mixed is half balance and half status");
-  add_bounded_option<size_t>(command, "--accounts", options->account_count, 2, 100'000'000,
-                             "New accounts to open and fund before the run");
-  add_bounded_option<size_t>(command, "--connections", options->connection_count, 0, 100'000,
-                             "Submitting connections in all, at least one per member");
-  add_bounded_option<size_t>(command, "--threads", options->thread_count, 0, 256,
-                             "Client threads; 0 derives the count from the rate");
+  add_bounded_option(command, "--accounts", options->account_count, 2, 100'000'000,
+                     "New accounts to open and fund before the run");
+  add_bounded_option(command, "--connections", options->connection_count, 0, 100'000,
+                     "Submitting connections in all, at least one per member");
+  add_bounded_option(command, "--threads", options->thread_count, 0, 256,
+                     "Client threads; 0 derives the count from the rate");
   command.add_option("--members", options->member_names, "Members to act as (default: all that have a key)")
       ->delimiter(',');
   command.add_option("--workload", options->workload_path, "JSON Lines schedule to replay instead")
       ->check(CLI::ExistingFile);
-  command.add_option("--record", options->record_path, "File to save every request and answer to");
-  command.add_option("--plot", options->plot_path, "SVG file to plot latency over time to");
+  add_output_option(command, "--record", options->record_path, "File to save every request and answer to");
+  add_output_option(command, "--plot", options->plot_path, "SVG file to plot latency over time to");
   add_validator_option(command, options->validator_address);
   add_connection_options(command, options->connection);
+  const CLI::Option* real_funds =
+      command.add_flag("--move-real-funds")
+          ->description("Required with --config, since the load debits that member's settlement account");
   add_json_option(command, options->use_json);
   command.footer("Fails after a miss, a wrong answer or a violation that the validator reports.");
-  command.callback([options] {
+  command.callback([options, real_funds] {
+    if (!options->connection.config_path.empty() && real_funds->count() == 0) {
+      throw_error(ErrorCode::invalid_argument,
+                  "bench would move the funds of the member in {} and open accounts that cannot be closed; "
+                  "on a test ledger, add --move-real-funds",
+                  options->connection.config_path.string());
+    }
     if (!run_bench(*options)) throw CLI::RuntimeError(1);
   });
 }

@@ -145,7 +145,7 @@ class FileWorkload final : public Workload {
     request.currency = fields.take_string("currency");
     transfer.member_index =
         get_member_index(fields.take_string("member", get_account_owner(request.debtor_account)));
-    const bool needs_lookup = fields.has_field("reference") && !fields.has_field("created_at");
+    transfer.has_resolved_time = fields.has_field("reference") && !fields.has_field("created_at");
     request.created_at =
         fields.has_field("created_at") ? parse_timestamp(fields.take_string("created_at")) : load_time_;
     request.reference = fields.take_string("reference", fmt::format("{}-{}", run_id_, requests_.size()));
@@ -161,7 +161,6 @@ class FileWorkload final : public Workload {
                             : fields.take_string("payload", "");
     }
     validate_transfer(request.get_view());
-    if (needs_lookup) request.created_at = unresolved_time;
     if (moves_money) {
       transfer.debtor = track_account(request.debtor_account, request.currency);
       transfer.creditor = track_account(request.creditor_account, request.currency);
@@ -214,7 +213,7 @@ class FileWorkload final : public Workload {
       TransferRequest& request = transfer->request;
       const auto [first_use, is_first] =
           first_uses.try_emplace({transfer->member_index, request.reference}, &request);
-      if (request.created_at != unresolved_time) continue;
+      if (!transfer->has_resolved_time) continue;
       if (is_first) {
         lookups.push_back(transfer);
       } else {
@@ -236,8 +235,6 @@ class FileWorkload final : public Workload {
                                   complete(std::nullopt);
                                 });
   }
-
-  static constexpr Timestamp unresolved_time = UINT64_MAX;
 
   const BenchOptions& options_;
   MemberPool& members_;

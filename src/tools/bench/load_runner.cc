@@ -30,11 +30,13 @@ void LoadRunner::send_transfer(Duration offset, ScheduledTransfer transfer) {
   }
   const size_t byte_count = request_overhead_bytes + transfer.request.payload.size();
   unanswered_bytes_ += byte_count;
-  members_.submit_transfer(transfer.member_index, std::move(transfer.request),
-                           [this, sent, byte_count](const Result<TransferAnswer>& result) {
-                             handle_transfer_result(sent, result);
-                             unanswered_bytes_ -= byte_count;
-                           });
+  const auto submit =
+      transfer.has_resolved_time ? &MemberPool::submit_resolved_transfer : &MemberPool::submit_transfer;
+  (members_.*submit)(transfer.member_index, std::move(transfer.request),
+                     [this, sent, byte_count](const Result<TransferAnswer>& result) {
+                       handle_transfer_result(sent, result);
+                       unanswered_bytes_ -= byte_count;
+                     });
 }
 
 void LoadRunner::send_balance_read(Duration offset, size_t member_index, const TrackedAccount& account,

@@ -14,6 +14,8 @@ struct ScheduledTransfer {
   // Null if the run does not track the account.
   TrackedAccount* debtor = nullptr;
   TrackedAccount* creditor = nullptr;
+  // created_at is the result of a lookup, which a concurrent first use of the reference can outdate.
+  bool has_resolved_time = false;
 };
 
 // Sends requests at their scheduled offsets, whether or not earlier ones were answered, and measures and

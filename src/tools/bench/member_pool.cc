@@ -85,6 +85,24 @@ void MemberPool::submit_transfer(size_t member_index, TransferRequest transfer,
   member.writers[writer_index]->submit_transfer_async(std::move(transfer), std::move(callback));
 }
 
+// Client::submit_by_reference would add a lookup to each latency, and would hide its requests from the
+// record.
+void MemberPool::submit_resolved_transfer(size_t member_index, TransferRequest transfer,
+                                          Callback<TransferAnswer> callback) {
+  auto handle_result = [this, member_index, transfer,
+                        callback = std::move(callback)](const Result<TransferAnswer>& result) {
+    if (!is_rejected_as_duplicate(result)) return callback(result);
+    resolve_created_at(
+        member_index, transfer.reference, [=, this, retry = transfer](const Result<Timestamp>& time) mutable {
+          if (const auto* error = std::get_if<Error>(&time)) return callback(*error);
+          if (std::exchange(retry.created_at, std::get<Timestamp>(time)) == std::get<Timestamp>(time))
+            return callback(result);
+          submit_transfer(member_index, std::move(retry), callback);
+        });
+  };
+  submit_transfer(member_index, std::move(transfer), std::move(handle_result));
+}
+
 void MemberPool::read_balance(size_t member_index, BalanceQuery query, ReplicaId replica,
                               Callback<BalanceAnswer> callback) {
   Client& reader = *members_[member_index].reader;

@@ -22,6 +22,10 @@ class MemberPool {
 
   // A member's transfers rotate over its connections.
   void submit_transfer(size_t member_index, TransferRequest transfer, Callback<TransferAnswer> callback);
+  // For a created_at from resolve_created_at. After AM05, repeats the transfer if the original has another
+  // time.
+  void submit_resolved_transfer(size_t member_index, TransferRequest transfer,
+                                Callback<TransferAnswer> callback);
   void read_balance(size_t member_index, BalanceQuery query, ReplicaId replica,
                     Callback<BalanceAnswer> callback);
   void read_status(size_t member_index, StatusQuery query, ReplicaId replica,

@@ -167,15 +167,11 @@ void add_start_options(CLI::App& command, ClusterOptions& options) {
 void add_layout_options(CLI::App& command, ClusterLayout& layout) {
   constexpr size_t max_local_replica_count = 15;
   constexpr size_t max_local_member_count = 999;
-  const auto add_count = [&](const std::string& name, size_t& value, const std::string& description,
-                             size_t max_value) {
-    command.add_option(name, value, description)
-        ->check(CLI::Range(size_t{1}, max_value))
-        ->capture_default_str();
-  };
-  add_count("--replicas", layout.replica_count, "Number of replicas", max_local_replica_count);
-  add_count("--sites", layout.site_count, "Number of sites", max_local_replica_count);
-  add_count("--members", layout.member_count, "Number of members", max_local_member_count);
+  add_bounded_option(command, "--replicas", layout.replica_count, 1, max_local_replica_count,
+                     "Number of replicas");
+  add_bounded_option(command, "--sites", layout.site_count, 1, max_local_replica_count, "Number of sites");
+  add_bounded_option(command, "--members", layout.member_count, 1, max_local_member_count,
+                     "Number of members");
   command.add_option("--base-port", layout.base_port,
                      "First of 3 ports per replica and 2 for the validator (default: random free ports)");
   command

@@ -8,14 +8,17 @@ namespace lemark {
 
 void add_offline_options(CLI::App& command, OfflineOptions& options) {
   command.add_option("--genesis", options.genesis_path, "The ledger's genesis.toml")->required();
-  command.add_option("--history", options.history_path,
-                     "The output of `lemark history export`, for files after a configuration change");
+  command.add_option(
+      "--history", options.history_path,
+      "The output of `lemark history export` (default: history.txt beside genesis, if it exists)");
 }
 
+// Without the history, the receipts that a disaster recovery revoked would verify.
 ConfigurationHistory load_offline_history(const OfflineOptions& options) {
   Configuration genesis = load_genesis(options.genesis_path);
-  return options.history_path.empty() ? ConfigurationHistory(std::move(genesis))
-                                      : load_history_file(std::move(genesis), options.history_path);
+  return options.history_path.empty()
+             ? load_optional_history(std::move(genesis), get_default_history_path(options.genesis_path))
+             : load_history_file(std::move(genesis), options.history_path);
 }
 
 void run_verification(const std::filesystem::path& path, bool use_json,

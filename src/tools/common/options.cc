@@ -50,17 +50,16 @@ void add_connection_options(CLI::App& command, ConnectionOptions& options) {
   group->require_option(1);
   command.add_option("--as", options.party, "With --directory, the party whose key is used")
       ->excludes(config);
-  command.add_option("--timeout", options.timeout_seconds, "Seconds for which a request is retried")
-      ->check(CLI::Range(0.001, 86400.0).description(""))
-      ->capture_default_str();
+  add_bounded_option(command, "--timeout", options.timeout_seconds, 0.001, 86400.0,
+                     "Seconds for which a request is retried");
 }
 
 void add_json_option(CLI::App& command, bool& use_json) {
   command.add_flag("--json", use_json, "Print the result as JSON");
 }
 
-void add_currency_option(CLI::App& command, std::string& currency) {
-  command.add_option("--currency", currency, "ISO 4217 code, such as EUR")
+CLI::Option* add_currency_option(CLI::App& command, std::string& currency) {
+  return command.add_option("--currency", currency, "ISO 4217 code, such as EUR")
       ->required()
       ->transform([](const std::string& code) { return boost::to_upper_copy(code, std::locale::classic()); });
 }

@@ -5,6 +5,7 @@
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
+#include <cmath>
 #include <filesystem>
 #include <string>
 
@@ -29,11 +30,26 @@ struct Identity {
   SigningKey key;
 };
 
+// Adds an option that accepts `min_value` to `max_value`, and shows `value` as its default.
+template <typename Value>
+CLI::Option* add_bounded_option(CLI::App& command, const std::string& name, Value& value,
+                                std::type_identity_t<Value> min_value, std::type_identity_t<Value> max_value,
+                                const std::string& description) {
+  // CLI::Range accepts NaN, because no comparison with it holds.
+  const auto reject_nan = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? "the value is not a number" : "";
+  };
+  return command.add_option(name, value, description)
+      ->check(CLI::Range(min_value, max_value).description(""))
+      ->check(reject_nan)
+      ->capture_default_str();
+}
+
 // Adds --directory and --config, of which exactly one is required, --as and --timeout.
 void add_connection_options(CLI::App& command, ConnectionOptions& options);
 void add_json_option(CLI::App& command, bool& use_json);
 // Adds the required --currency, which accepts any letter case.
-void add_currency_option(CLI::App& command, std::string& currency);
+CLI::Option* add_currency_option(CLI::App& command, std::string& currency);
 // Returns the command `name` that groups subcommands, such as `receipt`, and adds it on first use.
 CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::string& description);
 

@@ -6,6 +6,7 @@
 #include "common/file.h"
 #include "receipt/evidence.h"
 #include "tools/common/offline_options.h"
+#include "tools/common/output_option.h"
 #include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
@@ -95,7 +96,9 @@ void register_evidence_commands(CLI::App& app) {
   CLI::App& export_command =
       *group.add_subcommand("export", "Save a transfer's receipt, payload and signature in one file");
   add_lookup_options(export_command, options->lookup);
-  export_command.add_option("--output", options->evidence_path, "Evidence file to write")->required();
+  add_output_option(export_command, "--output", options->evidence_path, "Evidence file to write",
+                    OutputKind::evidence)
+      ->required();
   export_command.add_option(
       "--checkpoint", options->checkpoint_path,
       "Include a consistency proof to this checkpoint or receipt, which the verifier obtained");
@@ -107,8 +110,8 @@ void register_evidence_commands(CLI::App& app) {
   verify_command.add_option(
       "--checkpoint", options->checkpoint_path,
       "Require a consistency proof to this independently obtained checkpoint or receipt");
-  verify_command.add_option("--payload-output", options->payload_path,
-                            "Save the verified payload to this file");
+  add_output_option(verify_command, "--payload-output", options->payload_path,
+                    "Save the verified payload to this file");
   add_json_option(verify_command, options->lookup.use_json);
   verify_command.footer(
       "Exit status: 0 if the evidence is valid, whether its transfer settled or was rejected.");

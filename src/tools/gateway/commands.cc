@@ -30,6 +30,11 @@ std::string load_or_create_token(const std::filesystem::path& path) {
     fill_random_bytes(secret);
     create_new_file(path, to_hex(secret) + "\n", 0600);
   }
+  using std::filesystem::perms;
+  if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none) {
+    throw_error(ErrorCode::invalid_argument, "every user can read the token in {}; run chmod o-r on it",
+                path.string());
+  }
   std::string token = read_text_file(path, max_token_bytes);
   absl::StripAsciiWhitespace(&token);
   if (token.size() < min_token_bytes || !is_printable_ascii(token)) {
@@ -75,9 +80,7 @@ void register_gateway_commands(CLI::App& app) {
       command.add_option("--tls-key", server.private_key_path, "PEM key of the certificate");
   certificate->needs(private_key);
   private_key->needs(certificate);
-  command.add_option("--threads", server.thread_count, "HTTP threads")
-      ->check(CLI::Range(1, 256))
-      ->capture_default_str();
+  add_bounded_option(command, "--threads", server.thread_count, 1, 256, "HTTP threads");
   add_payment_file_options(command, options->file);
   command.callback([options] { run_gateway(*options); });
 }

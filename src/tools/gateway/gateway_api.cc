@@ -5,9 +5,9 @@
 
 #include "common/text.h"
 #include "receipt/amount.h"
+#include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
-#include "tools/payments/file_options.h"
 #include "tools/payments/payment_reader.h"
 #include "tools/payments/status_report.h"
 

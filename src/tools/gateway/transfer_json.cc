@@ -4,8 +4,8 @@
 
 #include "common/text.h"
 #include "receipt/amount.h"
+#include "tools/common/created_at.h"
 #include "tools/common/formats.h"
-#include "tools/payments/file_options.h"
 
 namespace lemark {
 namespace {
@@ -94,11 +94,7 @@ class TransferParser final : public Json::json_sax_t {
                              .payload = std::move(values_[payload]).value_or("")};
     transfer.amount_minor =
         parse_amount(take_required_value(amount), get_minor_digits(configuration_, transfer.currency));
-    if (values_[created_at]) transfer.created_at = parse_timestamp(*values_[created_at]);
-    if (transfer.created_at > max_created_at_) {
-      throw_error(ErrorCode::invalid_argument, "created_at {} is in the future",
-                  format_timestamp(transfer.created_at));
-    }
+    if (values_[created_at]) transfer.created_at = parse_created_at(*values_[created_at]);
     validate_transfer(transfer.get_view());
     if (output_.is_array && !references_.insert(transfer.reference).second) {
       throw_error(ErrorCode::invalid_argument, "reference {} is repeated", quote_text(transfer.reference));
@@ -109,7 +105,6 @@ class TransferParser final : public Json::json_sax_t {
   const Configuration& configuration_;
   const std::string& member_;
   JsonTransfers& output_;
-  Timestamp max_created_at_ = get_max_created_at();
   std::array<std::optional<std::string>, field_names.size()> values_;
   std::unordered_set<std::string> references_;
   size_t field_index_ = 0;

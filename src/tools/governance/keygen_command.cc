@@ -45,6 +45,7 @@ void generate_replica_key(const KeygenOptions& options) {
 // `parties` is null for a member.
 void generate_party_key(const KeygenOptions& options, std::vector<PartyRecord> Configuration::*parties) {
   validate_party_name("name", options.name);
+  if (!options.bic.empty()) validate_bic(options.name, options.bic);
   const SigningKey key = SigningKey::generate_key();
   Configuration records;
   if (parties == nullptr) {

@@ -1,5 +1,6 @@
 #include "common/file.h"
 #include "tools/common/connect.h"
+#include "tools/common/output_option.h"
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_report.h"
 #include "tools/governance/governance_client.h"
@@ -137,9 +138,10 @@ void add_configuration_show_command(CLI::App& parent) {
 
 void add_history_export_command(CLI::App& parent) {
   auto options = std::make_shared<CommandOptions>();
-  add_command(parent, "export", "Write the configuration history, for `receipt verify --history`", options,
-              run_export_command)
-      .add_option("--output", options->output_path, "The file to write")
+  CLI::App& command =
+      add_command(parent, "export", "Write the configuration history, for `receipt verify --history`",
+                  options, run_export_command);
+  add_output_option(command, "--output", options->output_path, "The file to write", OutputKind::history)
       ->required();
 }
 

@@ -102,9 +102,8 @@ void add_status_page_command(CLI::App& app) {
   add_validator_option(command, options->validator_address);
   command.add_option("--listen", options->listen_address, "host:port; the page has no authentication")
       ->capture_default_str();
-  command.add_option("--interval", options->interval_seconds, "Seconds between samples; the plots show 600")
-      ->check(CLI::Range(0.05, 3600.0).description(""))
-      ->capture_default_str();
+  add_bounded_option(command, "--interval", options->interval_seconds, 0.05, 3600.0,
+                     "Seconds between samples; the plots show 600");
   command.callback([options] { serve_status_page(*options); });
 }
 

@@ -62,9 +62,8 @@ void add_tls_commands(CLI::App& app) {
       *group.add_subcommand("issue", "Issue a replica's client-facing certificate, on the replica's host");
   issue_command.add_option("--replica-config", options->replica_config_path, "The config file of lemarkd")
       ->required();
-  issue_command.add_option("--days", options->lifetime_days, "Lifetime of the certificate")
-      ->check(CLI::Range(1U, max_lifetime_days))
-      ->capture_default_str();
+  add_bounded_option(issue_command, "--days", options->lifetime_days, 1U, max_lifetime_days,
+                     "Lifetime of the certificate");
   issue_command.callback([options] { run_issue(*options); });
 
   for (CLI::App* command : {&export_command, &issue_command}) {

@@ -42,6 +42,4 @@ void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
                  "Only warn if a message's CtrlSum or total differs from the sum of its amounts");
 }
 
-Timestamp get_max_created_at() { return absl::ToUnixMicros(absl::Now() + absl::Minutes(1)); }
-
 }  // namespace lemark

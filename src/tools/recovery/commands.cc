@@ -3,6 +3,7 @@
 #include "common/file.h"
 #include "tools/audit/record_source.h"
 #include "tools/common/formats.h"
+#include "tools/common/output_option.h"
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/proposal_file.h"
 #include "tools/recovery/salvage.h"
@@ -93,7 +94,9 @@ void register_recovery_commands(CLI::App& app) {
   CLI::App& finish = *group.add_subcommand("finish", "Write the history that ends with the signed recovery");
   finish.add_option("files", options->proposal_paths, "The proposal file, or separately signed copies of it")
       ->required();
-  finish.add_option("--output", options->output_path, "The history file to write")->required();
+  add_output_option(finish, "--output", options->output_path, "The history file to write",
+                    OutputKind::history)
+      ->required();
   finish.callback([options] { run_finish_command(*options); });
 
   for (CLI::App* command : {&prepare, &finish}) {

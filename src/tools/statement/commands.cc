@@ -1,11 +1,13 @@
 #include "tools/statement/commands.h"
 
 #include <CLI/CLI.hpp>
+#include <set>
 
 #include "common/file.h"
 #include "tools/common/connect.h"
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
+#include "tools/common/output_option.h"
 #include "tools/statement/statement_export.h"
 #include "tools/statement/statement_reports.h"
 
@@ -88,7 +90,18 @@ void print_statement_report(const Json& report, const StatementOptions& options)
   }
 }
 
+void check_distinct_paths(const StatementOptions& options) {
+  std::set<std::filesystem::path> paths;
+  for (const auto& path : {options.request.output_path, options.camt_path, options.csv_path}) {
+    if (!path.empty() &&
+        !paths.insert(std::filesystem::weakly_canonical(std::filesystem::absolute(path))).second) {
+      throw_error(ErrorCode::invalid_argument, "{} is named for two files", path.string());
+    }
+  }
+}
+
 void run_export(const StatementOptions& options) {
+  check_distinct_paths(options);
   const auto client = connect_client(options.connection, get_account_owner(options.request.account));
   get_minor_digits(*client->get_context().get_configuration(), options.request.currency);
   export_statement(*client, options.request);
@@ -96,6 +109,7 @@ void run_export(const StatementOptions& options) {
 }
 
 void run_verify(const StatementOptions& options) {
+  check_distinct_paths(options);
   run_verification(options.request.output_path, options.use_json, [&options] {
     print_statement_report(verify_statement_file(load_offline_history(options.offline), options), options);
   });
@@ -113,7 +127,9 @@ void register_statement_commands(CLI::App& app) {
       *group.add_subcommand("export", "Record an account's balance, and save its statement");
   export_command.add_option("--account", request.account, "MEMBER or MEMBER/LABEL")->required();
   add_currency_option(export_command, request.currency);
-  export_command.add_option("--output", request.output_path, "Statement file to write")->required();
+  add_output_option(export_command, "--output", request.output_path, "Statement file to write",
+                    OutputKind::statement)
+      ->required();
   export_command.add_option("--previous", request.previous_path,
                             "Start at the closing balance of this statement (default: the account's start)");
   export_command.add_option("--closing", request.closing_id,
@@ -129,8 +145,9 @@ void register_statement_commands(CLI::App& app) {
   verify_command.callback([options] { run_verify(*options); });
 
   for (CLI::App* command : {&export_command, &verify_command}) {
-    command->add_option("--camt053", options->camt_path, "Also write the statement to this file as camt.053");
-    command->add_option("--csv", options->csv_path, "Also write the statement to this file as CSV");
+    add_output_option(*command, "--camt053", options->camt_path,
+                      "Also write the statement to this file as camt.053");
+    add_output_option(*command, "--csv", options->csv_path, "Also write the statement to this file as CSV");
     add_json_option(*command, options->use_json);
   }
 }

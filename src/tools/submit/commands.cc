@@ -5,7 +5,9 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "tools/common/connect.h"
+#include "tools/common/created_at.h"
 #include "tools/common/formats.h"
+#include "tools/common/output_option.h"
 #include "tools/payments/file_options.h"
 #include "tools/submit/file_submission.h"
 #include "tools/submit/receipt_journal.h"
@@ -167,7 +169,8 @@ void register_extract_command(CLI::App& app) {
       ->check(CLI::ExistingFile);
   add_connection_options(command, options->connection);
   command.add_option("--reference", options->reference, "Reference of the transfer")->required();
-  command.add_option("--receipt", options->receipt_path, "File to write")->required();
+  add_output_option(command, "--receipt", options->receipt_path, "File to write", OutputKind::receipt)
+      ->required();
   command.callback([options] { run_extract(*options); });
 }
 

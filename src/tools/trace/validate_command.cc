@@ -1,5 +1,6 @@
 #include "common/file.h"
 #include "tools/common/formats.h"
+#include "tools/common/output_option.h"
 #include "tools/common/progress_line.h"
 #include "tools/trace/commands.h"
 #include "tools/trace/diagram.h"
@@ -100,7 +101,8 @@ void add_trace_validate_command(CLI::App& parent) {
       .add_option("--lost", options->lost_replica_names,
                   "Replicas that lost power or their disk and have not restarted, such as r0,r3")
       ->delimiter(',');
-  command.add_option("--diagram", options->diagram_path, "HTML file to draw the steps before a violation to");
+  add_output_option(command, "--diagram", options->diagram_path,
+                    "HTML file to draw the steps before a violation to");
   add_json_option(command, options->use_json);
   command.footer(
       "Exit status: 0 if the verdict is valid, or partial (legal, with a lost or unconfirmed tail).");

@@ -57,9 +57,8 @@ void add_run_command(CLI::App& parent) {
   command.add_option("--listen", server.listen_address, "host:port for replicas and status requests")
       ->required();
   command.add_option("--metrics-listen", server.metrics_listen_address, "host:port for /metrics and /health");
-  command.add_option("--checkpoint-interval", options->checkpoint_seconds, "Seconds between checkpoints")
-      ->check(CLI::Range(0.01, 86400.0).description(""))
-      ->capture_default_str();
+  add_bounded_option(command, "--checkpoint-interval", options->checkpoint_seconds, 0.01, 86400.0,
+                     "Seconds between checkpoints");
   command.callback([options] { run_validator(*options); });
 }
 

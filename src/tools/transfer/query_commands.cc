@@ -1,6 +1,7 @@
 #include "tools/transfer/query_commands.h"
 
 #include "tools/common/connect.h"
+#include "tools/common/output_option.h"
 #include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
@@ -72,7 +73,9 @@ void add_receipt_get_command(CLI::App& parent) {
   auto options = std::make_shared<LookupOptions>();
   CLI::App& command = *parent.add_subcommand("get", "Fetch, verify and save the receipt of any transfer");
   add_lookup_options(command, *options);
-  command.add_option("--receipt", options->receipt_path, "File to save the receipt to")->required();
+  add_output_option(command, "--receipt", options->receipt_path, "File to save the receipt to",
+                    OutputKind::receipt)
+      ->required();
   command.callback([options] { run_receipt_get_command(*options); });
 }
 

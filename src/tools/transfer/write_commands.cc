@@ -1,9 +1,9 @@
 #include "tools/transfer/write_commands.h"
 
-#include <unistd.h>
-
 #include "common/file.h"
 #include "tools/common/connect.h"
+#include "tools/common/created_at.h"
+#include "tools/common/output_option.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -28,17 +28,6 @@ std::string generate_reference() {
   return to_hex(bytes);
 }
 
-// Runs before the submission, so that money does not move with nowhere to save the receipt.
-void check_receipt_path(const std::filesystem::path& path) {
-  if (path.empty()) return;
-  const auto directory = std::filesystem::absolute(path).parent_path();
-  if (std::filesystem::is_directory(path) || !std::filesystem::is_directory(directory) ||
-      access(directory.c_str(), W_OK) != 0) {
-    throw_error(ErrorCode::invalid_argument, "--receipt {} is not a file in a writable directory",
-                path.string());
-  }
-}
-
 TransferRequest build_request(const WriteOptions& options, Client& client) {
   TransferRequest request = options.request;
   const uint8_t minor_digits = get_minor_digits(*client.get_context().get_configuration(), request.currency);
@@ -49,7 +38,7 @@ TransferRequest build_request(const WriteOptions& options, Client& client) {
   if (request.reference.empty()) request.reference = generate_reference();
   validate_transfer(request.get_view());
   request.created_at =
-      options.created_at.empty() ? get_current_timestamp() : parse_timestamp(options.created_at);
+      options.created_at.empty() ? get_current_timestamp() : parse_created_at(options.created_at);
   return request;
 }
 
@@ -66,9 +55,13 @@ TransferAnswer submit_request(Client& client, const TransferRequest& request, bo
 }
 
 void run_write_command(const WriteOptions& options) {
-  check_receipt_path(options.receipt_path);
   const auto client = connect_client(options.connection, get_account_owner(options.request.debtor_account));
   const TransferRequest request = build_request(options, *client);
+  // After an interruption, a second run would otherwise generate another reference and pay again.
+  if (options.request.reference.empty() && request.operation == Operation::transfer) {
+    fmt::print(stderr, "To repeat this transfer without paying twice, add --reference {}\n",
+               request.reference);
+  }
   const bool resolves_time = !options.request.reference.empty() && options.created_at.empty();
   const TransferAnswer answer = submit_request(*client, request, resolves_time);
   if (!answer.receipt) {
@@ -95,7 +88,8 @@ void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& o
       ->check([](const std::string& reference) { return reference.empty() ? "the value is empty" : ""; });
   command.add_option("--created-at", options->created_at,
                      "RFC 3339 time (default: that of the reference's first use, or now)");
-  command.add_option("--receipt", options->receipt_path, "File to save the receipt to");
+  add_output_option(command, "--receipt", options->receipt_path, "File to save the receipt to",
+                    OutputKind::receipt);
   add_connection_options(command, options->connection);
   add_json_option(command, options->use_json);
   command.footer("Exit status: 0 if settled, 3 if rejected or expired, and another value after an error.");

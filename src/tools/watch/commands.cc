@@ -56,6 +56,8 @@ void save_cursor(const WatchOptions& options, LogIndex cursor) {
 
 void run_watch(const WatchOptions& options) {
   const auto client = connect_client(options.connection, options.member);
+  // A mistyped account would otherwise give an empty feed.
+  if (!options.account.empty()) client->get_balance({options.account, options.currency});
   WatchQuery query{.member = options.member,
                    .cursor = load_cursor(options),
                    .account = options.account,
@@ -89,8 +91,7 @@ void register_watch_commands(CLI::App& app) {
   command.add_option("--member", options->member, "Member whose transfers to print")->required();
   CLI::Option* account =
       command.add_option("--account", options->account, "Print only the entries of this account");
-  CLI::Option* currency =
-      command.add_option("--currency", options->currency, "Currency of --account")->needs(account);
+  CLI::Option* currency = add_currency_option(command, options->currency)->required(false)->needs(account);
   account->needs(currency);
   command.add_flag("--incoming", options->is_incoming_only, "Print only settled payments from other members");
   CLI::Option* cursor = command.add_option("--cursor", options->cursor,

@@ -1,0 +1,61 @@
+#include "tools/common/output_option.h"
+
+#include <unistd.h>
+
+#include "common/error.h"
+#include "common/file.h"
+
+namespace lemark {
+namespace {
+
+struct ProtectedFormat {
+  std::string_view prefix;
+  std::string_view description;
+  std::optional<OutputKind> replacing_kind;
+};
+
+constexpr size_t max_prefix_bytes = 32;
+constexpr ProtectedFormat protected_formats[] = {
+    {"-----BEGIN ", "a key or a certificate", std::nullopt},
+    {"version = 1\n", "a genesis, public or proposal file", std::nullopt},
+    {receipt_header, "a receipt", OutputKind::receipt},
+    {"lemark/statement/", "a statement", OutputKind::statement},
+    {"lemark/evidence/", "evidence", OutputKind::evidence},
+    {"lemark/history/", "a configuration history", OutputKind::history},
+};
+
+bool is_writable_file_path(const std::filesystem::path& path) {
+  if (std::filesystem::is_other(path)) return true;
+  const auto directory = std::filesystem::absolute(path).parent_path();
+  return !std::filesystem::is_directory(path) && std::filesystem::is_directory(directory) &&
+         access(directory.c_str(), W_OK) == 0;
+}
+
+void check_output_path(const std::string& option_name, const std::filesystem::path& path, OutputKind kind) {
+  if (path.empty() || !is_writable_file_path(path)) {
+    throw_error(ErrorCode::invalid_argument, "{} {} is not a file in a writable directory", option_name,
+                path.string());
+  }
+  if (!std::filesystem::is_regular_file(path)) return;
+  std::string prefix(max_prefix_bytes, '\0');
+  open_input_file(path).read(prefix.data(), std::ssize(prefix));
+  for (const ProtectedFormat& format : protected_formats) {
+    if (prefix.starts_with(format.prefix) && format.replacing_kind != kind) {
+      throw_error(ErrorCode::invalid_argument, "{} {} would replace {}", option_name, path.string(),
+                  format.description);
+    }
+  }
+}
+
+}  // namespace
+
+CLI::Option* add_output_option(CLI::App& command, const std::string& name, std::filesystem::path& path,
+                               const std::string& description, OutputKind kind) {
+  const auto store_path = [name, &path, kind](const std::string& text) {
+    check_output_path(name, text, kind);
+    path = text;
+  };
+  return command.add_option_function<std::string>(name, store_path, description)->type_name("FILE");
+}
+
+}  // namespace lemark
