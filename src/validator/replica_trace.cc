@@ -79,15 +79,16 @@ void ReplicaTrace::add_open_citation(ReplicaId receiver, const QueuedEvent& even
   if (open_citations.size() < max_unknown_incarnation_count) open_citations.push_back({receiver, event});
 }
 
-uint64_t ReplicaTrace::count_awaited_events() const {
-  uint64_t count = 0;
+std::vector<LostWindow> ReplicaTrace::list_awaited_windows() const {
+  std::vector<LostWindow> windows;
   for (const OpenCitation& citation : open_citations) {
     const Stamp& stamp = citation.event.record.event.cause.stamp;
     const auto incarnation = std::ranges::find(incarnations, stamp.incarnation, &Incarnation::id);
     const uint64_t arrived_count = incarnation == incarnations.end() ? 0 : incarnation->event_count;
-    count += stamp.sequence - std::min(stamp.sequence, arrived_count);
+    if (stamp.sequence > arrived_count)
+      windows.push_back({id, stamp.incarnation, arrived_count, stamp.sequence - arrived_count});
   }
-  return count;
+  return windows;
 }
 
 }  // namespace lemark

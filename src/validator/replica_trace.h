@@ -2,6 +2,7 @@
 
 #include "model/replica_checker.h"
 #include "validator/event_queue.h"
+#include "validator/report.h"
 
 namespace lemark {
 
@@ -64,7 +65,8 @@ struct ReplicaTrace {
   bool try_add_lost_incarnation(uint64_t incarnation_id);
   // Keeps the highest citation of each incarnation.
   void add_open_citation(ReplicaId receiver, const QueuedEvent& event);
-  uint64_t count_awaited_events() const;
+  // For each process, the cited events that have not arrived.
+  std::vector<LostWindow> list_awaited_windows() const;
 
   ReplicaId id = 0;
   ReplicaChecker checker;

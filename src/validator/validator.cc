@@ -166,6 +166,14 @@ std::optional<Timestamp> Validator::get_oldest_pending_time() const {
   return oldest_time;
 }
 
+bool Validator::is_certified_voter(ReplicaId replica) const {
+  const model::History& history = history_.history;
+  const model::Quorum& quorum = history.proposals.read_element(history.certified_term, history_)
+                                    .read_element(history.certified_index, history_)
+                                    .quorum;
+  return quorum.voters == 0 || contains_replica(quorum.voters | quorum.next_voters, replica);
+}
+
 ValidationReport Validator::get_report() const {
   ValidationReport report{.rebuilt_step_count = rebuilt_step_count_,
                           .late_event_count = late_event_count_,
@@ -175,10 +183,20 @@ ValidationReport Validator::get_report() const {
   for (const auto& trace : traces_by_id_) {
     if (!trace) continue;
     report.event_count += trace->event_count;
-    report.awaited_event_count += trace->count_awaited_events();
-    report.replicas.push_back({trace->id, !trace->is_charged, trace->is_silent,
-                               !trace->has_lost_tail && !trace->has_unconfirmed_tail, trace->event_count,
-                               trace->queue.get_pending_count()});
+    ReplicaVerdict& verdict =
+        report.replicas.emplace_back(ReplicaVerdict{trace->id, !trace->is_charged, trace->is_silent,
+                                                    !trace->has_lost_tail && !trace->has_unconfirmed_tail,
+                                                    trace->event_count, trace->queue.get_pending_count()});
+    for (const LostWindow& window : trace->list_awaited_windows()) {
+      if (is_certified_voter(trace->id)) {
+        report.awaited_event_count += window.lost_event_count;
+        continue;
+      }
+      // The replica has been replaced, so its events may never arrive.
+      verdict.is_complete = false;
+      report.lost_windows.push_back(window);
+      report.lost_event_count += window.lost_event_count;
+    }
     for (const Incarnation& incarnation : trace->incarnations) {
       if (!incarnation.is_tail_lost) continue;
       const uint64_t count =

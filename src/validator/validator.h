@@ -74,6 +74,8 @@ class Validator {
 
  private:
   ReplicaTrace& get_trace(ReplicaId replica);
+  // By the highest certified checkpoint. True for every replica before the first.
+  bool is_certified_voter(ReplicaId replica) const;
   void check_locally(ReplicaTrace& trace, const TraceEvent& event);
 
   bool replay_ready_events(ReplicaTrace& trace);

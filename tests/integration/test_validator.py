@@ -154,6 +154,18 @@ def test_replica_returns_without_its_trace_and_its_anchor(cluster):
     assert report["valid"] and report["verdict"] == "partial", report
 
 
+def test_unstreamed_events_of_a_dead_replica_count_as_lost_once_it_is_replaced(cluster):
+    cluster.stop_replica("validator")
+    run_load(cluster)
+    name = cluster.wait_for_leader()
+    cluster.kill_replicas(name)
+    cluster.start_replica("validator")
+    wait_until(lambda: fetch_status(cluster)["verdict"] == "incomplete", f"the events of {name} are awaited")
+    cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
+    wait_until(lambda: fetch_status(cluster)["verdict"] == "partial", f"the events of {name} are lost")
+    assert name in {window["replica"] for window in fetch_status(cluster)["lost_windows"]}
+
+
 def test_live_verdict_is_invalid_after_an_edit_of_a_trace_that_was_not_streamed(cluster):
     cluster.expect_violation = True
     cluster.stop_replica("validator")

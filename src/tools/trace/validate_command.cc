@@ -69,6 +69,12 @@ bool run_validate_command(const ValidateOptions& options) {
     fmt::print(".\n{}", result.is_authenticated
                             ? ""
                             : "Not every trace's key is pinned: see --genesis and --history.\n");
+    for (const Violation& violation : report.violations) {
+      if (violation.charged_replica == violation.replica) continue;
+      fmt::print(
+          "If the machine of r{0} lost power or its disk and r{0} has not restarted, add --lost r{0}.\n",
+          violation.charged_replica);
+    }
   }
   if (!options.diagram_path.empty() && !report.violations.empty()) {
     replace_file(options.diagram_path, format_diagram(report.violations));
