@@ -78,7 +78,8 @@ void FrameExecutor::prepare_batch(size_t batch_offset) {
 
 FrameOutput FrameExecutor::execute_entries() {
   const size_t max_entry_count = input_.control_entries.size() + transfers_.size() + 1;
-  output_.leaves.reserve(max_entry_count, max_entry_count * typical_leaf_bytes);
+  if (input_.leaf_hashes.empty())
+    output_.leaves.reserve(max_entry_count, max_entry_count * typical_leaf_bytes);
   output_.results.reserve(transfers_.size());
   changes_.movements.reserve(transfers_.size());
 
@@ -89,7 +90,7 @@ FrameOutput FrameExecutor::execute_entries() {
   execute_transfers();
   if (input_.ends_with_checkpoint) append_entry(EntryKind::checkpoint, ByteView());
 
-  if (output_.leaves.size() > 0) finish_frame();
+  if (output_.entry_count > 0) finish_frame();
   return std::move(output_);
 }
 
@@ -180,9 +181,13 @@ void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {
 }
 
 void FrameExecutor::append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body) {
-  const ByteView leaf =
-      output_.leaves.append({kind, {input_.term, get_next_index()}, input_.ledger_time, body});
-  state_.tree.append_leaf_hash(hash_leaf(leaf));
+  if (output_.entry_count < input_.leaf_hashes.size()) {
+    state_.tree.append_leaf_hash(input_.leaf_hashes[output_.entry_count]);
+  } else {
+    state_.tree.append_leaf_hash(
+        hash_leaf(output_.leaves.append({kind, {input_.term, get_next_index()}, input_.ledger_time, body})));
+  }
+  ++output_.entry_count;
 }
 
 }  // namespace lemark

@@ -36,7 +36,7 @@ class FrameExecutor {
                                               const RecordKey& key) const;
   void store_record(uint64_t hash, const ReferenceRecord& record);
   void append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body);
-  LogIndex get_next_index() const { return output_.first_index + output_.leaves.size(); }
+  LogIndex get_next_index() const { return output_.first_index + output_.entry_count; }
 
   LedgerState& state_;
   const FrameInput& input_;

@@ -154,6 +154,10 @@ std::vector<TransferResult> decode_results(ByteView encoded) {
 }
 
 LeafList build_frame_leaves(const Frame& frame) {
+  return build_frame_leaves(frame, decompress_batches(frame.batches));
+}
+
+LeafList build_frame_leaves(const Frame& frame, std::span<const SharedBatch> batches) {
   const FrameHeader& header = frame.header;
   const std::vector<TransferResult> results = decode_results(frame.results.get_view());
   LeafList leaves;
@@ -163,7 +167,7 @@ LeafList build_frame_leaves(const Frame& frame) {
 
   for (const ControlEntry& entry : frame.control_entries) append_entry(entry.kind, ByteView(entry.body));
   size_t transfer_count = 0;
-  for (const SharedBatch& batch : decompress_batches(frame.batches)) {
+  for (const SharedBatch& batch : batches) {
     for (const BatchItem& item : batch->items) {
       const size_t offset = transfer_count++;
       if (offset >= results.size() || results[offset].disposition != Disposition::appended) continue;

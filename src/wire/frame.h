@@ -99,5 +99,7 @@ std::vector<TransferResult> decode_results(ByteView encoded);
 
 // Rebuilds the leaves of a stored frame, without execution.
 LeafList build_frame_leaves(const Frame& frame);
+// The same, with the frame's decompressed batches.
+LeafList build_frame_leaves(const Frame& frame, std::span<const SharedBatch> batches);
 
 }  // namespace lemark

@@ -4,21 +4,14 @@
 #include <random>
 
 #include "ledger/frame_check.h"
-#include "tools/audit/record_source.h"
+#include "tools/audit/record_pipeline.h"
 #include "tools/audit/snapshot_recomputation.h"
 
 namespace lemark {
 namespace {
 
-// How far the pool works ahead of execution, and how far signature checks may trail it.
-constexpr size_t max_prepared_record_count = 96;
+// How far signature checks may trail execution.
 constexpr size_t max_running_check_count = 1024;
-
-struct PreparedRecord {
-  LogRecord record;
-  std::vector<SharedBatch> batches;
-  std::vector<BatchLookup> lookups;
-};
 
 struct SignatureCheck {
   LogIndex index = 0;
@@ -27,55 +20,35 @@ struct SignatureCheck {
   bool is_embedded = false;
 };
 
-// Ends the replay at the first problem.
-struct ReplayStop : std::exception {};
-
-PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
-                              const SharedStoredReferences& references) {
-  const auto* frame = std::get_if<SharedFrame>(&record);
-  if (frame == nullptr) return {record};
-  std::vector<SharedBatch> batches = verify_frame_batches(origin, **frame);
-  std::vector<BatchLookup> lookups = look_up_batches(references, batches);
-  return {record, std::move(batches), std::move(lookups)};
-}
-
 class LedgerReplay {
  public:
   LedgerReplay(const AuditContext& context, const std::filesystem::path& directory)
-      : context_(context), ledger_(context.genesis, std::random_device()()), snapshots_(ledger_) {
+      : context_(context),
+        ledger_(context.genesis, std::random_device()()),
+        snapshots_(ledger_),
+        records_(context, directory) {
     result_.directory = directory;
     result_.checkpoints.push_back({compute_checkpoint(ledger_, {})});
   }
 
   AuditedLedger run_replay() {
-    try {
-      const auto damage = read_ledger_records(result_.directory, context_.archives,
-                                              [this](const LogRecord& record) { queue_record(record); });
-      for (const std::string& description : damage) result_.warnings.push_back({description});
-    } catch (const Error& error) {
-      result_.problems.push_back({fmt::format("a file cannot be read: {}", error.what())});
-    } catch (const ReplayStop&) {
-      prepared_records_.clear();
+    while (apply_next_record()) {
+    }
+    const auto damage = records_.finish_reading();
+    if (const auto* error = std::get_if<Error>(&damage)) {
+      result_.problems.push_back({fmt::format("a file cannot be read: {}", error->what())});
+    } else {
+      for (const std::string& description : std::get<0>(damage)) result_.warnings.push_back({description});
     }
     finish_replay();
     return std::move(result_);
   }
 
  private:
-  void queue_record(const LogRecord& record) {
-    prepared_records_.push_back(run_on_pool(context_.pool, [record, origin = context_.genesis.origin,
-                                                            references = ledger_.get_stored_references()] {
-      return prepare_record(record, origin, references);
-    }));
-    if (prepared_records_.size() >= max_prepared_record_count && !apply_next_record()) throw ReplayStop();
-  }
-
   void finish_replay() {
-    while (!prepared_records_.empty() && apply_next_record()) {
-    }
     while (!checks_.empty()) collect_check();
     try {
-      snapshots_.finish_build();
+      snapshots_.finish_builds();
     } catch (const Error& error) {
       result_.problems.push_back({error.what()});
     }
@@ -93,16 +66,15 @@ class LedgerReplay {
     }
   }
 
-  // Returns false after a problem.
+  // Returns false at the end, and after a problem.
   bool apply_next_record() {
-    std::future<PreparedRecord> prepared = std::move(prepared_records_.front());
-    prepared_records_.pop_front();
     try {
-      const PreparedRecord next = prepared.get();
-      if (const auto* frame = std::get_if<SharedFrame>(&next.record)) {
-        apply_frame(*frame, next);
+      const PreparedRecord* next = records_.take_record();
+      if (next == nullptr) return false;
+      if (const auto* frame = std::get_if<SharedFrame>(&next->record)) {
+        apply_frame(*frame, *next);
       } else {
-        check_certificate(std::get<CommitCertificate>(next.record));
+        check_certificate(std::get<CommitCertificate>(next->record));
       }
     } catch (const Error& error) {
       // A wrong root may come from any entry since the previous checkpoint.
@@ -125,7 +97,8 @@ class LedgerReplay {
                   format_transaction_id(terms_.get_last_id()), header.first_index);
     }
     auto election = parse_term_start(*frame, get_last_checkpoint());
-    const LeafList leaves = reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups);
+    snapshots_.adopt_references(prepared.references);
+    reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups, prepared.leaf_hashes);
     if (std::exchange(expects_recovery_, false) &&
         !ledger_.get_configuration_state()->history.is_resume_checkpoint(get_last_checkpoint())) {
       throw_error(ErrorCode::bad_signature,
@@ -138,7 +111,7 @@ class LedgerReplay {
     }
     terms_.extend_to(header.get_last_id());
     result_.last_index = header.get_last_id().index;
-    result_.transfer_count += leaves.size() - frame->control_entries.size() - (frame->proposal ? 1 : 0);
+    result_.transfer_count += header.entry_count - frame->control_entries.size() - (frame->proposal ? 1 : 0);
     context_.audited_bytes += frame->encoded.size();
     if (frame->certificate) check_embedded_certificate(*frame->certificate);
     if (frame->proposal) apply_checkpoint(*frame->proposal);
@@ -163,7 +136,7 @@ class LedgerReplay {
     for (LedgerDelta& delta : ledger_.take_deltas()) {
       snapshots_.start_build({checkpoint, election, terms_}, std::move(delta));
     }
-    snapshots_.poll_build();
+    records_.set_references(snapshots_.poll_builds());
     ledger_.prune_tree_below(checkpoint.get_tree_size());
   }
 
@@ -252,7 +225,7 @@ class LedgerReplay {
   TermHistory terms_;
   bool expects_recovery_ = false;
   SnapshotRecomputation snapshots_;
-  std::deque<std::future<PreparedRecord>> prepared_records_;
+  RecordPipeline records_;
   std::deque<SignatureCheck> checks_;
   bool has_forged_embedded_certificate_ = false;
 };

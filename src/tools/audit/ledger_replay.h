@@ -15,7 +15,7 @@ struct AuditContext {
 };
 
 // Re-executes the ledger in `directory` from genesis, and verifies every root, snapshot digest and
-// signature. Execution is serial; signature checks, decompression and lookups run on the pool.
+// signature. Only execution and the inner tree nodes are serial.
 AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory);
 
 }  // namespace lemark

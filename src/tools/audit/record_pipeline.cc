@@ -1,0 +1,108 @@
+#include "tools/audit/record_pipeline.h"
+
+#include "receipt/merkle.h"
+#include "tools/audit/record_source.h"
+
+namespace lemark {
+namespace {
+
+// The executing thread takes all queued records at once, so at most twice as many are in memory.
+constexpr size_t max_queued_record_count = 96;
+
+struct ReadingStop : std::exception {};
+
+std::vector<Digest> hash_stated_leaves(const Frame& frame, std::span<const SharedBatch> batches) {
+  const Result<LeafList> result = capture_error([&] { return build_frame_leaves(frame, batches); });
+  // Execution names the entry whose result is wrong.
+  if (std::holds_alternative<Error>(result)) return {};
+  const auto& leaves = std::get<LeafList>(result);
+  std::vector<Digest> hashes(leaves.size());
+  for (size_t offset = 0; offset < hashes.size(); ++offset)
+    hashes[offset] = hash_leaf(leaves.get_leaf(offset));
+  return hashes;
+}
+
+PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
+                              const SharedStoredReferences& references) {
+  PreparedRecord prepared{.record = record, .references = references};
+  if (const auto* frame = std::get_if<SharedFrame>(&record)) {
+    prepared.batches = verify_frame_batches(origin, **frame);
+    prepared.lookups = look_up_batches(references, prepared.batches);
+    prepared.leaf_hashes = hash_stated_leaves(**frame, prepared.batches);
+  }
+  return prepared;
+}
+
+}  // namespace
+
+RecordPipeline::RecordPipeline(const AuditContext& context, const std::filesystem::path& directory)
+    : context_(context), thread_([this, directory] {
+        Result<std::vector<std::string>> result;
+        try {
+          result = read_ledger_records(directory, context_.archives,
+                                       [this](const LogRecord& record) { queue_record(record); });
+        } catch (const Error& error) {
+          result = error;
+        } catch (const std::filesystem::filesystem_error& error) {
+          result = Error(ErrorCode::io_failure, error.what());
+        } catch (const ReadingStop&) {
+          result = std::vector<std::string>();
+        }
+        const std::lock_guard lock(mutex_);
+        read_result_ = std::move(result);
+        changed_.notify_all();
+      }) {}
+
+RecordPipeline::~RecordPipeline() { finish_reading(); }
+
+void RecordPipeline::queue_record(const LogRecord& record) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return is_stopping_ || queued_records_.size() < max_queued_record_count; });
+  if (is_stopping_) throw ReadingStop();
+  std::vector<PendingRecord> used_records = std::exchange(used_records_, {});
+  SharedStoredReferences references = references_;
+  lock.unlock();
+  used_records.clear();
+  PendingRecord pending = run_on_pool(
+      context_.pool, [record, &origin = context_.genesis.origin, references = std::move(references)] {
+        return prepare_record(record, origin, references);
+      });
+  lock.lock();
+  queued_records_.push_back(std::move(pending));
+  changed_.notify_all();
+}
+
+const PreparedRecord* RecordPipeline::take_record() {
+  {
+    std::unique_lock lock(mutex_);
+    if (!taken_records_.empty()) {
+      used_records_.push_back(std::move(taken_records_.front()));
+      taken_records_.pop_front();
+    }
+    if (taken_records_.empty()) {
+      changed_.wait(lock, [this] { return !queued_records_.empty() || read_result_; });
+      taken_records_.swap(queued_records_);
+      changed_.notify_all();
+    }
+  }
+  return taken_records_.empty() ? nullptr : &taken_records_.front().get();
+}
+
+void RecordPipeline::set_references(SharedStoredReferences references) {
+  const std::lock_guard lock(mutex_);
+  references_ = std::move(references);
+}
+
+Result<std::vector<std::string>> RecordPipeline::finish_reading() {
+  std::unique_lock lock(mutex_);
+  is_stopping_ = true;
+  changed_.notify_all();
+  changed_.wait(lock, [this] { return read_result_.has_value(); });
+  // The tasks read the snapshot pieces of this replay, so none may outlive it.
+  for (const auto* records : {&taken_records_, &queued_records_}) {
+    for (const PendingRecord& record : *records) record.wait();
+  }
+  return read_result_.value_or(std::vector<std::string>());
+}
+
+}  // namespace lemark

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <thread>
+
+#include "common/error.h"
+#include "ledger/stored_references.h"
+#include "storage/log_store.h"
+#include "tools/audit/ledger_replay.h"
+
+namespace lemark {
+
+// A record, with everything that can be computed without executing the records before it.
+struct PreparedRecord {
+  LogRecord record;
+  std::vector<SharedBatch> batches;  // Their signatures are verified.
+  SharedStoredReferences references;
+  std::vector<BatchLookup> lookups;  // In `references`.
+  // Of the leaves that the frame's stated results give. Empty if those results are malformed.
+  std::vector<Digest> leaf_hashes;
+};
+
+// Reads a directory's records on its own thread, and prepares them on the pool, ahead of execution.
+class RecordPipeline {
+ public:
+  RecordPipeline(const AuditContext& context, const std::filesystem::path& directory);
+  ~RecordPipeline();
+
+  // Returns the next record, which is valid until the next call, or nullptr after the last one. Throws the
+  // Error of that record's preparation.
+  const PreparedRecord* take_record();
+  // Later records are looked up in `references`.
+  void set_references(SharedStoredReferences references);
+  // Stops reading. Returns the damaged ranges, or the Error that ended the reading.
+  Result<std::vector<std::string>> finish_reading();
+
+ private:
+  using PendingRecord = std::shared_future<PreparedRecord>;
+
+  void queue_record(const LogRecord& record);
+
+  const AuditContext& context_;
+  std::deque<PendingRecord> taken_records_;  // The first one has been returned.
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<PendingRecord> queued_records_;
+  // The reading thread frees them, which keeps that work out of the serial execution.
+  std::vector<PendingRecord> used_records_;
+  SharedStoredReferences references_;
+  bool is_stopping_ = false;
+  std::optional<Result<std::vector<std::string>>> read_result_;
+
+  std::jthread thread_;
+};
+
+}  // namespace lemark
