@@ -1,6 +1,7 @@
 """The background load of a fault run, from `lemark bench`."""
 
 import json
+import math
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,23 +10,25 @@ from support.programs import TIMEOUT_SECONDS
 MEMBER_NAMES = [f"bank{number:02}" for number in range(1, 21)]
 RECORDED_MEMBERS = MEMBER_NAMES[2:4]
 UNRECORDED_MEMBERS = MEMBER_NAMES[4:]
-# A record takes 2.6 KB per transfer. Above this rate, a second bench checks its own answers.
-MAX_RECORDED_RATE = 500
+# A recorded transfer takes 2.6 KB of disk. Beyond these limits, a second bench checks its own answers.
+MAX_RECORDED_RATE = 10_000
+DEFAULT_RECORDED_COUNT = 500_000
 
 
 class BenchLoad:
     """Runs for `duration` seconds. If that is None, it repeats short runs until collect_reports."""
 
-    def __init__(self, cluster, rate, duration):
+    def __init__(self, cluster, rate, duration, max_recorded_count):
         self._cluster = cluster
         self._duration = duration or 2
         self._is_repeated = not duration
         self._processes = []
         self._lock = threading.Lock()
         self._executor = ThreadPoolExecutor()
-        self._futures = [self._executor.submit(self._run_benches, min(rate, MAX_RECORDED_RATE), True)]
-        if rate > MAX_RECORDED_RATE:
-            self._futures.append(self._executor.submit(self._run_benches, rate - MAX_RECORDED_RATE, False))
+        recorded_rate = min(rate, MAX_RECORDED_RATE, math.ceil(max_recorded_count / self._duration))
+        self._futures = [self._executor.submit(self._run_benches, recorded_rate, True)]
+        if rate > recorded_rate:
+            self._futures.append(self._executor.submit(self._run_benches, rate - recorded_rate, False))
 
     def collect_reports(self):
         self._is_repeated = False

@@ -3,14 +3,16 @@
 import itertools
 import os
 import random
+import shlex
 import shutil
 import subprocess
 import time
 from contextlib import contextmanager
 from pathlib import Path
 
+from fault.attacks import DISK_ATTACKS, select_replica_attacks
 from fault.recording_client import get_time_ms, load_verifier
-from support.programs import TIMEOUT_SECONDS, wait_until
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 
 # A larger data directory is not copied again, so the earlier copy stands in for it.
 MAX_COPY_BYTES = 200 << 20
@@ -38,6 +40,8 @@ class FaultInjector:
 
     def __init__(self, cluster, supervisor, network, recorder, seed, max_hold_seconds):
         self.workload = None
+        self.edited_names = set()  # Replicas whose data directory the audit may refuse.
+        self.adversary_names = []  # Replicas whose trace the validator may refuse.
         self._cluster = cluster
         self._network = network
         self._recorder = recorder
@@ -110,6 +114,15 @@ class FaultInjector:
         self._hold_with_progress()
         self._heal_network()
 
+    def inject_site_loss(self):
+        """The leader's site is cut off, and then its replicas are killed, so no peer sees a reset."""
+        sites = {replica.name: replica.site for replica in self.workload.replicas}
+        leader = self._cluster.wait_for_leader()
+        names = [name for name in self._names if sites[name] == sites[leader]]
+        self._block_links(list_partition_links(names, self._list_others(names)))
+        self._kill_minority(names)
+        self._heal_network()
+
     def inject_three_way_partition(self):
         names = self._pick_replicas(7)
         self._block_links(list_partition_links(names[:3], names[3:6], names[6:]))
@@ -144,6 +157,9 @@ class FaultInjector:
     def inject_corrupt_data(self):
         self._damage_minority(self._corrupt_data)
 
+    def inject_edited_data(self):
+        self._damage_minority(self._edit_data)
+
     def inject_copied_signer(self):
         self._damage_minority(self._restore_data_and_signer)
 
@@ -170,6 +186,8 @@ class FaultInjector:
         (name,) = self._pick_replicas(1)
         self._kill_replicas([name])
         self._cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
+        self._remove_data(name)
+        shutil.rmtree(self._copies_directory / f"{name}.data")
         self.workload.replicas = load_verifier(self._cluster).configuration.replicas
         self.workload.wait_for_commit()
         self.route_through_proxies()
@@ -210,6 +228,34 @@ class FaultInjector:
             self._hold_with_progress()
         self._kill_replicas([name])
         self._start_replicas([name])
+
+    def inject_bad_replica(self):
+        """`lemark-adversary` follows and leads with the key of one replica, which then restarts empty."""
+        if not set(self.adversary_names) & set(self._names):
+            self.adversary_names += self._pick_replicas(1, includes_leader=False)
+        name, attacks = self.adversary_names[-1], select_replica_attacks(self._random)
+        self._cluster.expect_violation = True
+        self._kill_replicas([name])
+        self.log_action(f"start the adversary as {name} with {attacks}")
+        command = self._build_adversary_command("replica", name, ",".join(attacks))
+        program_path = self._cluster.directory / "adversary.sh"
+        program_path.write_text(f"#!/bin/sh\nexec {shlex.join(command)}\n")
+        program_path.chmod(0o755)
+        self._cluster.start_replica(name, program=program_path)
+        wait_until(self._are_all_recovered, "no replica is recovering")
+        for leader in (self._random.choice(self._list_others([name])), name):
+            self._cluster.run_command("replica", "transfer-leadership", "--to", leader, check=False)
+            self._hold_with_progress()
+        metrics = self._cluster.fetch_page(name, "/metrics")[1]
+        self.log_action(f"attempted {[attack for attack in attacks if f'attempted_{attack}' in metrics]}")
+        self._kill_replicas([name])
+        self._remove_data(name)
+        self._start_replicas([name])
+
+    def _build_adversary_command(self, position, name, attack):
+        options = ["--directory", self._cluster.directory, "--replica", name, "--attack", attack]
+        options += ["--seed", self._random.getrandbits(32)]
+        return [str(part) for part in (BIN_DIRECTORY / "lemark-adversary", position, *options)]
 
     def _are_all_recovered(self):
         replicas = self._cluster.get_replicas()
@@ -317,8 +363,17 @@ class FaultInjector:
         shutil.rmtree(signer_directory)
         shutil.copytree(self._copies_directory / f"{name}.signer", signer_directory)
 
+    def _edit_data(self, name):
+        """The adversary edits the log and repairs its checksums, unless the log has too few transfers."""
+        self.edited_names.add(name)
+        attack = self._random.choice(DISK_ATTACKS)
+        result = run_program(*self._build_adversary_command("disk", name, attack), check=False)
+        self.log_action(f"{attack} on {name}: {(result.stdout + result.stderr).strip()}")
+        assert result.returncode == 0 or "too few transfers" in result.stderr, result.stderr
+
     def _corrupt_data(self, name):
         """Damages the newest log segment, and up to three other files."""
+        self.edited_names.add(name)
         generator = random.Random(self._random.random())
         directory = self._cluster.directory / "data" / name
         paths = list_files(directory)
@@ -338,3 +393,5 @@ class FaultInjector:
 
 
 FAULT_NAMES = [name.removeprefix("inject_") for name in vars(FaultInjector) if name.startswith("inject_")]
+# After a violation that it charges to the adversary, the validator checks only each replica's own steps.
+DEFAULT_FAULT_NAMES = [name for name in FAULT_NAMES if name != "bad_replica"]

@@ -9,12 +9,13 @@ import sys
 import tempfile
 import time
 from contextlib import ExitStack
+from dataclasses import dataclass
 from pathlib import Path
 
 from fault.audit import read_consistency_proofs, read_final_state
-from fault.bench_load import MEMBER_NAMES, RECORDED_MEMBERS, BenchLoad
+from fault.bench_load import DEFAULT_RECORDED_COUNT, MEMBER_NAMES, RECORDED_MEMBERS, BenchLoad
 from fault.checks import check_history
-from fault.faults import FAULT_NAMES, FaultInjector
+from fault.faults import DEFAULT_FAULT_NAMES, FAULT_NAMES, FaultInjector
 from fault.history import History
 from fault.proxy import Network
 from fault.recording_client import Recorder, load_verifier
@@ -22,16 +23,23 @@ from fault.supervisor import Supervisor
 from fault.workload import MEMBERS, Workload
 from support.cluster import Cluster
 from support.history import format_archives_option
-from support.programs import find_free_ports
+from support.programs import find_free_ports, run_lemark
 
 
-def start_cluster(cluster, rate):
+@dataclass
+class RunOptions:
+    seed: int
+    rate: int = 200
+    duration: float | None = None  # Of the load, in seconds. No fault starts later.
+    max_hold_seconds: float = 1
+    max_recorded_count: int = DEFAULT_RECORDED_COUNT
+    peer_timeout_ms: int | None = None
+
+
+def start_cluster(cluster, rate, peer_timeout_ms):
     """Scales segments and snapshots to `rate`, so that a run seals, evicts and installs them."""
     archives = [cluster.directory / "archives" / name for name in ("first", "second")]
     settings = {
-        # One proxy thread carries all peer traffic, and on a busy host needs this long for the handshakes.
-        # A one-way partition also stays one-way only until this timeout.
-        "peer_timeout_ms": 5000,
         "segment_bytes": min(rate * 1024, 64 << 20),
         "frame_cache_bytes": min(rate * 4096, 96 << 20),
         "history.segment_entry_count": min(1 << (2 * rate).bit_length(), 1 << 17),
@@ -40,6 +48,8 @@ def start_cluster(cluster, rate):
         "snapshot_interval_entry_count": min(rate * 8, 400_000),
         "snapshot_catch_up_entry_count": min(rate * 4, 1_000_000),
     }
+    if peer_timeout_ms:
+        settings["peer_timeout_ms"] = peer_timeout_ms
     archives_option = format_archives_option(*({"directory": str(archive)} for archive in archives))
     layout = ["--replicas", 7, "--members", len(MEMBER_NAMES), "--base-port", find_free_ports(3 * 7 + 2)[0]]
     cluster.start_all(*layout, archives_option, settings=settings)
@@ -57,7 +67,7 @@ def check_records(cluster, seed, bench_reports):
     for report in bench_reports:
         # A miss is no violation: without a majority, the bench's queues overflow.
         is_correct = report["balances_correct"] and not report["wrong_answer_count"]
-        if not is_correct or report["validator_verdict"] == "invalid":
+        if not is_correct or (report["validator_verdict"] == "invalid" and not cluster.expect_violation):
             history.report_violation("bench", json.dumps(report))
     totals = {
         name: sum(report[name] for report in bench_reports)
@@ -67,27 +77,39 @@ def check_records(cluster, seed, bench_reports):
     return check_history(history, is_exclusive=True) | {"seed": seed, "bench": totals}
 
 
-def run_faults(cluster, fault_names, seed, rate=200, duration=None, max_hold_seconds=1):
-    """Starts `cluster`, and returns the checker's report. The caller's tear_down validates the traces.
+def check_stored_files(cluster, injector):
+    """Stops the cluster, and audits a data directory that was never edited, or else an archive."""
+    assert cluster.get_pid("validator"), cluster.read_log("validator")[-8000:]
+    names = sorted({replica.name for replica in injector.workload.replicas} - injector.edited_names)
+    archive = cluster.directory / "archives/first"
+    sources = [cluster.directory / "data" / names[0], "--archive", archive] if names else [archive]
+    cluster.stop_all()
+    run_lemark("audit", "--genesis", cluster.genesis_path, *sources, timeout=None)
+    if injector.adversary_names:
+        report = cluster.validate_traces()
+        charged_names = {replica["id"] for replica in report["replicas"] if not replica["valid"]}
+        assert charged_names <= set(injector.adversary_names) and report["lost_event_count"] == 0, report
 
-    With `duration`, the load lasts that many seconds, and no fault starts later.
-    """
-    start_cluster(cluster, rate)
+
+def run_faults(cluster, fault_names, options):
+    """Starts `cluster`, and returns the checker's report. The caller's tear_down validates the traces."""
+    seed = options.seed
+    start_cluster(cluster, options.rate, options.peer_timeout_ms)
     with ExitStack() as stack:
         network, recorder = Network(), Recorder(cluster.directory / "clients.record")
         stack.callback(network.stop_process)
         stack.callback(recorder.close_file)
         supervisor = Supervisor(cluster)
         stack.callback(supervisor.stop_polling)
-        injector = FaultInjector(cluster, supervisor, network, recorder, seed, max_hold_seconds)
+        injector = FaultInjector(cluster, supervisor, network, recorder, seed, options.max_hold_seconds)
         injector.route_through_proxies()
         workload = injector.workload = Workload(cluster, recorder, seed)
         stack.callback(workload.stop_clients)
         workload.wait_for_commit()
 
-        bench_load = BenchLoad(cluster, rate, duration)
+        bench_load = BenchLoad(cluster, options.rate, options.duration, options.max_recorded_count)
         stack.callback(bench_load.kill_processes)
-        deadline = time.monotonic() + (duration or float("inf"))
+        deadline = time.monotonic() + (options.duration or float("inf"))
         for fault_name in itertools.takewhile(lambda _: time.monotonic() < deadline, fault_names):
             injector.run_fault(fault_name)
             recorder.write_line({"type": "fault", "name": fault_name})
@@ -101,7 +123,11 @@ def run_faults(cluster, fault_names, seed, rate=200, duration=None, max_hold_sec
         read_final_state(cluster, recorder, workload, [*MEMBERS, *RECORDED_MEMBERS], seed)
         recorder.close_file()
         injector.log_action("check the records")
-        return check_records(cluster, seed, bench_reports)
+        report = check_records(cluster, seed, bench_reports)
+    if report["valid"]:
+        injector.log_action("audit the ledger")
+        check_stored_files(cluster, injector)
+    return report
 
 
 def generate_fault_names(names, seed):
@@ -123,20 +149,38 @@ def main():
         "--faults",
         nargs="+",
         choices=FAULT_NAMES,
-        default=FAULT_NAMES,
+        default=DEFAULT_FAULT_NAMES,
         metavar="FAULT",
-        help=f"default: all of {', '.join(FAULT_NAMES)}",
+        help=f"default: all of {', '.join(DEFAULT_FAULT_NAMES)}",
+    )
+    parser.add_argument("--adversary", action="store_true", help="add the fault bad_replica")
+    parser.add_argument(
+        "--recorded-count",
+        type=int,
+        default=DEFAULT_RECORDED_COUNT,
+        help=f"most transfers of the load that the checker reads (default: {DEFAULT_RECORDED_COUNT})",
+    )
+    parser.add_argument(
+        "--peer-timeout-ms", type=int, help="raise it if a busy host starves the proxy (default: lemarkd's)"
     )
     options = parser.parse_args()
+    fault_names = [*options.faults, "bad_replica"] if options.adversary else options.faults
+    run_options = RunOptions(
+        options.seed,
+        options.rate,
+        options.duration,
+        options.hold,
+        options.recorded_count,
+        options.peer_timeout_ms,
+    )
     cluster = Cluster(Path(tempfile.mkdtemp(prefix="faults-")))
     print(f"The cluster is in {cluster.directory}, which is kept if the run fails", flush=True)
     try:
-        fault_names = generate_fault_names(options.faults, options.seed)
-        report = run_faults(cluster, fault_names, options.seed, options.rate, options.duration, options.hold)
+        report = run_faults(cluster, generate_fault_names(fault_names, options.seed), run_options)
         print(json.dumps(report, indent=2), flush=True)
     finally:
         cluster.tear_down()
-    print("The traces are valid")
+    print("The traces of the correct replicas are valid")
     if report["valid"]:
         shutil.rmtree(cluster.directory)
     return 0 if report["valid"] else 1

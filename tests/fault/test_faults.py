@@ -9,7 +9,7 @@ from fault.checks import check_history
 from fault.history import History
 from fault.planted_bugs import PLANTED_BUGS
 from fault.recording_client import load_verifier
-from fault.runner import run_faults
+from fault.runner import RunOptions, run_faults
 from support.cluster import Cluster
 from support.programs import SOURCE_DIRECTORY
 
@@ -22,7 +22,8 @@ def new_cluster(tmp_path_factory):
 
 
 def check_faults(cluster, fault_names, seed):
-    report = run_faults(cluster, fault_names, seed)
+    # One proxy thread carries all peer traffic. Beside other tests, it needs this long for the handshakes.
+    report = run_faults(cluster, fault_names, RunOptions(seed, peer_timeout_ms=5000))
     assert report["valid"], "\n".join(report["violations"])
     assert report["counts"]["fault"] == len(fault_names)
     for name in ("verified_receipt", "compared_balance", "status", "entry", "consistency"):
@@ -38,6 +39,7 @@ def check_faults(cluster, fault_names, seed):
         ["minority_kill", "old_data", "corrupt_data", "copied_signer", "missing_signer_state"],
         ["quorum_wipe", "quorum_rollback", "quorum_rollback_with_signer"],
         ["archive_outage", "replacement", "clock_jump"],
+        ["site_loss", "edited_data", "bad_replica"],
     ],
     ids="-".join,
 )
