@@ -14,6 +14,7 @@ constexpr Duration suspicion_timeout = 100ms;
 // The timeout doubles, since reconnecting only adds work if the cause is a backlog of TLS handshakes.
 constexpr Duration initial_connection_timeout = 3s;
 constexpr Duration max_connection_timeout = 24s;
+constexpr Duration forwarding_probe_timeout = 1s;
 // A busy client stays connected to every voter, so that a change of leader needs no TLS handshake.
 constexpr uint64_t answers_per_connection_check = 256;
 
@@ -23,13 +24,17 @@ LeaderStream::LeaderStream(Connections& connections, Handlers handlers)
     : connections_(connections),
       tracker_(connections.get_context().get_tracker()),
       handlers_(std::move(handlers)),
+      forwarding_(connections),
       reconnect_backoff_(4ms, 250ms),
       connection_timeout_(initial_connection_timeout) {}
 
 void LeaderStream::maintain_stream(TimePoint now) {
+  if (forwarding_.check_progress(now)) close_stream();
   if (stream_ && unanswered_count_ > 0) check_silence(now);
   if (is_searching_) connections_.poll_replicas(now);
   if (stream_) return;
+  if (forwarding_.is_forwarding())
+    return open_stream(tracker_.select_replica(forwarding_.get_bypassed_leader(), now));
   if (const Term term = tracker_.get_majority_term(); std::exchange(failure_term_, term) != term) {
     failed_replicas_ = 0;
   }
@@ -46,7 +51,10 @@ void LeaderStream::check_silence(TimePoint now) {
   if (silence >= suspicion_timeout) connections_.poll_replicas(now);
   const ReplicaId replica = stream_->get_replica();
   const ReplicaId leader = tracker_.get_leader();
-  if (leader != no_replica && leader != replica) {
+  if (forwarding_.is_forwarding()) {
+    if (!is_ready_ && silence >= forwarding_probe_timeout)
+      handle_failure(attribute_error(replica, Error(ErrorCode::unavailable, "no response")));
+  } else if (leader != no_replica && leader != replica) {
     close_stream();
   } else if (silence >= connection_timeout_) {
     connection_timeout_ = std::min(2 * connection_timeout_, max_connection_timeout);
@@ -72,9 +80,11 @@ void LeaderStream::close_stream() {
 
 void LeaderStream::open_stream(ReplicaId replica) {
   stream_ = std::make_shared<SubmitStream>(
-      connections_, replica,
+      connections_, replica, forwarding_.is_forwarding(),
       SubmitStream::Handlers{[this](const v1::SubmitResponse& response) { handle_response(response); },
-                             [this](const Error& error) { handle_failure(error); }});
+                             [this](const Error& error) {
+                               if (!doubt_refusal(error)) handle_failure(error);
+                             }});
   stream_->start_stream();
   send_batch(probe_request_id, nullptr);
 }
@@ -86,6 +96,7 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
   try {
     SubmitUpdate update = from_proto(response);
     if (update.error) update.error = attribute_error(replica, *update.error);
+    if (update.error && doubt_refusal(*update.error)) return;
     if (response.request_id() == probe_request_id) return handle_probe_update(update);
     if (!is_ready_) throw_error(ErrorCode::invalid_argument, "response to a request that was not sent");
     const std::optional<Error> error = update.error;
@@ -114,13 +125,21 @@ void LeaderStream::handle_probe_update(const SubmitUpdate& update) {
     tracker_.record_redirect(stream_->get_replica(), update.leader_hint);
     return handle_failure(*update.error);
   }
-  tracker_.record_leader(stream_->get_replica());
+  if (!forwarding_.is_forwarding()) tracker_.record_leader(stream_->get_replica());
   is_ready_ = true;
   is_searching_ = false;
   handlers_.on_ready();
 }
 
+bool LeaderStream::doubt_refusal(const Error& error) {
+  if (is_retryable(error) || !forwarding_.doubt_refusal(stream_->get_replica())) return false;
+  failure_message_ = error.what();
+  close_stream();
+  return true;
+}
+
 void LeaderStream::handle_failure(const Error& error) {
+  forwarding_.record_failure();
   // The first redirect of a search usually names the leader, which saves connecting to every replica.
   is_searching_ = failed_replicas_ != 0 || error.get_code() != ErrorCode::not_leader;
   failed_replicas_ |= to_replica_set(stream_->get_replica());

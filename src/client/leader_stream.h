@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/forwarding_policy.h"
 #include "client/submit_stream.h"
 
 namespace lemark {
@@ -8,6 +9,7 @@ namespace lemark {
 //
 // A new stream carries only a probe until its replica confirms that it leads, so that a search does not
 // resend batches. A silent leader is left only for another one, so that overload causes no retry storm.
+// If a live leader issues no receipt for seconds, the stream goes to a follower, which forwards the batches.
 class LeaderStream {
  public:
   struct Handlers {
@@ -27,6 +29,7 @@ class LeaderStream {
   // These two require is_ready(). `request_id` is not 0.
   void send_batch(uint64_t request_id, SharedBatch batch);
   ReplicaId get_replica() const { return stream_->get_replica(); }
+  void record_receipt() { forwarding_.record_receipt(); }
   // What most recently kept requests from being answered.
   std::string describe_failure() const;
   void close_stream();
@@ -36,11 +39,14 @@ class LeaderStream {
   void handle_response(const v1::SubmitResponse& response);
   void handle_probe_update(const SubmitUpdate& update);
   void handle_failure(const Error& error);
+  // Closes the stream and returns true if `error` is permanent, and no second replica has been asked yet.
+  bool doubt_refusal(const Error& error);
   void check_silence(TimePoint now);
 
   Connections& connections_;
   ReplicaTracker& tracker_;
   const Handlers handlers_;
+  ForwardingPolicy forwarding_;
   std::shared_ptr<SubmitStream> stream_;
   bool is_ready_ = false;
   size_t unanswered_count_ = 0;

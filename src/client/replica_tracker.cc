@@ -36,6 +36,11 @@ ReplicaId ReplicaTracker::get_leader() const {
   return leader_;
 }
 
+ReplicaId ReplicaTracker::get_confirmed_leader(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return now < confirmation_expiry_time_ ? confirmed_leader_ : no_replica;
+}
+
 Term ReplicaTracker::get_majority_term() const {
   const std::lock_guard lock(mutex_);
   return majority_term_;
@@ -98,6 +103,8 @@ void ReplicaTracker::update_leader(TimePoint now) {
       supports, {}, [](const Support& support) { return std::popcount(support.reporters); });
   if (contains_majority(best->reporters, voters_)) {
     majority_term_ = best->min_term;
+    confirmed_leader_ = static_cast<ReplicaId>(best - supports.begin());
+    confirmation_expiry_time_ = now + report_lifetime;
   } else if (best->reporters == 0 || best->min_term < majority_term_ ||
              now - search_start_time_ < report_lifetime) {
     return;

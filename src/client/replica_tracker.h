@@ -21,6 +21,8 @@ class ReplicaTracker {
 
   // The presumed leader, or no_replica.
   ReplicaId get_leader() const;
+  // The leader that a majority of recent status reports names, or no_replica.
+  ReplicaId get_confirmed_leader(TimePoint now) const;
   // The term of the last leader that a majority named.
   Term get_majority_term() const;
   // `replica` answered a probe as the leader.
@@ -58,6 +60,8 @@ class ReplicaTracker {
   std::array<ReplicaState, max_replica_count> replicas_;
   ReplicaId leader_ = no_replica;
   Term majority_term_ = 0;
+  ReplicaId confirmed_leader_ = no_replica;
+  TimePoint confirmation_expiry_time_;
   TimePoint search_start_time_;
   TimePoint last_poll_time_;
   ReplicaId last_selected_ = 0;

@@ -21,8 +21,11 @@ void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
 
 }  // namespace
 
-SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers handlers)
-    : connections_(connections), replica_(replica), handlers_(std::move(handlers)) {}
+SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, bool is_forwarding, Handlers handlers)
+    : connections_(connections),
+      replica_(replica),
+      is_forwarding_(is_forwarding),
+      handlers_(std::move(handlers)) {}
 
 void SubmitStream::start_stream() {
   set_configuration_number(context_, connections_.get_context().get_configuration()->number);
@@ -81,6 +84,7 @@ void SubmitStream::handle_write(bool is_ok) {
     const auto& [request_id, batch] = write_queue_.front();
     v1::SubmitRequest& request = count == 0 ? request_ : *request_.add_further_requests();
     request.set_request_id(request_id);
+    request.set_forward(is_forwarding_);
     request.set_omit_pending(!connections_.get_options().on_pending);
     set_batch(request, batch ? batch->encoded.get_view() : ByteView(),
               connections_.get_options().compress_batches);

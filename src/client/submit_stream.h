@@ -14,7 +14,7 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
     std::function<void(const Error&)> on_failure;  // The stream has ended.
   };
 
-  SubmitStream(Connections& connections, ReplicaId replica, Handlers handlers);
+  SubmitStream(Connections& connections, ReplicaId replica, bool is_forwarding, Handlers handlers);
 
   void start_stream();
   // A null `batch` is a probe.
@@ -32,6 +32,7 @@ class SubmitStream : public std::enable_shared_from_this<SubmitStream> {
 
   Connections& connections_;
   const ReplicaId replica_;
+  const bool is_forwarding_;
   const Handlers handlers_;
   grpc::ClientContext context_;
   std::unique_ptr<grpc::ClientAsyncReaderWriter<v1::SubmitRequest, v1::SubmitResponse>> call_;

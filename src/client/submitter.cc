@@ -226,6 +226,7 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
     const size_t batch_offset = run.first_offset + offset;
     const Leaf leaf = receipt.get_leaf();
     if (check_leaf_fields(leaf, batch.signed_batch->items[batch_offset].fields)) {
+      if (batch.callbacks[batch_offset]) stream_.record_receipt();
       run_callback(batch.callbacks[batch_offset],
                    TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt)});
     } else {

@@ -1,14 +1,25 @@
 #include "replica/batch_queue.h"
 
 namespace lemark {
+namespace {
 
-size_t BatchQueue::get_member_byte_count(std::string_view member) const {
-  const auto entry = members_.find(member);
-  return entry == members_.end() ? 0 : entry->second.byte_count;
+// No member's name has a space.
+std::string get_sender_name(const Submission& submission) {
+  return submission.forwarder == no_replica ? std::string(submission.batch->member)
+                                            : "replica " + format_replica_name(submission.forwarder);
+}
+
+}  // namespace
+
+std::optional<Error> BatchQueue::find_overload_error(const Submission& submission, size_t max_bytes) const {
+  const auto entry = members_.find(get_sender_name(submission));
+  if (entry == members_.end() || entry->second.byte_count < max_bytes) return std::nullopt;
+  return Error(ErrorCode::overloaded,
+               fmt::format("{} bytes from {} are waiting", entry->second.byte_count, entry->first));
 }
 
 void BatchQueue::push_submission(Submission submission) {
-  MemberQueue& queue = members_[std::string(submission.batch->member)];
+  MemberQueue& queue = members_[get_sender_name(submission)];
   if (queue.submissions.empty()) turns_.emplace(std::max(queue.next_turn, current_turn_), &queue);
   queue.byte_count += submission.batch->encoded.size();
   byte_count_ += submission.batch->encoded.size();

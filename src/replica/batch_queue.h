@@ -10,16 +10,18 @@ namespace lemark {
 struct Submission {
   SharedBatch batch;
   SubmitCallback callback;
+  ReplicaId forwarder = no_replica;  // The peer that sent the batch, unless a client did.
 };
 
 // The batches that wait for a frame. Members get equal shares of bytes, so a bulk file from one member
-// does not delay the others. One member's batches stay in order.
+// does not delay the others. One member's batches stay in order. A forwarder counts as one more member.
 class BatchQueue {
  public:
   bool empty() const { return turns_.empty(); }
   size_t get_byte_count() const { return byte_count_; }
   size_t get_batch_count() const { return batch_count_; }
-  size_t get_member_byte_count(std::string_view member) const;
+  // Returns Error(overloaded) if the sender of `submission` has `max_bytes` waiting.
+  std::optional<Error> find_overload_error(const Submission& submission, size_t max_bytes) const;
 
   void push_submission(Submission submission);
   // Both require !empty().

@@ -3,9 +3,11 @@
 // The definitions of every component of ReplicaContext.
 
 // IWYU pragma: begin_exports
+#include "replica/batch_forwarder.h"
 #include "replica/certifier.h"
 #include "replica/configuration_keeper.h"
 #include "replica/election.h"
+#include "replica/forwarding_inbox.h"
 #include "replica/frame_receiver.h"
 #include "replica/frame_sender.h"
 #include "replica/governance.h"
@@ -17,6 +19,7 @@
 #include "replica/leadership.h"
 #include "replica/log_writer.h"
 #include "replica/member_reads.h"
+#include "replica/peer_throttle.h"
 #include "replica/proposer.h"
 #include "replica/queries.h"
 #include "replica/read_barrier.h"

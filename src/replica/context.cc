@@ -18,6 +18,7 @@ Checkpoint get_genesis_checkpoint(const Ledger& ledger) {
 Channel select_channel(const PeerMessage& message) {
   if (std::holds_alternative<SnapshotChunk>(message)) return Channel::bulk;
   if (std::holds_alternative<HistoryReply>(message)) return Channel::bulk;
+  if (std::holds_alternative<ForwardedBatch>(message)) return Channel::bulk;
   const bool is_stream_message = std::holds_alternative<FrameDelivery>(message) ||
                                  std::holds_alternative<Divergence>(message) ||
                                  std::holds_alternative<SubscriptionEnd>(message);
@@ -53,7 +54,10 @@ ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& repl
       receipt_lookup(std::make_unique<ReceiptLookup>(*this)),
       queries(std::make_unique<Queries>(*this)),
       member_reads(std::make_unique<MemberReads>(*this)),
-      submissions(std::make_unique<Submissions>(*this)) {}
+      submissions(std::make_unique<Submissions>(*this)),
+      batch_forwarder(std::make_unique<BatchForwarder>(*this)),
+      forwarding_inbox(std::make_unique<ForwardingInbox>(*this)),
+      peer_throttle(std::make_unique<PeerThrottle>(*this)) {}
 
 ReplicaContext::~ReplicaContext() = default;
 
@@ -69,6 +73,8 @@ void ReplicaContext::make_progress() const {
   log_writer->make_progress();
   certifier->make_progress();
   signer->make_progress();
+  forwarding_inbox->make_progress();
+  batch_forwarder->make_progress();
   submissions->make_progress();
   read_barrier->make_progress();
   history_queries->make_progress();
@@ -104,6 +110,7 @@ void ReplicaContext::broadcast_message(const PeerMessage& message) {
 }
 
 void ReplicaContext::reject_message(const Cause& cause, std::string_view message_name, const Error& error) {
+  if (cause.sender != no_replica) peer_throttle->charge_rejection(cause.sender);
   // The message names a configuration that this replica lacks, which is no fault of the sender.
   if (error.get_code() == ErrorCode::not_found && cause.sender != no_replica)
     return configuration_keeper->request_history(cause.sender);

@@ -11,9 +11,11 @@
 
 namespace lemark {
 
+class BatchForwarder;
 class Certifier;
 class ConfigurationKeeper;
 class Election;
+class ForwardingInbox;
 class FrameReceiver;
 class FrameSender;
 class HistoryBackfill;
@@ -25,6 +27,7 @@ class LeaderMonitor;
 class Leadership;
 class LogWriter;
 class MemberReads;
+class PeerThrottle;
 class Proposer;
 class Queries;
 class ReadBarrier;
@@ -98,6 +101,9 @@ struct ReplicaContext {
   std::unique_ptr<Queries> queries;
   std::unique_ptr<MemberReads> member_reads;
   std::unique_ptr<Submissions> submissions;
+  std::unique_ptr<BatchForwarder> batch_forwarder;
+  std::unique_ptr<ForwardingInbox> forwarding_inbox;
+  std::unique_ptr<PeerThrottle> peer_throttle;
 
  private:
   Completion append_progress(Completion completion) const;

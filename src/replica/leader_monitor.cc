@@ -56,8 +56,7 @@ void LeaderMonitor::handle_message(const Cause& cause, const Heartbeat& message)
     successor_ = no_replica;
     last_heartbeat_time_ = context_.get_time();
     leader_last_id_ = {ballot.term, message.last_index};
-    relay_ = message.relay < max_replica_count && message.relay != context_.get_self() ? message.relay
-                                                                                       : no_replica;
+    adopt_relay(message.relay);
     context_.election->acknowledge_leader();
   }
   context_.send_message(
@@ -85,6 +84,38 @@ void LeaderMonitor::handle_message(const Cause& cause, const Handover& message) 
   context_.election->handle_early_request(successor_);
 }
 
+// Each change sends a subscription. Without the limit, a leader could make its followers flood each other.
+void LeaderMonitor::adopt_relay(ReplicaId relay) {
+  if (relay >= max_replica_count || relay == context_.get_self()) relay = no_replica;
+  if (relay == relay_ || context_.get_time() < next_relay_change_time_) return;
+  relay_ = relay;
+  next_relay_change_time_ = context_.get_time() + context_.options.heartbeat_interval / 2;
+}
+
+void LeaderMonitor::handle_message(const Cause& cause, const Complaint& message) {
+  complaints_[cause.sender] = {message.term, context_.get_time()};
+}
+
+void LeaderMonitor::send_complaint() {
+  auto& [term, time] = complaints_[context_.get_self()];
+  if (term != 0 && context_.get_time() - time < context_.options.heartbeat_interval) return;
+  term = context_.consensus.get_term();
+  time = context_.get_time();
+  context_.environment.increment_counter("complaint_sent");
+  context_.broadcast_message(Complaint{term});
+}
+
+ReplicaSet LeaderMonitor::get_complainants() const {
+  ReplicaSet replicas = 0;
+  for (const auto& [replica, complaint] : complaints_) {
+    const auto [term, time] = complaint;
+    if (term == context_.consensus.get_term() &&
+        context_.get_time() - time < context_.options.election_timeout)
+      replicas |= to_replica_set(replica);
+  }
+  return replicas;
+}
+
 void LeaderMonitor::handle_disconnect(ReplicaId peer) {
   if (peer != get_leader() || context_.consensus.is_leader()) return;
   forget_leader(context_.options.election_timeout / 8);
@@ -96,6 +127,13 @@ void LeaderMonitor::handle_tick() {
   if (context_.get_time() - last_heartbeat_time_ > context_.options.election_timeout * 3 / 4) {
     is_leader_live_ = false;
   }
+  const ReplicaId leader = get_leader();
+  if (leader == no_replica || leader == context_.get_self() ||
+      !context_.consensus.has_quorum(get_complainants()))
+    return;
+  spdlog::warn("a majority reports that {} does not commit forwarded batches", format_replica_name(leader));
+  context_.environment.increment_counter("leader_ignored_clients");
+  distrust_replica(leader);
 }
 
 void LeaderMonitor::forget_leader(Duration max_election_delay) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "replica/context.h"
 
 namespace lemark {
@@ -11,6 +13,7 @@ class LeaderMonitor {
 
   void handle_message(const Cause& cause, const Heartbeat& message);
   void handle_message(const Cause& cause, const Handover& message);
+  void handle_message(const Cause& cause, const Complaint& message);
   void handle_disconnect(ReplicaId peer);
   void handle_tick();
 
@@ -26,6 +29,9 @@ class LeaderMonitor {
   EntryId get_leader_last_id() const { return leader_last_id_; }
   ReplicaId get_relay() const { return relay_; }
 
+  // Tells the peers that the leader does not commit a forwarded batch. Call it for as long as that lasts.
+  // A leader is distrusted only once a majority complains, so that a minority's complaints cost nothing.
+  void send_complaint();
   // Ignores the heartbeats of `replica` for a while, and refuses it votes for longer. A leader that a
   // majority distrusts loses its leadership.
   void distrust_replica(ReplicaId replica);
@@ -33,6 +39,8 @@ class LeaderMonitor {
 
  private:
   bool was_distrusted_within(ReplicaId replica, int election_timeout_count) const;
+  ReplicaSet get_complainants() const;
+  void adopt_relay(ReplicaId relay);
   void forget_leader(Duration max_election_delay);
 
   ReplicaContext& context_;
@@ -44,6 +52,8 @@ class LeaderMonitor {
   Duration last_heartbeat_time_{};
   EntryId leader_last_id_;
   ReplicaId relay_ = no_replica;
+  Duration next_relay_change_time_{};
+  std::map<ReplicaId, std::pair<Term, Duration>> complaints_;  // Each replica's latest, with its time.
   std::array<std::optional<Duration>, max_replica_count> distrust_times_;
 };
 

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "api/requests.h"
 #include "wire/messages.h"
 
 namespace lemark {
 
 struct ReplicaContext;
 
-// Lets a test program stand between a replica and its peers. lemarkd has none.
+// Lets a test program stand between a replica and its peers and clients. lemarkd has none.
 class MessageInterceptor {
  public:
   virtual ~MessageInterceptor() = default;
@@ -14,6 +15,8 @@ class MessageInterceptor {
   // Runs on the replica thread. If it returns true, the replica does not send or handle `message`.
   virtual bool intercept_message(ReplicaContext& context, ReplicaId peer, bool is_outgoing,
                                  const PeerMessage& message) = 0;
+  // The same for a client's batch, whose updates go to `callback`.
+  virtual bool intercept_batch(ReplicaContext& context, const SubmitCallback& callback) = 0;
 };
 
 }  // namespace lemark

@@ -21,25 +21,24 @@ constexpr size_t max_frame_batch_count = 16;
 
 }  // namespace
 
-std::optional<Error> Proposer::find_admission_error(const SignedBatch& batch) const {
-  const auto configuration = context_.ledger.get_configuration();
-  const MemberRecord* member = configuration->find_member(batch.member);
-  if (member == nullptr || member->public_key != batch.public_key || member->is_suspended) {
-    return Error(
-        ErrorCode::permission_denied,
-        fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
-  }
+std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch) {
+  const MemberRecord* member = configuration.find_member(batch.member);
+  if (member != nullptr && member->public_key == batch.public_key && !member->is_suspended)
+    return std::nullopt;
+  return Error(
+      ErrorCode::permission_denied,
+      fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
+}
+
+std::optional<Error> Proposer::find_admission_error(const Submission& submission) const {
+  if (auto error = find_member_error(*context_.ledger.get_configuration(), *submission.batch)) return error;
   if (!context_.leadership->has_disk_space()) {
     context_.environment.increment_counter("write_refused_for_full_disk");
     return Error(ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full");
   }
-  const size_t queued_bytes = queue_.get_member_byte_count(batch.member);
-  if (queued_bytes >= context_.options.max_member_queue_bytes) {
-    context_.environment.increment_counter("write_refused_for_overload");
-    return Error(ErrorCode::overloaded,
-                 fmt::format("{} bytes from {} are waiting", queued_bytes, batch.member));
-  }
-  return std::nullopt;
+  auto error = queue_.find_overload_error(submission, context_.options.max_member_queue_bytes);
+  if (error) context_.environment.increment_counter("write_refused_for_overload");
+  return error;
 }
 
 bool Proposer::accepts_batches() const {
@@ -48,7 +47,7 @@ bool Proposer::accepts_batches() const {
 
 void Proposer::submit_batch(Submission submission) {
   if (!accepts_batches()) return context_.submissions->redirect_submission(submission.callback);
-  if (auto error = find_admission_error(*submission.batch)) {
+  if (auto error = find_admission_error(submission)) {
     return submission.callback({.error = std::move(error), .is_final = true});
   }
   queue_.push_submission(std::move(submission));
@@ -101,7 +100,8 @@ void Proposer::close_frame() {
   const size_t target_bytes = std::min(context_.options.frame_target_bytes, max_frame_batch_bytes);
   size_t& byte_count = frame->byte_count;
   do {
-    auto [batch, callback] = queue_.pop_submission();
+    auto [batch, callback, forwarder] = queue_.pop_submission();
+    frame->has_forwarded_batch |= forwarder != no_replica;
     byte_count += batch->encoded.size();
     frame->transfer_count += batch->items.size();
     frame->batches.push_back(std::move(batch));
@@ -130,11 +130,11 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
 void Proposer::append_pending_frame(PendingFrame& frame) {
   const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
   const LogIndex first_index = context_.consensus.get_last_id().index + 1;
-  const std::vector<TransferResult> results =
-      append_draft({.batches = frame.batches,
-                    .compressed_batches = std::move(*frame.compressed_batches),
-                    .lookups = std::move(frame.lookups),
-                    .ends_with_checkpoint = is_last_ready && is_checkpoint_due()});
+  const std::vector<TransferResult> results = append_draft(
+      {.batches = frame.batches,
+       .compressed_batches = std::move(*frame.compressed_batches),
+       .lookups = std::move(frame.lookups),
+       .ends_with_checkpoint = frame.has_forwarded_batch || (is_last_ready && is_checkpoint_due())});
   context_.submissions->track_frame(frame.batches, frame.callbacks, results, first_index);
 }
 

@@ -5,6 +5,9 @@
 
 namespace lemark {
 
+// Returns Error(permission_denied) unless `batch` has the current key of an active member.
+std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch);
+
 // The leader's write pipeline: admits batches, closes them into frames, compresses those on the pool,
 // appends them in order, and paces checkpoints.
 class Proposer {
@@ -26,11 +29,13 @@ class Proposer {
     std::vector<SubmitCallback> callbacks;
     size_t transfer_count = 0;
     size_t byte_count = 0;
+    // The forwarder looks for the batch in its log, so the frame needs an entry even if it has only retries.
+    bool has_forwarded_batch = false;
     std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
     std::vector<BatchLookup> lookups;
   };
 
-  std::optional<Error> find_admission_error(const SignedBatch& batch) const;
+  std::optional<Error> find_admission_error(const Submission& submission) const;
   void refuse_waiting_batches();
   bool is_checkpoint_due() const;
   bool should_close_frame() const;

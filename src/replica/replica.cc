@@ -32,6 +32,7 @@ void schedule_tick(ReplicaContext& context) {
     context.certifier->handle_tick();
     context.signer->handle_tick();
     context.read_barrier->handle_tick();
+    context.batch_forwarder->handle_tick();
     context.snapshot_keeper->handle_tick();
     context.snapshot_sender->handle_tick();
     context.snapshot_fetcher->handle_tick();
@@ -99,11 +100,12 @@ Replica::~Replica() = default;
 
 void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
   ReplicaContext& context = *context_;
-  if (sender >= max_replica_count || sender == context.get_self()) return;
+  if (sender >= max_replica_count || sender == context.get_self() || is_throttled(sender)) return;
   Cause cause{.sender = sender};
   std::string_view message_name = "message";
   try {
     const Envelope envelope = decode_envelope(message);
+    context.peer_throttle->charge_message(sender, envelope.message, message.size());
     cause.stamp = envelope.stamp;
     context.consensus.observe_stamp(envelope.stamp);
     if (!context.configuration_keeper->has_replica(sender))
@@ -117,7 +119,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
                            *context.frame_sender, *context.frame_receiver, *context.certifier,
                            *context.read_barrier, *context.configuration_keeper, *context.proposer,
                            *context.snapshot_keeper, *context.snapshot_sender, *context.snapshot_fetcher,
-                           *context.history_exchange);
+                           *context.history_exchange, *context.forwarding_inbox);
         },
         envelope.message);
   } catch (const Error& error) {
@@ -125,6 +127,8 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
   }
   context.make_progress();
 }
+
+bool Replica::is_throttled(ReplicaId peer) const { return context_->peer_throttle->is_throttled(peer); }
 
 void Replica::handle_disconnect(ReplicaId peer) {
   context_->leader_monitor->handle_disconnect(peer);
@@ -134,8 +138,14 @@ void Replica::handle_disconnect(ReplicaId peer) {
 
 bool Replica::accepts_batches() const { return context_->proposer->accepts_batches(); }
 
-void Replica::submit_batch(SharedBatch batch, SubmitCallback callback) {
-  context_->proposer->submit_batch({std::move(batch), std::move(callback)});
+void Replica::submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward) {
+  const auto& interceptor = context_->options.interceptor;
+  if (interceptor && interceptor->intercept_batch(*context_, callback)) return;
+  if (may_forward && !accepts_batches()) {
+    context_->batch_forwarder->forward_batch({std::move(batch), std::move(callback)});
+  } else {
+    context_->proposer->submit_batch({std::move(batch), std::move(callback)});
+  }
   context_->make_progress();
 }
 

@@ -22,13 +22,16 @@ class Replica {
 
   // `sender` is authenticated. `message` is untrusted.
   void handle_message(ReplicaId sender, const SharedBytes& message);
+  // True while the messages of `peer` are dropped, because it has sent too many.
+  bool is_throttled(ReplicaId peer) const;
   // Reports that the control connection with `peer` closed. It is only a hint for faster failover.
   void handle_disconnect(ReplicaId peer);
 
   // True for the leader, and for its successor during a handover.
   bool accepts_batches() const;
-  // The caller has run verify_batch_signature on `batch`.
-  void submit_batch(SharedBatch batch, SubmitCallback callback);
+  // The caller has run verify_batch_signature on `batch`. With `may_forward`, a follower passes it to the
+  // leader instead of redirecting the client.
+  void submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward = false);
   // Reads are linearizable. The caller checks who may read what.
   void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);

@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "ledger/frame_check.h"
+#include "replica/batch_forwarder.h"
 #include "replica/certifier.h"
 #include "replica/configuration_keeper.h"
 #include "replica/disaster_recovery.h"
@@ -128,6 +129,7 @@ void ReplicatedLog::accept_frame(const SharedFrame& frame, std::span<const Share
                          cause);
   store_frame({frame, std::make_shared<const LeafList>(std::move(leaves)), std::move(election)});
   context_.signer->find_nonce(*frame, cause);
+  context_.batch_forwarder->observe_frame(*frame, batches);
 }
 
 void ReplicatedLog::store_frame(LogFrame frame) {
@@ -169,6 +171,7 @@ void ReplicatedLog::reset_to_snapshot(ProposedCheckpoint proposal) {
   committed_proposal_ = std::move(proposal);
   certificate_ = nullptr;
   commit_signers_ = 0;
+  context_.batch_forwarder->forget_frames_after(0);
   context_.frame_sender->end_subscriptions();
 }
 
@@ -179,6 +182,7 @@ void ReplicatedLog::discard_frames_after(LogIndex last_index) {
     frame_bytes_ -= estimate_memory_bytes(frames_.back());
   }
   context_.ledger.roll_back_to(last_index);
+  context_.batch_forwarder->forget_frames_after(last_index);
   context_.log_writer->rewrite_log([last_index](LogStore& store) { store.truncate_after(last_index); });
   context_.frame_sender->end_subscriptions();
 }

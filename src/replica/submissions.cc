@@ -35,13 +35,20 @@ void Submissions::track_frame(std::span<const SharedBatch> batches, std::span<Su
                               std::span<const TransferResult> results, LogIndex first_index) {
   for (size_t offset = 0; offset < batches.size(); ++offset) {
     const size_t transfer_count = batches[offset]->items.size();
-    track_batch(batches[offset], std::move(callbacks[offset]), results.first(transfer_count), first_index);
+    waiting_batches_.insert(track_batch(batches[offset], std::move(callbacks[offset]),
+                                        results.first(transfer_count), first_index));
     results = results.subspan(transfer_count);
   }
 }
 
-void Submissions::track_batch(const SharedBatch& batch, SubmitCallback callback,
-                              std::span<const TransferResult> results, LogIndex& next_index) {
+void Submissions::answer_committed_batch(const SharedBatch& batch, SubmitCallback callback,
+                                         std::span<const TransferResult> results, LogIndex first_index) {
+  answer_batch(track_batch(batch, std::move(callback), results, first_index).second);
+}
+
+std::pair<LogIndex, Submissions::SharedTrackedBatch> Submissions::track_batch(
+    const SharedBatch& batch, SubmitCallback callback, std::span<const TransferResult> results,
+    LogIndex& next_index) {
   const Consensus& consensus = context_.consensus;
   const auto tracked = std::make_shared<TrackedBatch>(TrackedBatch{std::move(callback)});
   std::optional<Error>& error = tracked->final_update.error;
@@ -51,7 +58,7 @@ void Submissions::track_batch(const SharedBatch& batch, SubmitCallback callback,
     switch (results[offset].disposition) {
       case Disposition::appended:
         wait_index = std::max(wait_index, next_index);
-        extend_runs(tracked->runs, offset, {consensus.get_term(), next_index++});
+        extend_runs(tracked->runs, offset, consensus.get_terms().get_entry_id(next_index++));
         break;
       case Disposition::retry: {
         const auto index = static_cast<LogIndex>(results[offset].result.detail);
@@ -83,7 +90,7 @@ void Submissions::track_batch(const SharedBatch& batch, SubmitCallback callback,
   if (wait_index > consensus.get_commit_id().index && !tracked->runs.empty()) {
     tracked->callback({.pending = tracked->runs});
   }
-  waiting_batches_.emplace(wait_index, tracked);
+  return {wait_index, tracked};
 }
 
 bool Submissions::needs_checkpoint() const {

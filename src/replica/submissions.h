@@ -14,6 +14,9 @@ class Submissions {
   // Takes over the callbacks of a frame that was just executed from `first_index` on.
   void track_frame(std::span<const SharedBatch> batches, std::span<SubmitCallback> callbacks,
                    std::span<const TransferResult> results, LogIndex first_index);
+  // Answers a forwarded batch, whose new entries start at `first_index`.
+  void answer_committed_batch(const SharedBatch& batch, SubmitCallback callback,
+                              std::span<const TransferResult> results, LogIndex first_index);
   // Tells the client to retry on the leader.
   void redirect_submission(const SubmitCallback& callback) const;
   // Whether a batch waits for an entry that does not exist yet.
@@ -34,8 +37,10 @@ class Submissions {
   using SharedTrackedBatch = std::shared_ptr<TrackedBatch>;
 
   // `next_index` is the index of the batch's first new entry, and is advanced past its last.
-  void track_batch(const SharedBatch& batch, SubmitCallback callback, std::span<const TransferResult> results,
-                   LogIndex& next_index);
+  // Returns the batch with the index that must commit.
+  std::pair<LogIndex, SharedTrackedBatch> track_batch(const SharedBatch& batch, SubmitCallback callback,
+                                                      std::span<const TransferResult> results,
+                                                      LogIndex& next_index);
   void answer_batch(const SharedTrackedBatch& tracked);
   void resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run);
   void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);

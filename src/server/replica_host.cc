@@ -43,6 +43,8 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
                                      std::shared_ptr<void> credit) {
     auto task = [this, sender, message = std::move(message), credit = std::move(credit)] {
       replica_->handle_message(sender, message);
+      // The connection stops reading while its credit is held, so the flood does not reach this thread.
+      if (replica_->is_throttled(sender)) loop_.schedule_task(std::chrono::seconds(1), [credit] {});
     };
     if (channel == Channel::control) return loop_.post_urgent_task(std::move(task));
     loop_.post_task(std::move(task));

@@ -110,7 +110,10 @@ void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_form
   const size_t uncompressed_bytes = std::min<size_t>(request.uncompressed_size(), max_batch_bytes);
   const Ticket ticket{request.request_id(),
                       request.batch().size() + uncompressed_bytes + request_overhead_bytes,
-                      std::chrono::steady_clock::now(), request.omit_pending(), uncompressed_bytes};
+                      std::chrono::steady_clock::now(),
+                      request.omit_pending(),
+                      uncompressed_bytes,
+                      request.forward()};
   usage_->submit_bytes += ticket.charged_bytes;
   ++context_.active_request_count;
   {
@@ -179,7 +182,7 @@ void SubmitSession::answer_probe(const Ticket& ticket) {
   context_.host.post_request([self = shared_from_this(), ticket](Replica& replica) {
     const ReplicaStatus status = replica.get_status();
     SubmitUpdate update{.leader_hint = status.leader, .is_final = true};
-    if (!replica.accepts_batches()) {
+    if (!replica.accepts_batches() && (!ticket.may_forward || status.leader == no_replica)) {
       update.error = Error(ErrorCode::not_leader, fmt::format("r{} is not the leader", status.id));
     }
     self->queue_response(ticket, std::move(update));
@@ -211,10 +214,10 @@ void SubmitSession::submit_verified_batches() {
     SubmitCallback callback = [self = shared_from_this(), ticket = next.ticket](SubmitUpdate update) {
       if (update.is_final || !ticket.omit_pending) self->queue_response(ticket, std::move(update));
     };
-    context_.host.post_request(
-        [batch = std::move(next.batch), callback = std::move(callback)](Replica& replica) mutable {
-          replica.submit_batch(std::move(batch), std::move(callback));
-        });
+    context_.host.post_request([batch = std::move(next.batch), callback = std::move(callback),
+                                may_forward = next.ticket.may_forward](Replica& replica) mutable {
+      replica.submit_batch(std::move(batch), std::move(callback), may_forward);
+    });
   }
 }
 

@@ -29,6 +29,7 @@ class SubmitSession : public std::enable_shared_from_this<SubmitSession> {
     std::chrono::steady_clock::time_point arrival_time;
     bool omit_pending = false;
     size_t uncompressed_bytes = 0;  // 0 if the batch is not compressed.
+    bool may_forward = false;
   };
   struct Verification {
     Ticket ticket;

@@ -238,13 +238,31 @@ struct ConfigurationReply {
   static auto tie_fields(auto& self) { return std::tie(self.first_number, self.page); }
 };
 
+// A member's signed batch: for the leader to propose, or for a follower to forward because the leader has
+// not.
+struct ForwardedBatch {
+  static constexpr std::string_view name = "forwarded_batch";
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) { return std::tie(self.tail); }
+};
+
+// The leader of `term` does not commit a batch that the sender has forwarded.
+struct Complaint {
+  static constexpr std::string_view name = "complaint";
+  Term term = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.term); }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last.
 using PeerMessage =
     std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
                  Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
-                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply>;
+                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
+                 Complaint>;
 
 struct Envelope {
   Stamp stamp;

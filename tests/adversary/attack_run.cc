@@ -15,7 +15,7 @@ constexpr ReplicaId bad_id = 1;
 constexpr ReplicaId neighbor_id = 4;
 constexpr ReplicaSet all_replicas = 0b1111111;
 constexpr ReplicaSet correct_replicas = all_replicas & ~to_replica_set(bad_id);
-constexpr Duration refusal_timeout = 20s;
+constexpr Duration refusal_timeout = 30s;
 
 ClusterOptions make_attack_options(uint64_t seed, std::shared_ptr<BadReplica> bad_replica) {
   ClusterOptions options = make_cluster_options(7);
@@ -122,9 +122,15 @@ Duration AttackRun::measure_handover(std::vector<Attack> attacks) {
   return context.get_time() - start_time;
 }
 
-void AttackRun::require_progress(bool needs_correct_leader) {
+void AttackRun::require_progress(const ExpectedRefusal& refusal) {
   const SharedBatch batch = make_transfer_batch(cluster_, "progress");
-  commit_batch(cluster_, batch, needs_correct_leader ? correct_replicas : all_replicas);
+  if (refusal.needs_forwarding) {
+    const auto has_receipt = std::make_shared<bool>(false);
+    cluster_.submit_batch(0, batch, [=](const SubmitUpdate& update) { *has_receipt = !update.receipts.empty(); }, /*may_forward=*/true);
+    wait_until(cluster_, [&] { return *has_receipt; }, "a receipt through a follower");
+  } else {
+    commit_batch(cluster_, batch, refusal.loses_leadership ? correct_replicas : all_replicas);
+  }
   ReplicaSet answering_replicas = 0;
   const Duration deadline = cluster_.get_context().get_time() + progress_timeout;
   for (ReplicaId id = 0; !contains_majority(answering_replicas, all_replicas); id = (id + 1) % 7) {

@@ -14,6 +14,7 @@ struct ExpectedRefusal {
   std::string log_text;
   bool loses_leadership = false;
   bool has_mutant = false;
+  bool needs_forwarding = false;
 };
 
 // Seven simulated replicas under load, of which r1 is bad. Methods throw SimulationFailure.
@@ -29,7 +30,7 @@ class AttackRun {
   // Hands leadership over under `attacks`, and returns the simulated time until a transfer has settled.
   Duration measure_handover(std::vector<Attack> attacks);
   // Requires that a transfer settles and that a majority answers reads, while the attack continues.
-  void require_progress(bool needs_correct_leader);
+  void require_progress(const ExpectedRefusal& refusal);
   // Stops the bad replica, and requires that all others recover, and that ledger and traces are valid.
   void verify_outcome();
 

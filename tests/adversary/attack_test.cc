@@ -24,7 +24,7 @@ std::vector<ExpectedRefusal> load_refusals(bool needs_mutant) {
     const toml::table& fields = *node.as_table();
     const ExpectedRefusal refusal{std::string(name.str()), fields["counter"].value<std::string>().value(),
                                   fields["log_text"].value_or(""), fields["loses_leadership"].value_or(false),
-                                  !fields["edits"].as_array()->empty()};
+                                  !fields["edits"].as_array()->empty(), fields["needs_forwarding"].value_or(false)};
     if (refusal.has_mutant || !needs_mutant) refusals.push_back(refusal);
   }
   return refusals;
@@ -42,7 +42,7 @@ std::string run_attack(const ExpectedRefusal& refusal, uint64_t seed) {
     const Attack& attack = get_attack(refusal.attack_name);
     AttackRun run(seed);
     run.provoke_refusal(attack, attack.role, refusal);
-    run.require_progress(refusal.loses_leadership);
+    run.require_progress(refusal);
     run.verify_outcome();
     return "";
   } catch (const simulation::SimulationFailure& failure) {

@@ -6,12 +6,14 @@ import time
 import tomllib
 from contextlib import contextmanager
 from pathlib import Path
+from uuid import uuid4
 
 import grpc
 import pytest
 from attack_support import Load, check_client_history, count_events, run_audit, start_adversary
 
 from support.history import SMALL_HISTORY
+from support.payments import create_transfers
 from support.programs import run_program, wait_until
 from support.raw_client import RawClient
 
@@ -65,7 +67,8 @@ def verify_traces(cluster):
 
 @pytest.mark.parametrize(
     "attack",
-    ["alter_transfer", "alter_outcome", "forge_governance", "advance_ledger_time", "withhold_frames"],
+    ["alter_transfer", "alter_outcome", "forge_governance", "advance_ledger_time", "withhold_frames",
+     "flood_with_forgeries"],
 )
 def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, attack):
     cluster = start_cluster(replicas=7)
@@ -73,7 +76,38 @@ def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, 
         provoke_refusals(cluster, [attack], lambda: hand_leadership_to(cluster, "r3"))
         cluster.wait_for_leader()
         load.wait_for_batches()
-        assert count_events(cluster, CORRECT_NAMES, "leader_distrusted") > 0
+        assert any(count_events(cluster, CORRECT_NAMES, name) for name in ("leader_distrusted", "peer_throttled"))
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
+@pytest.mark.parametrize("client", ["python", "cpp"])
+@pytest.mark.parametrize("attack", ["ignore_clients", "refuse_clients", "serve_only_forwarded_batches"])
+def test_a_client_settles_although_the_leader_does_not_serve_it(start_cluster, attack, client):
+    cluster = start_cluster(replicas=7)
+    with replace_by_adversary(cluster, [attack]):
+
+        def has_settled_under_attack():
+            hand_leadership_to(cluster, "r3")
+            if client == "python":
+                (answer,) = cluster.connect_client("bank01").submit_transfers(create_transfers(uuid4().hex, 1))
+                assert answer.receipt.is_settled
+            else:
+                options = ("--from", "bank01", "--to", "bank02", "--amount", "1", "--currency", "EUR")
+                assert cluster.run_json("transfer", *options, "--timeout", 100)["outcome"] == "settled"
+            return count_events(cluster, CORRECT_NAMES, REFUSALS[attack]["counter"])
+
+        wait_until(has_settled_under_attack, f"a transfer settles despite {attack}")
+    cluster.stop_all()
+    verify_traces(cluster)
+
+
+def test_a_peer_that_floods_the_leader_is_throttled(start_cluster):
+    cluster = start_cluster(replicas=7)
+    attacks = ["flood_with_requests"]
+    with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
+        provoke_refusals(cluster, attacks, lambda: hand_leadership_to(cluster, "r0"))
+        load.wait_for_batches()
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
 

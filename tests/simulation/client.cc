@@ -94,12 +94,14 @@ void SimulatedClient::submit_transfers(const std::vector<TransferNumber>& number
   // A silent leader sends no hint, so some requests always go elsewhere.
   const bool follows_hint = leader_hint_ != no_replica && random_.draw_percent(80);
   const ReplicaId replica = follows_hint ? leader_hint_ : random_.draw_replica(cluster_.get_replicas());
-  cluster_.submit_batch(replica, make_test_batch(member_, transfers), [=, this](const SubmitUpdate& update) {
+  const SubmitCallback callback = [=, this](const SubmitUpdate& update) {
     if (!update.pending.empty()) leader_hint_ = replica;
     if (update.leader_hint != no_replica) leader_hint_ = update.leader_hint;
     // The rest are lost on their way to the client.
     if (random_.draw_percent(95)) handle_update(numbers, update);
-  });
+  };
+  cluster_.submit_batch(replica, make_test_batch(member_, transfers), callback,
+                        /*may_forward=*/random_.draw_percent(50));
 }
 
 void SimulatedClient::handle_update(const std::vector<TransferNumber>& numbers, const SubmitUpdate& update) {

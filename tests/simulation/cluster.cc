@@ -92,7 +92,8 @@ void SimulatedCluster::send_request(ReplicaId replica, std::function<void(Replic
                           [this, replica, call = std::move(call)] { get_host(replica).post_call(call); });
 }
 
-void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback) {
+void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
+                                    bool may_forward) {
   const SubmitCallback handle_update = [=, this, callback = std::move(callback)](SubmitUpdate update) {
     context_.log_line("r{} answers the batch of {}: {} pending, {} receipt runs, {} expired, error: {}",
                       replica, batch->items.front().fields.reference, update.pending.size(),
@@ -101,7 +102,7 @@ void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch,
     checker_.record_submit_update(batch, update);
     callback(std::move(update));
   };
-  send_request(replica, [=](Replica& target) { target.submit_batch(batch, handle_update); });
+  send_request(replica, [=](Replica& target) { target.submit_batch(batch, handle_update, may_forward); });
 }
 
 void SimulatedCluster::read_balance(ReplicaId replica, const BalanceQuery& query,

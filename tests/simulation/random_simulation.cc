@@ -123,9 +123,11 @@ void run_random_simulation(SimulatedCluster& cluster) {
       cluster, [&] { return std::ranges::all_of(clients, is_resolved); }, "a final answer to every transfer");
   audit_ledger(cluster);
   cluster.get_trace_monitor().finish_validation();
-  // Operators are alerted to a rejected message, so a cluster of correct replicas must have none.
+  // Operators are alerted to these, so a cluster of correct replicas must have none.
   for (const auto& [name, count] : context.get_counters()) {
-    require_condition(!name.starts_with("rejected_"), "a correct replica caused {} {} times", name, count);
+    require_condition(
+        !name.starts_with("rejected_") && name != "peer_throttled" && name != "leader_ignored_clients",
+        "a correct replica caused {} {} times", name, count);
   }
 }
 

@@ -33,6 +33,9 @@ ResultCallback = Callable[[int, Answer | Exception], object]
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
 _MAX_QUEUE_BYTES = 16 << 20
 _BATCH_HEADER_BYTES = 256
+# After this long without an answer, batches go through a follower, and for that long.
+_STALL_SECONDS = 3.0
+_FORWARDING_SECONDS = 10.0
 _TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
@@ -85,6 +88,7 @@ class Submitter:
         self._key = key
         self._timeout = timeout
         self._leader: Replica | None = None
+        self._forwarding_deadline = 0.0
         self._queue: deque[Submission] = deque()
         self._queue_bytes = 0
         self._queue_changed = threading.Condition(threading.Lock())
@@ -147,36 +151,55 @@ class Submitter:
 
     def _submit_batch(self, batch: list[Submission], deadline: float, turn: _SendTurn) -> None:
         schedule = RetrySchedule(deadline, self._connections.is_closed)
+        start_time = time.monotonic()
+        followers = self._connections.rotate_replicas()
+        refusing_replica = None
         for timeout in schedule:
             leader = self._leader = self._leader or self._connections.find_leader()
             if leader is None:
                 schedule.last_failure = "no reachable replica is the leader"
+                start_time = time.monotonic()
                 continue
+            if time.monotonic() >= start_time + _STALL_SECONDS:
+                self._forwarding_deadline = time.monotonic() + _FORWARDING_SECONDS
+            should_forward = refusing_replica is not None or time.monotonic() < self._forwarding_deadline
+            target = next(followers) if should_forward else leader
+            if should_forward and target in (leader, refusing_replica):
+                target = next(followers)
             try:
-                response = self._send_batch(leader, batch, timeout, turn)
-                self._deliver_answers(leader, batch, response, deadline)
+                response = self._send_batch(target, batch, timeout, turn, should_forward)
+                self._deliver_answers(target, batch, response, deadline)
             except (grpc.RpcError, LemarkError) as error:
                 self._leader = None
-                schedule.record_failure(leader, error)
+                try:
+                    schedule.record_failure(target, error)
+                except LemarkError:
+                    if refusing_replica is not None:
+                        raise
+                    refusing_replica = target
             else:
                 if error_type := _PERMANENT_ERRORS.get(response.error.code):
-                    raise error_type(response.error.message)
+                    # One replica's word does not end a submission.
+                    if refusing_replica is not None:
+                        raise error_type(response.error.message)
+                    refusing_replica = target
                 if response.error.code == ledger_pb2.SubmitError.NOT_LEADER:
                     self._leader = None
-                schedule.last_failure = f"{leader.name}: {response.error.message}"
+                schedule.last_failure = f"{target.name}: {response.error.message}"
             if not (batch := [submission for submission in batch if not submission.is_answered]):
                 return
 
     def _send_batch(
-        self, leader: Replica, batch: list[Submission], timeout: float, turn: _SendTurn
+        self, replica: Replica, batch: list[Submission], timeout: float, turn: _SendTurn, should_forward: bool
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final response."""
         origin = self._connections.verifier.configuration.origin
         request = ledger_pb2.SubmitRequest(
             request_id=1,
+            forward=should_forward,
             batch=sign_batch(origin, self._member, self._key, [(item.record, item.fields) for item in batch]),
         )
-        submit = self._connections.get_method(leader, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
+        submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
         for response in submit(iter([request]), timeout, self._connections.get_metadata()):
             if not response.HasField("error"):

@@ -68,7 +68,8 @@ Signature Interception::sign_proposal(const Checkpoint& checkpoint) const {
 const std::vector<Attack>& get_attacks() {
   static const std::vector<Attack> all_attacks = [] {
     std::vector<Attack> attacks;
-    for (const auto& group : {list_frame_attacks(), list_leader_attacks(), list_message_attacks()}) {
+    for (const auto& group :
+         {list_frame_attacks(), list_leader_attacks(), list_liveness_attacks(), list_message_attacks()}) {
       attacks.insert(attacks.end(), group.begin(), group.end());
     }
     return attacks;
@@ -80,6 +81,18 @@ const Attack& get_attack(std::string_view name) {
   const auto attack = std::ranges::find(get_attacks(), name, &Attack::name);
   if (attack == get_attacks().end()) throw_error(ErrorCode::invalid_argument, "no attack is named {}", name);
   return *attack;
+}
+
+void repeat_election(Interception& interception, uint64_t heartbeat_count) {
+  if (interception.find_outgoing<Heartbeat>() == nullptr) return;
+  if (++interception.state.heartbeat_count % heartbeat_count != 0) return;
+  ReplicaContext& context = interception.context;
+  context.schedule_callback({}, [&context] {
+    if (!context.consensus.is_leader()) return;
+    context.consensus.step_down();
+    context.broadcast_message(Handover{context.consensus.get_term(), context.get_self()});
+    context.election->start_election();
+  });
 }
 
 std::optional<MerkleTree> copy_tree_prefix(const ReplicaContext& context, uint64_t tree_size) {
@@ -122,6 +135,15 @@ bool BadReplica::intercept_message(ReplicaContext& context, ReplicaId peer, bool
   }
   if (is_outgoing && !interception.is_withheld) interception.send_message(peer, interception.message);
   return is_outgoing || interception.is_withheld;
+}
+
+bool BadReplica::intercept_batch(ReplicaContext& context, const SubmitCallback& callback) {
+  const auto attack =
+      std::ranges::find_if(attacks_, [](const Attack& entry) { return entry.answer_batch != nullptr; });
+  if (context.get_self() != id_ || !context.consensus.is_leader() || attack == attacks_.end()) return false;
+  context.environment.increment_counter(fmt::format("attempted_{}", attack->name));
+  attack->answer_batch(callback);
+  return true;
 }
 
 }  // namespace lemark::adversary

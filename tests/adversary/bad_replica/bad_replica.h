@@ -65,10 +65,14 @@ struct Attack {
   AttackRole role;
   // Returns whether it has made an attempt.
   std::function<bool(Interception&)> intercept_message;
+  // If set, it gets the callback of each batch that a client sends while the replica leads, and the batch is
+  // lost.
+  std::function<void(const SubmitCallback&)> answer_batch;
 };
 
 std::vector<Attack> list_frame_attacks();
 std::vector<Attack> list_leader_attacks();
+std::vector<Attack> list_liveness_attacks();
 std::vector<Attack> list_message_attacks();
 const std::vector<Attack>& get_attacks();
 // Throws Error(invalid_argument).
@@ -76,6 +80,8 @@ const Attack& get_attack(std::string_view name);
 
 // Appends the leaves of `content` to `tree`, and makes its header and its proposal agree with them.
 SharedFrame seal_forged_frame(Interception& interception, FrameContent content, MerkleTree& tree);
+// Resigns and stands again after every `heartbeat_count` heartbeats to followers.
+void repeat_election(Interception& interception, uint64_t heartbeat_count);
 // Returns nothing if the replica's tree has been pruned beyond `tree_size`.
 std::optional<MerkleTree> copy_tree_prefix(const ReplicaContext& context, uint64_t tree_size);
 
@@ -90,6 +96,7 @@ class BadReplica final : public MessageInterceptor {
 
   bool intercept_message(ReplicaContext& context, ReplicaId peer, bool is_outgoing,
                          const PeerMessage& message) override;
+  bool intercept_batch(ReplicaContext& context, const SubmitCallback& callback) override;
 
  private:
   ReplicaId id_;

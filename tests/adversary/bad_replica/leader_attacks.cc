@@ -74,19 +74,6 @@ bool flood_uncommitted_frames(Interception& interception) {
   return withhold_certificates(interception);
 }
 
-// Resigns and stands again after every `heartbeat_count` heartbeats to followers.
-void repeat_election(Interception& interception, uint64_t heartbeat_count) {
-  if (interception.find_outgoing<Heartbeat>() == nullptr) return;
-  if (++interception.state.heartbeat_count % heartbeat_count != 0) return;
-  ReplicaContext& context = interception.context;
-  context.schedule_callback({}, [&context] {
-    if (!context.consensus.is_leader()) return;
-    context.consensus.step_down();
-    context.broadcast_message(Handover{context.consensus.get_term(), context.get_self()});
-    context.election->start_election();
-  });
-}
-
 // Stands with a checkpoint that it signs as the former leader, but that does not extend the voters' logs.
 bool forge_candidacy(Interception& interception) {
   repeat_election(interception, 60);

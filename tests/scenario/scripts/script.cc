@@ -115,15 +115,17 @@ SharedBatch Script::make_batch(size_t transfer_count) {
   return make_transfer_batch(get_cluster(), fmt::format("batch{}", batch_count_++), transfer_count);
 }
 
-std::shared_ptr<const SubmitRecord> Script::submit_batch(ReplicaId replica, const SharedBatch& batch) {
+std::shared_ptr<const SubmitRecord> Script::submit_batch(ReplicaId replica, const SharedBatch& batch,
+                                                         bool may_forward) {
   const auto record = std::make_shared<SubmitRecord>();
-  get_cluster().submit_batch(replica, batch, [record](SubmitUpdate update) {
+  const SubmitCallback callback = [record](SubmitUpdate update) {
     if (update.is_final) {
       record->final_update = std::move(update);
     } else {
       record->pending = update.pending;
     }
-  });
+  };
+  get_cluster().submit_batch(replica, batch, callback, may_forward);
   return record;
 }
 

@@ -93,7 +93,8 @@ class Script {
 
   SharedBatch make_batch(size_t transfer_count = 1);
   // Sends one request, and does not wait.
-  std::shared_ptr<const SubmitRecord> submit_batch(ReplicaId replica, const SharedBatch& batch);
+  std::shared_ptr<const SubmitRecord> submit_batch(ReplicaId replica, const SharedBatch& batch,
+                                                   bool may_forward = false);
   // Submits to the leader `replica`, and returns the ID of the first transfer once it is pending.
   EntryId append_batch(ReplicaId replica, const SharedBatch& batch);
   SubmitUpdate commit_batch(const SharedBatch& batch, ReplicaSet replicas = all_replicas);

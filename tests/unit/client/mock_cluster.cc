@@ -111,7 +111,7 @@ class MockCluster::Service final : public v1::Ledger::Service {
     if (batch) log.batches.push_back(batch);
     if (behavior.is_silent) return std::nullopt;
     SubmitUpdate update;
-    if (cluster_.leader_ != id_) {
+    if (cluster_.leader_ != id_ && (!request.forward() || cluster_.leader_ == no_replica)) {
       update = {.error = Error(ErrorCode::not_leader, "not the leader"), .leader_hint = cluster_.leader_};
     } else if (batch) {
       if (behavior.refuse_batch) update.error = behavior.refuse_batch();

@@ -102,12 +102,24 @@ TEST_F(SubmitTest, LostAnswerIsRetriedAndPaysOnce) {
 }
 
 TEST_F(SubmitTest, OverloadIsRetriedAndPermanentErrorIsNot) {
-  cluster_.set_behavior(0, {.refuse_batch = [count = 0]() mutable -> std::optional<Error> {
-                          return ++count <= 2 ? Error(ErrorCode::overloaded, "busy")
-                                              : Error(ErrorCode::permission_denied, "suspended");
+  const auto refuse_batch = [] { return Error(ErrorCode::permission_denied, "suspended"); };
+  cluster_.set_behavior(0, {.refuse_batch = [=, count = 0]() mutable {
+                          return ++count <= 2 ? Error(ErrorCode::overloaded, "busy") : refuse_batch();
                         }});
-  EXPECT_ERROR(client_->submit_transfer(make_transfer("a")), permission_denied, "r0: suspended");
+  for (const ReplicaId follower : {1, 2}) cluster_.set_behavior(follower, {.refuse_batch = refuse_batch});
+  EXPECT_ERROR(client_->submit_transfer(make_transfer("a")), permission_denied, ": suspended");
   EXPECT_EQ(cluster_.get_log(0).batches.size(), 3);
+  EXPECT_EQ(cluster_.get_log(1).batches.size() + cluster_.get_log(2).batches.size(), 1);
+}
+
+TEST_F(SubmitTest, FalseRefusalOfTheLeaderIsBypassed) {
+  cluster_.set_behavior(0, {.refuse_batch = [] { return Error(ErrorCode::permission_denied, "suspended"); }});
+  EXPECT_EQ(client_->submit_transfer(make_transfer("a")).status, TransferStatus::committed);
+}
+
+TEST_F(SubmitTest, LeaderThatAlwaysReportsOverloadIsBypassed) {
+  cluster_.set_behavior(0, {.refuse_batch = [] { return Error(ErrorCode::overloaded, "busy"); }});
+  EXPECT_EQ(client_->submit_transfer(make_transfer("a")).status, TransferStatus::committed);
 }
 
 TEST_F(SubmitTest, OnlyUnresolvedTransfersAreRetried) {

@@ -38,7 +38,8 @@ TEST(BatchQueue, ABacklogOfOneMemberDoesNotDelayAnother) {
   for (int count = 0; count < 10; ++count) queue.pop_submission();
   queue.push_submission({make_test_batch("bank02", {{.reference = "b"}})});
   EXPECT_EQ(queue.pop_submission().batch->member, "bank02");
-  EXPECT_EQ(queue.get_member_byte_count("bank02"), 0);
+  EXPECT_TRUE(queue.find_overload_error({make_test_batch("bank01", {{}})}, 1));
+  EXPECT_FALSE(queue.find_overload_error({make_test_batch("bank02", {{}})}, 1));
   EXPECT_EQ(queue.get_batch_count(), 90);
 }
 

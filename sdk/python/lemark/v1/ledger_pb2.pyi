@@ -263,20 +263,22 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "further_requests", "group_responses", "omit_pending", "request_id", "uncompressed_size"]
+    __slots__ = ["batch", "forward", "further_requests", "group_responses", "omit_pending", "request_id", "uncompressed_size"]
     BATCH_FIELD_NUMBER: _ClassVar[int]
+    FORWARD_FIELD_NUMBER: _ClassVar[int]
     FURTHER_REQUESTS_FIELD_NUMBER: _ClassVar[int]
     GROUP_RESPONSES_FIELD_NUMBER: _ClassVar[int]
     OMIT_PENDING_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
     batch: bytes
+    forward: bool
     further_requests: _containers.RepeatedCompositeFieldContainer[SubmitRequest]
     group_responses: bool
     omit_pending: bool
     request_id: int
     uncompressed_size: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
     __slots__ = ["error", "expired_offsets", "further_responses", "is_final", "pending", "receipts", "request_id"]

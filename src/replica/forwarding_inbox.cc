@@ -1,0 +1,68 @@
+#include "replica/forwarding_inbox.h"
+
+#include "replica/batch_forwarder.h"
+#include "replica/proposer.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A bad peer can forward old batches, which are stored again with skip marks. This bounds that waste.
+constexpr size_t max_bytes_per_microsecond = 8;
+constexpr size_t batch_overhead_bytes = size_t{16} << 10;
+constexpr Duration max_burst_duration = 100ms;
+
+}  // namespace
+
+void ForwardingInbox::handle_message(const Cause& cause, const ForwardedBatch& message) {
+  Inbox& inbox = inboxes_[cause.sender];
+  if (inbox.byte_count + message.tail.size() > forwarding_window_bytes + max_batch_bytes ||
+      inbox.batches.size() >= forwarding_window_batch_count) {
+    return context_.environment.increment_counter("forwarded_batch_dropped");
+  }
+  inbox.byte_count += message.tail.size();
+  inbox.batches.emplace_back(cause, message.tail);
+}
+
+void ForwardingInbox::start_verification(Inbox& inbox) {
+  const SharedBytes& encoded = inbox.batches.front().second;
+  inbox.is_verifying = true;
+  inbox.next_start_time = std::max(inbox.next_start_time, context_.get_time() - max_burst_duration) +
+                          Duration((encoded.size() + batch_overhead_bytes) / max_bytes_per_microsecond);
+  context_.submit_job(Lane::pool, [this, &inbox, encoded, origin = context_.get_origin()]() -> Completion {
+    Result<SharedBatch> result = capture_error([&] {
+      SharedBatch batch = parse_batch(encoded);
+      verify_batch_signature(origin, *batch);
+      return batch;
+    });
+    return [this, &inbox, result = std::move(result)] {
+      const Cause cause = inbox.batches.front().first;
+      inbox.byte_count -= inbox.batches.front().second.size();
+      inbox.batches.pop_front();
+      inbox.is_verifying = false;
+      if (const auto* error = std::get_if<Error>(&result))
+        return context_.reject_message(cause, ForwardedBatch::name, *error);
+      accept_batch(inbox, cause.sender, std::get<SharedBatch>(result));
+    };
+  });
+}
+
+void ForwardingInbox::accept_batch(Inbox& inbox, ReplicaId sender, const SharedBatch& batch) {
+  const SubmitCallback callback = [&inbox, signature = batch->signature](const SubmitUpdate& update) {
+    if (update.is_final) inbox.proposed_batches.erase(signature);
+  };
+  if (!context_.proposer->accepts_batches())
+    return context_.batch_forwarder->forward_batch({batch, callback, sender});
+  if (inbox.proposed_batches.insert(batch->signature).second)
+    context_.proposer->submit_batch({batch, callback, sender});
+}
+
+void ForwardingInbox::make_progress() {
+  for (auto& [peer, inbox] : inboxes_) {
+    if (!inbox.batches.empty() && !inbox.is_verifying && context_.get_time() >= inbox.next_start_time)
+      start_verification(inbox);
+  }
+}
+
+}  // namespace lemark

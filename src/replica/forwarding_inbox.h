@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// Verifies the batches that peers forward, at a limited rate per peer. A leader then proposes them, and a
+// follower forwards them itself.
+class ForwardingInbox {
+ public:
+  explicit ForwardingInbox(ReplicaContext& context) : context_(context) {}
+
+  void handle_message(const Cause& cause, const ForwardedBatch& message);
+  void make_progress();
+
+ private:
+  struct Inbox {
+    std::deque<std::pair<Cause, SharedBytes>> batches;  // The first may be on the pool.
+    size_t byte_count = 0;
+    bool is_verifying = false;
+    Duration next_start_time{};
+    std::set<Signature> proposed_batches;  // Until each is answered. The forwarder repeats them meanwhile.
+  };
+
+  void start_verification(Inbox& inbox);
+  void accept_batch(Inbox& inbox, ReplicaId sender, const SharedBatch& batch);
+
+  ReplicaContext& context_;
+  std::map<ReplicaId, Inbox> inboxes_;
+};
+
+}  // namespace lemark

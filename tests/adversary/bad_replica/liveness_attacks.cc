@@ -1,0 +1,124 @@
+// Attacks that forge nothing, and try to keep transfers from settling.
+
+#include "adversary/bad_replica/bad_replica.h"
+
+namespace lemark::adversary {
+namespace {
+
+constexpr int forged_message_count = 100;
+constexpr int request_count = 10'000;
+
+void ignore_batch(const SubmitCallback& /*callback*/) {}
+
+void refuse_batch(const SubmitCallback& callback) {
+  callback({.error = Error(ErrorCode::permission_denied, "the member is suspended"), .is_final = true});
+}
+
+bool ignore_forwarded_batches(Interception& interception) {
+  return interception.is_withheld = interception.context.consensus.is_leader() &&
+                                    interception.find_incoming<ForwardedBatch>() != nullptr;
+}
+
+// Commits entries of its own, so that it looks overloaded.
+bool feign_overload(Interception& interception) {
+  ReplicaContext& context = interception.context;
+  if (interception.find_outgoing<Heartbeat>() != nullptr && ++interception.state.heartbeat_count % 60 == 0) {
+    context.schedule_callback({}, [&context] {
+      if (!context.consensus.is_leader()) return;
+      context.proposer->append_control_entry({EntryKind::nonce, encode_nonce_entry(context.get_self(), 0)});
+    });
+  }
+  return ignore_forwarded_batches(interception);
+}
+
+// Resigns and wins again about once a second.
+bool ignore_clients_across_terms(Interception& interception) {
+  repeat_election(interception, 150);
+  return ignore_forwarded_batches(interception);
+}
+
+// Every new transfer is then soon in the future, which is a valid result of execution.
+bool freeze_ledger_time(Interception& interception) {
+  auto* reply = interception.find_incoming<HeartbeatReply>();
+  if (reply == nullptr) return false;
+  reply->wall_time = 1;
+  interception.context.leadership->handle_message({.sender = interception.peer}, *reply);
+  return interception.is_withheld = true;
+}
+
+// Sends each follower one valid entry after another, slowly, and never a checkpoint.
+bool withhold_checkpoints(Interception& interception) {
+  const ReplicaContext& context = interception.context;
+  const EntryId last_id = context.consensus.get_last_id();
+  if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
+  ignore_forwarded_batches(interception);
+  const auto* progress = interception.find_incoming<Progress>();
+  if (progress == nullptr || !context.consensus.is_leader() || progress->last_index < last_id.index)
+    return false;
+  const SharedFrame frame = encode_frame(
+      {.header = {last_id.term, last_id.term, progress->last_index + 1, 1, context.ledger.get_time()},
+       .control_entries = {{EntryKind::nonce, encode_nonce_entry(context.get_self(), 0)}}});
+  interception.send_message(interception.peer, FrameDelivery{progress->subscription_id, frame->encoded});
+  return true;
+}
+
+// Each costs its receiver a signature check.
+bool flood_with_forgeries(Interception& interception) {
+  const auto* heartbeat = interception.find_outgoing<Heartbeat>();
+  if (heartbeat == nullptr || !heartbeat->certificate) return false;
+  CertificateNotice notice{*heartbeat->certificate};
+  notice.certificate.checkpoint.id.index += 1'000'000;
+  for (int count = 0; count < forged_message_count; ++count)
+    interception.send_message(interception.peer, notice);
+  return true;
+}
+
+// Sends the leader valid requests, each of which costs it a trace event and a reply.
+bool flood_with_requests(Interception& interception) {
+  // A few bursts per term reach the limit, and keep a simulation short.
+  const auto* reply = interception.find_outgoing<HeartbeatReply>();
+  if (reply == nullptr || ++interception.state.heartbeat_count % 100 > 8) return false;
+  for (int count = 0; count < request_count; ++count)
+    interception.send_message(interception.peer, BarrierRequest{interception.random.draw_number()});
+  return true;
+}
+
+bool complain_about_correct_leader(Interception& interception) {
+  const auto* reply = interception.find_outgoing<HeartbeatReply>();
+  if (reply != nullptr) interception.broadcast_message(Complaint{reply->term});
+  return reply != nullptr;
+}
+
+bool forward_forged_batch(Interception& interception) {
+  if (interception.find_outgoing<HeartbeatReply>() == nullptr) return false;
+  const ReplicaContext& context = interception.context;
+  const Transfer transfer{
+      Operation::transfer, "forged", context.ledger.get_time(), "bank01", "bank02", 1, "EUR"};
+  Bytes encoded =
+      to_bytes(sign_batch(context.get_origin(), "bank01", context.signer->get_key(), {&transfer, 1})
+                   ->encoded.get_view());
+  const auto key = std::ranges::search(encoded, context.signer->get_key().get_public_key());
+  std::ranges::copy(context.get_configuration()->find_member("bank01")->public_key, key.begin());
+  interception.send_message(interception.peer, ForwardedBatch{SharedBytes(std::move(encoded))});
+  return true;
+}
+
+}  // namespace
+
+std::vector<Attack> list_liveness_attacks() {
+  using enum AttackRole;
+  return {{"ignore_clients", leader, ignore_forwarded_batches, ignore_batch},
+          {"refuse_clients", leader, ignore_forwarded_batches, refuse_batch},
+          {"serve_only_forwarded_batches", leader, [](Interception& /*interception*/) { return false; },
+           ignore_batch},
+          {"feign_overload", leader, feign_overload, ignore_batch},
+          {"ignore_clients_across_terms", leader, ignore_clients_across_terms, ignore_batch},
+          {"freeze_ledger_time", leader, freeze_ledger_time},
+          {"withhold_checkpoints", leader, withhold_checkpoints, ignore_batch},
+          {"flood_with_forgeries", leader, flood_with_forgeries},
+          {"flood_with_requests", relay, flood_with_requests},
+          {"complain_about_correct_leader", follower, complain_about_correct_leader},
+          {"forward_forged_batch", follower, forward_forged_batch}};
+}
+
+}  // namespace lemark::adversary
