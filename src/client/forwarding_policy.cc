@@ -66,7 +66,7 @@ void ForwardingPolicy::record_failure() {
 }
 
 bool ForwardingPolicy::doubt_refusal(ReplicaId replica) {
-  if (std::exchange(has_doubted_refusal_, true)) return false;
+  if (std::exchange(has_doubted_refusal_, true) && is_forwarding()) return false;
   stalled_leader_ = replica;
   start_forwarding(replica, Clock::now());
   return true;

@@ -78,13 +78,13 @@ LEMARK_SCENARIO(overload_causes_no_complaint, 2) {
   script.get_options().replica.max_uncommitted_entry_count = 1;
   script.get_options().replica.frame_target_bytes = 1;
   script.start_cluster(5);
-  std::shared_ptr<const SubmitRecord> last_record;
-  for (int count = 0; count < 800; ++count) last_record = script.submit_batch(0, script.make_batch());
+  std::vector<std::shared_ptr<const SubmitRecord>> records;
+  for (int count = 0; count < 800; ++count) records.push_back(script.submit_batch(0, script.make_batch()));
   for (const ReplicaId follower : list_replica_ids(followers)) {
     for (int count = 0; count < 50; ++count) forward_batch(script, follower, script.make_batch());
   }
   script.run_for(60s);
-  LEMARK_REQUIRE(!last_record->final_update && script.get_counter("forwarded_batch_answered") > 0);
+  LEMARK_REQUIRE(!std::ranges::all_of(records, &SubmitRecord::has_receipts) && script.get_counter("forwarded_batch_answered") > 0);
   LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0);
   require_no_election(script);
   script.run_for(200s);
