@@ -125,13 +125,16 @@ void ConfigurationKeeper::make_progress() {
   announce_configuration();
   if (number == 0) return;
   spdlog::info("the latest known configuration is {}", number);
-  context_.submit_job(Lane::signer,
-                      [&file_system = context_.environment.get_file_system(), history = history_,
-                       path = get_saved_history_path(context_.options.signer_directory)] {
+  // Replacing a file can take seconds on a busy disk. On the signer lane it would delay every co-signature.
+  context_.submit_job(Lane::maintenance,
+                      [this, &file_system = context_.environment.get_file_system(), history = history_,
+                       is_removed = !has_replica(context_.get_self()),
+                       path = get_saved_history_path(context_.options.signer_directory)]() -> Completion {
                         replace_file(file_system, path, to_byte_view(format_history(*history)));
-                        return Completion();
+                        return [this, is_removed] {
+                          if (is_removed) context_.signer->erase_key();
+                        };
                       });
-  if (!has_replica(context_.get_self())) context_.signer->erase_key();
 }
 
 }  // namespace lemark

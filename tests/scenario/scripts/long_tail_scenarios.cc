@@ -9,7 +9,7 @@ constexpr uint64_t min_tail_length = 50'000;
 constexpr size_t batch_transfer_count = 1'000;
 // Spare batches make up for those that still wait in the leader's queue.
 constexpr size_t batch_count = 52;
-constexpr ReplicaSet followers = make_set({1, 2, 3, 4});
+constexpr ReplicaSet followers = make_set({1, 2, 3, 4, 5, 6});
 
 struct Tail {
   std::vector<SharedBatch> batches;
@@ -20,7 +20,7 @@ void start_cluster(Script& script, Duration checkpoint_interval) {
   script.get_options().replica.log.segment_bytes = 1 << 20;
   script.get_options().replica.checkpoint_interval = checkpoint_interval;
   script.get_options().replica.max_uncommitted_entry_count = 2 * min_tail_length;
-  script.start_cluster(5);
+  script.start_cluster(7);
 }
 
 // Appends a tail on r0, waits until all of `holders` have it, and cuts the power of r0.
@@ -85,15 +85,15 @@ LEMARK_SCENARIO(long_unsigned_tail_is_rolled_back, 1) {
 
 LEMARK_SCENARIO(long_tail_signed_on_minority_is_rolled_back, 1) {
   start_cluster(script, 4ms);
-  script.get_network().isolate_group(make_set({0, 1}));
-  retry_tail(script, append_tail(script, make_set({0, 1}), true), TransferStatus::invalid);
+  script.get_network().isolate_group(make_set({0, 1, 2}));
+  retry_tail(script, append_tail(script, make_set({0, 1, 2}), true), TransferStatus::invalid);
 }
 
 LEMARK_SCENARIO(long_tail_signed_on_majority_commits, 1) {
   start_cluster(script, 4ms);
-  script.get_network().isolate_group(make_set({3, 4}));
+  script.get_network().isolate_group(make_set({4, 5, 6}));
   script.drop_messages<CoSignature>(all_replicas);
-  const Tail tail = append_tail(script, make_set({0, 1, 2}), true);
+  const Tail tail = append_tail(script, make_set({0, 1, 2, 3}), true);
   script.heal_network();
   retry_tail(script, tail, TransferStatus::committed);
 }
@@ -106,7 +106,8 @@ LEMARK_SCENARIO(new_leader_dies_while_rolling_back_long_tail, 1) {
   script.elect_leader(1);
   script.get_host(1).crash_at_disk_call(1, CrashKind::power_loss);
   script.wait_until([&] { return !script.get_host(1).is_running(); });
-  LEMARK_REQUIRE(script.get_counter("fault.crash_inside_job") == 1);
+  LEMARK_REQUIRE(script.get_counter("fault.crash_inside_job") == 1 &&
+                 script.get_counter("log_rolled_back") > 0);
   retry_tail(script, tail, TransferStatus::invalid);
 }
 

@@ -1,3 +1,4 @@
+#include "replica/configuration_keeper.h"
 #include "scenario/scripts/script.h"
 #include "simulation/reconfiguration.h"
 
@@ -243,6 +244,19 @@ LEMARK_SCENARIO(learner_that_diverges_from_every_voter_does_not_block_election, 
   script.start_processes(make_set({0}));
   script.commit_transfer();
   LEMARK_REQUIRE(script.get_counter("learner_log_yielded") > 0);
+}
+
+LEMARK_SCENARIO(saving_the_configuration_history_delays_no_commit, 2) {
+  script.start_cluster(3);
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).get_lanes().set_stalled(Lane::maintenance, true);
+  commit_change(script, old_voters, make_set({3}));
+  script.commit_transfer();
+  SimulatedHost& leader = script.get_host(0);
+  const auto path = get_saved_history_path(leader.get_options().signer_directory);
+  LEMARK_REQUIRE(!leader.get_disk().has_path(path));
+  leader.clear_faults();
+  script.wait_until([&] { return leader.get_disk().has_path(path); });
 }
 
 }  // namespace lemark::simulation
