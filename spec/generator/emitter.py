@@ -244,7 +244,7 @@ class Emitter:
             lines.append(f'throw_failure("{function.name}", "the function returns a value", {{}});')
         return emit_block(specifier + self.emit_signature(function), lines)
 
-    def emit_rule_table(self, history_rule_names: Iterable[str] = ()) -> list[str]:
+    def emit_rule_table(self) -> list[str]:
         """Returns a RuleDescription named <rule>_rule for each rule."""
         lines = []
         for rule in self.analysis.model.rules:
@@ -254,9 +254,5 @@ class Emitter:
                 f'{{{", ".join(map(quote_string, scalar.member_names))}}}}}'
                 for name, scalar in types
             )
-            has_history = "true" if rule.name in history_rule_names else "false"
-            lines.append(
-                f'const RuleDescription {rule.name}_rule{{"{rule.name}", {has_history}, '
-                f"{{{parameters}}}}};"
-            )
+            lines.append(f'const RuleDescription {rule.name}_rule{{"{rule.name}", {{{parameters}}}}};')
         return lines

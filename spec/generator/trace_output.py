@@ -57,11 +57,8 @@ class TraceOutput:
         return [*lines, "}"]
 
     def emit_source(self) -> list[str]:
-        history_rule_names = [
-            split.rule.name for split in self.rules if split.history_conjuncts or split.history_statements
-        ]
         lines = ['#include "model/rules.h"', "namespace lemark::model {", *self.emit_functions()]
-        lines += self.emitter.emit_rule_table(history_rule_names)
+        lines += self.emitter.emit_rule_table()
         cases = [f"case Step::{rule.name}: return &{rule.name}_rule;" for rule in self.model.rules]
         lines += emit_block(
             "const RuleDescription* find_rule(Step step)",

@@ -53,8 +53,7 @@ struct SimulatedFileSystem::State {
   }
 
   // Counts one mutating call.
-  bool should_fail(std::string_view operation, const path& target) {
-    if (mutation_hook) mutation_hook(operation, target);
+  bool should_fail(std::string_view operation) {
     if (scheduled_success_count > 0) {
       --scheduled_success_count;
     } else if (scheduled_failure_count > 0) {
@@ -70,7 +69,7 @@ struct SimulatedFileSystem::State {
   }
 
   void start_mutation(std::string_view operation, const path& target) {
-    if (should_fail(operation, target)) throw_injected_failure(operation, target);
+    if (should_fail(operation)) throw_injected_failure(operation, target);
   }
 
   uint64_t get_used_bytes() const {
@@ -113,8 +112,7 @@ struct SimulatedFileSystem::State {
     directories.insert("/");
   }
 
-  std::recursive_mutex mutex;  // mutation_hook may call the file system.
-  MutationHook mutation_hook;
+  std::mutex mutex;
   std::mt19937_64 random;
   std::set<path> directories{"/"};
   Namespace files;
@@ -147,7 +145,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   void write_at(uint64_t offset, ByteView data) override {
     const auto lock = lock_state();
     require_space(offset + data.size());
-    if (state_->should_fail("write", path_)) {
+    if (state_->should_fail("write")) {
       inode_->write_at(offset, data.first(state_->random() % (data.size() + 1)));
       state_->throw_injected_failure("write", path_);
     }
@@ -170,7 +168,7 @@ class SimulatedFileSystem::OpenFile final : public File {
 
   void sync_data() override {
     const auto lock = lock_state();
-    if (state_->should_fail("sync", path_)) {
+    if (state_->should_fail("sync")) {
       inode_->drop_random_changes(state_->random);
       state_->throw_injected_failure("sync", path_);
     }
@@ -188,7 +186,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   void acquire_lock() override {}
 
  private:
-  std::unique_lock<std::recursive_mutex> lock_state() const {
+  std::unique_lock<std::mutex> lock_state() const {
     std::unique_lock lock(state_->mutex);
     if (power_loss_count_ != state_->power_loss_count) {
       throw_error(ErrorCode::io_failure, "{} was opened before a power loss", path_.string());
@@ -312,11 +310,6 @@ void SimulatedFileSystem::schedule_failures(uint64_t success_count, uint64_t fai
   const std::lock_guard lock(state_->mutex);
   state_->scheduled_success_count = success_count;
   state_->scheduled_failure_count = failure_count;
-}
-
-void SimulatedFileSystem::set_mutation_hook(MutationHook hook) {
-  const std::lock_guard lock(state_->mutex);
-  state_->mutation_hook = std::move(hook);
 }
 
 uint64_t SimulatedFileSystem::get_injected_failure_count() const {

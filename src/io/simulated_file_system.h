@@ -46,10 +46,6 @@ class SimulatedFileSystem final : public FileSystem {
   // After `success_count` more mutating calls, the next `failure_count` ones throw Error(io_failure).
   // The default models a crash at that call, and (0, 0) cancels the schedule.
   void schedule_failures(uint64_t success_count, uint64_t failure_count = UINT64_MAX);
-  // Calls `hook` before each mutating call, which has no effect if `hook` throws. `operation` is one
-  // of "create", "write", "allocate", "truncate", "sync", "rename", "remove" and "create directory".
-  using MutationHook = std::function<void(std::string_view operation, const std::filesystem::path& path)>;
-  void set_mutation_hook(MutationHook hook);
   uint64_t get_injected_failure_count() const;
   // A call that would raise the total of all file sizes above `capacity_bytes` throws Error(io_failure).
   void set_capacity(uint64_t capacity_bytes);

@@ -162,8 +162,6 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
   return record->index;
 }
 
-Timestamp Ledger::get_committed_time() const { return state_->committed.ledger_time; }
-
 Timestamp Ledger::get_committed_retention_horizon() const { return state_->committed.retention_horizon; }
 
 std::optional<AccountState> Ledger::find_committed_account(std::string_view name,

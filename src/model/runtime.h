@@ -27,7 +27,6 @@ struct ParameterDescription {
 
 struct RuleDescription {
   std::string_view name;
-  bool has_history_part = false;
   std::vector<ParameterDescription> parameters;  // Those after `self`.
 };
 

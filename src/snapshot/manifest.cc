@@ -32,7 +32,9 @@ Manifest parse_manifest(ByteView encoded) {
     throw_error(ErrorCode::invalid_argument, "manifest version is {}, expected {}", version,
                 manifest_version);
   }
-  return decode_value<Manifest>(reader.get_remaining());
+  auto manifest = decode_value<Manifest>(reader.get_remaining());
+  manifest.log.terms.validate_runs();
+  return manifest;
 }
 
 Manifest verify_manifest(const Configuration& genesis, const SnapshotProof& proof,

@@ -62,9 +62,6 @@ TEST(SimulatedFileSystemTest, InjectsFailures) {
   file_system.set_failure_rates({.write = 1});
   EXPECT_ERROR(file->write_at(0, Bytes{1}), io_failure, "cannot write /a");
   EXPECT_EQ(file_system.get_injected_failure_count(), 2);
-  file_system.set_mutation_hook(
-      [](std::string_view operation, const auto&) { throw_error(ErrorCode::unavailable, "{}", operation); });
-  EXPECT_ERROR(file_system.remove_file("/a"), unavailable, "remove");
 }
 
 TEST(SimulatedFileSystemTest, EnforcesCapacity) {

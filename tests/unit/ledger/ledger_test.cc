@@ -161,7 +161,6 @@ TEST_F(LedgerTest, ReadsSeeOnlyCommittedState) {
   execute_transfer(make_account_operation(Operation::open_account, "a", "bank01/x"));
   execute_transfer({.reference = "b", .creditor_account = "bank01/x"});
   EXPECT_FALSE(ledger_.find_committed_account("bank01/x", "EUR"));
-  EXPECT_EQ(ledger_.get_committed_time(), 0);
   ledger_.commit_through(1);
   EXPECT_EQ(ledger_.find_committed_account("bank01/x", "EUR")->balance_minor, 0);
   EXPECT_EQ(ledger_.find_committed_account("bank01", "EUR")->debit_cap_minor, debit_cap);
