@@ -1,6 +1,7 @@
 #include "transport/socket_address.h"
 
 #include <charconv>
+#include <fstream>
 #include <random>
 
 #include "common/error.h"
@@ -25,6 +26,16 @@ bool try_reserve_port(asio::io_context& context, uint16_t port) {
   return true;
 }
 
+constexpr uint16_t min_drawn_port = 10'000;
+
+// An outgoing connection could take an ephemeral port while its replica is stopped, so the ports stay below
+// the host's ephemeral range if that leaves enough of them.
+uint16_t get_max_drawn_port() {
+  uint16_t first_ephemeral_port = 0;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral_port;
+  return first_ephemeral_port >= min_drawn_port + 1'000 ? first_ephemeral_port - 1 : 32'767;
+}
+
 }  // namespace
 
 SocketAddress parse_socket_address(std::string_view text) {
@@ -45,7 +56,7 @@ SocketAddress parse_socket_address(std::string_view text) {
 std::vector<uint16_t> find_free_ports(size_t port_count) {
   constexpr size_t max_attempt_count = 10'000;
   std::random_device random_device;
-  std::uniform_int_distribution<uint16_t> draw_port(10'000, 32'767);
+  std::uniform_int_distribution<uint16_t> draw_port(min_drawn_port, get_max_drawn_port());
   asio::io_context context;
   std::vector<uint16_t> ports;
   for (size_t attempt = 0; attempt < max_attempt_count && ports.size() < port_count; ++attempt) {
