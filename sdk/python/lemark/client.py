@@ -30,6 +30,13 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
 
 
+def _complete_future(future: "Future[Answer]", result: Answer | Exception) -> None:
+    if isinstance(result, Exception):
+        future.set_exception(result)
+    else:
+        future.set_result(result)
+
+
 class Client:
     """Finds the leader, batches, signs, retries and verifies every receipt. Thread-safe.
 
@@ -101,15 +108,8 @@ class Client:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
         future: Future[Answer] = Future()
         future.set_running_or_notify_cancel()
-
-        def deliver_result(_key: int, result: Answer | Exception) -> None:
-            if isinstance(result, Exception):
-                future.set_exception(result)
-            else:
-                future.set_result(result)
-
         validate_transfer(transfer)
-        self._submitter.add_submissions([self._create_submission(transfer, deliver_result, 0)])
+        self._submitter.add_submissions([self._create_submission(transfer, _complete_future, future)])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -211,7 +211,9 @@ class Client:
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout
 
-    def _create_submission(self, transfer: Transfer, deliver_result: ResultCallback, key: int) -> Submission:
+    def _create_submission(
+        self, transfer: Transfer, deliver_result: ResultCallback, key: object
+    ) -> Submission:
         created_at = transfer.created_at or self._resolve_created_at(transfer.reference)
         return Submission(
             transfer.reference,

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import datetime
+from typing import Any
 
 import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -27,8 +28,9 @@ from .receipt import Receipt
 from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, sign_batch
 from .v1 import ledger_pb2
 
-# Called once per submission, with its `key`, on a thread of the submitter.
-ResultCallback = Callable[[int, Answer | Exception], object]
+# Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
+# submissions, because a closure for each would add to the garbage collector's work.
+ResultCallback = Callable[[Any, Answer | Exception], object]
 
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
 _MAX_QUEUE_BYTES = 16 << 20
@@ -51,7 +53,7 @@ class Submission:
     record: bytes
     fields: bytes
     deliver_result: ResultCallback
-    key: int
+    key: object
     deadline: float = 0.0
     is_answered: bool = False
 
@@ -103,15 +105,17 @@ class Submitter:
     def add_submissions(self, submissions: list[Submission]) -> None:
         """Blocks while the queue is full."""
         with self._queue_changed:
-            self._queue_changed.wait_for(lambda: self._queue_bytes < _MAX_QUEUE_BYTES)
+            while self._queue_bytes >= _MAX_QUEUE_BYTES:
+                self._queue_changed.wait()
             if self._connections.is_closed.is_set():
                 raise UnavailableError("the client is closed")
+            if not self._queue:
+                self._queue_changed.notify_all()
             deadline = time.monotonic() + self._timeout
             for submission in submissions:
                 submission.deadline = deadline
                 self._queue.append(submission)
                 self._queue_bytes += len(submission.record)
-            self._queue_changed.notify_all()
 
     def join_workers(self) -> None:
         """Requires that the connections are closed. The remaining submissions fail."""
