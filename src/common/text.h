@@ -16,6 +16,7 @@ std::string to_hex(ByteView bytes);
 Bytes parse_hex(std::string_view text);
 
 // RFC 4648 base64 with padding. Only the canonical encoding parses.
+// Not constant-time, so not for secrets.
 std::string to_base64(ByteView bytes);
 Bytes parse_base64(std::string_view text);
 

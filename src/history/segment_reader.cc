@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "history/manifest.h"
 
 namespace lemark {
 
@@ -11,7 +12,18 @@ NodeReader SegmentReader::get_node_reader() {
 }
 
 Digest SegmentReader::read_node(unsigned level, uint64_t position) {
-  if (const auto node = find_stored_node(level, position)) return *node;
+  static_assert(page_level == 2 * block_level && slots_per_subtree == 2U << block_level);
+  if (level >= page_level) return compute_node(level, position);
+  const size_t row_size = size_t{1} << (block_level - level % block_level);
+  CachedNode& slot = cached_nodes_[level / block_level * slots_per_subtree + row_size + position % row_size];
+  if (slot.position != position) slot = {position, compute_node(level, position)};
+  return slot.hash;
+}
+
+Digest SegmentReader::compute_node(unsigned level, uint64_t position) {
+  const bool is_within_block = level < block_level && range_.contains_index(position << level) &&
+                               range_.contains_index(((position + 1) << level) - 1);
+  if (const auto node = is_within_block ? std::nullopt : find_stored_node(level, position)) return *node;
   if (position < range_.first_index >> level || position > range_.last_index >> level) {
     throw_error(ErrorCode::corrupt_data, "segment {} has no tree node at level {}, position {}",
                 range_.first_index, level, position);

@@ -37,12 +37,21 @@ class SegmentReader {
   virtual std::vector<uint16_t> find_key_blocks(SearchKey key) = 0;
 
  private:
+  struct CachedNode {
+    uint64_t position = UINT64_MAX;
+    Digest hash;
+  };
+  // One slot for each node of a block and of a page. The proofs of nearby entries share these nodes.
+  static constexpr size_t slots_per_subtree = 128;
+
   Digest read_node(unsigned level, uint64_t position);
+  Digest compute_node(unsigned level, uint64_t position);
 
   IndexRange range_;
   std::shared_ptr<const CommitCertificate> certificate_;
   std::optional<uint64_t> cached_block_;
   LeafList cached_leaves_;
+  std::array<CachedNode, 2 * slots_per_subtree> cached_nodes_;
 };
 
 }  // namespace lemark

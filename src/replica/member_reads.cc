@@ -17,24 +17,34 @@ std::vector<IndexRange> find_candidate_ranges(SegmentReader& segment, const Watc
   return segment.find_key_ranges(compute_account_key(query.account, query.currency));
 }
 
-// Appends the feed's entries within `scope` to `matches`. Returns the last index that the scan covers.
-LogIndex find_feed_entries(SegmentReader& segment, const WatchQuery& query, IndexRange scope,
-                           std::vector<IndexRange>& matches) {
+// Appends the receipts of the feed's entries within `scope` to `ranges`. Returns the last index that the scan
+// covers. Each range is read as soon as it ends, while its block is still the one that `segment` caches.
+LogIndex read_feed_entries(SegmentReader& segment, const WatchQuery& query, IndexRange scope,
+                           std::vector<ReceiptRange>& ranges) {
+  std::optional<IndexRange> open_range;
+  const auto close_range = [&] {
+    if (open_range) ranges.push_back(segment.read_receipts(*std::exchange(open_range, std::nullopt)));
+  };
   uint64_t scanned_count = 0;
   uint32_t match_count = 0;
   for (const IndexRange candidates : find_candidate_ranges(segment, query)) {
+    if (open_range && open_range->last_index + 1 != candidates.first_index) close_range();
     const LogIndex last_index = std::min(scope.last_index, candidates.last_index);
     for (LogIndex index = std::max(scope.first_index, candidates.first_index); index <= last_index; ++index) {
-      if (++scanned_count > max_scanned_entry_count) return index - 1;
-      if (!is_in_feed(query, parse_leaf(segment.read_leaf(index)))) continue;
-      if (matches.empty() || matches.back().last_index + 1 != index) {
-        if (matches.size() == max_page_range_count) return index - 1;
-        matches.push_back({index, index});
+      if (is_in_feed(query, parse_leaf(segment.read_leaf(index)))) {
+        open_range = {open_range ? open_range->first_index : index, index};
+        ++match_count;
+      } else {
+        close_range();
       }
-      matches.back().last_index = index;
-      if (++match_count == query.max_count) return index;
+      if (++scanned_count == max_scanned_entry_count || match_count == query.max_count ||
+          ranges.size() >= max_page_range_count) {
+        close_range();
+        return index;
+      }
     }
   }
+  close_range();
   return scope.last_index;
 }
 
@@ -42,10 +52,8 @@ LogIndex find_feed_entries(SegmentReader& segment, const WatchQuery& query, Inde
 WatchAnswer scan_feed(const History& history, const WatchQuery& query, LogIndex commit_index) {
   const auto segment = history.open_segment(*query.cursor + 1);
   const IndexRange scope{*query.cursor + 1, std::min(commit_index, segment->get_range().last_index)};
-  std::vector<IndexRange> matches;
-  WatchAnswer answer{.next_cursor = find_feed_entries(*segment, query, scope, matches),
-                     .commit_index = commit_index};
-  for (const IndexRange& range : matches) answer.ranges.push_back(segment->read_receipts(range));
+  WatchAnswer answer{.commit_index = commit_index};
+  answer.next_cursor = read_feed_entries(*segment, query, scope, answer.ranges);
   return answer;
 }
 

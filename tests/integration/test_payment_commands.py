@@ -140,7 +140,8 @@ def test_generated_reference_is_printed_for_a_safe_retry(shared_cluster):
     ("trasnfer", "unknown subcommand 'trasnfer'; expected one of: cluster, transfer"),
     ("receipt check", "unknown subcommand 'check'; expected one of: get, verify"),
     ("governance show --timeout nan", "not a number"),
-    ("watch --member bank01 --account bank01/missing --currency eur", "no account bank01/missing in EUR"),
+    ("watch --no-follow", "--directory requires --member"),
+    ("watch --as bank01 --account bank01/missing --currency eur", "no account bank01/missing in EUR"),
     ("statement export --account bank01 --currency EUR --output out --csv ./out", "named for two files"),
 ])
 def test_bad_arguments_name_their_cause(shared_cluster, tmp_path, arguments, message):

@@ -4,6 +4,7 @@
 #include "common/text.h"
 #include "receipt/statement.h"
 #include "tools/common/buffered_file.h"
+#include "tools/common/feed_reader.h"
 #include "tools/common/progress_line.h"
 
 namespace lemark {
@@ -64,15 +65,16 @@ void export_statement(Client& client, const StatementRequest& request) {
   StatementFormatter formatter;
   output.write_text(formatter.format_header(*context.get_history(), opening, closing));
 
-  WatchQuery query{.member = std::string(get_account_owner(request.account)),
-                   .cursor = opening.id.index,
-                   .account = request.account,
-                   .currency = request.currency,
-                   .is_settled_only = true};
+  FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
+                           .cursor = opening.id.index,
+                           .account = request.account,
+                           .currency = request.currency,
+                           .is_settled_only = true});
+  LogIndex cursor = opening.id.index;
   ProgressLine progress;
   for (uint64_t entry_count = 0;
-       *query.cursor < closing.id.index && opening.sequence + entry_count < closing.sequence;) {
-    const TransferPage page = client.read_transfers(query);
+       cursor < closing.id.index && opening.sequence + entry_count < closing.sequence;) {
+    const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       // No range spans the closing entry, since that is not a transfer.
       const ReceiptRange& range = receipt.get_range().receipts;
@@ -80,7 +82,7 @@ void export_statement(Client& client, const StatementRequest& request) {
       output.write_text(formatter.format_entries(*context.get_history(), range));
       entry_count += range.leaves.size();
     }
-    query.cursor = page.next_cursor;
+    cursor = page.next_cursor;
     progress.update_text(
         fmt::format("{} of {} entries read", entry_count, closing.sequence - opening.sequence));
   }

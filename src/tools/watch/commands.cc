@@ -6,6 +6,7 @@
 
 #include "common/file.h"
 #include "tools/common/connect.h"
+#include "tools/common/feed_reader.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -55,19 +56,21 @@ void save_cursor(const WatchOptions& options, LogIndex cursor) {
 }
 
 void run_watch(const WatchOptions& options) {
-  const auto client = connect_client(options.connection, options.member);
+  const auto client = options.member.empty() ? connect_member(options.connection, "")
+                                             : connect_client(options.connection, options.member);
   // A mistyped account would otherwise give an empty feed.
   if (!options.account.empty()) client->get_balance({options.account, options.currency});
-  WatchQuery query{.member = options.member,
-                   .cursor = load_cursor(options),
-                   .account = options.account,
-                   .currency = options.currency};
+  const WatchQuery query{.member = options.member.empty() ? client->get_name() : options.member,
+                         .cursor = load_cursor(options),
+                         .account = options.account,
+                         .currency = options.currency,
+                         .wait = options.stops_at_end ? Duration() : max_watch_wait};
+  FeedReader feed(*client, query);
+  std::optional<LogIndex> saved_cursor = query.cursor;
   SequenceChecker sequence_checker(query);
   ReceiptFormatter formatter;
   for (uint64_t printed_count = 0;;) {
-    // A page without a cursor returns at once, so that its cursor is saved and a retry cannot move it.
-    query.wait = query.cursor && !options.stops_at_end ? max_watch_wait : Duration();
-    const TransferPage page = client->read_transfers(query);
+    const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       const Leaf leaf = receipt.get_leaf();
       sequence_checker.check_entry(leaf);
@@ -75,9 +78,9 @@ void run_watch(const WatchOptions& options) {
       print_entry(receipt, leaf, formatter, options.use_json);
       if (++printed_count == options.max_count) return save_cursor(options, leaf.id.index);
     }
-    if (query.cursor != page.next_cursor) save_cursor(options, page.next_cursor);
+    if (std::exchange(saved_cursor, page.next_cursor) != page.next_cursor)
+      save_cursor(options, page.next_cursor);
     if (options.stops_at_end && page.is_at_end) return;
-    query.cursor = page.next_cursor;
   }
 }
 
@@ -88,7 +91,8 @@ void register_watch_commands(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("watch", "Print a member's transfers in ledger order, as they commit");
   add_connection_options(command, options->connection);
-  command.add_option("--member", options->member, "Member whose transfers to print")->required();
+  command.add_option("--member", options->member,
+                     "Member whose transfers to print (default: the owner of the key)");
   CLI::Option* account =
       command.add_option("--account", options->account, "Print only the entries of this account");
   CLI::Option* currency = add_currency_option(command, options->currency)->required(false)->needs(account);
