@@ -118,6 +118,7 @@ ArchiverStep Archiver::run_step(bool is_disk_low) {
   const bool should_evict =
       archive_count >= min_verified_archive_count &&
       (is_disk_low || store_.get_catalog().get_totals().resident_bytes > local_retention_bytes_);
+  store_.discard_lost_records();
   auto record = store_.take_suspect_segment();
   if (record) return process_segment(*record, false);
   if (should_evict) record = find_undamaged_record(0, SegmentState::archived);
@@ -135,7 +136,8 @@ ArchiverStep Archiver::scrub_segment() {
   if (segment_count == 0) return {};
   const uint64_t position = scrub_position_ % segment_count;
   scrub_position_ = position + 1;
-  return process_segment(store_.get_catalog().get_record_at(position), false);
+  const auto record = store_.get_catalog().find_record_at(position);
+  return record ? process_segment(*record, false) : ArchiverStep{};
 }
 
 LogIndex Archiver::get_first_resident_index() const {

@@ -18,6 +18,7 @@ class Archiver {
   Archiver(SegmentStore& store, uint64_t local_retention_bytes, uint64_t seed)
       : store_(store), local_retention_bytes_(local_retention_bytes), scrub_position_(seed) {}
 
+  // Both throw an Error if the catalog is unreadable or unwritable.
   // Handles one segment, if any is suspect, due for eviction or not yet archived.
   ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment.

@@ -10,57 +10,99 @@
 namespace lemark {
 namespace {
 
-constexpr uint8_t format_version = 1;
-constexpr size_t records_per_read = 4096;
+constexpr size_t stored_entry_bytes = catalog_entry_bytes + sizeof(Digest);
+constexpr size_t entries_per_read = 4096;
 
 static_assert(sizeof(Digest) == crypto_auth_KEYBYTES);
 static_assert(sizeof(Digest) == crypto_auth_BYTES);
 
-Bytes encode_record(const SegmentRecord& record, const Digest& mac_key) {
-  Bytes encoded = encode_fields(format_version, record);
+Bytes encode_with_mac(const CatalogEntry& entry, const Digest& mac_key) {
+  Bytes encoded = encode_catalog_entry(entry);
   Digest mac{};
   crypto_auth(mac.data(), encoded.data(), encoded.size(), mac_key.data());
   ByteWriter(encoded).write_fields(mac);
   return encoded;
 }
 
-std::optional<SegmentRecord> decode_record(ByteView encoded, const Digest& mac_key) {
-  const ByteView body = encoded.first(encoded.size() - sizeof(Digest));
+std::optional<CatalogEntry> decode_with_mac(ByteView encoded, const Digest& mac_key) {
+  const ByteView body = encoded.first(catalog_entry_bytes);
   if (crypto_auth_verify(body.data() + body.size(), body.data(), body.size(), mac_key.data()) != 0) {
     return std::nullopt;
   }
-  if (body[0] != format_version) {
-    throw_error(ErrorCode::corrupt_data, "history catalog has format version {}, expected {}", body[0],
-                format_version);
-  }
-  return decode_value<SegmentRecord>(body.subspan(1));
+  return decode_catalog_entry(body);
+}
+
+// Returns the first of `entries` that ends at or after `index`.
+auto find_entry_from(auto& entries, LogIndex index) {
+  return std::ranges::partition_point(
+      entries, [&](const CatalogEntry& entry) { return entry.record.range.last_index < index; });
+}
+
+std::optional<SegmentRecord> get_segment_record(const std::optional<CatalogEntry>& entry) {
+  return entry && entry->level == 0 ? std::optional(entry->record) : std::nullopt;
 }
 
 }  // namespace
 
-Catalog::Catalog(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key)
-    : file_system_(file_system), path_(std::move(path)), mac_key_(mac_key) {
-  if (!file_system_.has_path(path_)) return;
+Catalog::Catalog(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key,
+                 size_t page_entry_count)
+    : file_system_(file_system),
+      path_(std::move(path)),
+      mac_key_(mac_key),
+      page_entry_count_(page_entry_count),
+      pages_(file_system, path_.string() + "-pages") {
+  if (file_system_.has_path(path_)) load_file();
+}
+
+void Catalog::load_file() {
   const auto file = file_system_.open_file(path_, OpenMode::read_write);
   file->sync_data();
-  const size_t record_bytes = encode_record({}, mac_key_).size();
-  Bytes buffer(records_per_read * record_bytes);
+  Bytes buffer(entries_per_read * stored_entry_bytes);
   size_t invalid_count = 0;
+  uint64_t file_size = 0;
   for (size_t size = buffer.size(); size == buffer.size();) {
-    size = file->read_at(file_size_, buffer);
-    for (size_t offset = 0; offset + record_bytes <= size; offset += record_bytes) {
-      const auto record = decode_record(ByteView(buffer).subspan(offset, record_bytes), mac_key_);
-      if (record && can_put_range(record->range)) apply_record(*record);
-      if (!record) ++invalid_count;
-      file_size_ += record_bytes;
+    size = file->read_at(file_size, buffer);
+    for (size_t offset = 0; offset + stored_entry_bytes <= size; offset += stored_entry_bytes) {
+      const auto entry = decode_with_mac(ByteView(buffer).subspan(offset, stored_entry_bytes), mac_key_);
+      if (entry) apply_entry(*entry);
+      if (!entry) ++invalid_count;
+      file_size += stored_entry_bytes;
     }
   }
+  file_size_ = file_size;
   if (invalid_count > 0) spdlog::warn("{} has {} torn or edited records", path_.string(), invalid_count);
 }
 
-size_t Catalog::find_position(LogIndex index) const {
-  const auto is_before = [&](const Entry& entry) { return entry.record.range.last_index < index; };
-  return std::ranges::partition_point(entries_, is_before) - entries_.begin();
+void Catalog::write_file(const Entries& entries) {
+  Bytes content;
+  for (const CatalogEntry& entry : entries) ByteWriter(content).write_raw(encode_with_mac(entry, mac_key_));
+  file_size_.reset();
+  replace_file(file_system_, path_, content);
+  file_size_ = content.size();
+}
+
+// Ignores an entry that overlaps another, unless both are segments of the same range.
+void Catalog::apply_entry(const CatalogEntry& entry) {
+  const SegmentRecord& record = entry.record;
+  const auto [first_index, last_index] = record.range;
+  const std::lock_guard lock(mutex_);
+  const auto position = find_entry_from(entries_, first_index);
+  if (position == entries_.end() || position->record.range.first_index > last_index) {
+    const auto gap = gaps_.extract(std::prev(gaps_.upper_bound(first_index)));
+    if (gap.key() < first_index) gaps_[gap.key()] = first_index - 1;
+    if (gap.mapped() > last_index) gaps_[last_index + 1] = gap.mapped();
+    segment_count_ += entry.segment_count;
+    entries_.insert(position, entry);
+  } else if (position->record.range != record.range || position->level > 0 || entry.level > 0) {
+    return;
+  } else if (const SegmentRecord old = std::exchange(position->record, record);
+             old.state != SegmentState::evicted) {
+    resident_last_indexes_[old.state].erase(last_index);
+    resident_bytes_ -= old.stored_bytes;
+  }
+  if (record.state == SegmentState::evicted) return;
+  resident_last_indexes_[record.state].insert(last_index);
+  resident_bytes_ += record.stored_bytes;
 }
 
 bool Catalog::can_put_range(IndexRange range) const {
@@ -69,59 +111,126 @@ bool Catalog::can_put_range(IndexRange range) const {
 }
 
 void Catalog::put_record(const SegmentRecord& record) {
-  const auto file =
-      file_system_.open_file(path_, file_size_ == 0 ? OpenMode::create_or_truncate : OpenMode::read_write);
-  const Bytes encoded = encode_record(record, mac_key_);
-  file->write_at(file_size_, encoded);
+  unfold_pages(record.range.first_index, 0);
+  if (!file_size_) write_file(entries_);
+  const auto file = file_system_.open_file(path_, OpenMode::read_write);
+  file->write_at(file_size_.value(), encode_with_mac({record}, mac_key_));
   file->sync_data();
   file_system_.sync_directory(path_.parent_path());
-  file_size_ += encoded.size();
-  apply_record(record);
+  *file_size_ += stored_entry_bytes;
+  apply_entry({record});
+  if (record.state != SegmentState::evicted) return;
+  uint8_t level = 0;
+  while (fold_page(level)) ++level;
 }
 
-void Catalog::apply_record(const SegmentRecord& record) {
+void Catalog::replace_entries(size_t position, size_t count, const CatalogPage& replacements) {
+  Entries entries = entries_;
+  const auto begin = entries.begin() + static_cast<ptrdiff_t>(position);
+  entries.insert(entries.erase(begin, begin + static_cast<ptrdiff_t>(count)), replacements.begin(),
+                 replacements.end());
+  write_file(entries);
   const std::lock_guard lock(mutex_);
-  const size_t position = find_position(record.range.first_index);
-  if (position == entries_.size() || entries_[position].record.range != record.range) {
-    insert_entry(position, record);
-  } else if (const SegmentRecord old = std::exchange(entries_[position].record, record);
-             old.state != SegmentState::evicted) {
-    resident_last_indexes_[old.state].erase(old.range.last_index);
-    resident_bytes_ -= old.stored_bytes;
+  if (replacements.empty()) ++loss_count_;
+  entries_.swap(entries);
+  gaps_.clear();
+  segment_count_ = 0;
+  LogIndex next_index = 1;
+  for (const auto& [record, level, segment_count] : entries_) {
+    if (record.range.first_index > next_index) gaps_[next_index] = record.range.first_index - 1;
+    next_index = record.range.last_index + 1;
+    segment_count_ += segment_count;
   }
-  if (record.state == SegmentState::evicted) return;
-  resident_last_indexes_[record.state].insert(record.range.last_index);
-  resident_bytes_ += record.stored_bytes;
+  gaps_[next_index] = UINT64_MAX;
 }
 
-void Catalog::insert_entry(size_t position, const SegmentRecord& record) {
-  const auto [first_index, last_index] = record.range;
-  const auto gap = gaps_.extract(std::prev(gaps_.upper_bound(first_index)));
-  if (gap.key() < first_index) gaps_[gap.key()] = first_index - 1;
-  if (gap.mapped() > last_index) gaps_[last_index + 1] = gap.mapped();
-
-  const auto [min_time, max_time] = record.created_at;
-  const Entry entry{record, std::max(max_time, position > 0 ? entries_[position - 1].prefix_max_time : 0),
-                    std::min(min_time, position < entries_.size() ? entries_[position].suffix_min_time
-                                                                  : Timestamp{UINT64_MAX})};
-  for (size_t later = position; later < entries_.size() && entries_[later].prefix_max_time < max_time;) {
-    entries_[later++].prefix_max_time = max_time;
+size_t Catalog::unfold_pages(LogIndex index, uint8_t level) {
+  while (true) {
+    const auto entry = find_entry_from(entries_, index);
+    const size_t position = entry - entries_.begin();
+    if (entry == entries_.end() || entry->level <= level || !entry->record.range.contains_index(index)) {
+      return position;
+    }
+    replace_entries(position, 1, *read_page(*entry));
   }
-  for (size_t earlier = position; earlier > 0 && entries_[earlier - 1].suffix_min_time > min_time;) {
-    entries_[--earlier].suffix_min_time = min_time;
-  }
-  entries_.insert(entries_.begin() + static_cast<ptrdiff_t>(position), entry);
 }
 
-SegmentRecord Catalog::get_record_at(size_t position) const {
-  const std::lock_guard lock(mutex_);
-  return entries_.at(position).record;
+// A page also takes the entries of lower levels between those of `level`, which a backfill can leave.
+bool Catalog::fold_page(uint8_t level) {
+  size_t begin = 0;
+  size_t count = 0;
+  for (size_t position = 0; position < entries_.size(); ++position) {
+    const CatalogEntry& entry = entries_[position];
+    const bool is_foldable = entry.record.state == SegmentState::evicted && entry.level <= level;
+    if (count > 0 && (!is_foldable ||
+                      entries_[position - 1].record.range.last_index + 1 != entry.record.range.first_index)) {
+      count = 0;
+    }
+    if (!is_foldable || entry.level < level) continue;
+    if (count++ == 0) begin = position;
+    if (count < page_entry_count_) continue;
+    const CatalogPage page(entries_.begin() + static_cast<ptrdiff_t>(begin),
+                           entries_.begin() + static_cast<ptrdiff_t>(position + 1));
+    replace_entries(begin, page.size(), {pages_.write_page(page, level + 1)});
+    return true;
+  }
+  return false;
+}
+
+std::optional<IndexRange> Catalog::discard_lost_page() {
+  std::unique_lock lock(mutex_);
+  const std::optional<CatalogEntry> lost = std::exchange(lost_page_, std::nullopt);
+  lock.unlock();
+  if (!lost) return std::nullopt;
+  const IndexRange range = lost->record.range;
+  const size_t position = unfold_pages(range.first_index, lost->level);
+  if (position == entries_.size() ||
+      entries_[position].record.manifest.digest != lost->record.manifest.digest) {
+    return std::nullopt;
+  }
+  spdlog::error("{} has lost the page for indexes {} to {}; rebuilding them", path_.string(),
+                range.first_index, range.last_index);
+  replace_entries(position, 1, {});
+  return range;
+}
+
+std::shared_ptr<const CatalogPage> Catalog::read_page(const CatalogEntry& entry) const {
+  try {
+    return pages_.read_page(entry);
+  } catch (const Error& error) {
+    const std::lock_guard lock(mutex_);
+    if (error.get_code() != ErrorCode::io_failure) lost_page_ = entry;
+    throw_error(ErrorCode::unavailable, "cannot read a page of {}: {}", path_.string(), error.what());
+  }
+}
+
+std::optional<CatalogEntry> Catalog::descend_pages(const auto& select_entry) const {
+  std::unique_lock lock(mutex_);
+  const auto top_entry = select_entry(entries_);
+  if (top_entry == entries_.end()) return std::nullopt;
+  CatalogEntry entry = *top_entry;
+  lock.unlock();
+  while (entry.level > 0) {
+    const auto page = read_page(entry);
+    const auto child = select_entry(*page);
+    if (child == page->end()) break;
+    entry = *child;
+  }
+  return entry;
+}
+
+std::optional<SegmentRecord> Catalog::find_record_at(uint64_t position) const {
+  return get_segment_record(descend_pages([&](const auto& entries) {
+    auto entry = entries.begin();
+    for (; entry != entries.end() && position >= entry->segment_count; ++entry)
+      position -= entry->segment_count;
+    return entry;
+  }));
 }
 
 std::optional<SegmentRecord> Catalog::find_record_from(LogIndex index) const {
-  const std::lock_guard lock(mutex_);
-  const size_t position = find_position(index);
-  return position < entries_.size() ? std::optional(entries_[position].record) : std::nullopt;
+  return get_segment_record(
+      descend_pages([&](const auto& entries) { return find_entry_from(entries, index); }));
 }
 
 std::optional<SegmentRecord> Catalog::find_record_from(LogIndex index, SegmentState state) const {
@@ -129,27 +238,30 @@ std::optional<SegmentRecord> Catalog::find_record_from(LogIndex index, SegmentSt
   const auto& last_indexes = resident_last_indexes_.at(state);
   const auto last_index = last_indexes.lower_bound(index);
   if (last_index == last_indexes.end()) return std::nullopt;
-  return entries_[find_position(*last_index)].record;
+  return find_entry_from(entries_, *last_index)->record;
 }
 
+std::optional<SegmentRecord> Catalog::find_record_through(LogIndex index) const {
+  return get_segment_record(descend_pages([&](const auto& entries) {
+    const auto next = std::ranges::partition_point(
+        entries, [&](const CatalogEntry& entry) { return entry.record.range.first_index <= index; });
+    return next == entries.begin() ? entries.end() : std::prev(next);
+  }));
+}
+
+// A page can span `created_at` although none of its entries does. The result then includes the whole page.
 std::optional<IndexRange> Catalog::find_range_created_in(TimeRange created_at) const {
-  const std::lock_guard lock(mutex_);
-  const auto begin = std::ranges::lower_bound(entries_, created_at.min_time, {}, &Entry::prefix_max_time);
-  const auto end = std::ranges::upper_bound(entries_, created_at.max_time, {}, &Entry::suffix_min_time);
-  if (begin >= end) return std::nullopt;
-  return IndexRange{begin->record.range.first_index, std::prev(end)->record.range.last_index};
-}
-
-std::vector<SegmentRecord> Catalog::find_records_in(IndexRange range) const {
-  const std::lock_guard lock(mutex_);
-  std::vector<SegmentRecord> records;
-  for (size_t position = find_position(range.first_index);
-       position < entries_.size() && entries_[position].record.range.first_index <= range.last_index;
-       ++position) {
-    records.push_back(entries_[position].record);
-  }
-  std::ranges::reverse(records);
-  return records;
+  const auto is_match = [&](const CatalogEntry& entry) {
+    return entry.record.created_at.overlaps_range(created_at);
+  };
+  const auto first =
+      descend_pages([&](const auto& entries) { return std::ranges::find_if(entries, is_match); });
+  const auto last = descend_pages([&](const auto& entries) {
+    const auto match = std::find_if(entries.rbegin(), entries.rend(), is_match);
+    return match == entries.rend() ? entries.end() : std::prev(match.base());
+  });
+  if (!first || !last) return std::nullopt;
+  return IndexRange{first->record.range.first_index, last->record.range.last_index};
 }
 
 std::vector<IndexRange> Catalog::get_gaps() const {
@@ -164,7 +276,7 @@ CatalogTotals Catalog::get_totals() const {
   const std::lock_guard lock(mutex_);
   const size_t local_count = resident_last_indexes_.at(SegmentState::local).size();
   const size_t archived_count = resident_last_indexes_.at(SegmentState::archived).size();
-  return {entries_.size(), local_count, entries_.size() - local_count - archived_count, resident_bytes_};
+  return {segment_count_, local_count, segment_count_ - local_count - archived_count, resident_bytes_};
 }
 
 }  // namespace lemark

@@ -1,32 +1,14 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <set>
 
-#include "history/manifest.h"
-#include "io/file_system.h"
+#include "history/catalog_entry.h"
 
 namespace lemark {
-
-enum class SegmentState : uint8_t {
-  local = 0,     // Not yet verified in the archives.
-  archived = 1,  // Verified in the archives, and still on the local disk.
-  evicted = 2,   // Only in the archives.
-};
-
-struct SegmentRecord {
-  IndexRange range;
-  TimeRange created_at;
-  Extent manifest;
-  uint64_t stored_bytes = 0;  // Of all three objects.
-  SegmentState state = SegmentState::local;
-
-  static auto tie_fields(auto& self) {
-    return std::tie(self.range, self.created_at, self.manifest, self.stored_bytes, self.state);
-  }
-};
 
 struct CatalogTotals {
   uint64_t segment_count = 0;
@@ -35,55 +17,77 @@ struct CatalogTotals {
   uint64_t resident_bytes = 0;  // Of the segments that are not evicted.
 };
 
-// The sealed segments that this replica has checked against the certified tree. Each record carries a
-// MAC under a key that only the replica has, so the host can remove records but not forge them.
-// Thread-safe, except that calls of put_record must not overlap.
+// The sealed segments that this replica has checked against the certified tree. Each entry of its file
+// carries a MAC under a key that only the replica has, so the host can remove entries but not forge them.
+//
+// Whenever `page_entry_count` adjacent entries of one level are evicted, one entry of the next level replaces
+// them. So the file and the memory hold the resident segments, and fewer than a page of entries per level.
+//
+// Thread-safe, except that calls of put_record and discard_lost_page must not overlap. Only get_gaps,
+// get_totals, get_loss_count and the search by state never read a page. The other methods throw
+// Error(unavailable) if they cannot.
 class Catalog {
  public:
-  Catalog(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key);
+  // The pages are in the directory "<path>-pages".
+  Catalog(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key,
+          size_t page_entry_count);
 
   // True if `range` is that of a record, or overlaps none.
   bool can_put_range(IndexRange range) const;
   // Durably adds or replaces a record. Requires can_put_range.
   void put_record(const SegmentRecord& record);
+  // If a read has found a page absent or edited, makes its range a gap and returns it.
+  std::optional<IndexRange> discard_lost_page();
+  // The number of discarded pages. It rises together with the change of the gaps.
+  uint64_t get_loss_count() const { return loss_count_; }
 
-  // Requires position < get_totals().segment_count.
-  SegmentRecord get_record_at(size_t position) const;
+  // Returns nothing if position >= get_totals().segment_count.
+  std::optional<SegmentRecord> find_record_at(uint64_t position) const;
   // Returns the first record that ends at or after `index`.
   std::optional<SegmentRecord> find_record_from(LogIndex index) const;
   // The same, among the records in `state`, which is not `evicted`.
   std::optional<SegmentRecord> find_record_from(LogIndex index, SegmentState state) const;
+  // Returns the last record that starts at or before `index`.
+  std::optional<SegmentRecord> find_record_through(LogIndex index) const;
   // Returns a range outside of which no record has a transfer created in `created_at`.
   std::optional<IndexRange> find_range_created_in(TimeRange created_at) const;
-  // Returns the records that overlap `range`, newest first.
-  std::vector<SegmentRecord> find_records_in(IndexRange range) const;
   // The ranges from index 1 on that no record covers. The last one ends at UINT64_MAX.
   std::vector<IndexRange> get_gaps() const;
   CatalogTotals get_totals() const;
 
  private:
-  struct Entry {
-    SegmentRecord record;
-    // Both are monotonic, so that a search by time is a binary search.
-    Timestamp prefix_max_time = 0;
-    Timestamp suffix_min_time = UINT64_MAX;
-  };
+  using Entries = std::deque<CatalogEntry>;
 
-  size_t find_position(LogIndex index) const;
-  void apply_record(const SegmentRecord& record);
-  void insert_entry(size_t position, const SegmentRecord& record);
+  void load_file();
+  void write_file(const Entries& entries);
+  void apply_entry(const CatalogEntry& entry);
+  // Durably replaces `count` entries from `position` on.
+  void replace_entries(size_t position, size_t count, const CatalogPage& replacements);
+  // Replaces the pages that hold `index` by their entries, until one has at most `level`. Returns its
+  // position.
+  size_t unfold_pages(LogIndex index, uint8_t level);
+  bool fold_page(uint8_t level);
+  std::shared_ptr<const CatalogPage> read_page(const CatalogEntry& entry) const;
+  // Follows `select_entry`, which returns an iterator into a list of entries, from the top to a segment.
+  // Returns the last entry that it has selected.
+  std::optional<CatalogEntry> descend_pages(const auto& select_entry) const;
 
   FileSystem& file_system_;
   const std::filesystem::path path_;
   const Digest mac_key_;
-  uint64_t file_size_ = 0;
+  const size_t page_entry_count_;
+  mutable CatalogPages pages_;
+  std::atomic<uint64_t> loss_count_ = 0;
+  std::optional<uint64_t> file_size_;  // Unknown if there is no file, or its replacement has failed.
 
-  mutable std::mutex mutex_;
-  std::deque<Entry> entries_;
+  mutable std::mutex mutex_;  // Guards the rest. The writer reads without it.
+  Entries entries_;
+  mutable std::optional<CatalogEntry> lost_page_;
   std::map<LogIndex, LogIndex> gaps_{{1, UINT64_MAX}};
   std::map<SegmentState, std::set<LogIndex>> resident_last_indexes_{{SegmentState::local, {}},
                                                                     {SegmentState::archived, {}}};
   uint64_t resident_bytes_ = 0;
+  uint64_t segment_count_ = 0;
 };
 
 }  // namespace lemark

@@ -7,8 +7,6 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_searched_segment_count = 4096;
-
 Digest derive_catalog_key(const Digest& genesis_leaf_hash, const SigningKey& replica_key) {
   return compute_sha256({to_byte_view("lemark/catalog-key/v1"), genesis_leaf_hash, replica_key.get_seed()});
 }
@@ -24,41 +22,6 @@ IndexRange clip_range(const SegmentReader& segment, LogIndex first_index, uint64
   return {first_index, first_index + std::clamp<uint64_t>(max_count, 1, remaining_count) - 1};
 }
 
-// Searches segments from the newest to the oldest.
-class ReferenceFinder {
- public:
-  explicit ReferenceFinder(const ReferenceSearch& search)
-      : search_(search), key_(compute_reference_key(search.member, search.reference)) {}
-
-  // Returns true if the result is final.
-  bool search_segment(SegmentReader& segment) {
-    for (const IndexRange range : reverse_order(segment.find_key_ranges(key_))) {
-      for (LogIndex index = range.last_index; index >= range.first_index; --index) {
-        const Leaf leaf = parse_leaf(segment.read_leaf(index));
-        const auto* transfer = std::get_if<TransferBody>(&leaf.body);
-        if (transfer == nullptr || !is_match(transfer->fields)) continue;
-        const bool is_final = search_.transfer_digest || transfer->result.outcome != Outcome::duplicate;
-        if (is_final || !result_) result_ = segment.read_receipts({index, index});
-        if (is_final) return true;
-      }
-    }
-    return false;
-  }
-
-  std::optional<ReceiptRange> take_result() { return std::move(result_); }
-
- private:
-  bool is_match(const TransferFields& fields) const {
-    return fields.reference == search_.reference && fields.member == search_.member &&
-           search_.created_at.overlaps_range({fields.created_at, fields.created_at}) &&
-           (!search_.transfer_digest || compute_transfer_digest(fields) == search_.transfer_digest);
-  }
-
-  const ReferenceSearch& search_;
-  SearchKey key_;
-  std::optional<ReceiptRange> result_;
-};
-
 }  // namespace
 
 History::History(FileSystem& file_system, const std::filesystem::path& directory,
@@ -67,8 +30,7 @@ History::History(FileSystem& file_system, const std::filesystem::path& directory
     : options_(options),
       genesis_leaf_hash_(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis)))),
       log_(log),
-      store_(file_system, directory, derive_catalog_key(genesis_leaf_hash_, replica_key), options.archives,
-             log),
+      store_(file_system, directory, derive_catalog_key(genesis_leaf_hash_, replica_key), options, log),
       reference_tree_(file_system, directory / "references",
                       derive_catalog_key(genesis_leaf_hash_, replica_key), options, store_, log) {}
 
@@ -132,40 +94,29 @@ StoredTransfer History::read_transfer(LogIndex index) const {
   throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
 }
 
-std::vector<SegmentRecord> History::find_candidate_records(const ReferenceSearch& search) const {
-  std::vector<SegmentRecord> records;
-  const auto time_range = store_.get_catalog().find_range_created_in(search.created_at);
-  if (!time_range) return records;
-  const SearchKey key = compute_reference_key(search.member, search.reference);
-  for (const IndexRange range : reference_tree_.find_candidate_ranges(key, *time_range)) {
-    for (const SegmentRecord& record : store_.get_catalog().find_records_in(range)) {
-      const bool is_repeat = !records.empty() && records.back().range == record.range;
-      if (!is_repeat && record.created_at.overlaps_range(search.created_at)) records.push_back(record);
-    }
-    if (records.size() > max_searched_segment_count) {
-      throw_error(ErrorCode::unavailable,
-                  "more than {} segments are not in this replica's reference tree yet",
-                  max_searched_segment_count);
-    }
-  }
-  return records;
-}
-
 std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search) const {
-  ReferenceFinder finder(search);
+  const uint64_t loss_count = store_.get_catalog().get_loss_count();
   const UnsealedSegments unsealed = get_unsealed_segments();
   // Read before the records, so that a range that is filled meanwhile is either searched or reported.
   const std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
-  for (const auto& builder : reverse_order(unsealed.builders)) {
-    if (!builder->get_created_at_range().overlaps_range(search.created_at)) continue;
-    if (finder.search_segment(*builder->open_reader(unsealed.certificate, log_))) return finder.take_result();
-  }
-  for (const SegmentRecord& record : find_candidate_records(search)) {
-    if (finder.search_segment(*store_.open_reader(record))) return finder.take_result();
+  ReferenceFinder finder(search);
+  const auto search_unsealed = [&] {
+    return std::ranges::any_of(
+        search.is_forward() ? unsealed.builders : reverse_order(unsealed.builders), [&](const auto& builder) {
+          return builder->get_created_at_range().overlaps_range(search.created_at) &&
+                 finder.search_segment(*builder->open_reader(unsealed.certificate, log_));
+        });
+  };
+  const auto search_sealed = [&] { return finder.search_sealed_segments(store_, reference_tree_); };
+  if (search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed()) {
+    return finder.take_result();
   }
   if (!missing_ranges.empty()) {
     throw_error(ErrorCode::unavailable, "entries {} to {} are not in this replica's history yet",
                 missing_ranges.back().first_index, missing_ranges.back().last_index);
+  }
+  if (store_.get_catalog().get_loss_count() != loss_count) {
+    throw_error(ErrorCode::unavailable, "the catalog lost a page during the search");
   }
   return finder.take_result();
 }

@@ -1,16 +1,8 @@
 #pragma once
 
-#include "history/reference_tree.h"
+#include "history/reference_finder.h"
 
 namespace lemark {
-
-struct ReferenceSearch {
-  std::string member;
-  std::string reference;
-  TimeRange created_at = all_times;
-  // If set, only a transfer with this compute_transfer_digest matches.
-  std::optional<Digest> transfer_digest;
-};
 
 // The entries of one account within `scanned_range`, in increasing order.
 struct AccountEntries {
@@ -44,7 +36,8 @@ class History {
   // Throws Error(not_found) if entry `index` is not a transfer.
   StoredTransfer read_transfer(LogIndex index) const;
 
-  // Returns the receipt of the newest match that is not a rejected duplicate, or else of the newest one.
+  // Returns the receipt of the first match in the search's order that is not a rejected duplicate, or else
+  // of the first match.
   // Returns nothing only if no entry through get_last_index matches.
   std::optional<ReceiptRange> find_reference(const ReferenceSearch& search) const;
   // Finds up to `max_count` transfers, settled or not, that name the account as debtor or creditor. It
@@ -82,8 +75,6 @@ class History {
 
   UnsealedSegments get_unsealed_segments() const;
   std::vector<IndexRange> find_missing_ranges(const UnsealedSegments& unsealed) const;
-  // Returns the sealed segments that may hold a match, newest first.
-  std::vector<SegmentRecord> find_candidate_records(const ReferenceSearch& search) const;
 
   const HistoryOptions options_;
   const Digest genesis_leaf_hash_;

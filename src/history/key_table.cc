@@ -34,20 +34,20 @@ std::vector<uint16_t> find_key_values(std::span<const uint64_t> entries, SearchK
   return values;
 }
 
-void append_key_table(std::span<const uint64_t> entries, unsigned prefix_bit_count, EncodedSegment& segment) {
+void append_key_table(std::span<const uint64_t> entries, EncodedSegment& segment) {
   const size_t bucket_count = std::bit_ceil(entries.size() / bucket_target_entry_count + 1);
   Bytes& object = segment.index_object;
   // A counting sort. Each offset moves from the start of its bucket to the end.
   std::vector<size_t> offsets(bucket_count + 1);
   offsets[0] = object.size();
   for (const uint64_t entry : entries) {
-    offsets[get_bucket_index(entry, prefix_bit_count, bucket_count) + 1] += sizeof entry;
+    offsets[get_bucket_index(entry, bucket_count) + 1] += sizeof entry;
   }
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   size_t bucket_offset = object.size();
   object.resize(offsets.back());
   for (const uint64_t entry : entries) {
-    size_t& offset = offsets[get_bucket_index(entry, prefix_bit_count, bucket_count)];
+    size_t& offset = offsets[get_bucket_index(entry, bucket_count)];
     std::memcpy(&object[offset], &entry, sizeof entry);
     offset += sizeof entry;
   }

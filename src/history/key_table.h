@@ -18,12 +18,11 @@ bool is_reference_entry(uint64_t entry);
 // Returns the values of `key` in `entries`.
 std::vector<uint16_t> find_key_values(std::span<const uint64_t> entries, SearchKey key);
 
-// All keys of a table share their first `prefix_bit_count` bits, so the next ones select the bucket.
-constexpr size_t get_bucket_index(SearchKey key, unsigned prefix_bit_count, size_t bucket_count) {
-  return (key << prefix_bit_count >> 48) * bucket_count >> 16;
+constexpr size_t get_bucket_index(SearchKey key, size_t bucket_count) {
+  return (key >> 48) * bucket_count >> 16;
 }
 
 // Appends the table to the end of the index object, and completes the manifest's record of that object.
-void append_key_table(std::span<const uint64_t> entries, unsigned prefix_bit_count, EncodedSegment& segment);
+void append_key_table(std::span<const uint64_t> entries, EncodedSegment& segment);
 
 }  // namespace lemark

@@ -8,7 +8,9 @@ namespace {
 // Reference tables get this fraction of the local retention and of the scrubs.
 constexpr uint64_t table_share_divisor = 8;
 
-void merge_step(const ArchiverStep& step, ArchiverStep& total) {
+void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& total) {
+  ArchiverStep step;
+  if (std::string error = describe_failure([&] { step = run_step(); }); !error.empty()) step.error = error;
   total.has_progressed = total.has_progressed || step.has_progressed;
   total.repaired_copy_count += step.repaired_copy_count;
   if (!step.error.empty()) total.error = step.error;
@@ -28,14 +30,17 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   if (!is_disk_low) {
     total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
   }
-  merge_step(table_archiver_.run_step(is_disk_low), total);
-  merge_step(segment_archiver_.run_step(is_disk_low), total);
+  merge_step([&] { return table_archiver_.run_step(is_disk_low); }, total);
+  merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, total);
   return total;
 }
 
 ArchiverStep HistoryMaintenance::scrub_segment() {
-  ArchiverStep total = segment_archiver_.scrub_segment();
-  if (++scrub_count_ % table_share_divisor == 0) merge_step(table_archiver_.scrub_segment(), total);
+  ArchiverStep total;
+  merge_step([&] { return segment_archiver_.scrub_segment(); }, total);
+  if (++scrub_count_ % table_share_divisor == 0) {
+    merge_step([&] { return table_archiver_.scrub_segment(); }, total);
+  }
   return total;
 }
 

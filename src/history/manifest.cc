@@ -43,6 +43,13 @@ Extent make_extent(ByteView object, size_t begin, size_t end) {
           compute_sha256({object.subspan(begin, end - begin)})};
 }
 
+void verify_extent(ByteView content, const Extent& extent) {
+  if (content.size() != extent.size || compute_sha256({content}) != extent.digest) {
+    throw_error(ErrorCode::corrupt_data, "{} bytes at offset {} do not match their digest", extent.size,
+                extent.offset);
+  }
+}
+
 Bytes encode_segment_manifest(const SegmentManifest& manifest) {
   return encode_fields(manifest_tag, manifest);
 }

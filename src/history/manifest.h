@@ -27,6 +27,11 @@ struct IndexRange {
   static auto tie_fields(auto& self) { return std::tie(self.first_index, self.last_index); }
 };
 
+// Its first_index exceeds its last_index if they do not overlap.
+constexpr IndexRange intersect_ranges(IndexRange left, IndexRange right) {
+  return {std::max(left.first_index, right.first_index), std::min(left.last_index, right.last_index)};
+}
+
 // Inclusive. The default is empty.
 struct TimeRange {
   Timestamp min_time = UINT64_MAX;
@@ -102,6 +107,8 @@ struct EncodedSegment {
 
 // Describes the bytes [begin, end) of `object`.
 Extent make_extent(ByteView object, size_t begin, size_t end);
+// Throws Error(corrupt_data) unless `content` has the size and the digest of `extent`.
+void verify_extent(ByteView content, const Extent& extent);
 
 Bytes encode_segment_manifest(const SegmentManifest& manifest);
 // Throws Error(invalid_argument) if `encoded` is malformed or inconsistent.

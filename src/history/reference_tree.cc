@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/bucket_sort.h"
 #include "common/codec.h"
 
 namespace lemark {
@@ -9,7 +10,9 @@ namespace {
 
 constexpr unsigned fanout_bit_count = 4;
 constexpr uint32_t fanout = 1U << fanout_bit_count;
-constexpr uint32_t all_children = (1U << fanout) - 1;
+// The block numbers of a span of level 1 fit the 16 bits of a value.
+constexpr uint64_t max_base_block_count = (key_value_mask + 1) / fanout;
+constexpr uint8_t table_format_version = 2;
 // With the default segment size, the top spans have 2^45 entries.
 constexpr unsigned max_level = 7;
 // Only references that were chosen for their hash can exceed this. Their table is then never built.
@@ -19,9 +22,8 @@ constexpr unsigned get_prefix_bit_count(unsigned level) { return fanout_bit_coun
 constexpr uint64_t get_partition(unsigned level, SearchKey key) {
   return level == 1 ? 0 : key >> (64 - get_prefix_bit_count(level));
 }
-
-IndexRange intersect_ranges(IndexRange left, IndexRange right) {
-  return {std::max(left.first_index, right.first_index), std::min(left.last_index, right.last_index)};
+constexpr uint64_t get_block_mask(unsigned level) {
+  return ((key_value_mask + 1) << get_prefix_bit_count(level)) - 1;
 }
 
 }  // namespace
@@ -46,17 +48,29 @@ struct ReferenceTree::TableId {
   TableId get_child(uint32_t child) const { return {level - 1, span * fanout + child, partition / fanout}; }
 };
 
-// The MAC key covers the span size, so a change of that size discards the old tables.
+struct ReferenceTree::Search {
+  SearchKey key = 0;
+  bool is_forward = false;
+  const CandidateVisitor& visit_candidate;
+};
+
+// The MAC key covers the format and the span size, so a change of either discards the old tables.
 ReferenceTree::ReferenceTree(FileSystem& file_system, const std::filesystem::path& directory,
                              const Digest& mac_key, const HistoryOptions& options, SegmentStore& segments,
                              const LogStore& log)
-    : base_block_count_(std::max<uint64_t>(options.segment_entry_count >> block_level, 1)),
+    : base_block_count_(
+          std::clamp<uint64_t>(options.segment_entry_count >> block_level, 1, max_base_block_count)),
       segments_(segments),
-      tables_(file_system, directory, compute_sha256({mac_key, encode_fields(base_block_count_)}),
-              options.archives, log) {}
+      tables_(file_system, directory,
+              compute_sha256({mac_key, encode_fields(table_format_version, base_block_count_)}), options,
+              log) {}
+
+uint64_t ReferenceTree::get_span_block_count(unsigned level) const {
+  return base_block_count_ << (fanout_bit_count * level);
+}
 
 IndexRange ReferenceTree::get_span_range(unsigned level, uint64_t span) const {
-  const uint64_t entry_count = base_block_count_ << (block_level + fanout_bit_count * level);
+  const uint64_t entry_count = get_span_block_count(level) << block_level;
   return {std::max<LogIndex>(span * entry_count, 1), (span + 1) * entry_count - 1};
 }
 
@@ -65,38 +79,53 @@ std::optional<SegmentRecord> ReferenceTree::find_table(TableId id) const {
   return record && record->range.contains_index(id.to_index()) ? record : std::nullopt;
 }
 
-std::vector<IndexRange> ReferenceTree::find_candidate_ranges(SearchKey key, IndexRange range) {
-  std::vector<IndexRange> ranges;
-  for (uint64_t span = range.last_index / (get_span_range(max_level, 0).last_index + 1) + 1; span-- > 0;) {
-    collect_ranges(max_level, span, key, range, ranges);
-  }
-  return ranges;
+bool ReferenceTree::visit_candidates(SearchKey key, IndexRange range, bool is_forward,
+                                     const CandidateVisitor& visit_candidate) {
+  return visit_spans(max_level, range, {key, is_forward, visit_candidate});
 }
 
-void ReferenceTree::collect_ranges(unsigned level, uint64_t span, SearchKey key, IndexRange range,
-                                   std::vector<IndexRange>& ranges) {
-  range = intersect_ranges(range, get_span_range(level, span));
-  if (range.first_index > range.last_index) return;
-  if (level == 0) return ranges.push_back(range);
-  // A table costs one read, as a child does.
-  const bool is_narrow = range.get_entry_count() <= 2 * get_span_range(level - 1, 1).get_entry_count();
-  const uint32_t children = is_narrow ? all_children : find_children(level, span, key);
-  for (uint32_t child = fanout; child-- > 0;) {
-    if ((children >> child) % 2 == 1) collect_ranges(level - 1, span * fanout + child, key, range, ranges);
+bool ReferenceTree::visit_spans(unsigned level, IndexRange range, const Search& search) {
+  // A table costs one read, as a segment does.
+  if (level == 0 || range.get_entry_count() <= 2 * get_span_block_count(0) << block_level) {
+    return search.visit_candidate({range});
   }
+  const uint64_t entry_count = get_span_block_count(level) << block_level;
+  const uint64_t first_span = range.first_index / entry_count;
+  const uint64_t last_span = range.last_index / entry_count;
+  for (uint64_t offset = 0; offset <= last_span - first_span; ++offset) {
+    const uint64_t span = search.is_forward ? first_span + offset : last_span - offset;
+    if (visit_span(level, span, intersect_ranges(range, get_span_range(level, span)), search)) return true;
+  }
+  return false;
 }
 
-uint32_t ReferenceTree::find_children(unsigned level, uint64_t span, SearchKey key) {
-  const auto record = find_table({level, span, get_partition(level, key)});
-  if (!record) return all_children;
-  const auto entries = capture_error([&] {
-    return tables_.read_key_entries(*record, *tables_.load_manifest(*record), get_prefix_bit_count(level),
-                                    key, key);
+bool ReferenceTree::visit_span(unsigned level, uint64_t span, IndexRange range, const Search& search) {
+  auto blocks = find_blocks(level, span, search.key);
+  if (!blocks) return visit_spans(level - 1, range, search);
+  if (!search.is_forward) std::ranges::reverse(*blocks);
+  return std::ranges::any_of(*blocks, [&](uint64_t block) {
+    const IndexRange part = intersect_ranges(range, {block << block_level, ((block + 1) << block_level) - 1});
+    return part.first_index <= part.last_index && search.visit_candidate({part, true});
   });
-  if (std::holds_alternative<Error>(entries)) return all_children;
-  uint32_t children = 0;
-  for (const uint16_t child : find_key_values(std::get<0>(entries), key)) children |= 1U << child;
-  return children;
+}
+
+std::optional<std::vector<uint64_t>> ReferenceTree::find_blocks(unsigned level, uint64_t span,
+                                                                SearchKey key) {
+  const uint64_t stored_key = key << get_prefix_bit_count(level);
+  const uint64_t block_mask = get_block_mask(level);
+  std::vector<uint64_t> blocks;
+  try {
+    const auto record = find_table({level, span, get_partition(level, key)});
+    if (!record) return std::nullopt;
+    for (const uint64_t entry :
+         tables_.read_key_entries(*record, *tables_.load_manifest(*record), stored_key, stored_key)) {
+      if ((entry & ~block_mask) != stored_key) continue;
+      blocks.push_back(span * get_span_block_count(level) + (entry & block_mask));
+    }
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+  return blocks;
 }
 
 // The tables of a level are built in the order of their IDs.
@@ -120,20 +149,23 @@ std::optional<ReferenceTree::TableId> ReferenceTree::select_next_table() const {
 bool ReferenceTree::build_next_table() {
   const std::optional<TableId> id = select_next_table();
   if (!id) return false;
-  std::vector<uint64_t> entries = id->level == 1 ? read_segment_entries(id->span) : read_child_entries(*id);
   // Sorted, a table does not depend on this replica's segment boundaries, and replicas share its objects.
-  std::ranges::sort(entries);
+  std::vector<uint64_t> entries =
+      sort_by_buckets(id->level == 1 ? read_segment_entries(id->span) : read_child_entries(*id),
+                      std::identity(), std::identity());
   entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
   if (entries.empty()) entries.push_back(0);  // Archives store no empty object. No reference has this key.
   EncodedSegment table{{.range = {id->to_index(), id->to_index()}}};
-  append_key_table(entries, get_prefix_bit_count(id->level), table);
+  append_key_table(entries, table);
   tables_.add_segment(table, {});
   return true;
 }
 
 std::vector<uint64_t> ReferenceTree::read_segment_entries(uint64_t span) {
   const IndexRange range = get_span_range(1, span);
+  const uint64_t block_count = get_span_block_count(1);
   std::vector<uint64_t> entries;
+  entries.reserve(range.get_entry_count());
   for (LogIndex index = range.first_index; index <= range.last_index;) {
     const auto record = segments_.get_catalog().find_record_from(index);
     if (!record || !record->range.contains_index(index)) {
@@ -141,10 +173,11 @@ std::vector<uint64_t> ReferenceTree::read_segment_entries(uint64_t span) {
     }
     const uint64_t first_block = record->range.first_index >> block_level;
     for (const uint64_t entry :
-         segments_.read_key_entries(*record, *segments_.load_manifest(*record), 0, 0, UINT64_MAX)) {
-      const uint64_t child_span = (first_block + (entry & key_value_mask)) / base_block_count_;
-      if (!is_reference_entry(entry) || child_span / fanout != span) continue;
-      entries.push_back((entry & ~key_value_mask) | child_span % fanout);
+         segments_.read_key_entries(*record, segments_.read_manifest(*record), 0, UINT64_MAX)) {
+      // It wraps around for a block before the span.
+      const uint64_t block = first_block + (entry & key_value_mask) - span * block_count;
+      if (is_reference_entry(entry) && block < block_count)
+        entries.push_back((entry & ~key_value_mask) | block);
     }
     index = record->range.last_index + 1;
   }
@@ -152,17 +185,18 @@ std::vector<uint64_t> ReferenceTree::read_segment_entries(uint64_t span) {
 }
 
 std::vector<uint64_t> ReferenceTree::read_child_entries(TableId id) {
-  const uint64_t suffix_mask = UINT64_MAX >> get_prefix_bit_count(id.level);
-  const SearchKey min_key = id.partition * (suffix_mask + 1);
+  constexpr uint64_t suffix_mask = UINT64_MAX >> fanout_bit_count;
+  const uint64_t min_entry = id.partition % fanout * (suffix_mask + 1);
+  const uint64_t child_mask = get_block_mask(id.level - 1);
   std::vector<uint64_t> entries;
   for (uint32_t child = 0; child < fanout; ++child) {
     const auto record = find_table(id.get_child(child));
     if (!record) throw_error(ErrorCode::unavailable, "reference table {} lacks a child", id.to_index());
-    for (const uint64_t entry :
-         tables_.read_key_entries(*record, *tables_.load_manifest(*record),
-                                  get_prefix_bit_count(id.level - 1), min_key, min_key | suffix_mask)) {
-      if (get_partition(id.level, entry) == id.partition)
-        entries.push_back((entry & ~key_value_mask) | child);
+    const uint64_t first_block = child * get_span_block_count(id.level - 1);
+    for (const uint64_t entry : tables_.read_key_entries(*record, tables_.read_manifest(*record), min_entry,
+                                                         min_entry | suffix_mask)) {
+      if ((entry & ~suffix_mask) != min_entry) continue;
+      entries.push_back((entry & ~child_mask) << fanout_bit_count | (first_block + (entry & child_mask)));
     }
     if (entries.size() > max_table_entry_count) {
       throw_error(ErrorCode::overloaded, "reference table {} exceeds {} entries", id.to_index(),

@@ -4,21 +4,34 @@
 
 namespace lemark {
 
-// Narrows the search for a reference to a few ranges of entries, in a logarithmic number of reads.
+// A range of entries that may hold a reference.
+struct ReferenceCandidate {
+  IndexRange range;
+  bool is_block = false;  // A table names this block. Otherwise no table covers the range.
+};
+
+// Finds the blocks that hold a reference, with one read for each of a few large spans of the history.
 //
 // The entries are divided into spans. A span of level 0 has about the size of a segment, and a span of
-// level L has 16 children of level L - 1. For a span of level L >= 1, key tables map each reference to the
-// children that hold it. There are 16^(L-1) of them, partitioned by key prefix, so all have a similar size.
-// Tables are stored, archived and scrubbed like segments without frames. One that is absent or unreadable
-// only widens the search.
+// level L has 16 children of level L - 1. For a span of level L >= 1, key tables map each reference to its
+// block. There are 16^(L-1) of them, partitioned by key prefix, so all have a similar size. An entry omits
+// that prefix, which leaves as many more bits for the block number.
+//
+// Tables are stored, archived and scrubbed like segments without frames. If one is absent or unreadable,
+// the search uses the span's children.
 class ReferenceTree {
  public:
+  // Returns true to end the search.
+  using CandidateVisitor = std::function<bool(const ReferenceCandidate&)>;
+
   // `segments` and `log` must outlive the tree.
   ReferenceTree(FileSystem& file_system, const std::filesystem::path& directory, const Digest& mac_key,
                 const HistoryOptions& options, SegmentStore& segments, const LogStore& log);
 
-  // Returns the parts of `range` that may hold `key`, newest first. Thread-safe.
-  std::vector<IndexRange> find_candidate_ranges(SearchKey key, IndexRange range);
+  // Visits the parts of `range` that may hold `key`, in index order or in reverse. Returns true if
+  // `visit_candidate` has ended the search. Thread-safe.
+  bool visit_candidates(SearchKey key, IndexRange range, bool is_forward,
+                        const CandidateVisitor& visit_candidate);
   // Builds one table that is damaged, or absent with complete inputs. Returns false if there is none.
   // Calls must not overlap.
   bool build_next_table();
@@ -27,13 +40,15 @@ class ReferenceTree {
 
  private:
   struct TableId;
+  struct Search;
 
+  uint64_t get_span_block_count(unsigned level) const;
   IndexRange get_span_range(unsigned level, uint64_t span) const;
   std::optional<SegmentRecord> find_table(TableId id) const;
-  // Returns a bit per child of the span that may hold `key`.
-  uint32_t find_children(unsigned level, uint64_t span, SearchKey key);
-  void collect_ranges(unsigned level, uint64_t span, SearchKey key, IndexRange range,
-                      std::vector<IndexRange>& ranges);
+  // Returns the blocks of the span that may hold `key`, in order, or nothing if its table is unavailable.
+  std::optional<std::vector<uint64_t>> find_blocks(unsigned level, uint64_t span, SearchKey key);
+  bool visit_spans(unsigned level, IndexRange range, const Search& search);
+  bool visit_span(unsigned level, uint64_t span, IndexRange range, const Search& search);
   std::optional<TableId> select_next_table() const;
   std::vector<uint64_t> read_segment_entries(uint64_t span);
   std::vector<uint64_t> read_child_entries(TableId id);

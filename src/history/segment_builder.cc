@@ -184,7 +184,7 @@ EncodedSegment SegmentBuilder::encode_segment() const {
   for (const SharedBytes& block : blocks_) block_bytes += block.size() + 2 * sizeof(BlockRecord);
   segment.index_object.reserve(block_bytes + key_entries_.size() * sizeof(uint64_t));
   encode_blocks(segment);
-  append_key_table(key_entries_, 0, segment);
+  append_key_table(key_entries_, segment);
   segment.manifest.frames_object = {0, chunks_.back().extent.offset + chunks_.back().extent.size,
                                     compute_sha256({encode_fields(chunks_)})};
   return segment;

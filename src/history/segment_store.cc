@@ -6,7 +6,8 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_cached_manifest_count = 1024;
+// About 2,000 segments of the default size.
+constexpr size_t max_cached_manifest_bytes = size_t{64} << 20;
 constexpr size_t max_suspect_count = 1024;
 constexpr std::array all_object_kinds{ObjectKind::manifest, ObjectKind::index, ObjectKind::frames};
 
@@ -36,7 +37,7 @@ class SealedSegmentReader final : public SegmentReader {
   }
 
   std::vector<uint16_t> find_key_blocks(SearchKey key) override {
-    return find_key_values(store_.read_key_entries(record_, *manifest_, 0, key, key), key);
+    return find_key_values(store_.read_key_entries(record_, *manifest_, key, key), key);
   }
 
   const BlockRecord& read_block_record(uint64_t block) {
@@ -62,20 +63,14 @@ class SealedSegmentReader final : public SegmentReader {
 
 }  // namespace
 
-void verify_extent(ByteView content, const Extent& extent) {
-  if (content.size() != extent.size || compute_sha256({content}) != extent.digest) {
-    throw_error(ErrorCode::corrupt_data, "{} bytes at offset {} do not match their digest", extent.size,
-                extent.offset);
-  }
-}
-
 SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
-                           std::vector<std::shared_ptr<Archive>> archives, const LogStore& log)
+                           const HistoryOptions& options, const LogStore& log)
     : file_system_(file_system),
       directory_(std::move(directory)),
-      archives_(std::move(archives)),
+      archives_(options.archives),
       log_(log),
-      catalog_(file_system, directory_ / "catalog", mac_key) {}
+      catalog_(file_system, directory_ / "catalog", mac_key, options.catalog_page_entry_count),
+      manifests_(max_cached_manifest_bytes) {}
 
 std::filesystem::path SegmentStore::get_local_path(IndexRange range, ObjectKind kind) const {
   return directory_ / fmt::format("{:020}{}", range.first_index, get_object_extension(kind));
@@ -123,6 +118,14 @@ void SegmentStore::set_state(SegmentRecord record, SegmentState state) {
   catalog_.put_record(record);
 }
 
+void SegmentStore::discard_lost_records() {
+  const std::lock_guard write_lock(write_mutex_);
+  const std::optional<IndexRange> range = catalog_.discard_lost_page();
+  if (!range) return;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(damaged_ranges_, [&](const auto& entry) { return range->contains_index(entry.first); });
+}
+
 std::unique_ptr<SegmentReader> SegmentStore::open_reader(const SegmentRecord& record) {
   const auto manifest = load_manifest(record);
   if (manifest->chunks.empty()) {
@@ -131,24 +134,15 @@ std::unique_ptr<SegmentReader> SegmentStore::open_reader(const SegmentRecord& re
   return std::make_unique<SealedSegmentReader>(*this, record, manifest);
 }
 
+SegmentManifest SegmentStore::read_manifest(const SegmentRecord& record) {
+  return parse_segment_manifest(
+      read_verified_extent(record, ObjectKind::manifest, record.manifest.digest, record.manifest));
+}
+
 std::shared_ptr<const SegmentManifest> SegmentStore::load_manifest(const SegmentRecord& record) {
-  const Digest& digest = record.manifest.digest;
-  std::unique_lock lock(mutex_);
-  if (const auto position = cache_positions_.find(digest); position != cache_positions_.end()) {
-    cached_manifests_.splice(cached_manifests_.begin(), cached_manifests_, position->second);
-    return position->second->second;
-  }
-  lock.unlock();
-  auto manifest = std::make_shared<const SegmentManifest>(
-      parse_segment_manifest(read_verified_extent(record, ObjectKind::manifest, digest, record.manifest)));
-  lock.lock();
-  if (cache_positions_.contains(digest)) return manifest;
-  cache_positions_[digest] = cached_manifests_.emplace(cached_manifests_.begin(), digest, manifest);
-  if (cached_manifests_.size() > max_cached_manifest_count) {
-    cache_positions_.erase(cached_manifests_.back().first);
-    cached_manifests_.pop_back();
-  }
-  return manifest;
+  return manifests_.find_or_create(record.manifest.digest, record.manifest.size, [&] {
+    return std::make_shared<const SegmentManifest>(read_manifest(record));
+  });
 }
 
 Bytes SegmentStore::read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest,
@@ -157,11 +151,10 @@ Bytes SegmentStore::read_index_extent(const SegmentRecord& record, const Segment
 }
 
 std::vector<uint64_t> SegmentStore::read_key_entries(const SegmentRecord& record,
-                                                     const SegmentManifest& manifest,
-                                                     unsigned prefix_bit_count, SearchKey min_key,
+                                                     const SegmentManifest& manifest, SearchKey min_key,
                                                      SearchKey max_key) {
-  const size_t first_bucket = get_bucket_index(min_key, prefix_bit_count, manifest.buckets.size());
-  const size_t last_bucket = get_bucket_index(max_key, prefix_bit_count, manifest.buckets.size());
+  const size_t first_bucket = get_bucket_index(min_key, manifest.buckets.size());
+  const size_t last_bucket = get_bucket_index(max_key, manifest.buckets.size());
   const auto buckets = std::span(manifest.buckets).subspan(first_bucket, last_bucket + 1 - first_bucket);
   const uint32_t offset = buckets.front().offset;
   const Extent extent{offset, buckets.back().offset + buckets.back().size - offset};

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 
 #include "history/catalog.h"
 #include "history/segment_builder.h"
@@ -14,7 +13,7 @@ namespace lemark {
 class SegmentStore {
  public:
   SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
-               std::vector<std::shared_ptr<Archive>> archives, const LogStore& log);
+               const HistoryOptions& options, const LogStore& log);
 
   const Catalog& get_catalog() const { return catalog_; }
   const std::vector<std::shared_ptr<Archive>>& get_archives() const { return archives_; }
@@ -25,15 +24,19 @@ class SegmentStore {
   // Durably changes the state of `record`, unless the segment has been replaced. For `evicted`, first
   // deletes the local files.
   void set_state(SegmentRecord record, SegmentState state);
+  // Turns a page that the catalog has lost into a gap.
+  void discard_lost_records();
 
   // Each read takes the first authentic copy. It marks the segment suspect if a copy is bad, and throws
   // Error(unavailable) if all are.
   std::unique_ptr<SegmentReader> open_reader(const SegmentRecord& record);
+  SegmentManifest read_manifest(const SegmentRecord& record);
+  // The same, through the cache.
   std::shared_ptr<const SegmentManifest> load_manifest(const SegmentRecord& record);
   Bytes read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest, const Extent& extent);
   // Returns the entries of the buckets from that of `min_key` to that of `max_key`, in one read.
   std::vector<uint64_t> read_key_entries(const SegmentRecord& record, const SegmentManifest& manifest,
-                                         unsigned prefix_bit_count, SearchKey min_key, SearchKey max_key);
+                                         SearchKey min_key, SearchKey max_key);
   std::vector<SharedFrame> read_chunk(const SegmentRecord& record, const SegmentManifest& manifest,
                                       const FrameChunk& chunk);
 
@@ -64,19 +67,14 @@ class SegmentStore {
   const std::vector<std::shared_ptr<Archive>> archives_;
   const LogStore& log_;
   Catalog catalog_;
+  LruCache<Digest, const SegmentManifest> manifests_;
   std::atomic<size_t> preferred_archive_{0};  // The last one that answered.
 
   std::mutex write_mutex_;  // Serializes changes of the directory and the catalog.
 
   mutable std::mutex mutex_;  // Guards the rest.
-  using CacheEntry = std::pair<Digest, std::shared_ptr<const SegmentManifest>>;
-  std::list<CacheEntry> cached_manifests_;  // Most recently used first.
-  std::map<Digest, std::list<CacheEntry>::iterator> cache_positions_;
   std::set<LogIndex> suspect_indexes_;
   std::map<LogIndex, IndexRange> damaged_ranges_;
 };
-
-// Throws Error(corrupt_data) unless `content` has the size and the digest of `extent`.
-void verify_extent(ByteView content, const Extent& extent);
 
 }  // namespace lemark

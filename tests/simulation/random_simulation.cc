@@ -32,6 +32,7 @@ void draw_history_options(RandomSource& random, ClusterOptions& options) {
   HistoryOptions& history = options.replica.history;
   history.segment_entry_count = random.draw_log_uniform(16, 1024);
   history.local_retention_bytes = random.draw_percent(50) ? 0 : 32 << 10;
+  history.catalog_page_entry_count = 4;
   history.scrub_interval = random.draw_log_duration(500ms, 8s);
   options.has_archives = random.draw_percent(40);
 }

@@ -12,28 +12,15 @@ const TestChain& get_chain() {
 }
 
 // Acknowledges writes, but stores other bytes.
-class CorruptingArchive final : public Archive {
- public:
-  explicit CorruptingArchive(std::shared_ptr<Archive> archive) : archive_(std::move(archive)) {}
+struct CorruptingArchive final : ForwardingArchive {
+  using ForwardingArchive::ForwardingArchive;
 
   std::string get_location() const override { return "corrupting"; }
   void write_object(const std::string& name, ByteView content) override {
     Bytes edited = to_bytes(content);
     if (name.ends_with(".frames")) edited.back() ^= 1;
-    archive_->write_object(name, edited);
+    ForwardingArchive::write_object(name, edited);
   }
-  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
-    return archive_->read_range(name, offset, max_bytes);
-  }
-  Bytes read_back_object(const std::string& name, size_t max_bytes) override {
-    return archive_->read_back_object(name, max_bytes);
-  }
-  std::vector<std::string> list_objects(const std::string& directory) override {
-    return archive_->list_objects(directory);
-  }
-
- private:
-  std::shared_ptr<Archive> archive_;
 };
 
 class ArchiverTest : public testing::Test {

@@ -56,7 +56,7 @@ TestReplica::TestReplica(SimulatedFileSystem& disk, const TestChain& source_chai
     : file_system(disk),
       chain(source_chain),
       directory(std::move(data_directory)),
-      options{.segment_entry_count = segment_entry_count} {
+      options{.segment_entry_count = segment_entry_count, .catalog_page_entry_count = 8} {
   spdlog::set_level(spdlog::level::off);
   for (size_t number = 0; number < archive_count; ++number) {
     const std::string root = fmt::format("/archive{}", number);

@@ -137,34 +137,5 @@ TEST(HistoryTest, IgnoresTheCatalogOfAnotherReplica) {
   EXPECT_EQ(other.get_last_index(), 0);
 }
 
-TEST(CatalogTest, FindsRecordsByTimeInAnyInsertionOrder) {
-  std::mt19937_64 random(1);
-  std::vector<SegmentRecord> records;
-  for (LogIndex index = 1; index <= 100; ++index) {
-    const Timestamp time = 1000 + 10 * index;
-    records.push_back(
-        {{index, index}, index % 9 == 0 ? TimeRange{} : TimeRange{time - random() % 300, time}});
-  }
-  std::ranges::shuffle(records, random);
-  SimulatedFileSystem file_system(1);
-  Catalog catalog(file_system, "/catalog", {});
-  for (const SegmentRecord& record : records) catalog.put_record(record);
-  EXPECT_THAT(catalog.get_gaps(), testing::ElementsAre(IndexRange{101, UINT64_MAX}));
-  for (Timestamp time = 600; time < 2100; time += 3) {
-    const TimeRange range{time, time + 2};
-    IndexRange expected{UINT64_MAX, 0};
-    for (const SegmentRecord& record : records) {
-      if (!record.created_at.overlaps_range(range)) continue;
-      expected = {std::min(expected.first_index, record.range.first_index),
-                  std::max(expected.last_index, record.range.last_index)};
-    }
-    const auto actual = catalog.find_range_created_in(range);
-    if (expected.last_index == 0) continue;
-    ASSERT_TRUE(actual && actual->first_index <= expected.first_index &&
-                actual->last_index >= expected.last_index);
-    ASSERT_LE(actual->get_entry_count(), 32);
-  }
-}
-
 }  // namespace
 }  // namespace lemark

@@ -11,6 +11,17 @@ const TestChain& get_chain() {
   return chain;
 }
 
+struct CountingArchive final : ForwardingArchive {
+  using ForwardingArchive::ForwardingArchive;
+
+  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
+    ++read_count;
+    return ForwardingArchive::read_range(name, offset, max_bytes);
+  }
+
+  size_t read_count = 0;
+};
+
 class ReferenceTreeTest : public testing::Test {
  protected:
   ReferenceTreeTest() {
@@ -19,13 +30,19 @@ class ReferenceTreeTest : public testing::Test {
   }
 
   std::vector<IndexRange> find_ranges(std::string_view reference) {
-    return replica_.history->get_reference_tree().find_candidate_ranges(
-        compute_reference_key("bank01", reference), {1, 32'767});
+    std::vector<IndexRange> ranges;
+    replica_.history->get_reference_tree().visit_candidates(compute_reference_key("bank01", reference),
+                                                            {1, 32'767}, true, [&](const auto& candidate) {
+                                                              ranges.push_back(candidate.range);
+                                                              return false;
+                                                            });
+    return ranges;
   }
   void expect_exact_ranges() {
     for (size_t number = 0; get_chain().transfer_indexes[number] < 32'768; number += 37) {
       const auto ranges = find_ranges(make_search(number).reference);
       ASSERT_EQ(ranges.size(), 1) << number;
+      ASSERT_LE(ranges[0].get_entry_count(), 64) << number;
       ASSERT_TRUE(ranges[0].contains_index(get_chain().transfer_indexes[number])) << number;
     }
     EXPECT_THAT(find_ranges("absent"), testing::IsEmpty());
@@ -35,14 +52,32 @@ class ReferenceTreeTest : public testing::Test {
   TestReplica replica_{file_system_, get_chain(), 64, 2};
 };
 
-TEST_F(ReferenceTreeTest, NarrowsASearchToOneSpanAlsoFromArchives) {
-  EXPECT_EQ(find_ranges("absent").size(), 512);
+TEST_F(ReferenceTreeTest, NarrowsASearchToOneBlockAlsoFromArchives) {
+  EXPECT_EQ(find_ranges("absent").size(), 32);
   replica_.archive_segments(0);
-  EXPECT_THAT(file_system_.list_directory("/data/history/references"), testing::ElementsAre("catalog"));
+  EXPECT_THAT(file_system_.list_directory("/data/history/references"),
+              testing::ElementsAre("catalog", "catalog-pages"));
   replica_.restart();
   replica_.commit_from(1);
   expect_exact_ranges();
   replica_.expect_complete_history(331);
+}
+
+TEST_F(ReferenceTreeTest, SearchByDateReadsAtMostTwoTablesAndOneSegment) {
+  const auto archive = std::make_shared<CountingArchive>(replica_.options.archives[0]);
+  replica_.options.archives[0] = archive;
+  replica_.restart();
+  replica_.commit_from(1);
+  replica_.archive_segments(0);
+  for (size_t number = 0; get_chain().transfer_indexes[number] < 32'768; number += 211) {
+    ReferenceSearch search = make_search(number);
+    search.created_at = {1, UINT64_MAX};
+    ASSERT_TRUE(replica_.history->find_reference(search));  // It loads the manifests.
+    archive->read_count = 0;
+    ASSERT_EQ(replica_.history->find_reference(search)->first_index, get_chain().transfer_indexes[number]);
+    // Two buckets, and a page and a block. The proof can need two more blocks, and then the first again.
+    ASSERT_LE(archive->read_count, 7) << number;
+  }
 }
 
 TEST_F(ReferenceTreeTest, EditedTablesHideNoReferenceAndAreRebuilt) {

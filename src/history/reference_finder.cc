@@ -1,0 +1,69 @@
+#include "history/reference_finder.h"
+
+#include <algorithm>
+
+#include "common/error.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_searched_segment_count = 4096;
+
+}  // namespace
+
+bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree& tree) {
+  const std::optional<IndexRange> range = store.get_catalog().find_range_created_in(search_.created_at);
+  return range && tree.visit_candidates(key_, *range, search_.is_forward(), [&](const auto& candidate) {
+    return search_candidate(store, candidate);
+  });
+}
+
+bool ReferenceFinder::search_candidate(SegmentStore& store, const ReferenceCandidate& candidate) {
+  const Catalog& catalog = store.get_catalog();
+  for (IndexRange remaining = candidate.range; remaining.first_index <= remaining.last_index;) {
+    const auto record = search_.is_forward() ? catalog.find_record_from(remaining.first_index)
+                                             : catalog.find_record_through(remaining.last_index);
+    if (!record) break;
+    const IndexRange range = intersect_ranges(remaining, record->range);
+    if (range.first_index > range.last_index) break;
+    remaining = search_.is_forward() ? IndexRange{range.last_index + 1, remaining.last_index}
+                                     : IndexRange{remaining.first_index, range.first_index - 1};
+    if (!record->created_at.overlaps_range(search_.created_at)) continue;
+    if (++searched_segment_count_ > max_searched_segment_count) {
+      throw_error(ErrorCode::unavailable,
+                  "more than {} segments are not in this replica's reference tree yet",
+                  max_searched_segment_count);
+    }
+    const auto segment = store.open_reader(*record);
+    if (candidate.is_block ? search_leaves(*segment, range) : search_segment(*segment, range)) return true;
+  }
+  return false;
+}
+
+bool ReferenceFinder::search_segment(SegmentReader& segment, IndexRange range) {
+  std::vector<IndexRange> blocks = segment.find_key_ranges(key_);
+  if (!search_.is_forward()) std::ranges::reverse(blocks);
+  return std::ranges::any_of(
+      blocks, [&](IndexRange block) { return search_leaves(segment, intersect_ranges(block, range)); });
+}
+
+bool ReferenceFinder::search_leaves(SegmentReader& segment, IndexRange range) {
+  for (uint64_t offset = 0; range.first_index + offset <= range.last_index; ++offset) {
+    const LogIndex index = search_.is_forward() ? range.first_index + offset : range.last_index - offset;
+    const Leaf leaf = parse_leaf(segment.read_leaf(index));
+    const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+    if (transfer == nullptr || !is_match(transfer->fields)) continue;
+    const bool is_final = search_.transfer_digest || transfer->result.outcome != Outcome::duplicate;
+    if (is_final || !result_) result_ = segment.read_receipts({index, index});
+    if (is_final) return true;
+  }
+  return false;
+}
+
+bool ReferenceFinder::is_match(const TransferFields& fields) const {
+  return fields.reference == search_.reference && fields.member == search_.member &&
+         search_.created_at.overlaps_range({fields.created_at, fields.created_at}) &&
+         (!search_.transfer_digest || compute_transfer_digest(fields) == search_.transfer_digest);
+}
+
+}  // namespace lemark

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "history/reference_tree.h"
+
+namespace lemark {
+
+struct ReferenceSearch {
+  std::string member;
+  std::string reference;
+  TimeRange created_at = all_times;
+  // If set, only a transfer with this compute_transfer_digest matches.
+  std::optional<Digest> transfer_digest;
+
+  // A search by date or time finds the oldest match, and any other the newest. The oldest spans of the
+  // reference tree are the largest, so a forward search usually ends in its first few tables.
+  bool is_forward() const { return created_at.min_time > 0; }
+};
+
+// The state of one search. The search methods return true if the result is final.
+class ReferenceFinder {
+ public:
+  explicit ReferenceFinder(const ReferenceSearch& search)
+      : search_(search), key_(compute_reference_key(search.member, search.reference)) {}
+
+  bool search_segment(SegmentReader& segment) { return search_segment(segment, segment.get_range()); }
+  bool search_sealed_segments(SegmentStore& store, ReferenceTree& tree);
+  std::optional<ReceiptRange> take_result() { return std::move(result_); }
+
+ private:
+  bool search_candidate(SegmentStore& store, const ReferenceCandidate& candidate);
+  bool search_segment(SegmentReader& segment, IndexRange range);
+  bool search_leaves(SegmentReader& segment, IndexRange range);
+  bool is_match(const TransferFields& fields) const;
+
+  const ReferenceSearch& search_;
+  const SearchKey key_;
+  size_t searched_segment_count_ = 0;
+  std::optional<ReceiptRange> result_;
+};
+
+}  // namespace lemark
