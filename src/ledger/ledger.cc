@@ -137,6 +137,8 @@ const MerkleTree& Ledger::get_tree() const { return state_->tree; }
 
 Timestamp Ledger::get_time() const { return state_->get_latest().ledger_time; }
 
+Timestamp Ledger::get_retention_horizon() const { return state_->get_latest().retention_horizon; }
+
 std::shared_ptr<const Configuration> Ledger::get_configuration() const {
   const SharedConfigurationState& state = state_->get_latest().configuration_state;
   return {state, &state->configuration};

@@ -77,6 +77,7 @@ class Ledger {
   // These include uncommitted entries.
   const MerkleTree& get_tree() const;
   Timestamp get_time() const;
+  Timestamp get_retention_horizon() const;
   std::shared_ptr<const Configuration> get_configuration() const;
   const SharedConfigurationState& get_configuration_state() const;
   // The index of the first entry with this identity, while the reference is retained.

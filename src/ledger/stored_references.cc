@@ -56,4 +56,10 @@ std::vector<BatchLookup> look_up_batches(const SharedStoredReferences& source,
   return lookups;
 }
 
+std::vector<BatchLookup> try_look_up_batches(const SharedStoredReferences& source,
+                                             std::span<const SharedBatch> batches) {
+  auto lookups = try_lookup([&] { return look_up_batches(source, batches); });
+  return lookups ? std::move(*lookups) : std::vector<BatchLookup>(1);
+}
+
 }  // namespace lemark

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "common/error.h"
 #include "ledger/reference_record.h"
 #include "receipt/batch.h"
 
@@ -37,5 +39,19 @@ BatchLookup look_up_reference(SharedStoredReferences source, std::string_view me
 BatchLookup look_up_batch(SharedStoredReferences source, const SignedBatch& batch);
 std::vector<BatchLookup> look_up_batches(const SharedStoredReferences& source,
                                          std::span<const SharedBatch> batches);
+
+// Returns the result of `look_up`, or nothing if it throws Error(corrupt_data).
+template <typename Lookup>
+auto try_lookup(const Lookup& look_up) -> std::optional<decltype(look_up())> {
+  try {
+    return look_up();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corrupt_data) throw;
+    return std::nullopt;
+  }
+}
+// After Error(corrupt_data), it returns one lookup whose source is null, and so differs from `source`.
+std::vector<BatchLookup> try_look_up_batches(const SharedStoredReferences& source,
+                                             std::span<const SharedBatch> batches);
 
 }  // namespace lemark

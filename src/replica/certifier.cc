@@ -3,6 +3,7 @@
 #include "replica/leadership.h"
 #include "replica/signature_checks.h"
 #include "replica/signer_keeper.h"
+#include "replica/snapshot_keeper.h"
 
 namespace lemark {
 namespace {
@@ -77,6 +78,7 @@ void Certifier::make_progress() {
   const Consensus& consensus = context_.consensus;
   cosignatures_.erase(cosignatures_.begin(), cosignatures_.upper_bound(consensus.get_commit_id()));
   if (!consensus.is_voter(context_.get_self())) return;
+  if (!context_.snapshot_keeper->get_replay_check().is_finished()) return;
   if (consensus.get_saved_signer_state().mark > last_cosignature_.checkpoint) cosign_checkpoints();
   // A mark that changed during every save would never become durable.
   if (!context_.signer->is_saving()) raise_mark();

@@ -128,6 +128,15 @@ std::shared_ptr<const Configuration> ReplicaContext::get_configuration() const {
   return configuration_keeper->get_latest();
 }
 
+bool ReplicaContext::should_repeat_lookups(std::span<const BatchLookup> lookups) const {
+  return !are_lookups_current(lookups) && !snapshot_keeper->is_repairing();
+}
+
+Duration ReplicaContext::draw_stagger_delay(Duration interval) const {
+  constexpr Duration max_delay = std::chrono::seconds(2);
+  return draw_duration(std::min(interval / 2, max_delay));
+}
+
 Duration ReplicaContext::draw_duration(Duration limit) const {
   return Duration(environment.draw_random_number() % (limit.count() + 1));
 }

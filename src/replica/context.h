@@ -59,10 +59,14 @@ struct ReplicaContext {
   // Traces, counts and logs the refusal of a message of type `message_name`.
   void reject_message(const Cause& cause, std::string_view message_name, const Error& error);
 
-  // False if `lookups` predate the latest snapshot. Execution would then read the disk on this thread.
+  // False if `lookups` predate the latest snapshot or have failed. Execution would then read the disk on this
+  // thread.
   bool are_lookups_current(std::span<const BatchLookup> lookups) const {
     return lookups.empty() || lookups.front().source == ledger.get_stored_references();
   }
+
+  // True if they are not current, and no repair of the duplicate window is in progress.
+  bool should_repeat_lookups(std::span<const BatchLookup> lookups) const;
 
   ReplicaId get_self() const { return options.id; }
   std::string_view get_origin() const { return options.genesis.origin; }
@@ -71,6 +75,9 @@ struct ReplicaContext {
   Duration get_time() const { return environment.get_monotonic_time(); }
   // Returns a uniform random duration in [0, limit].
   Duration draw_duration(Duration limit) const;
+  // Returns a delay for background work that recurs every `interval` at the same entries on all replicas.
+  // Without it, they would all load their disks at once, and a majority would be slow together.
+  Duration draw_stagger_delay(Duration interval) const;
 
   const ReplicaOptions options;
   Environment& environment;

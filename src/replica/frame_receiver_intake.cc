@@ -108,7 +108,7 @@ void FrameReceiver::start_verifications() {
   for (const auto& [first_index, incoming] : subscription_.frames) {
     if (++frame_count > max_verified_frame_count || verifying_frame_count_ >= max_verified_frame_count)
       return;
-    if (!context_.are_lookups_current(incoming->lookups)) *incoming = {incoming->frame, incoming->cause};
+    if (context_.should_repeat_lookups(incoming->lookups)) *incoming = {incoming->frame, incoming->cause};
     if (std::exchange(incoming->is_started, true)) continue;
     if (incoming->frame->batches.empty()) {
       incoming->batches.emplace();
@@ -122,7 +122,7 @@ void FrameReceiver::start_verifications() {
           auto batches = capture_error([&] { return verify_frame_batches(origin, *incoming->frame); });
           std::vector<BatchLookup> lookups;
           if (const auto* valid_batches = std::get_if<0>(&batches))
-            lookups = look_up_batches(stored, *valid_batches);
+            lookups = try_look_up_batches(stored, *valid_batches);
           return [this, incoming, batches = std::move(batches), lookups = std::move(lookups)]() mutable {
             --verifying_frame_count_;
             incoming->batches = std::move(batches);

@@ -26,6 +26,7 @@ HistoryKeeper::HistoryKeeper(ReplicaContext& context)
       maintenance_(history_, context.options.history.local_retention_bytes,
                    context.environment.draw_random_number()),
       indexed_index_(history_.get_last_index()),
+      last_close_time_(context.get_time()),
       next_scrub_time_(context.get_time() + context.options.history.scrub_interval) {}
 
 void HistoryKeeper::handle_commit(LogIndex first_index) {
@@ -65,15 +66,28 @@ void HistoryKeeper::handle_commit(LogIndex first_index) {
 
 void HistoryKeeper::handle_tick() {
   const Duration now = context_.get_time();
-  if (!is_sealing_ && now >= next_seal_time_ && history_.get_closed_segment_count() > 0) seal_segment();
+  if (!is_sealing_) schedule_sealing();
   // The backoff after failed steps must not delay the search for their cause.
   if (history_.get_store().has_suspect_segment())
     next_archive_time_ = std::min(next_archive_time_, now + retry_interval);
   if (!is_archiving_ && now >= next_archive_time_) run_archiver();
 }
 
+// The uploads and the reference tables follow the sealing, so they are staggered with it.
+void HistoryKeeper::schedule_sealing() {
+  const Duration now = context_.get_time();
+  const size_t closed_count = history_.get_closed_segment_count();
+  if (closed_count == 0) return;
+  if (!next_seal_time_) {
+    const Duration interval = now - std::exchange(last_close_time_, now);
+    next_seal_time_ = closed_count > 1 ? now : now + context_.draw_stagger_delay(interval);
+  }
+  if (now >= *next_seal_time_) seal_segment();
+}
+
 void HistoryKeeper::seal_segment() {
   is_sealing_ = true;
+  next_seal_time_.reset();
   context_.submit_job(Lane::history, [this]() -> Completion {
     std::string error = describe_failure([&] { history_.seal_segment(); });
     return [this, error = std::move(error)] {

@@ -27,6 +27,7 @@ class HistoryKeeper {
   void handle_tick();
 
  private:
+  void schedule_sealing();
   void seal_segment();
   void run_archiver();
   void finish_archiver_step(const ArchiverStep& step, bool is_scrub);
@@ -42,7 +43,8 @@ class HistoryKeeper {
   size_t queued_bytes_ = 0;
 
   bool is_sealing_ = false;
-  Duration next_seal_time_{};
+  Duration last_close_time_;
+  std::optional<Duration> next_seal_time_;
   std::string seal_error_;
 
   bool is_archiving_ = false;

@@ -8,6 +8,7 @@
 #include "replica/leader_monitor.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
+#include "replica/snapshot_keeper.h"
 
 namespace lemark {
 namespace {
@@ -160,6 +161,13 @@ void Leadership::check_health() {
                  has_lost_quorum ? "no majority responds" : "checkpoints do not commit");
     context_.environment.increment_counter(has_lost_quorum ? "leader_lost_quorum" : "leader_commit_timeout");
     return resign(no_replica);
+  }
+
+  // It may be unable to execute the waiting frames, and so to drain them for a handover.
+  if (std::min(context_.snapshot_keeper->get_repair_duration(), now - term_start_time_) >
+      election_timeout * disk_stall_timeout) {
+    context_.environment.increment_counter("leader_resigned_for_repair");
+    return resign(select_successor());
   }
 
   // Hand over only to a follower that is better off, since a shared disk stalls or fills for all.

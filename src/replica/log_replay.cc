@@ -49,8 +49,8 @@ class LogReplay {
     const auto batches = capture_error([&] { return decompress_batches(frame->batches); });
     const auto* parsed_batches = std::get_if<std::vector<SharedBatch>>(&batches);
     std::vector<BatchLookup> lookups;
-    if (parsed_batches != nullptr)
-      lookups = look_up_batches(context_.ledger.get_stored_references(), *parsed_batches);
+    ReplayCheck& check = context_.snapshot_keeper->get_replay_check();
+    if (parsed_batches != nullptr) lookups = check.look_up_frame(*frame, *parsed_batches);
     try {
       if (parsed_batches == nullptr) throw Error(std::get<Error>(batches));
       if (frame->header.get_previous_id() != context_.consensus.get_last_id()) {
@@ -64,6 +64,7 @@ class LogReplay {
       context_.environment.increment_counter("stored_frame_invalid");
       return false;
     }
+    check.accept_frame(frame->header.get_last_id());
     if (frame->certificate) remember_certificate(*frame->certificate);
     return true;
   }
@@ -98,8 +99,14 @@ void replay_log(ReplicaContext& context) {
   context.log->set_replaying(true);
   LogStore& store = context.log_writer->get_store();
   const LogIndex base_index = context.consensus.get_last_id().index;
-  store.replay_records(base_index + 1,
-                       [&replay](const LogRecord& record) { return replay.accept_record(record); });
+  try {
+    store.replay_records(base_index + 1,
+                         [&replay](const LogRecord& record) { return replay.accept_record(record); });
+  } catch (const Error&) {
+    // No peer is reachable yet. Without the piece, the next start does not use this snapshot.
+    context.snapshot_keeper->get_store().get_pieces().remove_damaged_pieces();
+    throw;
+  }
   if (const auto& certified = context.snapshot_keeper->get_certified()) {
     // A crash may have interrupted the snapshot's installation, and left a divergent tail below it.
     if (context.consensus.get_last_id().index == base_index) store.restart_at(base_index + 1);

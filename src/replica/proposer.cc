@@ -120,7 +120,7 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
                        stored = context_.ledger.get_stored_references()]() -> Completion {
                         return
                             [frame, compressed = compressed ? *compressed : compress_batches(frame->batches),
-                             lookups = look_up_batches(stored, frame->batches)]() mutable {
+                             lookups = try_look_up_batches(stored, frame->batches)]() mutable {
                               frame->compressed_batches = compressed;
                               frame->lookups = std::move(lookups);
                             };
@@ -153,9 +153,10 @@ void Proposer::make_progress() {
   if (!accepts_batches()) return refuse_waiting_batches();
   if (!consensus.is_leader() || context_.governance->is_change_pending()) return;
   for (const auto& frame : pending_frames_) {
-    if (frame->compressed_batches && !context_.are_lookups_current(frame->lookups)) prepare_frame(frame);
+    if (frame->compressed_batches && context_.should_repeat_lookups(frame->lookups)) prepare_frame(frame);
   }
-  while (!pending_frames_.empty() && pending_frames_.front()->compressed_batches) {
+  while (!pending_frames_.empty() && pending_frames_.front()->compressed_batches &&
+         context_.are_lookups_current(pending_frames_.front()->lookups)) {
     const auto frame = std::move(pending_frames_.front());
     pending_frames_.pop_front();
     pending_transfer_count_ -= frame->transfer_count;

@@ -21,6 +21,8 @@ TransferStatus to_transfer_status(EntryStatus status) {
   }
 }
 
+Error create_repair_error() { return {ErrorCode::unavailable, "the duplicate window is being repaired"}; }
+
 TimeRange get_created_at_range(const ReferenceKey& key) {
   if (key.created_at) return {*key.created_at, *key.created_at};
   return key.created_day ? TimeRange{*key.created_day * microseconds_per_day,
@@ -51,30 +53,42 @@ bool Queries::precedes_window(const ReferenceKey& key) const {
   return get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon();
 }
 
-std::optional<EntryId> Queries::find_entry(const StatusQuery& query, const BatchLookup& lookup) const {
-  if (const auto* id = std::get_if<EntryId>(&query.key)) return *id;
+Result<std::optional<EntryId>> Queries::find_entry(const StatusQuery& query,
+                                                   const BatchLookup& lookup) const {
+  if (const auto* id = std::get_if<EntryId>(&query.key)) return std::optional(*id);
   const auto& key = std::get<ReferenceKey>(query.key);
   // A reference may have been reused since then.
-  if (precedes_window(key)) return std::nullopt;
-  const std::optional<LogIndex> index = context_.ledger.find_reference(key.member, key.reference, lookup);
-  return index ? std::optional(context_.consensus.get_terms().get_entry_id(*index)) : std::nullopt;
+  if (precedes_window(key)) return std::optional<EntryId>();
+  const auto index =
+      try_lookup([&] { return context_.ledger.find_reference(key.member, key.reference, lookup); });
+  if (!index) return create_repair_error();
+  return *index ? std::optional(context_.consensus.get_terms().get_entry_id(**index)) : std::nullopt;
 }
 
 void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
   const auto* reference = std::get_if<ReferenceKey>(&query.key);
-  if (reference != nullptr && precedes_window(*reference)) {
+  // A date or a time names its first match, so the part before the window is searched first.
+  if (reference != nullptr && (reference->created_at || reference->created_day) &&
+      get_created_at_range(*reference).min_time < context_.ledger.get_committed_retention_horizon()) {
     return read_old_status(std::move(query), std::move(callback));
   }
+  read_recent_status(std::move(query), std::move(callback));
+}
+
+void Queries::read_recent_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  const auto* reference = std::get_if<ReferenceKey>(&query.key);
   const SharedStoredReferences& stored = context_.ledger.get_stored_references();
-  if (stored == nullptr || reference == nullptr) {
+  if (stored == nullptr || reference == nullptr || precedes_window(*reference)) {
     return resolve_status(std::move(query), {}, std::move(callback));
   }
   context_.submit_job(
       Lane::history,
       [this, stored, query = std::move(query), callback = std::move(callback)]() -> Completion {
         const auto& key = std::get<ReferenceKey>(query.key);
-        return [this, query, callback, lookup = look_up_reference(stored, key.member, key.reference)] {
-          resolve_status(query, lookup, callback);
+        return [this, query, callback,
+                lookup = try_lookup([&] { return look_up_reference(stored, key.member, key.reference); })] {
+          if (!lookup) return callback(create_repair_error());
+          resolve_status(query, *lookup, callback);
         };
       });
 }
@@ -83,16 +97,18 @@ void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
 void Queries::read_old_status(StatusQuery query, Callback<StatusAnswer> callback) {
   const Consensus& consensus = context_.consensus;
   if (!consensus.can_answer() || consensus.get_commit_id().index < query.min_commit_index) {
-    return resolve_status(std::move(query), {}, std::move(callback));
+    return read_recent_status(std::move(query), std::move(callback));
   }
-  search_history(query, callback, [this, query, callback] { resolve_status(query, {}, callback); });
+  search_history(query, callback, [this, query, callback] { read_recent_status(query, callback); });
 }
 
 void Queries::resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback) {
   const Consensus& consensus = context_.consensus;
   const LogIndex min_commit_index = query.min_commit_index;
   if (consensus.can_answer() && consensus.get_commit_id().index >= min_commit_index) {
-    const std::optional<EntryId> id = find_entry(query, lookup);
+    const auto entry = find_entry(query, lookup);
+    if (const auto* error = std::get_if<Error>(&entry)) return callback(*error);
+    const std::optional<EntryId> id = std::get<0>(entry);
     const EntryStatus status = id ? consensus.get_entry_status(*id) : EntryStatus::unknown;
     if (status == EntryStatus::committed || (status == EntryStatus::invalid && query.key.index() == 0)) {
       return answer_entry_status(*id, query.include_receipt, callback);
@@ -102,7 +118,9 @@ void Queries::resolve_status(StatusQuery query, const BatchLookup& lookup, Callb
       min_commit_index, [this, lookup, query = std::move(query),
                          callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) return callback(*error);
-        if (const auto id = find_entry(query, lookup))
+        const auto entry = find_entry(query, lookup);
+        if (const auto* lookup_error = std::get_if<Error>(&entry)) return callback(*lookup_error);
+        if (const auto id = std::get<0>(entry))
           return answer_entry_status(*id, query.include_receipt, callback);
         answer_from_history(query, callback);
       });

@@ -16,7 +16,8 @@ class Queries {
   // True if the time that `key` gives is before the duplicate window.
   bool precedes_window(const ReferenceKey& key) const;
   // Returns the ID that the query names or that its retained reference has.
-  std::optional<EntryId> find_entry(const StatusQuery& query, const BatchLookup& lookup) const;
+  Result<std::optional<EntryId>> find_entry(const StatusQuery& query, const BatchLookup& lookup) const;
+  void read_recent_status(StatusQuery query, Callback<StatusAnswer> callback);
   void read_old_status(StatusQuery query, Callback<StatusAnswer> callback);
   void resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback);
   void answer_entry_status(EntryId id, bool include_receipt, const Callback<StatusAnswer>& callback);

@@ -79,6 +79,8 @@ std::string describe_health_problem(const ReplicaContext& context) {
   if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
     return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());
   }
+  if (context.snapshot_keeper->is_repairing()) return "repairing the duplicate window from a peer";
+  if (!context.snapshot_keeper->get_replay_check().is_finished()) return "loading the duplicate window";
   if (!context.log_writer->has_space_for_writes()) return "the data directory's disk is nearly full";
   return context.history->describe_health_problem();
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "common/text.h"
 #include "replica/leader_monitor.h"
 #include "replica/leadership.h"
 #include "replica/proposer.h"
@@ -21,7 +22,9 @@ constexpr size_t max_candidate_count = 8;
 
 SnapshotKeeper::SnapshotKeeper(ReplicaContext& context)
     : context_(context),
-      store_(context.environment.get_file_system(), context.options.data_directory / "snapshots") {}
+      store_(context.environment.get_file_system(), context.options.data_directory / "snapshots"),
+      replay_check_(context),
+      last_point_time_(context.get_time()) {}
 
 bool SnapshotKeeper::has_capacity() const { return build_queue_.size() < max_queued_build_count; }
 
@@ -51,6 +54,9 @@ void SnapshotKeeper::add_candidate(LedgerDelta delta) {
   const LogFrame& entry = *context_.log->find_frame(index);
   LogSummary log{entry.frame->proposal->checkpoint, *entry.election, context_.consensus.get_terms()};
   log.terms.truncate_after(index);
+  const Duration now = context_.get_time();
+  const Duration delay = context_.draw_stagger_delay(now - std::exchange(last_point_time_, now));
+  next_build_time_ = build_queue_.empty() ? now + delay : now;
   build_queue_.push_back(std::make_shared<const BuildInput>(BuildInput{std::move(log), std::move(delta)}));
   candidates_[index].proposal_signature = entry.frame->proposal->signature;
   if (candidates_.size() > max_candidate_count) candidates_.erase(candidates_.begin());
@@ -83,8 +89,13 @@ void SnapshotKeeper::record_attestations(const LogFrame& frame) {
 void SnapshotKeeper::start_build() {
   is_building_ = true;
   context_.submit_job(Lane::snapshot, [this, input = build_queue_.front()]() -> Completion {
-    return [this, built = store_.build_snapshot(input->log, input->delta)] {
+    return [this, result = capture_error([&] { return store_.build_snapshot(input->log, input->delta); })] {
       is_building_ = false;
+      if (const auto* error = std::get_if<Error>(&result)) {
+        if (error->get_code() != ErrorCode::corrupt_data) throw *error;
+        return;  // It runs again after the repair.
+      }
+      const auto& built = std::get<BuiltSnapshot>(result);
       // An installed snapshot has replaced the ledger that this one belongs to.
       if (build_queue_.empty() || build_queue_.front()->log.checkpoint.id != built.snapshot->id.last_id)
         return;
@@ -106,6 +117,7 @@ void SnapshotKeeper::free_on_snapshot_lane(std::shared_ptr<const void> object) {
 void SnapshotKeeper::finish_build(const BuiltSnapshot& built) {
   const SnapshotId& id = built.snapshot->id;
   build_queue_.pop_front();
+  built_ = built.snapshot;
   context_.environment.increment_counter("snapshot_built");
   if (const auto candidate = candidates_.find(id.last_id.index); candidate != candidates_.end()) {
     candidate->second.snapshot = built.snapshot;
@@ -200,12 +212,36 @@ void SnapshotKeeper::save_latest_certified() {
   });
 }
 
+Duration SnapshotKeeper::get_repair_duration() const {
+  return repair_start_time_ ? context_.get_time() - *repair_start_time_ : Duration{};
+}
+
+void SnapshotKeeper::track_repair() {
+  const PieceStore& pieces = store_.get_pieces();
+  if (is_repairing())
+    pieces.retain_damage_marks(built_ ? built_->manifest.list_pieces() : std::set<PieceId>());
+  if (is_repairing() == repair_start_time_.has_value()) return;
+  if (std::exchange(repair_start_time_, std::nullopt)) {
+    spdlog::info("the duplicate window is repaired");
+    return context_.environment.increment_counter("snapshot_run_repaired");
+  }
+  repair_start_time_ = context_.get_time();
+  for (const PieceId& id : pieces.get_damaged_pieces()) {
+    spdlog::error("snapshot piece {} is missing or does not match its digest; fetching it from a peer",
+                  to_hex(id.digest));
+  }
+}
+
 void SnapshotKeeper::handle_tick() {
+  track_repair();
   if (context_.get_time() >= next_signature_time_) send_signatures();
 }
 
 void SnapshotKeeper::make_progress() {
-  if (!is_building_ && !build_queue_.empty()) start_build();
+  if (!is_building_ && !build_queue_.empty() && !is_repairing() && context_.get_time() >= next_build_time_) {
+    start_build();
+  }
+  replay_check_.make_progress();
   if (!is_saving_) save_latest_certified();
   if (!can_append_entry()) return;
   for (auto& [index, candidate] : candidates_) append_attestation(candidate);

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "replica/context.h"
+#include "replica/replay_check.h"
 #include "snapshot/snapshot_store.h"
 
 namespace lemark {
@@ -26,11 +27,20 @@ class SnapshotKeeper {
   LogIndex get_certified_index() const { return certified_ ? certified_->snapshot->id.last_id.index : 0; }
   // False while so many snapshots wait for the disk that no more frames should be executed.
   bool has_capacity() const;
+  // The index of the snapshot that the ledger's stored references belong to, or 0.
+  LogIndex get_built_index() const { return built_ ? built_->id.last_id.index : 0; }
+  // True while a run is damaged. Builds wait meanwhile, as do the frames whose lookups have failed.
+  bool is_repairing() const { return store_.get_pieces().has_damaged_piece(); }
+  // How long the current repair has lasted, or zero.
+  Duration get_repair_duration() const;
+  ReplayCheck& get_replay_check() { return replay_check_; }
 
   // Starts from the stored snapshot if there is a valid one. Call it before the log is replayed.
   void restore_snapshot();
   // Replaces the ledger and the log. `certified` is saved, and the log lacks its checkpoint.
   void install_snapshot(const CertifiedSnapshot& certified, LoadedSnapshot loaded, const Cause& cause);
+  // Uses a peer's certified `snapshot` as the result of the queued builds through it, if it is among them.
+  void replace_builds(const SharedSnapshot& snapshot, LoadedSnapshot loaded);
   // Call it after the frames from `first_index` on have committed, and before the tree is pruned.
   void handle_commit(LogIndex first_index, bool is_replaying);
   void handle_message(const Cause& cause, const SnapshotSignature& message);
@@ -53,6 +63,10 @@ class SnapshotKeeper {
   };
 
   void adopt_snapshot(const CertifiedSnapshot& certified, Ledger ledger, const Cause& cause);
+  // Loads the filters of the runs of `state` in the background.
+  void load_filters(const BuilderState& state);
+  void reset_builder(BuilderState state);
+  void track_repair();
   void add_candidate(LedgerDelta delta);
   void record_attestations(const LogFrame& frame);
   void start_build();
@@ -67,9 +81,14 @@ class SnapshotKeeper {
 
   ReplicaContext& context_;
   SnapshotStore store_;
+  ReplayCheck replay_check_;
   std::optional<CertifiedSnapshot> certified_;
+  SharedSnapshot built_;
+  std::optional<Duration> repair_start_time_;
   std::map<LogIndex, Candidate> candidates_;
   std::deque<std::shared_ptr<const BuildInput>> build_queue_;
+  Duration last_point_time_;  // When the latest snapshot point committed.
+  Duration next_build_time_{};
   bool is_building_ = false;
   bool is_saving_ = false;
   // Since the last snapshot point, among committed frames.

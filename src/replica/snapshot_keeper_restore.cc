@@ -9,6 +9,49 @@
 #include "replica/snapshot_keeper.h"
 
 namespace lemark {
+namespace {
+
+// Each hashes about 1.2 GB/s.
+constexpr size_t filter_loader_count = 8;
+
+}  // namespace
+
+// A lookup that needs a filter before its job has reached it loads the filter itself.
+void SnapshotKeeper::load_filters(const BuilderState& state) {
+  const auto runs = std::make_shared<const RunTree::RunList>(state.runs.list_runs());
+  for (size_t loader = 0; loader < std::min(filter_loader_count, runs->size()); ++loader) {
+    context_.environment.submit_job(Lane::history, [runs, loader, snapshot = state.snapshot] {
+      for (size_t offset = loader; offset < runs->size(); offset += filter_loader_count) {
+        // Damage starts a repair, and the first lookup that needs the filter reports any other Error.
+        describe_failure([&] { (*runs)[offset]->load_filter(); });
+      }
+      return Completion();
+    });
+  }
+}
+
+void SnapshotKeeper::reset_builder(BuilderState state) {
+  load_filters(state);
+  context_.submit_job(Lane::snapshot, [this, state = std::make_shared<BuilderState>(std::move(state))] {
+    store_.reset_builder(std::move(*state));
+    return Completion();
+  });
+}
+
+void SnapshotKeeper::replace_builds(const SharedSnapshot& snapshot, LoadedSnapshot loaded) {
+  const auto is_replaced = [&](const auto& input) {
+    return input->log.checkpoint.id == snapshot->id.last_id;
+  };
+  if (is_building_ || std::ranges::none_of(build_queue_, is_replaced)) return;
+  const BuiltSnapshot built{snapshot, loaded.ledger.get_stored_references()};
+  for (; !is_replaced(build_queue_.front()); build_queue_.pop_front()) {
+    context_.ledger.replace_stored_references(built.references);
+  }
+  finish_build(built);
+  reset_builder(std::move(loaded.builder_state));
+  free_on_snapshot_lane(std::make_shared<Ledger>(std::move(loaded.ledger)));
+  context_.environment.increment_counter("snapshot_build_replaced");
+}
 
 void SnapshotKeeper::restore_snapshot() {
   std::optional<CertifiedSnapshot> certified;
@@ -23,6 +66,7 @@ void SnapshotKeeper::restore_snapshot() {
     context_.environment.increment_counter("stored_snapshot_invalid");
     return;
   }
+  load_filters(loaded->builder_state);
   store_.reset_builder(std::move(loaded->builder_state));
   adopt_snapshot(*certified, std::move(loaded->ledger), {});
   context_.environment.increment_counter("snapshot_restored");
@@ -31,11 +75,7 @@ void SnapshotKeeper::restore_snapshot() {
 void SnapshotKeeper::install_snapshot(const CertifiedSnapshot& certified, LoadedSnapshot loaded,
                                       const Cause& cause) {
   const LogIndex index = certified.snapshot->id.last_id.index;
-  context_.submit_job(Lane::snapshot,
-                      [this, state = std::make_shared<BuilderState>(std::move(loaded.builder_state))] {
-                        store_.reset_builder(std::move(*state));
-                        return Completion();
-                      });
+  reset_builder(std::move(loaded.builder_state));
   free_on_snapshot_lane(std::make_shared<Ledger>(std::move(context_.ledger)));
   adopt_snapshot(certified, std::move(loaded.ledger), cause);
   context_.log_writer->rewrite_log([index](LogStore& store) { store.restart_at(index + 1); });
@@ -56,6 +96,7 @@ void SnapshotKeeper::adopt_snapshot(const CertifiedSnapshot& certified, Ledger l
   context_.log->reset_to_snapshot({{log.checkpoint, certified.proof.proposal_signature},
                                    std::make_shared<const ElectionCertificate>(log.election)});
   certified_ = certified;
+  built_ = certified.snapshot;
   candidates_.clear();
   build_queue_.clear();
   weighted_entry_count_ = 0;

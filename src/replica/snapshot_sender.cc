@@ -9,6 +9,8 @@ namespace {
 
 // In election timeouts.
 constexpr int lease_timeout = 30;
+// A peer replaces all its requests for a piece at the first refusal, while the other reads still run.
+constexpr size_t max_running_read_count = 2 * max_requested_chunk_count;
 
 }  // namespace
 
@@ -17,49 +19,41 @@ void SnapshotSender::handle_message(const Cause& cause, const SnapshotRequest& m
   if (!certified) return context_.send_message(cause.sender, SnapshotChunk{message.transfer_id});
   Lease& lease = leases_[cause.sender];
   if (!lease.certified.snapshot || lease.transfer_id != message.transfer_id) {
-    lease = {message.transfer_id, *certified, certified->snapshot->manifest.list_pieces()};
-    lease.pieces.insert(certified->snapshot->id.manifest);
+    lease = {message.transfer_id, *certified};
   }
   lease.last_request_time = context_.get_time();
   context_.send_message(cause.sender, SnapshotOffer{message.transfer_id, lease.certified.proof});
 }
 
+// A piece is named by its content, so a peer may read any that is on disk, with or without a lease.
 void SnapshotSender::handle_message(const Cause& cause, const ChunkRequest& message) {
-  const auto lease = leases_.find(cause.sender);
-  // After a repeated SnapshotRequest, the lease can be for a later snapshot than the one that the peer
-  // fetches.
-  if (lease == leases_.end() || lease->second.transfer_id != message.transfer_id ||
-      !lease->second.pieces.contains(message.piece)) {
-    return context_.send_message(cause.sender, SnapshotChunk{message.transfer_id});
-  }
   if (message.size > max_chunk_bytes || message.offset > message.piece.size ||
       message.size > message.piece.size - message.offset) {
-    throw_error(ErrorCode::invalid_argument, "{} bytes at offset {} are not a chunk of the offered snapshot",
-                message.size, message.offset);
+    throw_error(ErrorCode::invalid_argument, "{} bytes at offset {} are not a chunk of a piece of {} bytes",
+                message.size, message.offset, message.piece.size);
   }
-  lease->second.last_request_time = context_.get_time();
-  if (running_read_counts_.at(cause.sender) < max_requested_chunk_count) {
-    read_chunk(cause.sender, message, lease->second.certified.snapshot);
+  const auto lease = leases_.find(cause.sender);
+  if (lease != leases_.end() && lease->second.transfer_id == message.transfer_id) {
+    lease->second.last_request_time = context_.get_time();
   }
+  if (running_read_counts_.at(cause.sender) < max_running_read_count) read_chunk(cause.sender, message);
 }
 
-void SnapshotSender::read_chunk(ReplicaId peer, const ChunkRequest& request, SharedSnapshot snapshot) {
+void SnapshotSender::read_chunk(ReplicaId peer, const ChunkRequest& request) {
   ++running_read_counts_.at(peer);
   const PieceStore& pieces = context_.snapshot_keeper->get_store().get_pieces();
-  context_.submit_job(
-      Lane::history, [this, &pieces, peer, request, snapshot = std::move(snapshot)]() -> Completion {
-        SnapshotChunk chunk{request.transfer_id, request.piece, request.offset};
-        try {
-          chunk.tail = SharedBytes(pieces.read_range(request.piece, request.offset, request.size));
-        } catch (const Error& error) {
-          spdlog::warn("cannot send the snapshot at index {} to {}: {}", snapshot->id.last_id.index,
-                       format_replica_name(peer), error.what());
-        }
-        return [this, peer, chunk] {
-          --running_read_counts_.at(peer);
-          context_.send_message(peer, chunk);
-        };
-      });
+  context_.submit_job(Lane::history, [this, &pieces, peer, request]() -> Completion {
+    SnapshotChunk chunk{request.transfer_id, request.piece, request.offset};
+    try {
+      chunk.tail = SharedBytes(pieces.read_range(request.piece, request.offset, request.size));
+    } catch (const Error& error) {
+      spdlog::debug("cannot send a chunk to {}: {}", format_replica_name(peer), error.what());
+    }
+    return [this, peer, chunk] {
+      --running_read_counts_.at(peer);
+      context_.send_message(peer, chunk);
+    };
+  });
 }
 
 void SnapshotSender::handle_tick() {

@@ -7,7 +7,7 @@
 
 namespace lemark {
 
-// Announces this replica's certified snapshot, and serves its pieces to peers that catch up.
+// Announces this replica's certified snapshot, and serves its pieces to peers that catch up or repair.
 class SnapshotSender {
  public:
   explicit SnapshotSender(ReplicaContext& context) : context_(context) {}
@@ -21,11 +21,10 @@ class SnapshotSender {
   struct Lease {
     uint64_t transfer_id = 0;
     CertifiedSnapshot certified;
-    std::set<PieceId> pieces;
     Duration last_request_time{};
   };
 
-  void read_chunk(ReplicaId peer, const ChunkRequest& request, SharedSnapshot snapshot);
+  void read_chunk(ReplicaId peer, const ChunkRequest& request);
 
   ReplicaContext& context_;
   std::map<ReplicaId, Lease> leases_;

@@ -18,28 +18,46 @@ struct AssembledPiece {
   Bytes verify_content() const;
 };
 
-// Splits pieces into chunk requests, and collects the chunks in any order. It does no I/O.
+// Distributes pieces over sources, splits them into chunk requests, and collects the chunks in any order.
+// All chunks of a piece come from one source, so a wrong digest identifies that source. It does no I/O.
 class PieceAssembler {
  public:
   PieceAssembler(uint64_t transfer_id, size_t chunk_bytes);
 
   // `id` has a nonzero size.
-  void add_piece(const PieceId& id) { queue_.push_back(id); }
-  // Returns nullopt if every chunk is requested, or max_requested_chunk_count are outstanding.
-  std::optional<ChunkRequest> take_next_request();
-  const std::vector<ChunkRequest>& get_outstanding_requests() const { return outstanding_requests_; }
+  void add_piece(const PieceId& id) { queue_.push_back({id}); }
+  // Returns nullopt if nothing remains for `source`, or it has max_requested_chunk_count outstanding.
+  std::optional<ChunkRequest> take_next_request(ReplicaId source);
+  const std::vector<ChunkRequest>& get_outstanding_requests(ReplicaId source) const {
+    return sources_.at(source).outstanding_requests;
+  }
   // Returns false, and does nothing, unless `chunk` answers an outstanding request in full.
-  bool accept_chunk(const SnapshotChunk& chunk);
+  bool accept_chunk(ReplicaId source, const SnapshotChunk& chunk);
+  // Leaves the piece to the other sources, if `source` has it in progress.
+  void reassign_piece(ReplicaId source, const PieceId& id);
+  void reassign_pieces(ReplicaId source);
   std::vector<AssembledPiece> take_complete_pieces() { return std::exchange(complete_pieces_, {}); }
-  bool is_finished() const { return queue_.empty() && outstanding_requests_.empty(); }
+  bool is_finished() const;
 
  private:
+  struct QueuedPiece {
+    PieceId id;
+    ReplicaSet excluded_sources = 0;
+  };
+  struct PartialPiece {
+    ReplicaSet excluded_sources = 0;
+    uint64_t requested_bytes = 0;
+    std::map<uint64_t, SharedBytes> chunks;  // By offset.
+  };
+  struct Source {
+    std::map<PieceId, PartialPiece> pieces;
+    std::vector<ChunkRequest> outstanding_requests;
+  };
+
   uint64_t transfer_id_;
   size_t chunk_bytes_;
-  std::deque<PieceId> queue_;
-  uint64_t next_offset_ = 0;  // In queue_.front().
-  std::vector<ChunkRequest> outstanding_requests_;
-  std::map<PieceId, std::map<uint64_t, SharedBytes>> chunks_;  // By piece and offset.
+  std::deque<QueuedPiece> queue_;
+  std::array<Source, max_replica_count> sources_;
   std::vector<AssembledPiece> complete_pieces_;
 };
 

@@ -1,12 +1,41 @@
 #include "snapshot/piece_store.h"
 
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
 #include "common/text.h"
 
 namespace lemark {
 
+struct PieceStore::State {
+  State(FileSystem& piece_file_system, std::filesystem::path piece_directory)
+      : file_system(piece_file_system), directory(std::move(piece_directory)) {}
+
+  void change_damaged_pieces(const auto& change_set) {
+    const std::lock_guard lock(mutex);
+    change_set(damaged_pieces);
+    has_damaged_piece = !damaged_pieces.empty();
+  }
+
+  FileSystem& file_system;
+  const std::filesystem::path directory;
+  std::atomic<bool> has_damaged_piece = false;
+  std::atomic<uint64_t> write_count = 0;
+
+  std::mutex mutex;  // Guards the rest.
+  std::set<PieceId> damaged_pieces;
+  std::set<std::string> temporary_names;  // Of the writes in progress.
+};
+
 PieceId compute_piece_id(ByteView content) { return {compute_sha256({content}), content.size()}; }
 
-std::filesystem::path PieceStore::get_path(const PieceId& id) const { return directory_ / to_hex(id.digest); }
+PieceStore::PieceStore(FileSystem& file_system, std::filesystem::path directory)
+    : state_(std::make_shared<State>(file_system, std::move(directory))) {}
+
+std::filesystem::path PieceStore::get_path(const PieceId& id) const {
+  return state_->directory / to_hex(id.digest);
+}
 
 PieceId PieceStore::write_piece(ByteView content) const {
   const PieceId id = compute_piece_id(content);
@@ -15,46 +44,94 @@ PieceId PieceStore::write_piece(ByteView content) const {
 }
 
 void PieceStore::write_piece(const PieceId& id, ByteView content) const {
-  const std::filesystem::path temporary_path = directory_ / "piece.tmp";
-  const auto file = file_system_->open_file(temporary_path, OpenMode::create_or_truncate);
+  State& state = *state_;
+  const std::string temporary_name = fmt::format("piece-{}.tmp", state.write_count++);
+  {
+    const std::lock_guard lock(state.mutex);
+    state.temporary_names.insert(temporary_name);
+  }
+  const auto file =
+      state.file_system.open_file(state.directory / temporary_name, OpenMode::create_or_truncate);
   file->write_at(0, content);
   file->sync_data();
-  file_system_->rename_file(temporary_path, get_path(id));
+  state.file_system.rename_file(state.directory / temporary_name, get_path(id));
+  state.change_damaged_pieces([&](std::set<PieceId>& damaged_pieces) {
+    damaged_pieces.erase(id);
+    state.temporary_names.erase(temporary_name);
+  });
 }
 
-void PieceStore::sync_names() const { file_system_->sync_directory(directory_); }
+void PieceStore::sync_names() const { state_->file_system.sync_directory(state_->directory); }
 
 void PieceStore::remove_other_pieces(const std::set<PieceId>& retained_pieces) const {
-  std::set<std::string> retained_names;
+  const std::vector<std::string> names = state_->file_system.list_directory(state_->directory);
+  std::unique_lock lock(state_->mutex);
+  std::set<std::string> retained_names = state_->temporary_names;
+  lock.unlock();
   for (const PieceId& id : retained_pieces) retained_names.insert(to_hex(id.digest));
-  for (const std::string& name : file_system_->list_directory(directory_)) {
-    if (!retained_names.contains(name)) file_system_->remove_file(directory_ / name);
+  for (const std::string& name : names) {
+    // A temporary file that is not retained may have been renamed since the listing.
+    if (!retained_names.contains(name) && state_->file_system.has_path(state_->directory / name)) {
+      state_->file_system.remove_file(state_->directory / name);
+    }
   }
 }
 
-bool PieceStore::has_piece(const PieceId& id) const {
-  const std::filesystem::path path = get_path(id);
-  return file_system_->has_path(path) &&
-         file_system_->open_file(path, OpenMode::read_only)->get_size() == id.size;
+std::vector<PieceId> PieceStore::list_missing_pieces(const std::set<PieceId>& pieces) const {
+  const std::set<PieceId> damaged_pieces = get_damaged_pieces();
+  const std::vector<std::string> names = state_->file_system.list_directory(state_->directory);
+  std::vector<PieceId> missing_pieces;
+  for (const PieceId& id : pieces) {
+    if (damaged_pieces.contains(id) || !std::ranges::binary_search(names, to_hex(id.digest))) {
+      missing_pieces.push_back(id);
+    }
+  }
+  return missing_pieces;
 }
 
 Bytes PieceStore::read_piece(const PieceId& id) const {
-  Bytes content = read_range(id, 0, id.size);
-  if (compute_piece_id(content) != id) reject_piece(id);
-  return content;
-}
-
-Bytes PieceStore::read_range(const PieceId& id, uint64_t offset, size_t size) const {
-  const auto file = file_system_->open_file(get_path(id), OpenMode::read_only);
-  if (file->get_size() != id.size) reject_piece(id);
-  return read_file_range(*file, offset, size);
-}
-
-void PieceStore::reject_piece(const PieceId& id) const {
-  file_system_->remove_file(get_path(id));
+  const auto file = state_->file_system.open_file(get_path(id), OpenMode::read_only);
+  if (file->get_size() == id.size) {
+    Bytes content = read_file_range(*file, 0, id.size);
+    if (compute_piece_id(content) == id) return content;
+  }
+  state_->file_system.remove_file(get_path(id));
   sync_names();
   throw_error(ErrorCode::corrupt_data, "snapshot piece {} does not match its digest, and was removed",
               get_path(id).string());
+}
+
+Bytes PieceStore::read_range(const PieceId& id, uint64_t offset, size_t size) const {
+  try {
+    return read_file_range(*state_->file_system.open_file(get_path(id), OpenMode::read_only), offset, size);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::io_failure) throw;
+    throw_error(ErrorCode::corrupt_data, "snapshot piece {}: {}", to_hex(id.digest), error.what());
+  }
+}
+
+void PieceStore::mark_damaged(const PieceId& id) const {
+  state_->change_damaged_pieces([&](std::set<PieceId>& damaged_pieces) { damaged_pieces.insert(id); });
+}
+
+bool PieceStore::has_damaged_piece() const { return state_->has_damaged_piece; }
+
+std::set<PieceId> PieceStore::get_damaged_pieces() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->damaged_pieces;
+}
+
+void PieceStore::retain_damage_marks(const std::set<PieceId>& required_pieces) const {
+  state_->change_damaged_pieces([&](std::set<PieceId>& damaged_pieces) {
+    std::erase_if(damaged_pieces, [&](const PieceId& id) { return !required_pieces.contains(id); });
+  });
+}
+
+void PieceStore::remove_damaged_pieces() const {
+  for (const PieceId& id : get_damaged_pieces()) {
+    if (state_->file_system.has_path(get_path(id))) state_->file_system.remove_file(get_path(id));
+  }
+  sync_names();
 }
 
 }  // namespace lemark

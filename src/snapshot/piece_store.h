@@ -10,32 +10,40 @@ namespace lemark {
 PieceId compute_piece_id(ByteView content);
 
 // A directory of immutable files, each named by the SHA-256 of its content. A file has its name only
-// once its content is durable. A cheap value type; reads are thread-safe, and one thread writes.
+// once its content is durable. Copies are cheap and share their state. Thread-safe.
 class PieceStore {
  public:
-  PieceStore(FileSystem& file_system, std::filesystem::path directory)
-      : file_system_(&file_system), directory_(std::move(directory)) {}
+  PieceStore(FileSystem& file_system, std::filesystem::path directory);
 
   // The name is durable after sync_names.
   PieceId write_piece(ByteView content) const;
-  // Requires id == compute_piece_id(content).
+  // Requires id == compute_piece_id(content). It replaces a damaged piece.
   void write_piece(const PieceId& id, ByteView content) const;
   void sync_names() const;
   void remove_other_pieces(const std::set<PieceId>& retained_pieces) const;
 
-  bool has_piece(const PieceId& id) const;
-  // Calls reject_piece if the content does not match `id`.
+  // Returns those of `pieces` that have no file or are damaged.
+  std::vector<PieceId> list_missing_pieces(const std::set<PieceId>& pieces) const;
+  // If the content does not match `id`, removes the piece and throws Error(corrupt_data).
   Bytes read_piece(const PieceId& id) const;
-  // The caller verifies the result. Calls reject_piece if the file has another size than `id`.
+  // The caller verifies the result. Throws Error(corrupt_data) if the file is absent or too short.
   Bytes read_range(const PieceId& id, uint64_t offset, size_t size) const;
-  // Removes a corrupt piece, so that it is fetched or computed again, and throws Error(corrupt_data).
-  [[noreturn]] void reject_piece(const PieceId& id) const;
+
+  // A damaged piece keeps its file until a peer's copy replaces it, so that a restart still finds a
+  // complete snapshot.
+  void mark_damaged(const PieceId& id) const;
+  bool has_damaged_piece() const;
+  std::set<PieceId> get_damaged_pieces() const;
+  // Clears the mark of every piece that is not in `required_pieces`.
+  void retain_damage_marks(const std::set<PieceId>& required_pieces) const;
+  void remove_damaged_pieces() const;
 
  private:
+  struct State;
+
   std::filesystem::path get_path(const PieceId& id) const;
 
-  FileSystem* file_system_;
-  std::filesystem::path directory_;
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace lemark

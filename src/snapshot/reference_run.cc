@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "common/text.h"
 #include "ledger/prefetch.h"
 
 namespace lemark {
@@ -32,9 +33,27 @@ Digest hash_block(ByteView records, size_t block) {
 }  // namespace
 
 ReferenceRun::ReferenceRun(const PieceStore& pieces, const RunDescriptor& descriptor)
-    : pieces_(pieces), descriptor_(descriptor) {
+    : pieces_(pieces), descriptor_(descriptor) {}
+
+Bytes ReferenceRun::read_verified_range(const PieceId& id, uint64_t offset, size_t size,
+                                        const auto& is_authentic) const {
+  try {
+    Bytes content = pieces_.read_range(id, offset, size);
+    if (is_authentic(content)) return content;
+    throw_error(ErrorCode::corrupt_data, "snapshot piece {} does not match its digest", to_hex(id.digest));
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::corrupt_data) pieces_.mark_damaged(id);
+    throw;
+  }
+}
+
+void ReferenceRun::read_filter() const {
+  const std::lock_guard lock(load_mutex_);
+  if (is_loaded_) return;
+  const PieceId& id = descriptor_.filter;
+  const Bytes filter =
+      read_verified_range(id, 0, id.size, [&](ByteView content) { return compute_piece_id(content) == id; });
   allocate_filter();
-  const Bytes filter = pieces.read_piece(descriptor.filter);
   ByteReader reader(filter);
   const auto read_bytes = [&](std::span<uint8_t> output) {
     std::ranges::copy(reader.read_raw(output.size()), output.begin());
@@ -43,6 +62,7 @@ ReferenceRun::ReferenceRun(const PieceStore& pieces, const RunDescriptor& descri
   fingerprints_.visit_chunks(read_bytes);
   for (Digest& digest : block_digests_) read_bytes(digest);
   reader.expect_end();
+  is_loaded_ = true;
 }
 
 ReferenceRun::ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<const ReferenceRecord> records)
@@ -65,10 +85,11 @@ ReferenceRun::ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<c
   fingerprints_.visit_chunks(write_bytes);
   write_bytes(get_object_bytes(block_digests_));
   descriptor_.filter = pieces.write_piece(filter);
+  is_loaded_ = true;
 }
 
 // The bucket count is a multiple of child_count, so that each child range is a range of buckets.
-void ReferenceRun::allocate_filter() {
+void ReferenceRun::allocate_filter() const {
   const size_t record_count = get_record_count();
   bucket_starts_ = FilterArray<uint32_t>(
       divide_rounding_up(record_count, bucket_record_count * child_count) * child_count + 1);
@@ -107,6 +128,7 @@ std::optional<ReferenceRecord> ReferenceRun::find_record(const RecordKey& key) c
 }
 
 void ReferenceRun::read_child_records(KeyRange child_range, std::vector<ReferenceRecord>& output) const {
+  load_filter();
   const size_t child_bucket_count = (bucket_starts_.size() - 1) / child_count;
   const size_t first_bucket = child_range.prefix % child_count * child_bucket_count;
   read_records(bucket_starts_[first_bucket], bucket_starts_[first_bucket + child_bucket_count], output);
@@ -117,14 +139,13 @@ void ReferenceRun::read_records(size_t begin, size_t end, std::vector<ReferenceR
   const size_t first_block = begin / block_record_count;
   const size_t end_block = divide_rounding_up(end, block_record_count);
   const uint64_t offset = first_block * block_bytes;
-  const Bytes blocks =
-      pieces_.read_range(descriptor_.records, offset,
-                         std::min<uint64_t>(end_block * block_bytes, descriptor_.records.size) - offset);
-  for (size_t block = first_block; block < end_block; ++block) {
-    if (hash_block(blocks, block - first_block) != block_digests_[block]) {
-      pieces_.reject_piece(descriptor_.records);
+  const uint64_t size = std::min<uint64_t>(end_block * block_bytes, descriptor_.records.size) - offset;
+  const Bytes blocks = read_verified_range(descriptor_.records, offset, size, [&](ByteView content) {
+    for (size_t block = first_block; block < end_block; ++block) {
+      if (hash_block(content, block - first_block) != block_digests_[block]) return false;
     }
-  }
+    return true;
+  });
   output.resize(output.size() + (end - begin));
   std::memcpy(&output[output.size() - (end - begin)], &blocks[begin * sizeof(ReferenceRecord) - offset],
               (end - begin) * sizeof(ReferenceRecord));

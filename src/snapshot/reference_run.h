@@ -7,6 +7,8 @@
 // Only the filter is in memory: 2.5 bytes per record. It locates a record exactly, so a lookup reads one
 // block, and an absent key causes a read once in 4,096 probes.
 
+#include <atomic>
+#include <mutex>
 #include <optional>
 
 #include "ledger/reference_record.h"
@@ -42,9 +44,10 @@ struct RunDescriptor {
 };
 
 // Thread-safe. Every record that it returns, and every absence, is checked against descriptor.filter.
+// A method that finds a piece corrupt or absent marks it damaged, and throws Error(corrupt_data).
 class ReferenceRun {
  public:
-  // Loads the filter.
+  // Reads nothing.
   ReferenceRun(const PieceStore& pieces, const RunDescriptor& descriptor);
   // Writes both pieces. `records` is not empty, and has distinct, sorted keys within `range`.
   ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<const ReferenceRecord> records);
@@ -52,25 +55,35 @@ class ReferenceRun {
   const RunDescriptor& get_descriptor() const { return descriptor_; }
   size_t get_record_count() const { return descriptor_.records.size / sizeof(ReferenceRecord); }
 
+  // Reads and verifies the filter, unless it is in memory. The three methods below require it.
+  void load_filter() const {
+    if (!is_loaded_.load(std::memory_order_acquire)) read_filter();
+  }
   // The two cache misses of find_record, to be started in this order.
   void prefetch_bucket(const RecordKey& key) const;
   void prefetch_fingerprints(const RecordKey& key) const;
   // `key` is within the run's range.
   std::optional<ReferenceRecord> find_record(const RecordKey& key) const;
+
   // Appends the records of `child_range`, which is one level below the run's range, to `output`.
   void read_child_records(KeyRange child_range, std::vector<ReferenceRecord>& output) const;
 
  private:
   size_t get_bucket(const RecordKey& key) const;
-  void allocate_filter();
+  void allocate_filter() const;
+  void read_filter() const;
+  // Reads a range of a piece, whose content `is_authentic` checks.
+  Bytes read_verified_range(const PieceId& id, uint64_t offset, size_t size, const auto& is_authentic) const;
   // Appends the verified records [begin, end) to `output`.
   void read_records(size_t begin, size_t end, std::vector<ReferenceRecord>& output) const;
 
   PieceStore pieces_;
   RunDescriptor descriptor_;
-  FilterArray<uint32_t> bucket_starts_;
-  FilterArray<uint16_t> fingerprints_;
-  std::vector<Digest> block_digests_;
+  mutable std::mutex load_mutex_;
+  mutable std::atomic<bool> is_loaded_ = false;  // Once it is set, the members below never change.
+  mutable FilterArray<uint32_t> bucket_starts_;
+  mutable FilterArray<uint16_t> fingerprints_;
+  mutable std::vector<Digest> block_digests_;
 };
 
 }  // namespace lemark

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/bucket_sort.h"
+
 namespace lemark {
 namespace {
 
@@ -12,8 +14,11 @@ constexpr uint32_t child_count = 1U << run_level_bits;
 constexpr uint8_t max_level = 4;
 
 // Sorts by key, and keeps the last record of each key unless it has expired.
-void sort_and_deduplicate(std::vector<ReferenceRecord>& records, Timestamp retention_horizon) {
-  std::ranges::stable_sort(records, {}, &ReferenceRecord::key);
+std::vector<ReferenceRecord> sort_and_deduplicate(const std::vector<ReferenceRecord>& input, KeyRange range,
+                                                  Timestamp retention_horizon) {
+  std::vector<ReferenceRecord> records = sort_by_buckets(
+      input, &ReferenceRecord::key,
+      [&](const ReferenceRecord& record) { return record.key.high << (run_level_bits * range.level); });
   size_t kept_count = 0;
   for (size_t position = 0; position < records.size(); ++position) {
     const bool is_replaced =
@@ -23,6 +28,7 @@ void sort_and_deduplicate(std::vector<ReferenceRecord>& records, Timestamp reten
     }
   }
   records.resize(kept_count);
+  return records;
 }
 
 }  // namespace
@@ -38,15 +44,15 @@ void RunTree::add_table(const PieceStore& pieces, const ReferenceTable& table, T
   for (size_t position = 0; position < records.size(); ++position) {
     records[position] = table.get_records()[position];
   }
-  add_run(pieces, {}, std::move(records), retention_horizon);
+  add_run(pieces, {}, records, retention_horizon);
   remove_expired_runs(retention_horizon);
   compact_fullest_node(pieces, retention_horizon);
 }
 
-void RunTree::add_run(const PieceStore& pieces, KeyRange range, std::vector<ReferenceRecord> records,
+void RunTree::add_run(const PieceStore& pieces, KeyRange range, const std::vector<ReferenceRecord>& records,
                       Timestamp retention_horizon) {
-  sort_and_deduplicate(records, retention_horizon);
-  if (!records.empty()) nodes_[range].push_back(std::make_shared<const ReferenceRun>(pieces, range, records));
+  const std::vector<ReferenceRecord> sorted = sort_and_deduplicate(records, range, retention_horizon);
+  if (!sorted.empty()) nodes_[range].push_back(std::make_shared<const ReferenceRun>(pieces, range, sorted));
 }
 
 // Removing a record cannot expose a retained one: a record never has an earlier created_at than the
@@ -70,21 +76,25 @@ void RunTree::compact_fullest_node(const PieceStore& pieces, Timestamp retention
   size_t input_record_count = 0;
   for (const auto& run : runs) input_record_count += run->get_record_count();
   // A child's share, with a margin for its variance.
-  const size_t expected_record_count = input_record_count / (child_count - 1);
+  std::vector<ReferenceRecord> records;
+  records.reserve(input_record_count / (child_count - 1));
   for (uint32_t child = 0; child < child_count; ++child) {
     const KeyRange child_range{static_cast<uint8_t>(range.level + 1), range.prefix * child_count + child};
-    std::vector<ReferenceRecord> records;
-    records.reserve(expected_record_count);
+    records.clear();
     for (const auto& run : runs) run->read_child_records(child_range, records);
-    add_run(pieces, child_range, std::move(records), retention_horizon);
+    add_run(pieces, child_range, records, retention_horizon);
   }
+}
+
+RunTree::RunList RunTree::list_runs() const {
+  RunList all_runs;
+  for (const auto& [range, runs] : nodes_) all_runs.insert(all_runs.end(), runs.begin(), runs.end());
+  return all_runs;
 }
 
 std::vector<RunDescriptor> RunTree::get_descriptors() const {
   std::vector<RunDescriptor> descriptors;
-  for (const auto& [range, runs] : nodes_) {
-    for (const auto& run : runs) descriptors.push_back(run->get_descriptor());
-  }
+  for (const auto& run : list_runs()) descriptors.push_back(run->get_descriptor());
   return descriptors;
 }
 
@@ -93,8 +103,9 @@ void RunTree::list_candidate_runs(const RecordKey& key, std::vector<const Refere
   for (uint8_t level = 0; level <= nodes_.rbegin()->first.level; ++level) {
     const auto node = nodes_.find(KeyRange::locate_key(key, level));
     if (node == nodes_.end()) continue;
-    for (size_t count = node->second.size(); count > 0; --count)
-      runs.push_back(node->second[count - 1].get());
+    for (size_t count = node->second.size(); count > 0; --count) {
+      runs.emplace_back(node->second[count - 1].get())->load_filter();
+    }
   }
 }
 

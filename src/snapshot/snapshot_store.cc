@@ -36,7 +36,9 @@ CertifiedSnapshot SnapshotStore::register_certified(const Configuration& genesis
 
 BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& delta) {
   const LedgerSummary& summary = delta.summary;
-  builder_state_.runs.add_table(pieces_, *delta.references, summary.retention_horizon);
+  RunTree runs = builder_state_.runs;
+  runs.add_table(pieces_, *delta.references, summary.retention_horizon);
+  builder_state_.runs = std::move(runs);
   Manifest manifest{std::move(log), summary, builder_state_.accounts.apply_delta(pieces_, delta),
                     builder_state_.runs.get_descriptors()};
   const SnapshotId id{summary.last_id, summary.configuration_state.configuration.number,
@@ -53,11 +55,7 @@ CertifiedSnapshot SnapshotStore::add_manifest(const Configuration& genesis, Snap
 }
 
 std::vector<PieceId> SnapshotStore::list_missing_pieces(const Snapshot& snapshot) const {
-  std::vector<PieceId> missing_pieces;
-  for (const PieceId& id : snapshot.manifest.list_pieces()) {
-    if (!pieces_.has_piece(id)) missing_pieces.push_back(id);
-  }
-  return missing_pieces;
+  return pieces_.list_missing_pieces(snapshot.manifest.list_pieces());
 }
 
 LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const {

@@ -42,10 +42,11 @@ class SnapshotStore {
   // Creates `directory` if it is missing.
   SnapshotStore(FileSystem& file_system, std::filesystem::path directory);
 
-  // Copies of the result may be read from any thread.
+  // Copies of the result may be used from any thread.
   const PieceStore& get_pieces() const { return pieces_; }
 
   // Writes the snapshot that results from `delta`. Deltas come in order, from the builder's state on.
+  // After Error(corrupt_data), a run is damaged and the builder's state is unchanged.
   BuiltSnapshot build_snapshot(LogSummary log, const LedgerDelta& delta);
   void reset_builder(BuilderState state) { builder_state_ = std::move(state); }
 
@@ -53,7 +54,7 @@ class SnapshotStore {
   CertifiedSnapshot add_manifest(const Configuration& genesis, SnapshotProof proof,
                                  ByteView encoded_manifest);
   std::vector<PieceId> list_missing_pieces(const Snapshot& snapshot) const;
-  // Throws an Error if a piece is missing or corrupt. The records of runs are verified on use.
+  // Throws an Error if a piece is missing, or one of accounts is corrupt. Runs are verified on use.
   LoadedSnapshot load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const;
 
   // Makes `certified` the snapshot that read_certified returns, durably, unless that is a

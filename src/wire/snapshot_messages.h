@@ -60,7 +60,7 @@ struct SnapshotChunk {
   uint64_t transfer_id = 0;
   PieceId piece;
   uint64_t offset = 0;
-  SharedBytes tail;  // Empty if the sender cannot continue the transfer.
+  SharedBytes tail;  // Empty if the sender lacks the piece, or has no snapshot to offer.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.transfer_id, self.piece, self.offset, self.tail);

@@ -100,7 +100,7 @@ def test_retry_of_the_first_transfer_returns_its_receipt(start_cluster, event, i
 
 
 @pytest.mark.sanitizer
-def test_edited_run_stops_the_replica_and_a_restart_repairs_it(start_cluster):
+def test_edited_run_is_repaired_from_a_peer_without_a_restart(start_cluster):
     cluster = start_cluster(settings=SETTINGS)
     client = cluster.connect_client("bank01")
     transfer, receipt = settle_first_transfer(client)
@@ -117,13 +117,12 @@ def test_edited_run_stops_the_replica_and_a_restart_repairs_it(start_cluster):
             end = content.index(record_end) + len(record_end)
             path.write_bytes(content[: end - RECORD_BYTES] + bytes(RECORD_BYTES) + content[end:])
 
-    cluster.stopped_names.add("r2")
+    pid = cluster.get_pid("r2")
     assert_retry_pays_nothing(cluster, client, transfer, receipt)
-    wait_until(lambda: cluster.get_pid("r2") is None, "r2 stops")
+    wait_until(lambda: count_events(cluster, "r2", "snapshot_run_repaired"), "r2 repairs the run")
     assert "does not match its digest" in cluster.read_log("r2")
-    cluster.start_replica("r2")
     cluster.wait_until_healthy()
-    assert count_events(cluster, "r2", "stored_snapshot_invalid") == 1
+    assert cluster.get_pid("r2") == pid
     elect_r2(cluster, client)
     assert_retry_pays_nothing(cluster, client, transfer, receipt)
 

@@ -41,10 +41,11 @@ LEMARK_SCENARIO(full_disk_with_archives_down_refuses_writes_and_resumes, 2) {
   for (const ReplicaId replica : {0, 1, 2}) {
     script.get_host(replica).limit_available_bytes(3 * disk_reserve_bytes);
   }
-  for (bool is_accepted = true; is_accepted;) {
+  while (script.get_counter("write_refused_for_full_disk") == 0) {
+    // A leader whose disk fills first hands over.
+    script.wait_until([&] { return script.get_cluster().find_leader() != no_replica; });
     const auto record = script.submit_batch(script.get_cluster().find_leader(), script.make_batch(100));
     script.wait_until([&] { return record->final_update.has_value(); });
-    is_accepted = record->has_receipts();
     script.run_for(20ms);
   }
   script.run_for(5s);

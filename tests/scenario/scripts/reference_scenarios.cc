@@ -117,6 +117,7 @@ LEMARK_SCENARIO(unreadable_history_is_unavailable, 2) {
   const SharedBatch batch = make_batch(script, "settled");
   script.commit_batch(batch);
   pass_duplicate_window(script);
+  script.wait_until([&] { return script.get_status(0).history.sealed_segment_count > 0; });
   script.get_host(0).get_disk().set_failure_rates({.read = 1});
   const auto record = script.submit_batch(0, batch);
   script.wait_until([&] { return record->final_update.has_value(); });

@@ -1,6 +1,9 @@
 // Snapshots, backfill and archives.
 
+#include "common/text.h"
 #include "scenario/scripts/script.h"
+#include "snapshot/snapshot_store.h"
+#include "testing/test_batch.h"
 
 namespace lemark::simulation {
 namespace {
@@ -10,6 +13,7 @@ void start_cluster(Script& script, size_t replica_count = 3) {
   options.snapshots = {.interval_entry_count = 400, .catch_up_entry_count = 100, .chunk_bytes = 1024};
   options.history.segment_entry_count = 128;
   options.history.local_retention_bytes = 0;
+  options.history.catalog_page_entry_count = 4;
   options.log.segment_bytes = 8 << 10;
   options.frame_cache_bytes = 1;
   script.start_cluster(replica_count);
@@ -27,6 +31,19 @@ void start_lagging_replica(Script& script) {
   grow_ledger(script);
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
   script.start_processes(make_set({2}));
+}
+
+// Edits every kilobyte of one piece of each run in the certified snapshot.
+void corrupt_runs(Script& script, ReplicaId replica, PieceId RunDescriptor::*piece) {
+  SimulatedHost& host = script.get_host(replica);
+  host.mark_data_corrupted();
+  const std::filesystem::path directory = host.get_options().data_directory / "snapshots";
+  const auto certified = SnapshotStore(host.get_disk(), directory).read_certified(host.get_options().genesis);
+  for (const RunDescriptor& run : certified.value().snapshot->manifest.runs) {
+    for (uint64_t offset = 0; offset < (run.*piece).size; offset += 1024) {
+      host.get_disk().corrupt_byte(directory / "pieces" / to_hex((run.*piece).digest), offset);
+    }
+  }
 }
 
 }  // namespace
@@ -209,21 +226,164 @@ LEMARK_SCENARIO(local_segment_is_deleted_only_after_two_archives_verify_it, 2) {
   LEMARK_REQUIRE(script.read_status(0, id) == TransferStatus::committed);
 }
 
-// The references are in the snapshot's sorted runs. A replica that finds an edit stops.
+// The references are in the snapshot's sorted runs. Odd seeds edit the leader's, and even ones a follower's.
 LEMARK_SCENARIO(edited_reference_run_settles_nothing_twice, 10) {
   start_cluster(script);
   const SharedBatch batch = script.make_batch(400);
   const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
   grow_ledger(script);
-  SimulatedHost& host = script.get_host(0);
-  host.mark_data_corrupted();
-  const std::filesystem::path directory = host.get_options().data_directory / "snapshots" / "pieces";
-  RandomSource& random = script.get_cluster().get_context().get_random();
-  for (const auto& [path, file] : host.get_disk().copy_directory(directory).files) {
-    host.get_disk().corrupt_byte(directory / path, random.draw_in_range(0, file.size - 1));
-  }
+  const ReplicaId replica = script.get_options().seed % 2 == 1 ? 0 : 2;
+  corrupt_runs(script, replica, &RunDescriptor::records);
   LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batch)).id == id);
-  LEMARK_REQUIRE(script.read_settled_count(1) == 1201);
+  // The eighth snapshot compacts every run.
+  for (int count = 0; count < 3; ++count) grow_ledger(script);
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("snapshot_run_repaired") > 0);
+  LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 0);
+  LEMARK_REQUIRE(script.read_settled_count(replica) == 3601);
+}
+
+LEMARK_SCENARIO(read_of_edited_reference_run_is_refused_until_repair, 3) {
+  start_cluster(script);
+  const SharedBatch batch = script.make_batch();
+  script.commit_batch(batch);
+  grow_ledger(script);
+  corrupt_runs(script, 2, &RunDescriptor::records);
+  script.drop_messages<SnapshotChunk>(all_replicas);
+  LEMARK_REQUIRE(!script.read_status(2, get_reference_key(batch)) && !script.get_status(2).is_healthy);
+  script.heal_network();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
+}
+
+LEMARK_SCENARIO(edited_filter_is_repaired_after_restart, 3) {
+  start_cluster(script);
+  const SharedBatch batch = script.make_batch();
+  script.commit_batch(batch);
+  grow_ledger(script);
+  script.commit_transfer();
+  script.crash_replicas(make_set({2}));
+  corrupt_runs(script, 2, &RunDescriptor::filter);
+  script.start_processes(make_set({2}));
+  script.wait_until([&] { return script.get_counter("snapshot_run_repaired") > 0; });
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("stored_snapshot_invalid") == 0);
+  LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
+}
+
+LEMARK_SCENARIO(leader_that_cannot_repair_its_runs_resigns, 3) {
+  start_cluster(script);
+  const SharedBatch batch = script.make_batch();
+  const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
+  grow_ledger(script);
+  corrupt_runs(script, 0, &RunDescriptor::records);
+  script.drop_messages<SnapshotChunk>(all_replicas);
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batch)).id == id);
+  LEMARK_REQUIRE(script.get_counter("leader_resigned_for_repair") > 0 && script.get_host(0).is_running());
+}
+
+// r2 finds the damage in its compaction, after the peers have compacted and deleted their copies.
+LEMARK_SCENARIO(later_snapshot_replaces_run_that_no_peer_has, 3) {
+  start_cluster(script);
+  for (int count = 0; count < 2; ++count) grow_ledger(script);
+  corrupt_runs(script, 2, &RunDescriptor::records);
+  script.drop_messages<SnapshotOffer>(all_replicas);
+  while (script.get_status(2).is_healthy) {
+    script.commit_batch(script.make_batch(400));
+    script.run_for(1s);
+  }
+  for (int count = 0; count < 2; ++count) {
+    script.commit_batch(script.make_batch(400));
+    script.run_for(1s);
+  }
+  script.heal_network();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("snapshot_build_replaced") + script.get_counter("snapshot_installed") ==
+                 1);
+  // Its digests still agree with those of the others.
+  script.crash_replicas(make_set({1}));
+  const uint64_t certified_count = script.get_counter("snapshot_certified");
+  grow_ledger(script);
+  LEMARK_REQUIRE(script.get_counter("snapshot_certified") > certified_count);
+}
+
+// The replay has assumed that the references of the uncommitted frame are new.
+LEMARK_SCENARIO(replayed_tail_is_not_cosigned_before_its_references_are_checked, 3) {
+  start_cluster(script);
+  grow_ledger(script);
+  script.crash_replicas(make_set({1}));
+  script.drop_messages<CoSignature>(all_replicas);
+  const EntryId id = script.append_batch(0, script.make_batch());
+  script.wait_for_step(2, Step::cosign_checkpoint);
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  const uint64_t cosignature_count = script.get_step_count(2, Step::cosign_checkpoint);
+  script.heal_network();
+  script.start_processes(make_set({2}));
+  script.get_host(2).get_lanes().set_stalled(Lane::history, true);
+  script.run_for(200ms);
+  LEMARK_REQUIRE(script.get_step_count(2, Step::cosign_checkpoint) == cosignature_count);
+  script.get_host(2).clear_faults();
+  script.wait_until_converged(make_set({0, 2}));
+  script.commit_transfer();
+  LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed);
+}
+
+// The host appends a frame that executes a transfer again, whose reference is only in a run.
+LEMARK_SCENARIO(forged_tail_that_repeats_a_stored_reference_stops_replica, 3) {
+  start_cluster(script);
+  const Timestamp created_at = script.make_batch()->items[0].fields.created_at;
+  const std::vector batches{
+      make_test_batch("bank01", {{.created_at = created_at, .creditor_account = "none"}})};
+  const Leaf original = get_first_leaf(script.commit_batch(batches[0]));
+  grow_ledger(script);
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  SimulatedHost& host = script.get_host(2);
+  host.mark_damaged();
+  host.mark_data_corrupted();
+  {
+    LogStore log(host.get_disk(), host.get_options().data_directory / "log", host.get_options().log);
+    FrameHeader last;
+    log.replay_records(1, [&](const LogRecord& record) {
+      if (const auto* frame = std::get_if<SharedFrame>(&record)) last = (*frame)->header;
+      return true;
+    });
+    const std::vector<TransferResult> results{{.result = {.outcome = Outcome::unknown_account}}};
+    log.append_record(
+        encode_frame({.header = {last.term, last.term, last.get_last_id().index + 1, 1, last.ledger_time},
+                      .results = SharedBytes(encode_results(results)),
+                      .batches = compress_batches(batches)}));
+    log.sync_records();
+  }
+  // The validator also rejects the acceptance of a frame that no leader has appended.
+  script.get_cluster().get_trace_monitor().excuse_replica(2);
+  script.get_network().isolate_group(make_set({2}));
+  script.start_processes(make_set({2}));
+  script.run_for(100ms);
+  LEMARK_REQUIRE(!host.is_running() && script.get_counter("stored_frame_invalid") == 0);
+  host.restore_data_directory({});
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batches[0], make_set({0, 1}))).id == original.id);
+}
+
+// All senders but the source are silent, so the source sends their pieces too.
+LEMARK_SCENARIO(snapshot_pieces_come_from_several_followers, 5) {
+  start_cluster(script, 5);
+  script.crash_replicas(make_set({4}));
+  grow_ledger(script);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({4}));
+  script.hold_messages<ChunkRequest>(make_set({4}));
+  script.start_processes(make_set({4}));
+  ReplicaId source = no_replica;
+  ReplicaSet receivers = 0;
+  while (script.get_counter("snapshot_installed") == 0) {
+    script.run_for(10ms);
+    for (const Packet& packet : script.get_network().take_held_packets()) {
+      if (source == no_replica) source = packet.receiver;
+      receivers |= to_replica_set(packet.receiver);
+      if (packet.receiver != source) continue;
+      script.forge_message(4, source, std::get<ChunkRequest>(decode_envelope(packet.bytes).message));
+    }
+  }
+  LEMARK_REQUIRE(std::popcount(receivers) > 1 && script.get_counter("snapshot_transfer_failed") == 0);
 }
 
 // The sources archive their logs past the snapshot during its transfer, and offer no later one.

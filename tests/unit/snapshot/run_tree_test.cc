@@ -85,17 +85,41 @@ TEST_F(RunTreeTest, FindsRecordsInEveryChunkOfALoadedFilter) {
 TEST_F(RunTreeTest, EditedRecordIsAnErrorAndNeverAnAbsence) {
   add_random_table(1000, 0, 0);
   const PieceId records = tree_.get_descriptors().at(0).records;
+  const Bytes content = pieces_.read_piece(records);
   file_system_.corrupt_byte(get_path(records), 0);
   const std::array keys = {expected_records_.begin()->first};
   EXPECT_ERROR(tree_.find_records(keys), corrupt_data, "does not match its digest");
-  EXPECT_FALSE(pieces_.has_piece(records));
+  EXPECT_THAT(pieces_.list_missing_pieces({records}), testing::ElementsAre(records));
   EXPECT_THROW(tree_.find_records(keys), Error);
+
+  pieces_.write_piece(records, content);
+  EXPECT_FALSE(pieces_.has_damaged_piece());
+  expect_retained_records(tree_, 0);
 }
 
-TEST_F(RunTreeTest, EditedFilterDoesNotLoad) {
+TEST_F(RunTreeTest, FilterIsReadAndVerifiedAtItsFirstUse) {
   add_random_table(1000, 0, 0);
-  file_system_.corrupt_byte(get_path(tree_.get_descriptors().at(0).filter), 500);
-  EXPECT_ERROR(RunTree(pieces_, tree_.get_descriptors()), corrupt_data, "does not match its digest");
+  const PieceId filter = tree_.get_descriptors().at(0).filter;
+  const Bytes content = pieces_.read_piece(filter);
+  file_system_.corrupt_byte(get_path(filter), 500);
+  const RunTree loaded(pieces_, tree_.get_descriptors());
+  const std::array keys = {expected_records_.begin()->first};
+  EXPECT_ERROR(loaded.find_records(keys), corrupt_data, "does not match its digest");
+  EXPECT_THAT(pieces_.get_damaged_pieces(), testing::ElementsAre(filter));
+
+  pieces_.write_piece(filter, content);
+  expect_retained_records(loaded, 0);
+}
+
+TEST_F(RunTreeTest, SortsKeysThatShareAPrefix) {
+  ReferenceTable table(1);
+  for (size_t count = 0; count < 2000; ++count) {
+    const RecordKey key{random_() >> (count % 2 * 40), random_()};
+    expected_records_[key] = {key, random_(), count, 0};
+    table.store_record(table.hash_key(key), expected_records_[key]);
+  }
+  tree_.add_table(pieces_, table, 0);
+  expect_retained_records(tree_, 0);
 }
 
 }  // namespace

@@ -1,0 +1,90 @@
+#include "replica/replay_check.h"
+
+#include <algorithm>
+
+#include "replica/snapshot_keeper.h"
+
+namespace lemark {
+namespace {
+
+bool rests_on_record(const TransferResult& result) {
+  return result.disposition == Disposition::retry ||
+         (result.disposition == Disposition::appended && result.result.outcome == Outcome::duplicate);
+}
+
+}  // namespace
+
+std::vector<BatchLookup> ReplayCheck::look_up_frame(const Frame& frame,
+                                                    std::span<const SharedBatch> batches) {
+  assumed_keys_.clear();
+  const SharedStoredReferences& stored = context_.ledger.get_stored_references();
+  // Execution rejects a frame whose results are malformed or too few.
+  const auto decoded = capture_error([&] { return decode_results(frame.results.get_view()); });
+  const auto* results = std::get_if<std::vector<TransferResult>>(&decoded);
+  if (stored == nullptr || results == nullptr || std::ranges::any_of(*results, rests_on_record)) {
+    return look_up_batches(stored, batches);
+  }
+  std::vector<BatchLookup> lookups = look_up_batches(nullptr, batches);
+  auto result = results->begin();
+  for (BatchLookup& lookup : lookups) {
+    lookup.source = stored;
+    for (const RecordKey& key : lookup.identity_keys) {
+      if (result != results->end() && (result++)->disposition == Disposition::appended) {
+        assumed_keys_.push_back(key);
+      }
+    }
+  }
+  return lookups;
+}
+
+void ReplayCheck::accept_frame(EntryId last_id) {
+  while (!frames_.empty() && frames_.front().last_id.index <= context_.consensus.get_commit_id().index) {
+    frames_.pop_front();
+  }
+  if (assumed_keys_.empty()) return;
+  frames_.push_back({last_id, context_.ledger.get_retention_horizon(), std::exchange(assumed_keys_, {})});
+}
+
+void ReplayCheck::remove_decided_frames() {
+  const Consensus& consensus = context_.consensus;
+  std::erase_if(frames_, [&](const UncheckedFrame& frame) {
+    return frame.last_id.index <= consensus.get_commit_id().index ||
+           !consensus.get_terms().holds_entry(frame.last_id);
+  });
+}
+
+void ReplayCheck::make_progress() {
+  if (frames_.empty()) return;
+  remove_decided_frames();
+  if (frames_.empty() || is_running_ || context_.snapshot_keeper->is_repairing()) return;
+  is_running_ = true;
+  std::vector<RecordKey> keys;
+  for (const UncheckedFrame& frame : frames_) keys.insert(keys.end(), frame.keys.begin(), frame.keys.end());
+  context_.submit_job(
+      Lane::history,
+      [this, keys = std::move(keys), stored = context_.ledger.get_stored_references()]() -> Completion {
+        return [this, records = try_lookup([&] { return stored->find_records(keys); })] {
+          is_running_ = false;
+          if (records) check_records(*records);
+        };
+      });
+}
+
+void ReplayCheck::check_records(const std::vector<ReferenceRecord>& records) {
+  remove_decided_frames();
+  BatchLookup lookup{.records = records};
+  std::ranges::sort(lookup.records, {}, &ReferenceRecord::key);
+  for (const UncheckedFrame& frame : frames_) {
+    for (const RecordKey& key : frame.keys) {
+      const ReferenceRecord* record = lookup.find_record(key);
+      if (record == nullptr || record->created_at < frame.retention_horizon) continue;
+      throw_error(ErrorCode::corrupt_data,
+                  "the stored frame that ends at index {} is forged: it repeats the transfer at index {}; "
+                  "move {} aside to recover from the peers",
+                  frame.last_id.index, record->index, context_.options.data_directory.string());
+    }
+  }
+  frames_.clear();
+}
+
+}  // namespace lemark
