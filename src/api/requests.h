@@ -107,6 +107,8 @@ struct HistoryStatus {
 
 // Several reads in one call.
 constexpr size_t max_read_query_count = 256;
+// The unanswered queries of one Read stream.
+constexpr size_t max_open_query_count = 1024;
 using ReadQuery = std::variant<BalanceQuery, StatusQuery>;
 using ReadAnswer = std::variant<BalanceAnswer, StatusAnswer, Error>;
 

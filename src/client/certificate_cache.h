@@ -1,9 +1,9 @@
 #pragma once
 
-#include <list>
 #include <memory>
 #include <mutex>
 
+#include "common/lru_cache.h"
 #include "receipt/checkpoint.h"
 
 namespace lemark {
@@ -13,21 +13,19 @@ class CertificateCache {
  public:
   using SharedCertificate = std::shared_ptr<const CommitCertificate>;
 
+  CertificateCache();
+
   // Returns a verified certificate of the same checkpoint: a cached one, or else `certificate`.
   // Concurrent calls for one checkpoint verify once. Throws Error(bad_signature).
   SharedCertificate verify_certificate(const Configuration& configuration, SharedCertificate certificate);
 
  private:
   struct Entry {
-    Checkpoint checkpoint;
     std::mutex mutex;
     SharedCertificate certificate;  // Null until one verifies.
   };
 
-  std::shared_ptr<Entry> find_or_insert_entry(const Checkpoint& checkpoint);
-
-  std::mutex mutex_;
-  std::list<std::shared_ptr<Entry>> entries_;  // Most recently used first.
+  LruCache<std::tuple<EntryId, Digest, uint64_t>, Entry> entries_;  // By every field of the checkpoint.
 };
 
 }  // namespace lemark

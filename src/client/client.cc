@@ -64,6 +64,7 @@ Client::~Client() {
   connections_->get_executor().post_task([this] {
     connections_->close_connections();
     submitter_->close_stream();
+    reader_->close_streams();
     submitter_->fail_transfers(Connections::create_closed_error());
   });
   connections_->get_executor().wait_until_idle();

@@ -5,50 +5,106 @@
 namespace lemark {
 namespace {
 
-// How long reads wait behind a slow call.
-constexpr Duration max_read_delay = std::chrono::milliseconds(10);
+// How long attempts wait behind a slow request, and the resolution of their timeouts.
+constexpr Duration tick_interval = std::chrono::milliseconds(10);
+
+std::vector<ReadAttempt> take_attempts(std::deque<ReadAttempt>& queue, size_t max_count) {
+  const auto end = queue.begin() + static_cast<ptrdiff_t>(std::min(queue.size(), max_count));
+  std::vector attempts(std::move_iterator(queue.begin()), std::move_iterator(end));
+  queue.erase(queue.begin(), end);
+  return attempts;
+}
+
+void fail_attempts(std::deque<ReadAttempt>& queue, size_t count, ReplicaId replica, const Error& error) {
+  for (const ReadAttempt& attempt : take_attempts(queue, count)) attempt.handle_answer(replica, error);
+}
 
 }  // namespace
 
-void ReadBatcher::add_read(ReadQuery query, TimePoint deadline, Handler handler) {
-  queries_.push_back(std::move(query));
-  handlers_.push_back(std::move(handler));
-  deadline_ = std::min(deadline_, deadline);
-  if (active_call_count_ == 0 || queries_.size() == max_read_query_count) return send_reads();
-  if (queries_.size() > 1) return;
-  connections_.get_executor().schedule_task(Clock::now() + max_read_delay,
-                                            [this, call_count = sent_call_count_] {
-                                              if (call_count == sent_call_count_) send_reads();
-                                            });
+void ReadBatcher::add_attempt(ReplicaId replica, ReplicaId excluded_replica, ReadAttempt attempt) {
+  const Route route(replica, excluded_replica);
+  Queue& queue = queues_[route];
+  queue.attempts.push_back(std::move(attempt));
+  send_queued_attempts(route, queue);
 }
 
-void ReadBatcher::send_reads() {
-  ++sent_call_count_;
-  ++active_call_count_;
-  const ReplicaId replica = replica_ != no_replica ? replica_
-                                                   : connections_.get_context().get_tracker().select_replica(
-                                                         no_replica, Clock::now());
-  auto handle_result = [this, replica,
-                        handlers = std::exchange(handlers_, {})](Result<std::vector<ReadAnswer>> result) {
-    if (const auto* answers = std::get_if<0>(&result);
-        answers != nullptr && answers->size() != handlers.size()) {
-      result = create_bad_answer_error(
-          replica, Error(ErrorCode::invalid_argument,
-                         fmt::format("{} answers to {} queries", answers->size(), handlers.size())));
+void ReadBatcher::send_queued_attempts(Route route, Queue& queue) {
+  if (connections_.is_closed()) {
+    return fail_attempts(queue.attempts, SIZE_MAX, no_replica, Connections::create_closed_error());
+  }
+  while (queue.attempts.size() >= (queue.awaited_replica == no_replica ? 1 : max_read_query_count)) {
+    schedule_tick();
+    const ReplicaId replica = select_replica(route);
+    if (replica == no_replica) return;
+    const auto stream = capture_error([&] { return &open_stream(replica); });
+    if (const auto* error = std::get_if<Error>(&stream)) {
+      return fail_attempts(queue.attempts, SIZE_MAX, no_replica, *error);
     }
-    if (--active_call_count_ == 0 && !queries_.empty()) send_reads();
-    for (size_t index = 0; index < handlers.size(); ++index) {
-      ReadAnswer answer =
-          result.index() == 0 ? std::move(std::get<0>(result)[index]) : std::get<Error>(result);
-      if (const auto* error = std::get_if<Error>(&answer); error != nullptr && result.index() == 0) {
-        answer = attribute_error(replica, *error);
-      }
-      handlers[index](replica, std::move(answer));
-    }
+    ReadStream& open = *std::get<ReadStream*>(stream);
+    open.send_attempts(
+        take_attempts(queue.attempts, std::min(max_read_query_count, open.get_free_query_count())));
+    queue.awaited_replica = replica;
+  }
+}
+
+ReplicaId ReadBatcher::select_replica(Route route) {
+  const auto has_capacity = [&](ReplicaId replica) {
+    const auto stream = streams_.find(replica);
+    return stream == streams_.end() || stream->second->has_ended() ||
+           stream->second->get_free_query_count() > 0;
   };
-  connections_.start_call<std::vector<ReadAnswer>>(
-      replica, &Connections::Stub::AsyncRead, to_proto(std::exchange(queries_, {})),
-      std::exchange(deadline_, TimePoint::max()), std::move(handle_result));
+  if (route.first != no_replica) return has_capacity(route.first) ? route.first : no_replica;
+  ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  for (int count = std::popcount(tracker.get_voters()); count > 0; --count) {
+    const ReplicaId replica = tracker.select_replica(route.second, Clock::now());
+    if (has_capacity(replica)) return replica;
+  }
+  return no_replica;
+}
+
+// A stream is replaced together with its channel, whose connection is suspected to be dead.
+ReadStream& ReadBatcher::open_stream(ReplicaId replica) {
+  auto stub = connections_.get_stub(replica);
+  std::shared_ptr<ReadStream>& stream = streams_[replica];
+  if (stream && !stream->has_ended() && stream->get_stub() == stub) return *stream;
+  if (stream) stream->cancel_stream();
+  stream = std::make_shared<ReadStream>(connections_, replica, std::move(stub),
+                                        [this, replica] { handle_progress(replica); });
+  stream->start_stream();
+  return *stream;
+}
+
+void ReadBatcher::handle_progress(ReplicaId replica) {
+  for (auto& [route, queue] : queues_) {
+    if (queue.awaited_replica == replica) queue.awaited_replica = no_replica;
+    send_queued_attempts(route, queue);
+  }
+}
+
+void ReadBatcher::schedule_tick() {
+  if (std::exchange(is_tick_scheduled_, true)) return;
+  connections_.get_executor().schedule_task(Clock::now() + tick_interval, [this] { handle_tick(); });
+}
+
+void ReadBatcher::handle_tick() {
+  is_tick_scheduled_ = false;
+  const TimePoint now = Clock::now();
+  for (const auto& [replica, stream] : std::map(streams_)) {
+    if (stream->expire_attempts(now)) schedule_tick();
+  }
+  for (auto& [route, queue] : queues_) {
+    const auto unexpired = std::ranges::find_if(
+        queue.attempts, [&](const ReadAttempt& attempt) { return attempt.deadline > now; });
+    fail_attempts(queue.attempts, unexpired - queue.attempts.begin(), no_replica,
+                  Error(ErrorCode::overloaded, "the replicas have not answered the earlier reads"));
+    queue.awaited_replica = no_replica;
+    send_queued_attempts(route, queue);
+  }
+}
+
+void ReadBatcher::close_streams() {
+  for (const auto& [replica, stream] : streams_) stream->cancel_stream();
+  for (auto& [route, queue] : queues_) send_queued_attempts(route, queue);
 }
 
 }  // namespace lemark

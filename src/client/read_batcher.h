@@ -1,31 +1,40 @@
 #pragma once
 
-#include "client/connections.h"
+#include "client/read_stream.h"
 
 namespace lemark {
 
-// Combines the reads that arrive while a call is in flight into one Read call, because a gRPC call costs
-// both sides far more than a read does. Every method runs on the executor's thread.
+// Sends attempts over one stream per replica. Those that arrive while a request is in flight share the next
+// one, because a message costs both sides far more than a read does. Every method runs on the executor's
+// thread.
 class ReadBatcher {
  public:
-  using Handler = std::function<void(ReplicaId replica, ReadAnswer answer)>;
+  explicit ReadBatcher(Connections& connections) : connections_(connections) {}
 
-  // With no_replica, each call selects a replica.
-  ReadBatcher(Connections& connections, ReplicaId replica) : connections_(connections), replica_(replica) {}
-
-  // Makes one attempt. It ends by `deadline`, or by an earlier one of the same call.
-  void add_read(ReadQuery query, TimePoint deadline, Handler handler);
+  // With no_replica as `replica`, each request selects one other than `excluded_replica`.
+  void add_attempt(ReplicaId replica, ReplicaId excluded_replica, ReadAttempt attempt);
+  // Fails every attempt. Requires that the connections are closed.
+  void close_streams();
 
  private:
-  void send_reads();
+  using Route = std::pair<ReplicaId, ReplicaId>;  // The two arguments of add_attempt.
+  struct Queue {
+    std::deque<ReadAttempt> attempts;
+    ReplicaId awaited_replica = no_replica;  // Set from a request until a response or the next tick.
+  };
+
+  void send_queued_attempts(Route route, Queue& queue);
+  // Returns no_replica if the windows of all candidates are full.
+  ReplicaId select_replica(Route route);
+  ReadStream& open_stream(ReplicaId replica);
+  void handle_progress(ReplicaId replica);
+  void schedule_tick();
+  void handle_tick();
 
   Connections& connections_;
-  ReplicaId replica_;
-  std::vector<ReadQuery> queries_;
-  std::vector<Handler> handlers_;
-  TimePoint deadline_ = TimePoint::max();
-  uint64_t sent_call_count_ = 0;
-  size_t active_call_count_ = 0;
+  std::map<Route, Queue> queues_;
+  std::map<ReplicaId, std::shared_ptr<ReadStream>> streams_;
+  bool is_tick_scheduled_ = false;
 };
 
 }  // namespace lemark

@@ -12,19 +12,9 @@ constexpr size_t max_read_count = 100'000;
 constexpr Duration initial_attempt_timeout = 300ms;
 constexpr Duration max_attempt_timeout = 10s;
 
-// Maps a read's query type to its call and to the answer that the call returns.
+// Maps the type of a query that is not a ReadQuery to its call and to the answer that the call returns.
 template <typename Query>
 struct ReadCall;
-template <>
-struct ReadCall<BalanceQuery> {
-  using Answer = BalanceAnswer;
-  static constexpr auto method = &Connections::Stub::AsyncGetBalance;
-};
-template <>
-struct ReadCall<StatusQuery> {
-  using Answer = StatusAnswer;
-  static constexpr auto method = &Connections::Stub::AsyncGetStatus;
-};
 template <>
 struct ReadCall<WatchQuery> {
   using Answer = WatchAnswer;
@@ -122,16 +112,27 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
   read->deadline = Clock::now() + connections_.get_options().timeout;
   read->query.min_commit_index =
       std::max(read->query.min_commit_index, connections_.get_context().get_commit_index());
-  connections_.get_executor().post_task([this, read] {
-    if constexpr (std::is_convertible_v<decltype(read->query), ReadQuery>) {
-      if (read->options.unconfirmed_replica == no_replica) return start_batched_attempt(read);
-    }
-    start_attempt(read);
-  });
+  connections_.get_executor().post_task([this, read] { start_attempt(read); });
 }
 
 template <typename ReadType>
 void Reader::start_attempt(std::shared_ptr<ReadType> read) {
+  using Query = decltype(ReadType::query);
+  if constexpr (std::is_convertible_v<Query, ReadQuery>) {
+    using Answer = std::conditional_t<std::is_same_v<Query, BalanceQuery>, BalanceAnswer, StatusAnswer>;
+    auto handle_answer = [this, read, deadline = Clock::now() + read->attempt_timeout](ReplicaId replica,
+                                                                                       ReadAnswer answer) {
+      handle_result(read, replica, deadline, extract_answer<Answer>(replica, std::move(answer)));
+    };
+    batcher_.add_attempt(read->options.replica, read->options.unconfirmed_replica,
+                         {read->query, read->attempt_timeout, read->deadline, std::move(handle_answer)});
+  } else {
+    start_call(std::move(read));
+  }
+}
+
+template <typename ReadType>
+void Reader::start_call(std::shared_ptr<ReadType> read) {
   using Call = ReadCall<decltype(read->query)>;
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
   const TimePoint now = Clock::now();
@@ -144,18 +145,6 @@ void Reader::start_attempt(std::shared_ptr<ReadType> read) {
       [this, read, replica, deadline](Result<typename Call::Answer> result) {
         handle_result(read, replica, deadline, std::move(result));
       });
-}
-
-// Only a first attempt is batched, so that a slow query delays the others of its batch at most once.
-template <typename ReadType>
-void Reader::start_batched_attempt(std::shared_ptr<ReadType> read) {
-  using Answer = typename ReadCall<decltype(ReadType::query)>::Answer;
-  const TimePoint deadline = std::min(read->deadline, Clock::now() + read->attempt_timeout);
-  const ReplicaId selected = read->options.replica;
-  ReadBatcher& batcher = batchers_.try_emplace(selected, connections_, selected).first->second;
-  batcher.add_read(read->query, deadline, [this, read, deadline](ReplicaId replica, ReadAnswer answer) {
-    handle_result(read, replica, deadline, extract_answer<Answer>(replica, std::move(answer)));
-  });
 }
 
 template <typename ReadType, typename Answer>
@@ -176,7 +165,7 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
   }
   const auto& error = std::get<Error>(result);
   if (!is_retryable(error)) return finish_read(*read, error);
-  if (error.get_code() == ErrorCode::unavailable) {
+  if (error.get_code() == ErrorCode::unavailable && replica != no_replica) {
     tracker.record_failure(replica, Clock::now());
     // The answer may name a new configuration, or a new configuration may have removed the replica.
     connections_.refresh_history(replica);

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "client/read_batcher.h"
 #include "client/transfer_page.h"
 
@@ -17,13 +15,15 @@ class Reader {
     bool wait_while_pending = false;
   };
 
-  explicit Reader(Connections& connections) : connections_(connections) {}
+  explicit Reader(Connections& connections) : connections_(connections), batcher_(connections) {}
 
   void read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, StatusOptions options, Callback<TransferAnswer> callback);
   void read_transfers(WatchQuery query, Callback<TransferPage> callback);
   void read_signed_transfer(LogIndex index, Callback<SignedTransfer> callback);
   void read_consistency(ConsistencyQuery query, ReplicaId replica, Callback<ConsistencyAnswer> callback);
+  // Only on the executor's thread, after the connections are closed.
+  void close_streams() { batcher_.close_streams(); }
 
  private:
   template <typename Query, typename Answer>
@@ -39,7 +39,7 @@ class Reader {
   template <typename ReadType>
   void start_attempt(std::shared_ptr<ReadType> read);
   template <typename ReadType>
-  void start_batched_attempt(std::shared_ptr<ReadType> read);
+  void start_call(std::shared_ptr<ReadType> read);
   template <typename ReadType, typename Answer>
   void handle_result(const std::shared_ptr<ReadType>& read, ReplicaId replica, TimePoint attempt_deadline,
                      Result<Answer> result);
@@ -59,7 +59,7 @@ class Reader {
                      SignedTransferAnswer answer);
 
   Connections& connections_;
-  std::map<ReplicaId, ReadBatcher> batchers_;  // By StatusOptions::replica.
+  ReadBatcher batcher_;
   std::atomic<size_t> read_count_ = 0;
 };
 

@@ -291,63 +291,42 @@ ConsistencyAnswer from_proto(const v1::GetConsistencyProofResponse& message) {
   return {parse_merkle_proof(message.proof()), certificate, certificate.checkpoint.id.index};
 }
 
-v1::ReadRequest to_proto(const std::vector<ReadQuery>& queries) {
-  v1::ReadRequest message;
-  for (const ReadQuery& query : queries) {
-    if (const auto* balance_query = std::get_if<BalanceQuery>(&query)) {
-      *message.add_queries()->mutable_balance() = to_proto(*balance_query);
-    } else {
-      *message.add_queries()->mutable_status() = to_proto(std::get<StatusQuery>(query));
-    }
+v1::ReadRequest::Query to_read_proto(const ReadQuery& query) {
+  v1::ReadRequest::Query message;
+  if (const auto* balance_query = std::get_if<BalanceQuery>(&query)) {
+    *message.mutable_balance() = to_proto(*balance_query);
+  } else {
+    *message.mutable_status() = to_proto(std::get<StatusQuery>(query));
   }
   return message;
 }
 
-std::vector<ReadQuery> from_proto(const v1::ReadRequest& message) {
-  if (message.queries().empty() || static_cast<size_t>(message.queries_size()) > max_read_query_count) {
-    throw_error(ErrorCode::invalid_argument, "read request has {} queries, expected 1 to {}",
-                message.queries_size(), max_read_query_count);
-  }
-  std::vector<ReadQuery> queries;
-  for (const auto& query : message.queries()) {
-    queries.push_back(query.has_balance() ? ReadQuery(from_proto(query.balance()))
-                                          : from_proto(query.status()));
-  }
-  return queries;
+ReadQuery from_proto(const v1::ReadRequest::Query& message) {
+  return message.has_balance() ? ReadQuery(from_proto(message.balance())) : from_proto(message.status());
 }
 
-v1::ReadResponse to_proto(const std::vector<ReadAnswer>& answers) {
-  v1::ReadResponse message;
-  for (const ReadAnswer& answer : answers) {
-    auto* output = message.add_answers();
-    if (const auto* balance_answer = std::get_if<BalanceAnswer>(&answer)) {
-      *output->mutable_balance() = to_proto(*balance_answer);
-    } else if (const auto* status_answer = std::get_if<StatusAnswer>(&answer)) {
-      *output->mutable_status() = to_proto(*status_answer);
-    } else {
-      const grpc::Status status = to_grpc_status(std::get<Error>(answer));
-      output->mutable_failure()->set_code(status.error_code());
-      output->mutable_failure()->set_message(status.error_message());
-    }
+v1::ReadResponse::Answer to_proto(uint64_t query_id, const ReadAnswer& answer) {
+  v1::ReadResponse::Answer message;
+  message.set_query_id(query_id);
+  if (const auto* balance_answer = std::get_if<BalanceAnswer>(&answer)) {
+    *message.mutable_balance() = to_proto(*balance_answer);
+  } else if (const auto* status_answer = std::get_if<StatusAnswer>(&answer)) {
+    *message.mutable_status() = to_proto(*status_answer);
+  } else {
+    const grpc::Status status = to_grpc_status(std::get<Error>(answer));
+    message.mutable_failure()->set_code(status.error_code());
+    message.mutable_failure()->set_message(status.error_message());
   }
   return message;
 }
 
-std::vector<ReadAnswer> from_proto(const v1::ReadResponse& message) {
-  std::vector<ReadAnswer> answers;
-  for (const auto& answer : message.answers()) {
-    if (answer.has_balance()) {
-      answers.emplace_back(from_proto(answer.balance()));
-    } else if (answer.has_status()) {
-      answers.emplace_back(from_proto(answer.status()));
-    } else {
-      const uint32_t code = answer.failure().code();
-      answers.emplace_back(from_grpc_status(
-          {code <= grpc::UNAUTHENTICATED ? static_cast<grpc::StatusCode>(code) : grpc::UNKNOWN,
-           answer.failure().message()}));
-    }
-  }
-  return answers;
+ReadAnswer from_proto(const v1::ReadResponse::Answer& message) {
+  if (message.has_balance()) return from_proto(message.balance());
+  if (message.has_status()) return from_proto(message.status());
+  const uint32_t code = message.failure().code();
+  return from_grpc_status(
+      {code <= grpc::UNAUTHENTICATED ? static_cast<grpc::StatusCode>(code) : grpc::UNKNOWN,
+       message.failure().message()});
 }
 
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {

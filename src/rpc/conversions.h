@@ -47,10 +47,10 @@ ConsistencyQuery from_proto(const v1::GetConsistencyProofRequest& message);
 v1::GetConsistencyProofResponse to_proto(const ConsistencyAnswer& answer);
 ConsistencyAnswer from_proto(const v1::GetConsistencyProofResponse& message);
 
-v1::ReadRequest to_proto(const std::vector<ReadQuery>& queries);
-std::vector<ReadQuery> from_proto(const v1::ReadRequest& message);
-v1::ReadResponse to_proto(const std::vector<ReadAnswer>& answers);
-std::vector<ReadAnswer> from_proto(const v1::ReadResponse& message);
+v1::ReadRequest::Query to_read_proto(const ReadQuery& query);
+ReadQuery from_proto(const v1::ReadRequest::Query& message);
+v1::ReadResponse::Answer to_proto(uint64_t query_id, const ReadAnswer& answer);
+ReadAnswer from_proto(const v1::ReadResponse::Answer& message);
 
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status);
 ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message);

@@ -28,10 +28,11 @@ class ReplicaHost : private Environment {
   void post_request(Request request);
   std::shared_ptr<const Configuration> get_configuration() const;
   const PeerTransport& get_transport() const { return transport_; }
+  // Only on the replica thread.
+  void schedule_callback(Duration delay, Completion callback) override;
 
  private:
   void submit_job(Lane lane, Job job) override;
-  void schedule_callback(Duration delay, Completion callback) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   Duration get_monotonic_time() override;

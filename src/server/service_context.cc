@@ -11,6 +11,12 @@ struct CompletionTag {
 
 }  // namespace
 
+void ServiceContext::require_call_capacity(const Caller& caller, size_t call_count) const {
+  if (call_count <= config.limits.max_active_call_count) return;
+  throw_error(ErrorCode::overloaded, "{} has {} calls in progress, its limit", caller.name,
+              config.limits.max_active_call_count);
+}
+
 void ServiceContext::require_serving() const {
   if (is_draining) throw_error(ErrorCode::unavailable, "r{} is draining", config.replica.id);
 }

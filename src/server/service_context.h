@@ -21,6 +21,8 @@ struct ServiceContext {
 
   // Throws Error(unavailable) while the replica is draining.
   void require_serving() const;
+  // Throws Error(overloaded) if `call_count` exceeds the limit on a caller's active calls.
+  void require_call_capacity(const Caller& caller, size_t call_count) const;
 };
 
 // Returns the tag of one gRPC operation. An RPC thread calls `handle_completion` with its result.

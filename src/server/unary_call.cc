@@ -14,12 +14,8 @@ void CallBase::admit_call(grpc::CompletionQueue& queue, size_t request_bytes, st
   run_or_fail([&] {
     caller_ = context_.callers.get_caller(get_caller_key(server_context_),
                                           get_configuration_number(server_context_));
-    const size_t max_call_count = context_.config.limits.max_active_call_count;
     call_weight_ = get_call_weight(request_bytes);
-    if ((caller_->usage->active_call_count += call_weight_) > max_call_count) {
-      throw_error(ErrorCode::overloaded, "{} has {} calls in progress, its limit", caller_->name,
-                  max_call_count);
-    }
+    context_.require_call_capacity(*caller_, caller_->usage->active_call_count += call_weight_);
     // A refusal would cost as much as an answer, and would let a polling loop run faster.
     const Duration delay = caller_->usage->rate_limiter.reserve_events(call_weight_, arrival_time_);
     if (delay == Duration::zero()) return handler();

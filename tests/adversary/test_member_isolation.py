@@ -63,7 +63,7 @@ def test_point_reads_are_denied_whether_or_not_the_key_exists(shared_cluster, se
     for method, queries in (("GetBalance", balances), ("GetStatus", statuses)):
         assert [client.start_call(method, **query).code() for query in queries] == [DENIED] * len(queries)
     queries = [{"balance": query} for query in balances] + [{"status": query} for query in statuses]
-    answers = client.start_call("Read", queries=queries).result().answers
+    answers = client.read_queries(queries)
     assert [answer.failure.code for answer in answers] == [DENIED.value[0]] * len(queries)
     assert client.start_call("GetSignedTransfer", index=secret_id["index"]).code() == DENIED
     assert client.start_call("Watch", member="bank01", max_count=100).code() == DENIED

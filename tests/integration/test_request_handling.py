@@ -8,7 +8,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from lemark import Transfer
-from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitError
+from lemark.v1.ledger_pb2 import GetStatusResponse, ReadRequest, SubmitError
 from support.programs import TIMEOUT_SECONDS, wait_until
 from support.raw_client import RawClient
 
@@ -129,7 +129,7 @@ def test_party_reads_only_its_own_business(shared_cluster, connect_party, party,
         {"status": {"transaction_id": by_id, "include_receipt": True}},
         {"status": {"reference": {"member": "bank01", "reference": "private"}}},
     ]
-    answers = client.start_call("Read", queries=queries).result().answers
+    answers = client.read_queries(queries)
     expected_codes = [code.value[0] for code in (balance_code, transfer_code, transfer_code)]
     assert [answer.failure.code for answer in answers] == expected_codes
     assert [answer.status.HasField("receipt") for answer in answers[1:]] == [transfer_code == OK, False]
@@ -140,7 +140,20 @@ def test_party_reads_only_its_own_business(shared_cluster, connect_party, party,
         absent = client.start_call("GetStatus", reference={"member": "bank01", "reference": "absent"})
         assert (absent.code(), absent.details()) == (DENIED, by_reference.details())
         absent_query = {"status": {"reference": {"member": "bank01", "reference": "absent"}}}
-        assert client.start_call("Read", queries=[absent_query]).result().answers[0] == answers[2]
+        assert client.read_queries([absent_query])[0].failure == answers[2].failure
+
+
+def test_read_stream_answers_each_query_once_and_refuses_bad_counts(connect_party):
+    client = connect_party("auditor")
+    query = {"balance": {"account": "bank01", "currency": "EUR"}}
+    # These exceed the 1,024 queries that a stream may have open.
+    requests = [ReadRequest(queries=[query] * 256, first_query_id=256 * index) for index in range(10)]
+    answers = [answer for response in client.open_read_stream(requests) for answer in response.answers]
+    assert sorted(answer.query_id for answer in answers) == list(range(2560))
+    assert all(answer.HasField("balance") for answer in answers)
+    for query_count in (0, 257):
+        with pytest.raises(grpc.RpcError, match="expected 1 to 256"):
+            client.read_queries([query] * query_count)
 
 
 def test_only_members_submit_and_only_operators_operate(shared_cluster, connect_party):

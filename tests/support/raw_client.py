@@ -58,6 +58,21 @@ class RawClient:
         responses = [response for response in self.open_stream(batches) if response.is_final]
         return sorted(responses, key=lambda response: response.request_id)
 
+    def open_read_stream(self, requests):
+        """Sends ReadRequest messages on a new stream, and returns the iterator of responses."""
+        method = self.channel.stream_stream(
+            "/lemark.v1.Ledger/Read",
+            ledger_pb2.ReadRequest.SerializeToString,
+            ledger_pb2.ReadResponse.FromString,
+        )
+        return method(iter(requests), TIMEOUT_SECONDS)
+
+    def read_queries(self, queries):
+        """Sends `queries` in one ReadRequest, and returns their answers in the same order."""
+        responses = self.open_read_stream([ledger_pb2.ReadRequest(queries=queries)])
+        answers = [answer for response in responses for answer in response.answers]
+        return sorted(answers, key=lambda answer: answer.query_id)
+
     def start_call(self, method_name, **fields):
         """Starts a unary call of the Ledger service, and returns its future."""
         request = getattr(ledger_pb2, f"{method_name}Request")(**fields)

@@ -63,10 +63,18 @@ class MockCluster::Service final : public v1::Ledger::Service {
     return grpc::Status::OK;
   }
 
-  grpc::Status Read(grpc::ServerContext* context, const v1::ReadRequest* request,
-                    v1::ReadResponse* response) override {
-    for (const auto& query : request->queries()) {
-      auto& answer = *response->add_answers();
+  grpc::Status Read(grpc::ServerContext* context,
+                    grpc::ServerReaderWriter<v1::ReadResponse, v1::ReadRequest>* stream) override {
+    for (v1::ReadRequest request; stream->Read(&request);) stream->Write(answer_reads(context, request));
+    return grpc::Status::OK;
+  }
+
+  v1::ReadResponse answer_reads(grpc::ServerContext* context, const v1::ReadRequest& request) {
+    v1::ReadResponse response;
+    uint64_t query_id = request.first_query_id();
+    for (const auto& query : request.queries()) {
+      auto& answer = *response.add_answers();
+      answer.set_query_id(query_id++);
       const grpc::Status status = query.has_balance()
                                       ? GetBalance(context, &query.balance(), answer.mutable_balance())
                                       : GetStatus(context, &query.status(), answer.mutable_status());
@@ -75,8 +83,8 @@ class MockCluster::Service final : public v1::Ledger::Service {
       answer.mutable_failure()->set_message(status.error_message());
     }
     const std::lock_guard lock(cluster_.mutex_);
-    if (behavior.edit_read_response) behavior.edit_read_response(*response);
-    return grpc::Status::OK;
+    if (behavior.edit_read_response) behavior.edit_read_response(response);
+    return response;
   }
 
   grpc::Status GetReplicaStatus(grpc::ServerContext* context, const v1::GetReplicaStatusRequest* /*request*/,

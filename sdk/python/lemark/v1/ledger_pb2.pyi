@@ -185,7 +185,7 @@ class GetStatusResponse(_message.Message):
     def __init__(self, status: _Optional[_Union[GetStatusResponse.Status, str]] = ..., transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ["queries"]
+    __slots__ = ["first_query_id", "queries"]
     class Query(_message.Message):
         __slots__ = ["balance", "status"]
         BALANCE_FIELD_NUMBER: _ClassVar[int]
@@ -193,21 +193,25 @@ class ReadRequest(_message.Message):
         balance: GetBalanceRequest
         status: GetStatusRequest
         def __init__(self, balance: _Optional[_Union[GetBalanceRequest, _Mapping]] = ..., status: _Optional[_Union[GetStatusRequest, _Mapping]] = ...) -> None: ...
+    FIRST_QUERY_ID_FIELD_NUMBER: _ClassVar[int]
     QUERIES_FIELD_NUMBER: _ClassVar[int]
+    first_query_id: int
     queries: _containers.RepeatedCompositeFieldContainer[ReadRequest.Query]
-    def __init__(self, queries: _Optional[_Iterable[_Union[ReadRequest.Query, _Mapping]]] = ...) -> None: ...
+    def __init__(self, queries: _Optional[_Iterable[_Union[ReadRequest.Query, _Mapping]]] = ..., first_query_id: _Optional[int] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
     __slots__ = ["answers"]
     class Answer(_message.Message):
-        __slots__ = ["balance", "failure", "status"]
+        __slots__ = ["balance", "failure", "query_id", "status"]
         BALANCE_FIELD_NUMBER: _ClassVar[int]
         FAILURE_FIELD_NUMBER: _ClassVar[int]
+        QUERY_ID_FIELD_NUMBER: _ClassVar[int]
         STATUS_FIELD_NUMBER: _ClassVar[int]
         balance: GetBalanceResponse
         failure: ReadResponse.Failure
+        query_id: int
         status: GetStatusResponse
-        def __init__(self, balance: _Optional[_Union[GetBalanceResponse, _Mapping]] = ..., status: _Optional[_Union[GetStatusResponse, _Mapping]] = ..., failure: _Optional[_Union[ReadResponse.Failure, _Mapping]] = ...) -> None: ...
+        def __init__(self, balance: _Optional[_Union[GetBalanceResponse, _Mapping]] = ..., status: _Optional[_Union[GetStatusResponse, _Mapping]] = ..., failure: _Optional[_Union[ReadResponse.Failure, _Mapping]] = ..., query_id: _Optional[int] = ...) -> None: ...
     class Failure(_message.Message):
         __slots__ = ["code", "message"]
         CODE_FIELD_NUMBER: _ClassVar[int]

@@ -1,0 +1,122 @@
+#include "client/read_stream.h"
+
+namespace lemark {
+namespace {
+
+// Each answer moves the smoothed latency by this fraction of its difference.
+constexpr int latency_smoothing_divisor = 16;
+// An attempt's timeout is at least this multiple of the smoothed latency.
+constexpr int latency_timeout_factor = 3;
+// Bounds the time for which a replica that answers slowly on purpose can hold an attempt.
+constexpr Duration max_latency_sample = std::chrono::seconds(1);
+
+}  // namespace
+
+ReadStream::ReadStream(Connections& connections, ReplicaId replica, std::shared_ptr<Connections::Stub> stub,
+                       std::function<void()> handle_progress)
+    : connections_(connections),
+      replica_(replica),
+      stub_(std::move(stub)),
+      handle_progress_(std::move(handle_progress)) {}
+
+void ReadStream::start_stream() {
+  set_configuration_number(context_, connections_.get_context().get_configuration()->number);
+  call_ = stub_->AsyncRead(&context_, connections_.get_executor().get_queue(),
+                           create_tag(&ReadStream::handle_start));
+}
+
+void ReadStream::send_attempts(std::vector<ReadAttempt> attempts) {
+  const TimePoint now = Clock::now();
+  // The latency of an earlier backlog says nothing about an idle stream.
+  if (open_queries_.empty()) smoothed_latency_ = {};
+  v1::ReadRequest& request = write_queue_.emplace_back();
+  request.set_first_query_id(next_query_id_);
+  for (ReadAttempt& attempt : attempts) {
+    *request.add_queries() = to_read_proto(attempt.query);
+    const Duration timeout = std::max(attempt.timeout, latency_timeout_factor * smoothed_latency_);
+    open_queries_[next_query_id_++] = {now, std::min(attempt.deadline, now + timeout),
+                                       std::move(attempt.handle_answer)};
+  }
+  if (is_writable_) handle_write(true);
+}
+
+bool ReadStream::expire_attempts(TimePoint now) {
+  std::vector<decltype(OpenQuery::handle_answer)> handlers;
+  bool has_attempt = false;
+  for (auto& [id, query] : open_queries_) {
+    if (query.handle_answer && now >= query.deadline)
+      handlers.push_back(std::exchange(query.handle_answer, {}));
+    has_attempt = has_attempt || query.handle_answer;
+  }
+  for (const auto& handle_answer : handlers) {
+    handle_answer(replica_, attribute_error(replica_, Error(ErrorCode::unavailable, "the read timed out")));
+  }
+  return has_attempt;
+}
+
+void* ReadStream::create_tag(void (ReadStream::*method)(bool)) {
+  return connections_.get_executor().create_tag(
+      [stream = shared_from_this(), method](bool is_ok) { (*stream.*method)(is_ok); });
+}
+
+void ReadStream::handle_start(bool is_ok) {
+  if (!is_ok) return handle_read(false);
+  call_->Read(&response_, create_tag(&ReadStream::handle_read));
+  handle_write(true);
+}
+
+void ReadStream::handle_read(bool is_ok) {
+  if (!is_ok) {
+    has_ended_ = true;
+    is_writable_ = false;
+    return call_->Finish(&status_, create_tag(&ReadStream::handle_finish));
+  }
+  for (const v1::ReadResponse::Answer& answer : response_.answers()) accept_answer(answer);
+  call_->Read(&response_, create_tag(&ReadStream::handle_read));
+  handle_progress_();
+}
+
+void ReadStream::accept_answer(const v1::ReadResponse::Answer& message) {
+  const auto query = open_queries_.extract(message.query_id());
+  if (!query) {
+    bad_answer_error_ = create_bad_answer_error(
+        replica_,
+        Error(ErrorCode::invalid_argument, fmt::format("query {} is not open", message.query_id())));
+    return cancel_stream();
+  }
+  if (!message.has_failure()) {
+    const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - query.mapped().send_time);
+    smoothed_latency_ +=
+        (std::min(latency, max_latency_sample) - smoothed_latency_) / latency_smoothing_divisor;
+  }
+  const auto& handle_answer = query.mapped().handle_answer;
+  if (!handle_answer) return;
+  Result<ReadAnswer> answer = capture_error([&] { return from_proto(message); });
+  if (const auto* error = std::get_if<Error>(&answer)) {
+    return handle_answer(replica_, create_bad_answer_error(replica_, *error));
+  }
+  auto& value = std::get<ReadAnswer>(answer);
+  if (const auto* error = std::get_if<Error>(&value)) value = attribute_error(replica_, *error);
+  handle_answer(replica_, std::move(value));
+}
+
+// A failed write needs no handling, because the outstanding read fails too.
+void ReadStream::handle_write(bool is_ok) {
+  is_writable_ = is_ok && !has_ended_;
+  if (!is_writable_ || write_queue_.empty()) return;
+  is_writable_ = false;
+  call_->Write(write_queue_.front(), create_tag(&ReadStream::handle_write));  // It serializes at once.
+  write_queue_.pop_front();
+}
+
+void ReadStream::handle_finish(bool /*is_ok*/) {
+  const Error error = bad_answer_error_.value_or(
+      attribute_error(replica_, status_.ok() ? Error(ErrorCode::unavailable, "the replica closed the stream")
+                                             : from_grpc_status(status_)));
+  for (const auto& [id, query] : std::exchange(open_queries_, {})) {
+    if (query.handle_answer) query.handle_answer(replica_, error);
+  }
+  handle_progress_();
+}
+
+}  // namespace lemark
