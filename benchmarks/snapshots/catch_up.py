@@ -15,14 +15,10 @@ LAGGING_REPLICA = "r2"
 LOAD_OPTIONS = ("--accounts", 1000)
 
 
-def get_highest_commit_index(cluster: LocalCluster) -> int:
-    return int(max(replica.get("commit_index") or 0 for replica in cluster.get_replicas().values()))
-
-
 def rejoin_cluster(cluster: LocalCluster) -> dict[str, float]:
     history_directory = cluster.directory / "data" / LAGGING_REPLICA / "history"
     stale_bytes = measure_disk_bytes(history_directory)
-    previous_commit_index = get_highest_commit_index(cluster)
+    previous_commit_index = cluster.get_commit_index()
 
     def has_caught_up() -> bool:
         """True once the replica votes and has committed what any replica had at the previous poll."""
@@ -64,8 +60,8 @@ def measure_catch_up(cluster: LocalCluster, arguments: argparse.Namespace) -> di
     with ThreadPoolExecutor() as executor:
         load = executor.submit(run_load_until_healthy)
         try:
-            start_index = get_highest_commit_index(cluster) + arguments.rate // 2
-            measure_wait_seconds(lambda: load.done() or get_highest_commit_index(cluster) > start_index)
+            start_index = cluster.get_commit_index() + arguments.rate // 2
+            measure_wait_seconds(lambda: load.done() or cluster.get_commit_index() > start_index)
             result = rejoin_cluster(cluster)
         finally:
             is_healthy.set()
@@ -88,7 +84,8 @@ def main() -> None:
     )
     arguments = parser.parse_args()
 
-    with start_cluster(arguments.program, arguments.directory, *arguments.set) as cluster:
+    options = [f"--set={setting}" for setting in arguments.set]
+    with start_cluster(arguments.program, arguments.directory, *options) as cluster:
         data_directory = cluster.directory / "data" / LAGGING_REPLICA
         stale_directory = cluster.directory / "stale-data"
         cluster.run_load(1000, 0.1, *LOAD_OPTIONS)

@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +17,8 @@ REPLICAS = ("r0", "r1", "r2")
 TIMEOUT_SECONDS = 1800
 # The load generator keeps a record per transfer, so a long fill is split into runs of this size.
 FILL_RUN_TRANSFER_COUNT = 10_000_000
+SMALL_TRANSFER_OPTIONS = ("--accounts", 1000, "--payload", "random", "--payload-bytes", 0)
+LOCAL_RETENTION_BYTES = 64 << 20
 
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
@@ -28,6 +30,15 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--fill-rate", type=int, default=250_000, help="transfers per second while filling")
     parser.add_argument("--repeats", type=int, default=3, help="repetitions of each measurement")
     return parser
+
+
+def format_archive_settings(archives: list[dict[str, str]]) -> list[str]:
+    """Returns the options of `lemark cluster up` that keep little history outside `archives`."""
+    tables = (", ".join(f"{key} = {json.dumps(value)}" for key, value in keys.items()) for keys in archives)
+    return [
+        "--set=archives=[" + ", ".join("{" + table + "}" for table in tables) + "]",
+        f"--set=history.local_retention_bytes={LOCAL_RETENTION_BYTES}",
+    ]
 
 
 def measure_wait_seconds(is_done: Callable[[], bool]) -> float:
@@ -76,6 +87,14 @@ class LocalCluster:
     def get_replicas(self) -> dict[str, dict[str, Any]]:
         return {replica["id"]: replica for replica in self.run_command("cluster", "status")["replicas"]}
 
+    def get_commit_index(self) -> int:
+        return int(max(replica.get("commit_index") or 0 for replica in self.get_replicas().values()))
+
+    def wait_until_archived(self) -> None:
+        """Waits until no replica holds more sealed history than it retains."""
+        directories = [self.directory / "data" / replica / "history" for replica in REPLICAS]
+        measure_wait_seconds(lambda: max(map(measure_disk_bytes, directories)) <= LOCAL_RETENTION_BYTES)
+
     def is_healthy(self, replica: str) -> bool:
         return bool(self.get_replicas()[replica]["is_healthy"])
 
@@ -91,6 +110,15 @@ class LocalCluster:
             fields = Path(f"/proc/{replica['pid']}/stat").read_text().rpartition(")")[2].split()
             tick_count += int(fields[11]) + int(fields[12])
         return tick_count / os.sysconf("SC_CLK_TCK")
+
+    def read_thread_cpu_seconds(self, replica: str, thread_name: str) -> float:
+        threads = Path(f"/proc/{self.get_replicas()[replica]['pid']}/task").iterdir()
+        nanoseconds = 0
+        for thread in threads:
+            with suppress(FileNotFoundError, ProcessLookupError):  # gRPC's own threads come and go.
+                if (thread / "comm").read_text().strip() == thread_name:
+                    nanoseconds += int((thread / "schedstat").read_text().split()[0])
+        return nanoseconds / 1e9
 
     def kill_replica(self, replica: str) -> None:
         os.kill(self.get_replicas()[replica]["pid"], signal.SIGKILL)
@@ -113,14 +141,14 @@ class LocalCluster:
 
 @contextmanager
 def start_cluster(
-    program: Path, directory: Path, *settings: str, keep_files: bool = False
+    program: Path, directory: Path, *options: str, keep_files: bool = False
 ) -> Iterator[LocalCluster]:
     """Validates the traces and removes `directory` afterwards. After a failure, the files stay."""
     if directory.exists():
         raise FileExistsError(directory)
     cluster = LocalCluster(program, directory)
     try:
-        cluster.run_command("cluster", "up", "--replicas", 3, *(f"--set={setting}" for setting in settings))
+        cluster.run_command("cluster", "up", "--replicas", 3, *options)
         yield cluster
     finally:
         cluster.run_command("cluster", "down")

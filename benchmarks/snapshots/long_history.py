@@ -4,22 +4,35 @@
 import argparse
 import json
 import shutil
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
 from typing import Any
 
-from local_cluster import REPLICAS, LocalCluster, create_parser, measure_disk_bytes, start_cluster
+from local_cluster import (
+    REPLICAS,
+    SMALL_TRANSFER_OPTIONS,
+    LocalCluster,
+    create_parser,
+    format_archive_settings,
+    measure_disk_bytes,
+    start_cluster,
+)
 
-LOAD_OPTIONS = ("--accounts", 1000, "--payload", "random", "--payload-bytes", 0)
+# The samples span about one snapshot interval at 25,000 transfers/s.
+MEMORY_SAMPLE_INTERVAL_SECONDS = 0.5
+MEMORY_SAMPLE_COUNT = 32
 FIRST_TRANSFER = ("transfer", "--from", "bank01", "--to", "bank02", "--amount", "1", "--currency", "JPY")
 # Title, then the label and the key of each series, then the unit's divisor.
 PANELS = (
     (
         "Resident memory, MB",
         {
-            "after the fill": "memory_bytes",
+            "at the fill rate": "fill_memory_bytes",
+            "at 25,000 xml transfers/s": "loaded_memory_bytes",
             "after a restart": "restarted_memory_bytes",
-            "after a restart and load": "loaded_memory_bytes",
         },
         1e6,
     ),
@@ -37,15 +50,26 @@ def create_archive_settings(directory: Path) -> list[str]:
     roots = [directory.absolute() / name for name in ("first", "second")]
     for root in roots:
         root.mkdir(parents=True)
-    archives = ", ".join(f"{{directory = {json.dumps(str(root))}}}" for root in roots)
-    return [f"archives=[{archives}]", f"history.local_retention_bytes={256 << 20}"]
+    return format_archive_settings([{"directory": str(root)} for root in roots])
+
+
+def measure_memory_bytes(cluster: LocalCluster, run_load: Callable[[], object]) -> list[float]:
+    """Returns each replica's median resident size over the end of `run_load`."""
+    samples: list[list[int]] = []
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(run_load)
+        while not samples or not load.done():
+            samples.append([cluster.read_memory_bytes(replica, "VmRSS") for replica in REPLICAS])
+            time.sleep(MEMORY_SAMPLE_INTERVAL_SECONDS)
+        load.result()
+    return [median(sizes) for sizes in zip(*samples[-MEMORY_SAMPLE_COUNT:])]
 
 
 def measure_peak(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, float]:
     """Offers more than the cluster can take, so that the receipt rate is its capacity."""
     start_cpu_seconds = cluster.read_cpu_seconds()
     seconds = arguments.peak_transfers / arguments.peak_rate
-    report = cluster.run_load(arguments.peak_rate, seconds, "--read-fraction", 0, *LOAD_OPTIONS)
+    report = cluster.run_load(arguments.peak_rate, seconds, "--read-fraction", 0, *SMALL_TRANSFER_OPTIONS)
     return {
         "transfers_per_second": report["transfers_per_second"],
         "cpu_us_per_transfer": 1e6
@@ -67,15 +91,26 @@ def compare_peak_with_empty_cluster(
         shutil.rmtree(archive_directory)
         for key, value in measure_peak(cluster, arguments).items():
             samples.setdefault(key, []).append(value)
-    # The replicas were restarted before these runs, so this figure has the same load behind it at every size.
-    samples["loaded_memory_bytes"] = [cluster.read_memory_bytes(replica, "VmRSS") for replica in REPLICAS]
     return samples
+
+
+def measure_fill(cluster: LocalCluster, arguments: argparse.Namespace, size: int) -> dict[str, Any]:
+    fill_memory_bytes = measure_memory_bytes(
+        cluster, lambda: cluster.fill_ledger(size, arguments.fill_rate, *SMALL_TRANSFER_OPTIONS)
+    )
+    return {
+        "transfer_count": cluster.transfer_count,
+        "fill_memory_bytes": fill_memory_bytes,
+        "loaded_memory_bytes": measure_memory_bytes(
+            cluster, lambda: cluster.run_load(arguments.rate, arguments.load_seconds, "--accounts", 1000)
+        ),
+    }
 
 
 def measure_replicas(cluster: LocalCluster) -> dict[str, list[float]]:
     data_directory = cluster.directory / "data"
+    cluster.wait_until_archived()
     return {
-        "memory_bytes": [cluster.read_memory_bytes(replica, "VmRSS") for replica in REPLICAS],
         "peak_memory_bytes": [cluster.read_memory_bytes(replica, "VmHWM") for replica in REPLICAS],
         "disk_bytes": [measure_disk_bytes(data_directory / replica) for replica in REPLICAS],
         "snapshot_bytes": [
@@ -116,6 +151,8 @@ def main() -> None:
     parser.add_argument(
         "--sizes", type=int, nargs="+", default=[10**6, 10**7, 10**8], help="transfer counts"
     )
+    parser.add_argument("--rate", type=int, default=25_000, help="xml transfers per second after a fill")
+    parser.add_argument("--load-seconds", type=float, default=32, help="length of that load")
     parser.add_argument("--peak-rate", type=int, default=1_000_000, help="offered rate of a throughput run")
     parser.add_argument("--peak-transfers", type=int, default=2_000_000, help="transfers of a throughput run")
     parser.add_argument("--plot", type=Path, help="SVG file to write; needs Matplotlib")
@@ -130,8 +167,7 @@ def main() -> None:
     ) as cluster:
         original = cluster.run_command(*FIRST_TRANSFER, "--reference", "first")
         for size in arguments.sizes:
-            cluster.fill_ledger(size, arguments.fill_rate, *LOAD_OPTIONS)
-            result: dict[str, Any] = {"transfer_count": cluster.transfer_count, **measure_replicas(cluster)}
+            result = {**measure_fill(cluster, arguments, size), **measure_replicas(cluster)}
             retry_first_transfer(cluster, original)
             results.append({**result, **compare_peak_with_empty_cluster(cluster, arguments)})
             print(json.dumps(results[-1]), flush=True)

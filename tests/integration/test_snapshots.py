@@ -146,6 +146,14 @@ def test_catch_up_benchmark_rejoins_a_replica_under_load(tmp_path):
 
 def test_long_history_benchmark_measures_every_replica(tmp_path):
     options = ["--archive-directory", tmp_path / "archives", "--sizes", 1000, "--peak-transfers", 1000]
+    options += ["--rate", 200, "--load-seconds", 1]
     (result,) = run_benchmark("long_history.py", tmp_path / "cluster", *options)
     assert result["transfer_count"] >= 1000
     assert len(result["restart_seconds"]) == 3
+
+
+def test_old_receipts_benchmark_verifies_every_receipt(tmp_path):
+    options = ["--archive-directory", tmp_path / "first", "--second-archive-directory", tmp_path / "second"]
+    options += ["--sizes", 1000, "--cases", "disk:date:200", "--duration", 1, "--rate", 200]
+    (result,) = run_benchmark("old_receipts.py", tmp_path / "cluster", *options, "--duplicate-window", 5)
+    assert result["failed_count"] == [0]
