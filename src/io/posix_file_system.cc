@@ -14,6 +14,8 @@ namespace {
 
 using std::filesystem::path;
 
+constexpr size_t direct_block_bytes = size_t{512} << 10;
+
 void throw_if_failed(std::error_code code, std::string_view operation, const path& target) {
   if (!code) return;
   throw_error(code == std::errc::no_such_file_or_directory ? ErrorCode::not_found : ErrorCode::io_failure,
@@ -55,13 +57,9 @@ class PosixFile final : public File {
   }
 
   void write_at(uint64_t offset, ByteView data) override {
-    while (!data.empty()) {
-      const ssize_t size = run_system_call("write", path_, [&] {
-        return ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
-      });
-      data = data.subspan(size);
-      offset += size;
-    }
+    const size_t direct_size = offset == 0 ? data.size() / direct_block_bytes * direct_block_bytes : 0;
+    if (direct_size > 0) write_direct_blocks(data.first(direct_size));
+    write_bytes(offset + direct_size, data.subspan(direct_size));
   }
 
   void allocate_space(uint64_t size) override {
@@ -103,6 +101,29 @@ class PosixFile final : public File {
   }
 
  private:
+  void write_bytes(uint64_t offset, ByteView data) {
+    while (!data.empty()) {
+      const ssize_t size = run_system_call("write", path_, [&] {
+        return ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
+      });
+      data = data.subspan(size);
+      offset += size;
+    }
+  }
+
+  // A large file written through the page cache reaches the disk in one burst, behind which the log's syncs
+  // wait. This keeps one block in the disk's queue. A file system without O_DIRECT ignores the request.
+  void write_direct_blocks(ByteView data) {
+    struct alignas(4096) Block : std::array<uint8_t, direct_block_bytes> {};
+    const auto block = std::make_unique_for_overwrite<Block>();
+    ::fcntl(descriptor_, F_SETFL, O_DIRECT);
+    for (size_t offset = 0; offset < data.size(); offset += block->size()) {
+      std::ranges::copy(data.subspan(offset, block->size()), block->begin());
+      write_bytes(offset, *block);
+    }
+    ::fcntl(descriptor_, F_SETFL, 0);
+  }
+
   struct statx read_attributes() const {
     struct statx attributes {};
     run_system_call("stat", path_, [&] {

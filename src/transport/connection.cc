@@ -9,37 +9,32 @@ constexpr unsigned timeout_tick_count = 8;
 // Below the kernel's first SYN retransmission, so that a new attempt follows a healed partition soon.
 constexpr unsigned connect_timeout_tick_count = 4;
 constexpr size_t max_hello_bytes = 1024;
+constexpr size_t initial_input_bytes = 8192;
 constexpr size_t max_copied_tail_bytes = 8192;
 // Charged per received message, so that tiny messages are bounded too.
 constexpr size_t message_overhead_bytes = 1024;
 constexpr auto resume_poll_interval = std::chrono::milliseconds(1);
+// One system call reads or writes about this much, so that the ciphertext stays in the core's cache.
+constexpr size_t io_block_bytes = size_t{256} << 10;
+
+void append_message_prefix(Bytes& output, ByteView head, size_t tail_size) {
+  ByteWriter writer(output);
+  writer.write_fields(static_cast<uint32_t>(head.size() + tail_size));
+  writer.write_raw(head);
+}
 
 }  // namespace
 
-asio::ssl::context create_tls_context(const SigningKey& key) {
-  const TlsIdentity identity = create_party_identity(key);
-  asio::ssl::context context(asio::ssl::context::tlsv13);
-  context.use_certificate(asio::buffer(identity.certificate_pem), asio::ssl::context::pem);
-  context.use_private_key(asio::buffer(identity.private_key_pem), asio::ssl::context::pem);
-  context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
-  context.set_verify_callback([](bool /*is_trusted*/, asio::ssl::verify_context& /*chain*/) { return true; });
-  SSL_CTX_set_num_tickets(context.native_handle(), 0);
-  SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
-  return context;
-}
-
 Connection::Connection(Tcp::socket socket, asio::ssl::context& tls_context, Options options,
                        Handlers handlers)
-    : stream_(std::move(socket), tls_context),
-      resolver_(stream_.get_executor()),
-      tick_timer_(stream_.get_executor()),
-      resume_timer_(stream_.get_executor()),
+    : socket_(std::move(socket)),
+      resolver_(socket_.get_executor()),
+      tick_timer_(socket_.get_executor()),
+      resume_timer_(socket_.get_executor()),
       options_(std::move(options)),
       handlers_(std::move(handlers)),
-      max_message_bytes_(max_hello_bytes) {
-  // Asio frees and reallocates OpenSSL's buffers for every record by default.
-  SSL_clear_mode(stream_.native_handle(), SSL_MODE_RELEASE_BUFFERS);
-}
+      max_message_bytes_(max_hello_bytes),
+      tls_(tls_context) {}
 
 template <typename Continuation>
 auto Connection::continue_with(Continuation continuation) {
@@ -47,14 +42,18 @@ auto Connection::continue_with(Continuation continuation) {
              const SocketError& error, const auto&... results) mutable -> void {
     if (self->is_closed_) return;
     if (error) return self->close_connection(error.message());
-    continuation(results...);
+    try {
+      continuation(results...);
+    } catch (const Error& failure) {
+      self->close_connection(failure.what());
+    }
   };
 }
 
 void Connection::start_client(const SocketAddress& address) {
   const auto connect = [this](const Tcp::resolver::results_type& endpoints) {
     schedule_tick();
-    asio::async_connect(stream_.next_layer(), endpoints, continue_with([this](const Tcp::endpoint&) {
+    asio::async_connect(socket_, endpoints, continue_with([this](const Tcp::endpoint&) {
                           start_handshake(asio::ssl::stream_base::client);
                         }));
   };
@@ -67,16 +66,18 @@ void Connection::start_server() {
 }
 
 void Connection::start_handshake(asio::ssl::stream_base::handshake_type type) {
-  phase_ = Phase::handshaking;
   silent_tick_count_ = 0;
   SocketError error;
-  stream_.next_layer().set_option(Tcp::no_delay(true), error);
-  if (error) return close_connection(error.message());
-  stream_.async_handshake(type, continue_with([this] {
-                            writing_segments_.push_back({encode_fields(options_.hello), {}});
-                            write_segments();
-                            read_length();
-                          }));
+  socket_.set_option(Tcp::no_delay(true), error);
+  set_phase(Phase::handshaking);
+  tls_.start_handshake(type);
+  input_buffer_.resize(initial_input_bytes);
+  continue_with([this] { handle_input({}); })(error);
+}
+
+void Connection::set_phase(Phase phase) {
+  const std::scoped_lock lock(mutex_);
+  phase_ = phase;
 }
 
 void Connection::schedule_tick() {
@@ -84,41 +85,63 @@ void Connection::schedule_tick() {
   tick_timer_.async_wait(continue_with([this] {
     const unsigned limit = phase_ == Phase::connecting ? connect_timeout_tick_count : timeout_tick_count;
     if (++silent_tick_count_ >= limit) return close_connection("timeout");
-    const bool is_idle = !std::exchange(has_written_since_tick_, false) && writing_segments_.empty();
-    if (is_established() && is_idle) send_message({}, {});
+    if (!has_written_since_tick_.exchange(false)) try_send_message({}, {});
     schedule_tick();
   }));
 }
 
-void Connection::read_length() {
+void Connection::read_input() {
   if (is_established()) silent_tick_count_ = 0;
   if (*unhandled_bytes_ > options_.max_queue_bytes) {
     resume_timer_.expires_after(resume_poll_interval);
-    resume_timer_.async_wait(continue_with([this] { read_length(); }));
+    resume_timer_.async_wait(continue_with([this] { read_input(); }));
     return;
   }
-  asio::async_read(stream_, asio::buffer(&message_size_, sizeof message_size_),
-                   continue_with([this](size_t /*byte_count*/) { read_message(); }));
+  socket_.async_read_some(asio::buffer(input_buffer_), continue_with([this](size_t byte_count) {
+                            if (byte_count == input_buffer_.size() && is_established()) {
+                              input_buffer_.resize(io_block_bytes);
+                            }
+                            handle_input(ByteView(input_buffer_).first(byte_count));
+                          }));
 }
 
-void Connection::read_message() {
-  if (message_size_ == 0) return read_length();
-  if (message_size_ > max_message_bytes_) {
-    return close_connection(
-        fmt::format("message size {} exceeds the limit of {} bytes", message_size_, max_message_bytes_));
+void Connection::handle_input(ByteView ciphertext) {
+  std::unique_lock lock(mutex_);
+  tls_.set_input(ciphertext);
+  if (phase_ == Phase::handshaking && tls_.continue_handshake()) {
+    phase_ = Phase::awaiting_hello;
+    tls_.encrypt_bytes(encode_fields(options_.hello));
   }
-  // NOLINTNEXTLINE(modernize-avoid-c-arrays): a vector would fill the buffer with zeros first.
-  const auto buffer = std::make_shared_for_overwrite<uint8_t[]>(message_size_);
-  // A large message on a slow link is not silence.
-  const auto record_progress = [this](const SocketError& error, size_t /*byte_count*/) {
-    if (is_established()) silent_tick_count_ = 0;
-    return error ? 0 : max_message_bytes_;
-  };
-  asio::async_read(stream_, asio::buffer(buffer.get(), message_size_), record_progress,
-                   continue_with([this, buffer](size_t byte_count) {
-                     deliver_message(SharedBytes(buffer, {buffer.get(), byte_count}));
-                     if (!is_closed_) read_length();
-                   }));
+  while (phase_ != Phase::handshaking && !is_closed_) {
+    std::optional<SharedBytes> message = decrypt_message();
+    if (!message) break;
+    lock.unlock();
+    deliver_message(std::move(*message));
+    lock.lock();
+  }
+  lock.unlock();
+  flush_queue();
+  if (!is_closed_) read_input();
+}
+
+std::optional<SharedBytes> Connection::decrypt_message() {
+  while (true) {
+    const auto target = message_
+                            ? std::span(message_.get(), message_size_)
+                            : std::span(reinterpret_cast<uint8_t*>(&message_size_), sizeof message_size_);
+    const size_t byte_count = tls_.decrypt_bytes(target.subspan(received_bytes_));
+    if (byte_count == 0) return std::nullopt;
+    received_bytes_ += byte_count;
+    if (received_bytes_ < target.size()) continue;
+    received_bytes_ = 0;
+    if (message_) return SharedBytes(std::exchange(message_, nullptr), target);
+    if (message_size_ > max_message_bytes_) {
+      throw_error(ErrorCode::invalid_argument, "message size {} exceeds the limit of {} bytes", message_size_,
+                  max_message_bytes_);
+    }
+    // NOLINTNEXTLINE(modernize-avoid-c-arrays): a vector would fill the buffer with zeros first.
+    if (message_size_ > 0) message_ = std::make_shared_for_overwrite<uint8_t[]>(message_size_);
+  }
 }
 
 void Connection::deliver_message(SharedBytes message) {
@@ -128,61 +151,91 @@ void Connection::deliver_message(SharedBytes message) {
     std::shared_ptr<void> credit(nullptr, [total = unhandled_bytes_, cost](void*) { *total -= cost; });
     return handlers_.handle_message(std::move(message), std::move(credit));
   }
-  const auto peer_key = get_certificate_key(*SSL_get0_peer_certificate(stream_.native_handle()));
+  const auto peer_key = tls_.get_peer_key();
   if (!peer_key) return close_connection("the peer's certificate has no Ed25519 key");
-  try {
-    max_message_bytes_ = handlers_.accept_hello(*this, *peer_key, message.get_view());
-  } catch (const Error& error) {
-    return close_connection(error.what());
-  }
-  phase_ = Phase::established;
-  flush_queue();
+  max_message_bytes_ = handlers_.accept_hello(*this, *peer_key, message.get_view());
+  set_phase(Phase::established);
 }
 
 bool Connection::send_message(ByteView head, SharedBytes tail) {
-  const size_t size = head.size() + tail.size();
-  if (is_closed_ || queued_bytes_ + size > options_.max_queue_bytes) return false;
-  queued_bytes_ += sizeof(uint32_t) + size;
-  if (queued_segments_.empty() || !queued_segments_.back().tail.empty()) queued_segments_.emplace_back();
-  Segment& segment = queued_segments_.back();
-  ByteWriter writer(segment.prefix);
-  writer.write_fields(static_cast<uint32_t>(size));
-  writer.write_raw(head);
-  if (tail.size() <= max_copied_tail_bytes) {
-    writer.write_raw(tail.get_view());
-  } else {
-    segment.tail = std::move(tail);
+  {
+    const std::scoped_lock lock(mutex_);
+    const size_t size = sizeof(uint32_t) + head.size() + tail.size();
+    if (is_closed_ || queued_bytes_ + size > options_.max_queue_bytes) return false;
+    queued_bytes_ += size;
+    if (queued_segments_.empty() || !queued_segments_.back().tail.empty()) queued_segments_.emplace_back();
+    Segment& segment = queued_segments_.back();
+    append_message_prefix(segment.prefix, head, tail.size());
+    if (tail.size() <= max_copied_tail_bytes) {
+      ByteWriter(segment.prefix).write_raw(tail.get_view());
+    } else {
+      segment.tail = std::move(tail);
+    }
   }
-  flush_queue();
+  continue_with([this] { flush_queue(); })(SocketError());
+  return true;
+}
+
+bool Connection::try_send_message(ByteView head, ByteView tail) {
+  if (head.size() + tail.size() > max_copied_tail_bytes) return false;
+  const std::scoped_lock lock(mutex_);
+  Bytes& output = tls_.get_output();
+  if (!is_established() || is_closed_ || queued_bytes_ > 0 || !writing_bytes_.empty() || !output.empty()) {
+    return false;
+  }
+  Bytes message;
+  append_message_prefix(message, head, tail.size());
+  ByteWriter(message).write_raw(tail);
+  if (const std::string failure = describe_failure([&] { tls_.encrypt_bytes(message); }); !failure.empty()) {
+    post_close(failure);
+    return false;
+  }
+  has_written_since_tick_ = true;
+  // Asio's socket object is not thread-safe. After an error, flush_queue repeats the write and reports it.
+  const ssize_t size =
+      ::send(socket_.native_handle(), output.data(), output.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  output.erase(output.begin(), output.begin() + std::max<ssize_t>(size, 0));
+  if (!output.empty()) {
+    asio::post(tick_timer_.get_executor(),
+               [flush = continue_with([this] { flush_queue(); })]() mutable { flush(SocketError()); });
+  }
   return true;
 }
 
 void Connection::flush_queue() {
-  if (!is_established() || !writing_segments_.empty() || queued_segments_.empty()) return;
-  writing_segments_.swap(queued_segments_);
-  queued_bytes_ = 0;
-  write_segments();
-}
-
-void Connection::write_segments() {
-  has_written_since_tick_ = true;
-  std::vector<asio::const_buffer> buffers;
-  for (const Segment& segment : writing_segments_) {
-    buffers.emplace_back(segment.prefix.data(), segment.prefix.size());
-    if (!segment.tail.empty()) buffers.emplace_back(segment.tail.data(), segment.tail.size());
+  const std::scoped_lock lock(mutex_);
+  if (is_closed_ || !writing_bytes_.empty()) return;
+  Bytes& output = tls_.get_output();
+  while (is_established() && !queued_segments_.empty() && output.size() < io_block_bytes) {
+    const Segment& segment = queued_segments_.front();
+    tls_.encrypt_bytes(segment.prefix);
+    if (!segment.tail.empty()) tls_.encrypt_bytes(segment.tail.get_view());
+    queued_bytes_ -= segment.prefix.size() + segment.tail.size();
+    queued_segments_.pop_front();
   }
-  asio::async_write(stream_, buffers, continue_with([this](size_t /*byte_count*/) {
-                      writing_segments_.clear();
+  if (output.empty()) return;
+  has_written_since_tick_ = true;
+  writing_bytes_.swap(output);
+  // The default condition would write at most 64 KiB per system call.
+  const auto get_write_limit = [](const SocketError& error, size_t /*byte_count*/) {
+    return error ? 0 : SIZE_MAX;
+  };
+  asio::async_write(socket_, asio::buffer(writing_bytes_), get_write_limit,
+                    continue_with([this](size_t /*byte_count*/) {
+                      {
+                        const std::scoped_lock write_lock(mutex_);
+                        writing_bytes_.clear();
+                      }
                       flush_queue();
                     }));
 }
 
 void Connection::close_connection(const std::string& reason) {
-  if (std::exchange(is_closed_, true)) return;
+  if (const std::scoped_lock lock(mutex_); std::exchange(is_closed_, true)) return;
   // A reset discards unsent data at once, so that none arrives long after a partition.
   SocketError ignored_error;
-  stream_.next_layer().set_option(Tcp::socket::linger(true, 0), ignored_error);
-  stream_.next_layer().close(ignored_error);
+  socket_.set_option(Tcp::socket::linger(true, 0), ignored_error);
+  socket_.close(ignored_error);
   resolver_.cancel();
   tick_timer_.cancel();
   resume_timer_.cancel();
@@ -190,7 +243,7 @@ void Connection::close_connection(const std::string& reason) {
 }
 
 void Connection::post_close(std::string reason) {
-  asio::post(stream_.get_executor(),
+  asio::post(socket_.get_executor(),
              [self = shared_from_this(), reason = std::move(reason)] { self->close_connection(reason); });
 }
 

@@ -1,26 +1,21 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "common/bytes.h"
 #include "common/types.h"
-#include "tls/certificates.h"
-#include "transport/asio.h"
 #include "transport/socket_address.h"
-
-// This header needs the one above.
-#include <boost/asio/ssl.hpp>
+#include "transport/tls_session.h"
 
 namespace lemark {
 
-// A TLS 1.3 context that presents `key` and requires a certificate, whose key the caller must check.
-asio::ssl::context create_tls_context(const SigningKey& key);
-
 // One TLS connection that carries messages, each a little-endian u32 length and that many bytes. An
 // empty message is a keepalive. Each side's first message is its hello. Every method except
-// post_close runs on the thread of the connection's io_context.
+// post_close and try_send_message runs on the thread of the connection's io_context.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   struct Options {
@@ -44,6 +39,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_server();
   // Queues `head` and `tail` as one message, also before the start. Returns false if the queue is full.
   bool send_message(ByteView head, SharedBytes tail);
+  // Sends a small message on the calling thread, which saves waking the connection's thread. Returns false,
+  // without effect, if the message is large or the connection is not established and idle.
+  bool try_send_message(ByteView head, ByteView tail);
   void close_connection(const std::string& reason);
   void post_close(std::string reason);
 
@@ -51,43 +49,52 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_started_handshake() const { return phase_ != Phase::connecting; }
 
  private:
-  enum class Phase : uint8_t { connecting, handshaking, established };
+  enum class Phase : uint8_t { connecting, handshaking, awaiting_hello, established };
   // Small messages are copied together into `prefix`, so that they share TLS records.
   struct Segment {
     Bytes prefix;
     SharedBytes tail;
   };
 
-  // Wraps the continuation of an operation: a failure closes the connection instead.
+  // Wraps the continuation of an operation: a failure, or an Error that it throws, closes the connection
+  // instead.
   template <typename Continuation>
   auto continue_with(Continuation continuation);
   void start_handshake(asio::ssl::stream_base::handshake_type type);
+  void set_phase(Phase phase);
   void schedule_tick();
-  void read_length();
-  void read_message();
+  void read_input();
+  void handle_input(ByteView ciphertext);
+  // Returns the next complete message of the input, if any.
+  std::optional<SharedBytes> decrypt_message();
   void deliver_message(SharedBytes message);
   void flush_queue();
-  void write_segments();
 
-  asio::ssl::stream<Tcp::socket> stream_;
+  Tcp::socket socket_;
   Tcp::resolver resolver_;
   asio::steady_timer tick_timer_;
   asio::steady_timer resume_timer_;
   const Options options_;
   const Handlers handlers_;
-  Phase phase_ = Phase::connecting;
-  bool is_closed_ = false;
   // Counted in ticks, not clock time, so that a pause of this process does not count as silence.
   unsigned silent_tick_count_ = 0;
+  std::atomic<bool> has_written_since_tick_ = false;
 
+  Bytes input_buffer_;
   uint32_t message_size_ = 0;
+  std::shared_ptr<uint8_t[]> message_;  // NOLINT(*-avoid-c-arrays): null while the size is being read.
+  size_t received_bytes_ = 0;           // Of message_, or else of message_size_.
   size_t max_message_bytes_;
   const std::shared_ptr<std::atomic<size_t>> unhandled_bytes_ = std::make_shared<std::atomic<size_t>>(0);
 
-  std::vector<Segment> queued_segments_;
-  std::vector<Segment> writing_segments_;
+  // `mutex_` guards these against try_send_message. The connection's thread reads the first two without it.
+  std::mutex mutex_;
+  Phase phase_ = Phase::connecting;
+  bool is_closed_ = false;
+  TlsSession tls_;
+  std::deque<Segment> queued_segments_;
   size_t queued_bytes_ = 0;
-  bool has_written_since_tick_ = false;
+  Bytes writing_bytes_;  // The ciphertext of the running write.
 };
 
 }  // namespace lemark

@@ -35,6 +35,13 @@ void PeerLink::stop_link() {
 }
 
 void PeerLink::send_message(Bytes head, SharedBytes tail) {
+  // A direct send must not overtake a posted message.
+  if (const auto connection = get_established_connection();
+      connection && posted_message_count_ == 0 && connection->try_send_message(head, tail.get_view())) {
+    counters_.sent_bytes += head.size() + tail.size();
+    return;
+  }
+  ++posted_message_count_;
   asio::post(context_, [self = shared_from_this(), head = std::move(head), tail = std::move(tail)]() mutable {
     const size_t size = head.size() + tail.size();
     if (self->connection_ && self->connection_->send_message(head, std::move(tail))) {
@@ -42,7 +49,18 @@ void PeerLink::send_message(Bytes head, SharedBytes tail) {
     } else {
       ++self->counters_.dropped_message_count;
     }
+    --self->posted_message_count_;
   });
+}
+
+std::shared_ptr<Connection> PeerLink::get_established_connection() const {
+  const std::scoped_lock lock(mutex_);
+  return established_connection_;
+}
+
+void PeerLink::set_established_connection(std::shared_ptr<Connection> connection) {
+  const std::scoped_lock lock(mutex_);
+  established_connection_ = std::move(connection);
 }
 
 void PeerLink::schedule_connection(Duration delay) {
@@ -65,13 +83,13 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
   if (hello.sender != target_.peer) {
     throw_error(ErrorCode::permission_denied, "the address belongs to r{}", hello.sender);
   }
-  is_connected_ = true;
+  set_established_connection(connection_);
   // The accepting side sends only keepalives.
   return 0;
 }
 
 void PeerLink::handle_close(const Connection& connection, const std::string& reason) {
-  is_connected_ = false;
+  set_established_connection(nullptr);
   if (!connection_) return;
   if (std::exchange(last_close_reason_, reason) != reason && target_.channel == Channel::control) {
     spdlog::info("no connection to r{} at {}: {}", target_.peer, target_.address, reason);

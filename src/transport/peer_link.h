@@ -27,9 +27,11 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   void stop_link();
   void send_message(Bytes head, SharedBytes tail);
   const Target& get_target() const { return target_; }
-  bool is_connected() const { return is_connected_; }
+  bool is_connected() const { return get_established_connection() != nullptr; }
 
  private:
+  std::shared_ptr<Connection> get_established_connection() const;
+  void set_established_connection(std::shared_ptr<Connection> connection);
   void schedule_connection(Duration delay);
   size_t accept_hello(const PublicKey& peer_key, ByteView encoded);
   void handle_close(const Connection& connection, const std::string& reason);
@@ -41,7 +43,9 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   const Target target_;
   const SocketAddress address_;
   TransportCounters& counters_;
-  std::atomic<bool> is_connected_ = false;
+  std::atomic<size_t> posted_message_count_ = 0;
+  mutable std::mutex mutex_;
+  std::shared_ptr<Connection> established_connection_;
 
   // Only the io_context's thread uses these.
   asio::steady_timer retry_timer_;

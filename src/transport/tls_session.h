@@ -1,0 +1,48 @@
+#pragma once
+
+#include "common/bytes.h"
+#include "tls/certificates.h"
+#include "transport/asio.h"
+
+// This header needs the one above.
+#include <boost/asio/ssl.hpp>
+
+namespace lemark {
+
+// A TLS 1.3 context that presents `key` and requires a certificate, whose key the caller must check.
+asio::ssl::context create_tls_context(const SigningKey& key);
+
+// The TLS state of one connection, without I/O. Unlike asio::ssl::stream, it lets one system call move many
+// records. Methods throw Error(io_failure) when TLS fails or the peer closes it.
+class TlsSession {
+ public:
+  explicit TlsSession(asio::ssl::context& context);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
+
+  void start_handshake(asio::ssl::stream_base::handshake_type type);
+  // Returns whether the handshake is complete. If not, it has consumed all input.
+  bool continue_handshake();
+  // Requires a complete handshake.
+  std::optional<PublicKey> get_peer_key() const;
+
+  // `ciphertext` must stay valid until it is consumed.
+  void set_input(ByteView ciphertext) { input_ = ciphertext; }
+  // Returns the number of bytes stored in `plaintext`, or 0 once all input is consumed.
+  size_t decrypt_bytes(std::span<uint8_t> plaintext);
+  // Appends to the output. Requires a complete handshake.
+  void encrypt_bytes(ByteView plaintext);
+  // The ciphertext to send. The caller removes what it has sent.
+  Bytes& get_output() { return output_; }
+
+ private:
+  static const BIO_METHOD* get_bio_method();
+  // Runs an OpenSSL call on the session. Returns false if the call needs more input.
+  bool run_operation(const auto& operation);
+
+  const std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  ByteView input_;
+  Bytes output_;
+};
+
+}  // namespace lemark
