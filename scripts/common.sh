@@ -9,6 +9,7 @@ run_as_root() {
 # Usage: install_packages [LIST_FILE...]
 install_packages() {
   local missing_packages
+  [[ $(dpkg --print-architecture) != amd64 ]] || set -- scripts/amd64_packages.txt "$@"
   mapfile -t missing_packages < <(
     grep -hvxFf <(dpkg-query -W -f '${db:Status-Status} ${Package}\n' | sed -n 's/^installed //p') \
       scripts/packages.txt "$@"

@@ -42,7 +42,7 @@ void submit_with_resolved_time(Client& client, TransferRequest transfer,
         if (const auto* error = std::get_if<Error>(&time)) return callback(*error);
         if (duplicate && transfer.created_at == std::get<Timestamp>(time)) return callback(*duplicate);
         transfer.created_at = std::get<Timestamp>(time);
-        if (duplicate) return client.submit_transfer_async(std::move(transfer), std::move(callback));
+        if (duplicate) return client.submit_transfer_async(transfer, std::move(callback));
         client.submit_transfer_async(transfer, [&client, transfer, callback](Result<TransferAnswer> result) {
           if (!is_rejected_as_duplicate(result)) return callback(std::move(result));
           submit_with_resolved_time(client, transfer, std::get<TransferAnswer>(result), callback);
@@ -70,13 +70,13 @@ Client::~Client() {
   connections_->get_executor().wait_until_idle();
 }
 
-void Client::submit_transfer_async(TransferRequest transfer, Callback<TransferAnswer> callback) {
-  submitter_->submit_transfer(std::move(transfer), std::move(callback));
+void Client::submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
+  submitter_->submit_transfer(transfer, std::move(callback));
 }
 
-TransferAnswer Client::submit_transfer(TransferRequest transfer) {
+TransferAnswer Client::submit_transfer(const TransferRequest& transfer) {
   return wait_for_result<TransferAnswer>(
-      [&](auto callback) { submit_transfer_async(std::move(transfer), std::move(callback)); });
+      [&](auto callback) { submit_transfer_async(transfer, std::move(callback)); });
 }
 
 void Client::submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback) {
@@ -88,7 +88,7 @@ TransferAnswer Client::submit_by_reference(TransferRequest transfer) {
       [&](auto callback) { submit_by_reference_async(std::move(transfer), std::move(callback)); });
 }
 
-std::vector<Result<TransferAnswer>> Client::submit_transfers(std::vector<TransferRequest> transfers) {
+std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<TransferRequest>& transfers) {
   // The window keeps the pipeline full, and keeps a transfer's timeout from elapsing in the queue.
   const ClientOptions& options = connections_->get_options();
   const size_t window_bytes = std::min(2 * options.max_in_flight_bytes, options.max_queue_bytes / 4);
@@ -103,7 +103,7 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(std::vector<Transfe
       answer_condition.wait(lock, [&] { return unanswered_bytes <= window_bytes; });
       unanswered_bytes += byte_count;
     }
-    submit_transfer_async(std::move(transfers[index]), [&, index, byte_count](Result<TransferAnswer> result) {
+    submit_transfer_async(transfers[index], [&, index, byte_count](Result<TransferAnswer> result) {
       const std::lock_guard lock(mutex);
       results[index] = std::move(result);
       unanswered_bytes -= byte_count;

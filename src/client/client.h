@@ -37,14 +37,14 @@ class Client {
   // Transfers are sent in the order of the calls, but a retry can reorder them. Fails at once with
   // `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
   // the outcome is unknown: submit the same transfer again, or query its reference.
-  void submit_transfer_async(TransferRequest transfer, Callback<TransferAnswer> callback);
-  TransferAnswer submit_transfer(TransferRequest transfer);
+  void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback);
+  TransferAnswer submit_transfer(const TransferRequest& transfer);
   // The same for a caller that has no created_at: `transfer` gets that of its reference's first use, or the
   // current time. Concurrent calls with the same content all get the receipt of the one that executed.
   void submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_by_reference(TransferRequest transfer);
   // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
-  std::vector<Result<TransferAnswer>> submit_transfers(std::vector<TransferRequest> transfers);
+  std::vector<Result<TransferAnswer>> submit_transfers(const std::vector<TransferRequest>& transfers);
 
   // Reads are linearizable. They rotate over the replicas and fail over, unless `replica` selects one.
   void get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback,

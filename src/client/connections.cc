@@ -29,11 +29,10 @@ std::shared_ptr<Connections::Stub> Connections::get_stub(ReplicaId replica) {
   return get_endpoint(replica).stub;
 }
 
-void Connections::connect_voters() {
+void Connections::connect_next_voter() {
   const auto configuration = context_.get_configuration();
-  for (const ReplicaRecord& replica : configuration->replicas) {
-    if (replica.is_voter) get_channel(replica.id)->GetState(/*try_to_connect=*/true);
-  }
+  const ReplicaRecord& replica = configuration->replicas[connection_check_count_++ % configuration->replicas.size()];
+  if (replica.is_voter) get_channel(replica.id)->GetState(/*try_to_connect=*/true);
 }
 
 void Connections::reset_channel(ReplicaId replica) {

@@ -37,8 +37,8 @@ class Connections {
   std::shared_ptr<Stub> get_stub(ReplicaId replica);
   // Thread-safe. The next call to `replica` opens a new connection.
   void reset_channel(ReplicaId replica);
-  // Starts to connect to each voter that has no connection.
-  void connect_voters();
+  // Each call takes the next replica in turn, and starts to connect to it if it is a voter without a connection.
+  void connect_next_voter();
 
   // Makes one call, and passes its converted response or its error to `callback`.
   template <typename Answer, typename Request, typename Response>
@@ -73,6 +73,7 @@ class Connections {
   std::map<ReplicaId, Endpoint> endpoints_;
   std::list<grpc::ClientContext*> active_calls_;
   std::array<TimePoint, max_replica_count> next_refresh_times_;
+  size_t connection_check_count_ = 0;
   bool is_closed_ = false;
 };
 

@@ -16,7 +16,7 @@ constexpr Duration initial_connection_timeout = 3s;
 constexpr Duration max_connection_timeout = 24s;
 constexpr Duration forwarding_probe_timeout = 1s;
 // A busy client stays connected to every voter, so that a change of leader needs no TLS handshake.
-constexpr uint64_t answers_per_connection_check = 256;
+constexpr uint64_t answers_per_connection_check = 32;
 
 }  // namespace
 
@@ -104,7 +104,7 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
     handlers_.on_update(response.request_id(), std::move(update));
     if (!error) {
       reconnect_backoff_.reset_delay();
-      if (++answer_count_ % answers_per_connection_check == 0) connections_.connect_voters();
+      if (++answer_count_ % answers_per_connection_check == 0) connections_.connect_next_voter();
       connection_timeout_ = initial_connection_timeout;
       failed_replicas_ = 0;
       failure_message_.clear();

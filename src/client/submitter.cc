@@ -1,5 +1,6 @@
 #include "client/submitter.h"
 
+
 namespace lemark {
 namespace {
 
@@ -10,7 +11,6 @@ constexpr size_t max_in_flight_batch_count = 4096;
 constexpr Duration check_interval = 5ms;
 // Bounds the pacing interval, and the effect of one slow batch on those that follow it.
 constexpr Duration max_latency_sample = 400ms;
-constexpr double max_congestion_factor = 3;
 
 Transfer to_transfer(const BatchItem& item) {
   const TransferFields& fields = item.fields;
@@ -62,26 +62,28 @@ Submitter::Submitter(Connections& connections, Reader& reader)
     : connections_(connections),
       options_(connections.get_options()),
       reader_(reader),
-      queue_(options_),
+      queue_(connections.get_name(), options_),
       stream_(connections,
               {.on_ready = [this] { resend_batches(); },
                .on_update = [this](uint64_t request_id,
                                    SubmitUpdate update) { handle_update(request_id, std::move(update)); },
                .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
-void Submitter::submit_transfer(TransferRequest request, Callback<TransferAnswer> callback) {
-  QueuedTransfer transfer{std::move(request), std::move(callback), Clock::now() + options_.timeout};
+void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback) {
   try {
-    validate_transfer(transfer.request.get_view());
-    if (queue_.push_transfer(transfer)) connections_.get_executor().post_task([this] { advance_state(); });
+    const Transfer transfer = request.get_view();
+    validate_transfer(transfer);
+    if (queue_.push_transfer(transfer, callback, Clock::now() + options_.timeout)) {
+      connections_.get_executor().post_task([this] { advance_state(); });
+    }
   } catch (const Error& error) {
-    transfer.callback(error);
+    callback(error);
   }
 }
 
 void Submitter::fail_transfers(const Error& error) {
   while (!batches_.empty()) fail_batch(batches_.begin(), error);
-  fail_queued_transfers(TimePoint::max(), error);
+  while (auto batch = queue_.take_batch(true)) fail_queued_batch(*batch, error);
 }
 
 void Submitter::advance_state() {
@@ -121,46 +123,36 @@ void Submitter::check_deadlines(TimePoint now) {
       send_batch(position);
     }
   }
-  if (queue_.has_overdue_transfer(now)) {
-    fail_queued_transfers(now, create_timeout_error(options_.timeout, stream_.describe_failure()));
+  while (auto batch = queue_.take_overdue_batch(now)) {
+    fail_queued_batch(*batch, create_timeout_error(options_.timeout, stream_.describe_failure()));
   }
 }
 
 TimePoint Submitter::get_next_partial_time() const {
   if (batches_.empty()) return {};
-  // Latency above the minimum is queueing, which fewer and larger batches relieve.
-  const double congestion = std::clamp(smoothed_latency_ / (1.0 * min_latency_), 1.0, max_congestion_factor);
   return last_batch_time_ +
-         std::chrono::duration_cast<Duration>(smoothed_latency_ * congestion /
-                                              static_cast<double>(options_.pipeline_depth));
+         std::max<Duration>(options_.min_batch_interval, smoothed_latency_ / options_.pipeline_depth);
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
   while (in_flight_bytes_ < options_.max_in_flight_bytes && batches_.size() < max_in_flight_batch_count) {
-    std::vector<QueuedTransfer> queued = queue_.take_batch(now >= get_next_partial_time());
-    if (queued.empty()) return;
+    std::optional<QueuedBatch> queued = queue_.take_batch(now >= get_next_partial_time());
+    if (!queued) return;
     const auto position = batches_.try_emplace(batches_.end(), ++last_request_id_);
-    Batch& batch = position->second;
-    batch.deadline = queued.back().deadline;
-    batch.callbacks.reserve(queued.size());
-    std::vector<Transfer> transfers;
-    transfers.reserve(queued.size());
-    for (QueuedTransfer& transfer : queued) {
-      transfers.push_back(transfer.request.get_view());
-      batch.callbacks.push_back(std::move(transfer.callback));
-    }
-    sign_transfers(batch, transfers);
+    sign_queued_batch(position->second, std::move(*queued));
     last_batch_time_ = now;
     send_batch(position);
   }
 }
 
-void Submitter::sign_transfers(Batch& batch, std::span<const Transfer> transfers) {
-  batch.byte_count = 0;
-  for (const Transfer& transfer : transfers) batch.byte_count += estimate_transfer_bytes(transfer);
+void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
+  batch.signed_batch =
+      std::move(queued.builder)
+          .sign_batch(connections_.get_context().get_configuration()->origin, connections_.get_key());
+  batch.callbacks = std::move(queued.callbacks);
+  batch.deadline = queued.deadline;
+  batch.byte_count = queued.byte_count;
   in_flight_bytes_ += batch.byte_count;
-  batch.signed_batch = sign_batch(connections_.get_context().get_configuration()->origin,
-                                  connections_.get_name(), connections_.get_key(), transfers);
 }
 
 void Submitter::send_batch(BatchMap::iterator position) {
@@ -194,8 +186,6 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
     // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
     const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
     smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
-    // The minimum drifts upward, since the leader may move to a more distant site.
-    min_latency_ = std::min(latency, min_latency_ + min_latency_ / 1024 + 1us);
     erase_batch(position);
   } else if (!update.error) {
     throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
@@ -252,15 +242,18 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
 }
 
 void Submitter::prepare_retry(Batch& batch, const Error& error) {
-  std::vector<Transfer> transfers;
-  for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
-    if (batch.callbacks[offset]) transfers.push_back(to_transfer(batch.signed_batch->items[offset]));
-  }
-  if (std::erase(batch.callbacks, nullptr) > 0) {
-    const size_t old_byte_count = batch.byte_count;
-    sign_transfers(batch, transfers);
-    in_flight_bytes_ -= old_byte_count;
-    queue_.release_bytes(old_byte_count - batch.byte_count);
+  if (std::ranges::any_of(batch.callbacks, std::logical_not{})) {
+    QueuedBatch remainder{.builder = {connections_.get_name(), batch.byte_count}, .deadline = batch.deadline};
+    for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
+      if (!batch.callbacks[offset]) continue;
+      const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
+      remainder.builder.add_transfer(transfer);
+      remainder.callbacks.push_back(std::move(batch.callbacks[offset]));
+      remainder.byte_count += estimate_transfer_bytes(transfer);
+    }
+    in_flight_bytes_ -= batch.byte_count;
+    queue_.release_bytes(batch.byte_count - remainder.byte_count);
+    sign_queued_batch(batch, std::move(remainder));
   }
   batch.retry_time = Clock::now() + batch.backoff.take_delay();
   if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
@@ -279,11 +272,9 @@ void Submitter::erase_batch(BatchMap::iterator position) {
   batches_.erase(position);
 }
 
-void Submitter::fail_queued_transfers(TimePoint deadline, const Error& error) {
-  for (QueuedTransfer& transfer : queue_.take_overdue_transfers(deadline)) {
-    queue_.release_bytes(estimate_transfer_bytes(transfer.request.get_view()));
-    run_callback(transfer.callback, error);
-  }
+void Submitter::fail_queued_batch(QueuedBatch& batch, const Error& error) {
+  queue_.release_bytes(batch.byte_count);
+  for (auto& callback : batch.callbacks) run_callback(callback, error);
 }
 
 }  // namespace lemark

@@ -11,14 +11,14 @@ namespace lemark {
 // Batches, signs, sends and retries one client's transfers, and verifies their receipts.
 // Methods run on the executor's thread, unless they are marked as thread-safe.
 //
-// A transfer leaves at once if no batch is in flight or its batch is full. Otherwise batches are paced,
-// pipeline_depth per commit latency, and each takes whatever is waiting: batches grow with the load.
+// A transfer leaves at once if no batch is in flight or its batch is large. Otherwise batches are paced, and
+// each takes whatever is waiting: batches grow with the load.
 class Submitter {
  public:
   Submitter(Connections& connections, Reader& reader);
 
   // Thread-safe.
-  void submit_transfer(TransferRequest request, Callback<TransferAnswer> callback);
+  void submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback);
   // Fails every unanswered transfer.
   void fail_transfers(const Error& error);
   void close_stream() { stream_.close_stream(); }
@@ -41,7 +41,7 @@ class Submitter {
   void check_deadlines(TimePoint now);
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
-  void sign_transfers(Batch& batch, std::span<const Transfer> transfers);
+  void sign_queued_batch(Batch& batch, QueuedBatch queued);
   void send_batch(BatchMap::iterator position);
 
   void resend_batches();
@@ -53,7 +53,7 @@ class Submitter {
   // Drops the answered transfers of `batch`, and sets the time to send the others again.
   void prepare_retry(Batch& batch, const Error& error);
   void fail_batch(BatchMap::iterator position, const Error& error);
-  void fail_queued_transfers(TimePoint deadline, const Error& error);
+  void fail_queued_batch(QueuedBatch& batch, const Error& error);
   void erase_batch(BatchMap::iterator position);
 
   Connections& connections_;
@@ -65,7 +65,6 @@ class Submitter {
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
   Duration smoothed_latency_{};
-  Duration min_latency_ = std::chrono::seconds(1);
   TimePoint last_batch_time_;
   TimePoint resume_time_;  // No new batch is sent before it, after the leader reported overload.
   TimePoint next_check_time_;

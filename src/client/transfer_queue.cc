@@ -1,5 +1,6 @@
 #include "client/transfer_queue.h"
 
+
 namespace lemark {
 namespace {
 
@@ -7,6 +8,10 @@ namespace {
 constexpr size_t transfer_overhead_bytes = 128;
 // Leaves room for the batch's header.
 constexpr size_t max_batch_transfer_bytes = max_batch_bytes - 1024;
+// At this size a signature is a small part of the cost, and a larger batch would take longer at each stage.
+constexpr size_t unpaced_batch_bytes = size_t{256} << 10;
+// A batch times out with its last transfer, so its first one times out up to this much later than it should.
+constexpr Duration max_deadline_extension = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -15,43 +20,54 @@ size_t estimate_transfer_bytes(const Transfer& transfer) {
          transfer.creditor_account.size() + transfer.payload.size();
 }
 
-bool TransferQueue::push_transfer(QueuedTransfer& transfer) {
-  const size_t byte_count = estimate_transfer_bytes(transfer.request.get_view());
+bool TransferQueue::push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback,
+                                  TimePoint deadline) {
+  const size_t byte_count = estimate_transfer_bytes(transfer);
   const std::lock_guard lock(mutex_);
   if (unanswered_bytes_ > 0 && unanswered_bytes_ + byte_count > options_.max_queue_bytes) {
     throw_error(ErrorCode::overloaded, "the client holds {} bytes of unanswered transfers; the limit is {}",
                 unanswered_bytes_, options_.max_queue_bytes);
   }
-  unanswered_bytes_ += byte_count;
-  waiting_bytes_ += byte_count;
-  transfers_.push_back(std::move(transfer));
-  return transfers_.size() == 1 || transfers_.size() == options_.max_batch_size;
-}
-
-std::vector<QueuedTransfer> TransferQueue::take_batch(bool accept_partial) {
-  const std::lock_guard lock(mutex_);
-  if (!accept_partial && transfers_.size() < options_.max_batch_size &&
-      waiting_bytes_ <= max_batch_transfer_bytes)
-    return {};
-  size_t count = 0;
-  size_t byte_count = 0;
-  for (; count < std::min(transfers_.size(), options_.max_batch_size); ++count) {
-    byte_count += estimate_transfer_bytes(transfers_[count].request.get_view());
-    if (byte_count > max_batch_transfer_bytes) return take_transfers(count);
+  const bool was_empty = batches_.empty();
+  const bool was_ready = !was_empty && is_first_batch_ready();
+  if (was_empty || batches_.back().callbacks.size() == options_.max_batch_size ||
+      batches_.back().byte_count + byte_count > max_batch_transfer_bytes ||
+      deadline > batches_.back().first_deadline + max_deadline_extension) {
+    const size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
+    batches_.push_back({.builder = {member_, expected_bytes}, .first_deadline = deadline});
   }
-  return take_transfers(count);
+  QueuedBatch& batch = batches_.back();
+  batch.builder.add_transfer(transfer);
+  batch.callbacks.push_back(std::move(callback));
+  batch.byte_count += byte_count;
+  batch.deadline = std::max(batch.deadline, deadline);
+  unanswered_bytes_ += byte_count;
+  return was_empty || (!was_ready && is_first_batch_ready());
 }
 
-std::vector<QueuedTransfer> TransferQueue::take_overdue_transfers(TimePoint time) {
-  const std::lock_guard lock(mutex_);
-  size_t count = 0;
-  while (count < transfers_.size() && transfers_[count].deadline <= time) ++count;
-  return take_transfers(count);
+bool TransferQueue::is_first_batch_ready() const {
+  const QueuedBatch& batch = batches_.front();
+  return batches_.size() > 1 || batch.callbacks.size() == options_.max_batch_size ||
+         batch.byte_count >= unpaced_batch_bytes;
 }
 
-bool TransferQueue::has_overdue_transfer(TimePoint time) const {
+std::optional<QueuedBatch> TransferQueue::take_batch(bool accept_partial) {
   const std::lock_guard lock(mutex_);
-  return !transfers_.empty() && transfers_.front().deadline <= time;
+  if (batches_.empty() || (!accept_partial && !is_first_batch_ready())) return std::nullopt;
+  return pop_batch();
+}
+
+std::optional<QueuedBatch> TransferQueue::take_overdue_batch(TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  if (batches_.empty() || batches_.front().deadline > time) return std::nullopt;
+  return pop_batch();
+}
+
+QueuedBatch TransferQueue::pop_batch() {
+  QueuedBatch batch = std::move(batches_.front());
+  batches_.pop_front();
+  last_batch_bytes_ = batch.byte_count;
+  return batch;
 }
 
 void TransferQueue::release_bytes(size_t byte_count) {
@@ -61,16 +77,7 @@ void TransferQueue::release_bytes(size_t byte_count) {
 
 bool TransferQueue::is_empty() const {
   const std::lock_guard lock(mutex_);
-  return transfers_.empty();
-}
-
-std::vector<QueuedTransfer> TransferQueue::take_transfers(size_t count) {
-  const auto end = transfers_.begin() + static_cast<ptrdiff_t>(count);
-  std::vector<QueuedTransfer> transfers(std::move_iterator(transfers_.begin()), std::move_iterator{end});
-  transfers_.erase(transfers_.begin(), end);
-  for (const QueuedTransfer& transfer : transfers)
-    waiting_bytes_ -= estimate_transfer_bytes(transfer.request.get_view());
-  return transfers;
+  return batches_.empty();
 }
 
 }  // namespace lemark

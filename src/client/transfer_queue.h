@@ -12,36 +12,42 @@ namespace lemark {
 // The size that a transfer counts for in a batch and in the client's limits. At least its encoded size.
 size_t estimate_transfer_bytes(const Transfer& transfer);
 
-struct QueuedTransfer {
-  TransferRequest request;
-  Callback<TransferAnswer> callback;
-  TimePoint deadline;
+// A batch that is not signed yet.
+struct QueuedBatch {
+  BatchBuilder builder;
+  std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer.
+  size_t byte_count = 0;                            // The sum of estimate_transfer_bytes.
+  TimePoint first_deadline;
+  TimePoint deadline;  // That of the last transfer.
 };
 
-// The transfers of one client that are not yet in a batch. Thread-safe.
+// The transfers of one client that are not sent yet. A transfer is encoded into its batch on the submitting
+// thread, while it is still in that core's cache. Thread-safe.
 class TransferQueue {
  public:
-  explicit TransferQueue(const ClientOptions& options) : options_(options) {}
+  TransferQueue(std::string member, const ClientOptions& options)
+      : member_(std::move(member)), options_(options) {}
 
-  // Returns true if the consumer must be woken: the queue was empty, or now holds one full batch.
-  // Throws Error(overloaded) at max_queue_bytes, and leaves `transfer` as it was.
-  bool push_transfer(QueuedTransfer& transfer);
-  // Removes the transfers of one batch. Returns none if they do not fill it, unless `accept_partial`.
-  std::vector<QueuedTransfer> take_batch(bool accept_partial);
-  // Removes the transfers whose deadline is at or before `time`.
-  std::vector<QueuedTransfer> take_overdue_transfers(TimePoint time);
-  bool has_overdue_transfer(TimePoint time) const;
+  // Moves from `callback`. Returns true if the consumer must be woken: the queue was empty, or its first
+  // batch has become ready. Throws Error(overloaded) at max_queue_bytes, and then changes nothing.
+  bool push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback, TimePoint deadline);
+  // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`.
+  std::optional<QueuedBatch> take_batch(bool accept_partial);
+  // Removes the first batch, if its deadline is at or before `time`.
+  std::optional<QueuedBatch> take_overdue_batch(TimePoint time);
   // A transfer counts against max_queue_bytes from push_transfer until this call.
   void release_bytes(size_t byte_count);
   bool is_empty() const;
 
  private:
-  std::vector<QueuedTransfer> take_transfers(size_t count);
+  bool is_first_batch_ready() const;
+  QueuedBatch pop_batch();
 
+  const std::string member_;
   const ClientOptions& options_;
   mutable std::mutex mutex_;
-  std::deque<QueuedTransfer> transfers_;
-  size_t waiting_bytes_ = 0;  // Of transfers_.
+  std::deque<QueuedBatch> batches_;
+  size_t last_batch_bytes_ = 0;
   size_t unanswered_bytes_ = 0;
 };
 

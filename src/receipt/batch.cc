@@ -2,6 +2,7 @@
 
 #include "common/codec.h"
 #include "common/text.h"
+#include "crypto/parallel_hash.h"
 #include "receipt/configuration.h"
 #include "receipt/merkle.h"
 
@@ -24,17 +25,11 @@ void validate_transfer_count(size_t transfer_count) {
 
 uint32_t get_transfer_count(const SignedBatch& batch) { return static_cast<uint32_t>(batch.items.size()); }
 
+// Leaves both digests zero.
 BatchItem make_batch_item(std::string_view member, const Transfer& transfer) {
-  const TransferFields fields{member,
-                              transfer.operation,
-                              transfer.reference,
-                              transfer.created_at,
-                              transfer.debtor_account,
-                              transfer.creditor_account,
-                              transfer.amount_minor,
-                              transfer.currency,
-                              compute_sha256({transfer.payload})};
-  return {fields, transfer.payload, compute_transfer_digest(fields)};
+  return {{member, transfer.operation, transfer.reference, transfer.created_at, transfer.debtor_account,
+           transfer.creditor_account, transfer.amount_minor, transfer.currency},
+          transfer.payload};
 }
 
 // Fills every member except signature_commitment.
@@ -55,13 +50,20 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   validate_transfer_count(transfer_count);
 
   std::array<Digest, max_batch_transfer_count> digests;
+  std::vector<ByteView> payloads(transfer_count);
   batch->items.reserve(transfer_count);
   for (uint32_t offset = 0; offset < transfer_count; ++offset) {
     const auto transfer = reader.read_value<Transfer>();
     validate_transfer(transfer);
-    digests[offset] = batch->items.emplace_back(make_batch_item(batch->member, transfer)).transfer_digest;
+    payloads[offset] = batch->items.emplace_back(make_batch_item(batch->member, transfer)).payload;
   }
   reader.expect_end();
+  compute_each_sha256(payloads, digests);
+  for (uint32_t offset = 0; offset < transfer_count; ++offset) {
+    BatchItem& item = batch->items[offset];
+    item.fields.payload_digest = digests[offset];
+    digests[offset] = item.transfer_digest = compute_transfer_digest(item.fields);
+  }
   batch->root = compute_merkle_root(std::span(digests).first(transfer_count));
   return batch;
 }
@@ -127,32 +129,45 @@ Digest compute_signature_commitment(const PublicKey& public_key, uint32_t transf
   return compute_sha256({buffer.get_view()});
 }
 
+BatchBuilder::BatchBuilder(std::string_view member, size_t reserved_bytes) {
+  validate_party_name("member", member);
+  encoded_.reserve(max_encoded_fields_bytes + reserved_bytes);
+  ByteWriter writer(encoded_);
+  writer.write_fields(batch_version, member);
+  key_offset_ = encoded_.size();
+  writer.write_fields(PublicKey{}, Signature{}, transfer_count_);
+}
+
+void BatchBuilder::add_transfer(const Transfer& transfer) {
+  ByteWriter(encoded_).write_fields(transfer);
+  ++transfer_count_;
+}
+
+SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key) && {
+  const auto buffer = std::make_shared<Bytes>(std::move(encoded_));
+  const auto write_header = [&](const Signature& signature) {
+    std::ranges::copy(encode_fields(key.get_public_key(), signature, transfer_count_),
+                      &(*buffer)[key_offset_]);
+  };
+  // The signature covers the root, so it is filled in after decoding.
+  write_header({});
+  const auto batch = decode_batch(SharedBytes(buffer, *buffer));
+  batch->signature =
+      key.sign_message(encode_batch_statement(origin, batch->member, transfer_count_, batch->root));
+  write_header(batch->signature);
+  batch->signature_commitment =
+      compute_signature_commitment(batch->public_key, transfer_count_, batch->root, batch->signature);
+  return batch;
+}
+
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
                        std::span<const Transfer> transfers) {
-  validate_party_name("member", member);
-  validate_transfer_count(transfers.size());
-  size_t size_bound = max_encoded_fields_bytes;
+  BatchBuilder builder(member, 0);
   for (const Transfer& transfer : transfers) {
     validate_transfer(transfer);
-    size_bound += sizeof(Transfer) + transfer.reference.size() + transfer.debtor_account.size() +
-                  transfer.creditor_account.size() + transfer.payload.size();
+    builder.add_transfer(transfer);
   }
-  const auto buffer = std::make_shared<Bytes>();
-  buffer->reserve(size_bound);
-  ByteWriter writer(*buffer);
-  writer.write_fields(batch_version, member, key.get_public_key());
-  const size_t signature_offset = buffer->size();
-  writer.write_fields(Signature{}, static_cast<uint32_t>(transfers.size()));
-  for (const Transfer& transfer : transfers) writer.write_fields(transfer);
-
-  // The signature covers the root, so it is filled in after decoding.
-  const auto batch = decode_batch(SharedBytes(buffer, *buffer));
-  const uint32_t transfer_count = get_transfer_count(*batch);
-  batch->signature = key.sign_message(encode_batch_statement(origin, member, transfer_count, batch->root));
-  std::ranges::copy(batch->signature, buffer->data() + signature_offset);
-  batch->signature_commitment =
-      compute_signature_commitment(batch->public_key, transfer_count, batch->root, batch->signature);
-  return batch;
+  return std::move(builder).sign_batch(origin, key);
 }
 
 SharedBatch parse_batch(SharedBytes encoded) {

@@ -98,6 +98,22 @@ Bytes encode_batch_statement(std::string_view origin, std::string_view member, u
 Digest compute_signature_commitment(const PublicKey& public_key, uint32_t transfer_count, const Digest& root,
                                     const Signature& signature);
 
+// Encodes a batch one transfer at a time.
+class BatchBuilder {
+ public:
+  // `reserved_bytes` is the expected size of the encoded transfers.
+  BatchBuilder(std::string_view member, size_t reserved_bytes);
+
+  // Copies `transfer`, which must have passed validate_transfer.
+  void add_transfer(const Transfer& transfer);
+  SharedBatch sign_batch(std::string_view origin, const SigningKey& key) &&;
+
+ private:
+  Bytes encoded_;
+  size_t key_offset_ = 0;
+  uint32_t transfer_count_ = 0;
+};
+
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
                        std::span<const Transfer> transfers);
 // Validates every transfer and computes the digests, without checking the signature.

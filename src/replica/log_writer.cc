@@ -4,6 +4,8 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_unwritten_bytes = size_t{32} << 20;
+// Less than this waits for the next checkpoint, since the store would only buffer it.
+constexpr size_t min_unsynced_job_bytes = size_t{1} << 20;
 
 }  // namespace
 
@@ -51,7 +53,7 @@ void LogWriter::handle_tick() {
 }
 
 void LogWriter::make_progress() {
-  if (!is_running_ && !operations_.empty()) start_job();
+  if (!is_running_ && (needs_sync_ || queued_bytes_ >= min_unsynced_job_bytes)) start_job();
 }
 
 void LogWriter::start_job() {

@@ -26,7 +26,7 @@ struct ReplicaOptions {
   // A follower stands for election after 1 to 1.5 times this long without its leader.
   Duration election_timeout = std::chrono::milliseconds(300);
   // The least time between checkpoints, each of which costs every replica two syncs.
-  Duration checkpoint_interval = std::chrono::milliseconds(4);
+  Duration checkpoint_interval = std::chrono::milliseconds(6);
   // A read that no majority confirms within this time fails with `unavailable`.
   Duration read_timeout = std::chrono::seconds(2);
 

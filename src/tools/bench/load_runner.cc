@@ -11,6 +11,8 @@ namespace {
 constexpr size_t max_unanswered_bytes = size_t{2} << 30;
 // The approximate memory of a request, apart from its payload.
 constexpr size_t request_overhead_bytes = 512;
+// A wakeup costs as much as generating several transfers. Oversleeping counts as latency.
+constexpr Duration min_sleep_duration = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -79,7 +81,7 @@ std::string LoadRunner::get_receipted_reference(size_t member_index) {
 
 void LoadRunner::wait_for_offset(Duration offset) {
   const Duration delay = get_offset() - offset;
-  if (delay < Duration::zero()) return std::this_thread::sleep_for(-delay);
+  if (delay < Duration::zero()) return std::this_thread::sleep_for(std::max(-delay, min_sleep_duration));
   store_max(measurements_.max_schedule_delay, delay);
 }
 

@@ -10,7 +10,7 @@ namespace lemark {
 namespace {
 
 constexpr uint64_t max_transfer_amount_minor = 10'000;
-constexpr double requests_per_thread_second = 120'000;
+constexpr double requests_per_thread_second = 60'000;
 constexpr size_t connect_window_size = 40;
 constexpr size_t setup_window_size = 16'384;
 
@@ -96,8 +96,7 @@ class SyntheticWorkload final : public Workload {
 
   size_t get_thread_count() const override {
     const double size_factor = std::max(1.0, static_cast<double>(options_.payload_bytes) / 2048);
-    const double thread_count =
-        std::ceil(options_.get_request_rate() * size_factor / requests_per_thread_second);
+    const double thread_count = std::ceil(options_.get_request_rate() * size_factor / requests_per_thread_second);
     return std::min(static_cast<size_t>(thread_count), size_t{16});
   }
 
@@ -149,15 +148,17 @@ class SyntheticWorkload final : public Workload {
         });
   }
 
-  // Each reader rotates over the replicas, so this many reads open nearly all of their connections.
+  // Consecutive reads rotate over the replicas, so these open every connection of every reader.
   void connect_readers() {
-    AccountList settlement_accounts;
-    for (size_t index = 0; index < members_.get_member_count(); ++index) {
-      for (size_t count = 3 * members_.get_configuration().replicas.size(); count > 0; --count) {
-        settlement_accounts.emplace_back(members_.get_member(index).name, currency_.code, index);
-      }
-    }
-    read_accounts("connecting", members_, settlement_accounts, [](size_t, const BalanceAnswer&) {});
+    const size_t replica_count = members_.get_configuration().replicas.size();
+    run_parallel_requests("connecting", members_.get_member_count() * replica_count, 1, [&](size_t index, RequestCompletion complete) {
+      const size_t member_index = index / replica_count;
+      members_.read_balance(member_index, {members_.get_member(member_index).name, currency_.code}, no_replica,
+                            [complete = std::move(complete)](const Result<BalanceAnswer>& result) {
+                              const auto* error = std::get_if<Error>(&result);
+                              complete(error != nullptr ? std::optional(*error) : std::nullopt);
+                            });
+    });
   }
 
   TrackedAccount& select_account(RandomGenerator& generator) {

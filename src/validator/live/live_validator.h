@@ -9,7 +9,7 @@ namespace lemark {
 
 struct LiveValidatorOptions {
   std::filesystem::path state_directory;
-  Duration poll_interval = std::chrono::milliseconds(20);
+  Duration poll_interval = std::chrono::milliseconds(50);
   // A replica that has not answered for this long no longer delays the check of the others.
   Duration silence_timeout = std::chrono::seconds(1);
   Duration checkpoint_interval = std::chrono::seconds(10);

@@ -42,6 +42,18 @@ TEST_P(FileSystemTest, ReadsWritesAllocatesAndTruncates) {
   EXPECT_ERROR(read_file_range(*file, 3, 4), corrupt_data, "found 2");
 }
 
+// The POSIX file system writes the whole 512 KiB blocks of such a file with O_DIRECT.
+TEST_P(FileSystemTest, WritesLargeFiles) {
+  for (const size_t size : {size_t{512} << 10, (size_t{1} << 20) + 12'345}) {
+    Bytes content(size);
+    for (size_t offset = 0; offset < size; ++offset) content[offset] = offset % 251;
+    const auto file = file_system_.open_file(directory_ / "a", OpenMode::create_or_truncate);
+    file->write_at(0, content);
+    EXPECT_TRUE(read_file_range(*file, 1, size - 1) == Bytes(content.begin() + 1, content.end()));
+    EXPECT_TRUE(read_file(file_system_, directory_ / "a") == content);
+  }
+}
+
 TEST_P(FileSystemTest, ListsRenamesAndRemoves) {
   write_text("b", "1");
   write_text("a", "2");

@@ -95,6 +95,22 @@ TEST_F(PeerTransportTest, DeliversMessagesOfEverySizeInOrder) {
   }
 }
 
+// Small messages leave on the calling thread unless the connection is busy, and large ones never do.
+TEST_F(PeerTransportTest, KeepsOrderOfDirectAndQueuedMessages) {
+  const auto sender = start_peer(0);
+  const auto receiver = start_peer(1);
+  ASSERT_TRUE(wait_until([&] { return sender->is_connected_to(1); }));
+  constexpr uint32_t message_count = 4000;
+  for (uint32_t number = 0; number < message_count; ++number) {
+    const size_t tail_size = number % 500 == 499 ? 100'000 : 4000;
+    sender->transport.send_message(1, Channel::frames, encode_fields(number), SharedBytes(Bytes(tail_size)));
+  }
+  ASSERT_TRUE(wait_until([&] { return receiver->get_messages().size() == message_count; }));
+  for (uint32_t number = 0; const auto& [sender_id, message] : receiver->get_messages()) {
+    ASSERT_EQ(ByteReader(message).read_value<uint32_t>(), number++);
+  }
+}
+
 TEST_F(PeerTransportTest, ReportsDisconnectAndReconnects) {
   const auto survivor = start_peer(0);
   auto restarted = start_peer(1);
