@@ -5,6 +5,7 @@ Prints one JSON line per history size and case, with the figures of each repetit
 """
 
 import argparse
+import importlib
 import json
 import os
 import shutil
@@ -48,7 +49,7 @@ def parse_case(text: str) -> Case:
 def start_s3_archive(directory: Path) -> Iterator[dict[str, str]]:
     """Runs SeaweedFS on loopback, as the tests do, and yields the archive's configuration."""
     sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
-    from support import s3_server
+    s3_server = importlib.import_module("support.s3_server")
 
     credentials_path = directory / "credentials.toml"
     credentials_path.write_text(
@@ -90,7 +91,8 @@ def measure_lookups(
     with subprocess.Popen([*map(str, command)], stdin=pipe, stdout=pipe, stderr=pipe, text=True) as lookups:
         assert lookups.stderr is not None
         lookups.stderr.readline()  # It has drawn its transfers.
-        with select_source(cluster, arguments.archive_directory, case.source), ThreadPoolExecutor() as executor:
+        archive = arguments.archive_directory
+        with select_source(cluster, archive, case.source), ThreadPoolExecutor() as executor:
             load = executor.submit(
                 cluster.run_load, arguments.rate, arguments.duration + LOAD_MARGIN_SECONDS, "--accounts", 1000
             )
@@ -116,9 +118,10 @@ def measure_size(cluster: LocalCluster, arguments: argparse.Namespace, size: int
     time.sleep(arguments.duplicate_window)
     cluster.wait_until_archived()
     result["memory_bytes"] = cluster.read_memory_bytes(REPLICA, "VmRSS")
-    for case in sorted(arguments.cases, key=lambda case: case.source == "s3"):
-        if case.source == "s3" and size != arguments.sizes[-1]:
-            continue
+    cases = [case for case in arguments.cases if case.source != "s3"]
+    if size == arguments.sizes[-1]:
+        cases += [case for case in arguments.cases if case.source == "s3"]
+    for case in cases:
         runs = [measure_lookups(cluster, arguments, case, max_index) for _ in range(arguments.repeats)]
         samples = {key: [run[key] for run in runs] for key in runs[0]}
         print(json.dumps({**result, **case._asdict(), **samples}), flush=True)

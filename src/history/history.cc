@@ -121,26 +121,6 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
   return finder.take_result();
 }
 
-AccountEntries History::find_account_entries(std::string_view account, std::string_view currency,
-                                             LogIndex first_index, size_t max_count) const {
-  const auto segment = open_segment(first_index);
-  AccountEntries entries{{first_index, segment->get_range().last_index}};
-  for (const IndexRange range : segment->find_key_ranges(compute_account_key(account, currency))) {
-    for (LogIndex index = std::max(first_index, range.first_index); index <= range.last_index; ++index) {
-      const Leaf leaf = parse_leaf(segment->read_leaf(index));
-      const auto* transfer = std::get_if<TransferBody>(&leaf.body);
-      if (transfer == nullptr || transfer->fields.currency != currency) continue;
-      if (transfer->fields.debtor_account != account && transfer->fields.creditor_account != account)
-        continue;
-      entries.indexes.push_back(index);
-      if (entries.indexes.size() < max_count) continue;
-      entries.scanned_range.last_index = index;
-      return entries;
-    }
-  }
-  return entries;
-}
-
 NodeReader History::open_node_reader() const {
   return [this, segment = std::shared_ptr<SegmentReader>()](unsigned level, uint64_t position) mutable {
     const LogIndex last_index = ((position + 1) << level) - 1;

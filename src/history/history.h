@@ -4,12 +4,6 @@
 
 namespace lemark {
 
-// The entries of one account within `scanned_range`, in increasing order.
-struct AccountEntries {
-  IndexRange scanned_range;
-  std::vector<LogIndex> indexes;
-};
-
 // A transfer as its member signed it: batch->items[offset] has the payload.
 struct StoredTransfer {
   SharedBatch batch;
@@ -40,10 +34,6 @@ class History {
   // of the first match.
   // Returns nothing only if no entry through get_last_index matches.
   std::optional<ReceiptRange> find_reference(const ReferenceSearch& search) const;
-  // Finds up to `max_count` transfers, settled or not, that name the account as debtor or creditor. It
-  // scans from `first_index` to at most the end of that segment, and may find none.
-  AccountEntries find_account_entries(std::string_view account, std::string_view currency,
-                                      LogIndex first_index, size_t max_count) const;
 
   // Yields every node of the tree through get_last_index, for roots and consistency proofs. The reader
   // itself is not thread-safe.

@@ -69,20 +69,14 @@ TEST_P(HistoryReadTest, NarrowsTheSearchByTimeAndDigest) {
   EXPECT_FALSE(history_.find_reference({"bank01", "r500", {test_time + 501, UINT64_MAX}}));
 }
 
-TEST_P(HistoryReadTest, ListsTheEntriesOfAnAccount) {
-  std::vector<LogIndex> expected;
+TEST_P(HistoryReadTest, KeyTableNamesTheBlocksOfAnAccount) {
   for (size_t number = 0; number < chain_.transfer_indexes.size(); number += 10) {
-    expected.push_back(chain_.transfer_indexes[number]);
+    const LogIndex index = chain_.transfer_indexes[number];
+    const auto segment = history_.open_segment(index);
+    ASSERT_TRUE(std::ranges::any_of(segment->find_key_ranges(compute_account_key("bank03", "EUR")),
+                                    [&](IndexRange range) { return range.contains_index(index); }));
+    ASSERT_THAT(segment->find_key_ranges(compute_account_key("bank03", "USD")), testing::IsEmpty());
   }
-  std::vector<LogIndex> actual;
-  for (LogIndex index = 1; index <= chain_.get_last_index();) {
-    const AccountEntries entries = history_.find_account_entries("bank03", "EUR", index, 50);
-    ASSERT_LE(entries.indexes.size(), 50);
-    actual.insert(actual.end(), entries.indexes.begin(), entries.indexes.end());
-    index = entries.scanned_range.last_index + 1;
-  }
-  EXPECT_EQ(actual, expected);
-  EXPECT_THAT(history_.find_account_entries("bank03", "USD", 1, 50).indexes, testing::IsEmpty());
 }
 
 TEST(HistoryTest, ReadsWhileAnotherThreadAppendsAndSeals) {
