@@ -78,14 +78,10 @@ def main() -> None:
     parser.add_argument("--transfers", type=int, default=20_000_000, help="xml transfers to fall behind by")
     parser.add_argument("--accounts", type=int, default=1_000_000, help="accounts to open meanwhile")
     parser.add_argument("--rate", type=int, default=25_000, help="transfers per second during the catch-up")
-    parser.add_argument("--load-seconds", type=float, default=10, help="length of each run of that load")
-    parser.add_argument(
-        "--set", action="append", default=[], help="KEY=VALUE for the replicas' configuration"
-    )
+    parser.add_argument("--load-seconds", type=float, default=16, help="length of each run of that load")
     arguments = parser.parse_args()
 
-    options = [f"--set={setting}" for setting in arguments.set]
-    with start_cluster(arguments.program, arguments.directory, *options) as cluster:
+    with start_cluster(arguments, arguments.directory) as cluster:
         data_directory = cluster.directory / "data" / LAGGING_REPLICA
         stale_directory = cluster.directory / "stale-data"
         cluster.run_load(1000, 0.1, *LOAD_OPTIONS)

@@ -29,6 +29,9 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     )
     parser.add_argument("--fill-rate", type=int, default=250_000, help="transfers per second while filling")
     parser.add_argument("--repeats", type=int, default=3, help="repetitions of each measurement")
+    parser.add_argument(
+        "--set", action="append", default=[], help="KEY=VALUE for the replicas' configuration"
+    )
     return parser
 
 
@@ -141,14 +144,15 @@ class LocalCluster:
 
 @contextmanager
 def start_cluster(
-    program: Path, directory: Path, *options: str, keep_files: bool = False
+    arguments: argparse.Namespace, directory: Path, *options: str, keep_files: bool = False
 ) -> Iterator[LocalCluster]:
     """Validates the traces and removes `directory` afterwards. After a failure, the files stay."""
     if directory.exists():
         raise FileExistsError(directory)
-    cluster = LocalCluster(program, directory)
+    cluster = LocalCluster(arguments.program, directory)
     try:
-        cluster.run_command("cluster", "up", "--replicas", 3, *options)
+        settings = (f"--set={setting}" for setting in arguments.set)
+        cluster.run_command("cluster", "up", "--replicas", 3, *settings, *options)
         yield cluster
     finally:
         cluster.run_command("cluster", "down")

@@ -85,7 +85,7 @@ def compare_peak_with_empty_cluster(
     for _ in range(arguments.repeats):
         archive_directory = arguments.archive_directory / "empty"
         settings = create_archive_settings(archive_directory)
-        with start_cluster(arguments.program, cluster.directory / "empty", *settings) as empty_cluster:
+        with start_cluster(arguments, cluster.directory / "empty", *settings) as empty_cluster:
             for key, value in measure_peak(empty_cluster, arguments).items():
                 samples.setdefault(f"empty_{key}", []).append(value)
         shutil.rmtree(archive_directory)
@@ -162,9 +162,7 @@ def main() -> None:
     arguments.archive_directory.mkdir(parents=True)
     settings = create_archive_settings(arguments.archive_directory)
     results = []
-    with start_cluster(
-        arguments.program, arguments.directory, *settings, keep_files=arguments.keep
-    ) as cluster:
+    with start_cluster(arguments, arguments.directory, *settings, keep_files=arguments.keep) as cluster:
         original = cluster.run_command(*FIRST_TRANSFER, "--reference", "first")
         for size in arguments.sizes:
             result = {**measure_fill(cluster, arguments, size), **measure_replicas(cluster)}

@@ -158,7 +158,7 @@ def main() -> None:
         if any(case.source == "s3" for case in arguments.cases):
             archives[1] = stack.enter_context(start_s3_archive(arguments.second_archive_directory.absolute()))
         options = [*format_archive_settings(archives), f"--duplicate-window={arguments.duplicate_window}"]
-        cluster = stack.enter_context(start_cluster(arguments.program, arguments.directory, *options))
+        cluster = stack.enter_context(start_cluster(arguments, arguments.directory, *options))
         for size in arguments.sizes:
             measure_size(cluster, arguments, size)
 

@@ -30,11 +30,11 @@ class DirectoryArchive final : public Archive {
   }
 
   Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
-    return read_up_to(*open_object(name), offset, max_bytes);
+    return read_up_to(*open_object(name, OpenMode::read_random), offset, max_bytes);
   }
 
   Bytes read_back_object(const std::string& name, size_t max_bytes) override {
-    const auto file = open_object(name);
+    const auto file = open_object(name, OpenMode::read_only);
     // Another writer may have renamed the file without syncing its directory yet.
     file_system_.sync_directory((root_ / name).parent_path());
     file->evict_cached_pages();
@@ -58,9 +58,9 @@ class DirectoryArchive final : public Archive {
     }
   }
 
-  std::shared_ptr<File> open_object(const std::string& name) const {
+  std::shared_ptr<File> open_object(const std::string& name, OpenMode mode) const {
     try {
-      return file_system_.open_file(root_ / name, OpenMode::read_only);
+      return file_system_.open_file(root_ / name, mode);
     } catch (const Error&) {
       require_root();
       throw;

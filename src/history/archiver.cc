@@ -67,7 +67,8 @@ class SegmentCheck {
     };
     if (record_.state != SegmentState::evicted) {
       try {
-        content = verify_object(kind, extent, store_.read_local_object(record_, &manifest_, kind));
+        auto [bytes, is_verified] = store_.read_local_object(record_, &manifest_, kind);
+        content = is_verified ? SharedBytes(std::move(bytes)) : verify_object(kind, extent, std::move(bytes));
       } catch (const Error& error) {
         report_bad_copy("the data directory", name, error);
       }

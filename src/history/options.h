@@ -18,6 +18,8 @@ struct HistoryOptions {
   std::vector<std::shared_ptr<Archive>> archives;
   // The newest sealed segments stay on the local disk up to this size, unless the disk is nearly full.
   uint64_t local_retention_bytes = uint64_t{16} << 30;
+  // A lookup spends most of its time waiting for about four reads, so slow archives need more threads.
+  size_t lookup_thread_count = 24;
   // The catalog folds this many entries into a page. Only tests change it.
   size_t catalog_page_entry_count = 256;
   // One sealed segment is checked, with all its copies, per interval.

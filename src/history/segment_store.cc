@@ -199,7 +199,7 @@ void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, c
                         ? archive->read_range(format_object_name(record.range, kind, object_digest),
                                               extent.offset, extent.size)
                         : read_file_range(*file_system_.open_file(get_local_path(record.range, kind),
-                                                                  OpenMode::read_only),
+                                                                  OpenMode::read_random),
                                           extent.offset, extent.size));
       return true;
     } catch (const Error& error) {
@@ -225,12 +225,12 @@ void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, c
               get_local_path(record.range, kind).filename().string(), causes);
 }
 
-Bytes SegmentStore::read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,
-                                      ObjectKind kind) {
+LocalObject SegmentStore::read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,
+                                            ObjectKind kind) {
   const auto path = get_local_path(record.range, kind);
   if (kind != ObjectKind::frames || file_system_.has_path(path)) {
     const auto file = file_system_.open_file(path, OpenMode::read_only);
-    return read_file_range(*file, 0, std::min(file->get_size(), record.stored_bytes));
+    return {read_file_range(*file, 0, std::min(file->get_size(), record.stored_bytes))};
   }
   Bytes content;
   content.reserve(manifest->frames_object.size);
@@ -239,7 +239,7 @@ Bytes SegmentStore::read_local_object(const SegmentRecord& record, const Segment
       ByteWriter(content).write_fields(frame->encoded);
     }
   }
-  return content;
+  return {std::move(content), true};
 }
 
 void SegmentStore::write_local_object(const SegmentRecord& record, ObjectKind kind, ByteView content) {

@@ -7,6 +7,11 @@
 
 namespace lemark {
 
+struct LocalObject {
+  Bytes content;
+  bool is_verified = false;  // Frames from the log are, because finding them checks their digests.
+};
+
 // The sealed segments: their catalog, and their copies on the local disk and in the archives. A segment
 // that this replica sealed from its log has no local frames file, because the log holds its frames.
 // Thread-safe.
@@ -40,8 +45,9 @@ class SegmentStore {
   std::vector<SharedFrame> read_chunk(const SegmentRecord& record, const SegmentManifest& manifest,
                                       const FrameChunk& chunk);
 
-  // The result is not verified. `manifest` may be null unless `kind` is `frames`.
-  Bytes read_local_object(const SegmentRecord& record, const SegmentManifest* manifest, ObjectKind kind);
+  // `manifest` may be null unless `kind` is `frames`.
+  LocalObject read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,
+                                ObjectKind kind);
   void write_local_object(const SegmentRecord& record, ObjectKind kind, ByteView content);
 
   // A suspect segment has a bad copy. A damaged one has an object with no good copy.

@@ -33,7 +33,8 @@ class File {
 };
 
 // create_private is create_or_truncate, with a new file readable only by its owner.
-enum class OpenMode { read_only, read_write, create_or_truncate, create_private };
+// read_random is read_only without readahead, which can otherwise read megabytes for one block.
+enum class OpenMode { read_only, read_random, read_write, create_or_truncate, create_private };
 
 class FileSystem {
  public:

@@ -95,6 +95,8 @@ class PosixFile final : public File {
 
   void evict_cached_pages() override { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
+  void disable_readahead() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_RANDOM); }
+
   void acquire_lock() override {
     run_system_call("lock (is another process using it?)", path_,
                     [&] { return ::flock(descriptor_, LOCK_EX | LOCK_NB); });
@@ -140,9 +142,11 @@ class PosixFileSystem final : public FileSystem {
  public:
   std::shared_ptr<File> open_file(const path& target, OpenMode mode) override {
     int flags = O_RDWR | O_CREAT | O_TRUNC;
-    if (mode == OpenMode::read_only) flags = O_RDONLY;
+    if (mode == OpenMode::read_only || mode == OpenMode::read_random) flags = O_RDONLY;
     if (mode == OpenMode::read_write) flags = O_RDWR;
-    return std::make_shared<PosixFile>(target, flags, mode == OpenMode::create_private ? 0600 : 0666);
+    auto file = std::make_shared<PosixFile>(target, flags, mode == OpenMode::create_private ? 0600 : 0666);
+    if (mode == OpenMode::read_random) file->disable_readahead();
+    return file;
   }
 
   bool has_path(const path& target) const override {

@@ -227,7 +227,8 @@ std::shared_ptr<File> SimulatedFileSystem::open_file(const path& target, OpenMod
       state_->change_name({.added_path = name, .inode = std::move(inode)});
     }
   }
-  return std::make_shared<OpenFile>(state_, name, state_->get_inode(name), mode != OpenMode::read_only);
+  const bool is_writable = mode != OpenMode::read_only && mode != OpenMode::read_random;
+  return std::make_shared<OpenFile>(state_, name, state_->get_inode(name), is_writable);
 }
 
 bool SimulatedFileSystem::has_path(const path& target) const {

@@ -5,8 +5,6 @@
 namespace lemark {
 namespace {
 
-// Most of a query's time is spent waiting for a disk or an archive.
-constexpr size_t max_running_job_count = 24;
 // A job's completion waits for the replica thread, so one query per job would leave its thread mostly idle.
 constexpr size_t max_job_query_count = 16;
 constexpr size_t max_queued_query_count = 16'384;
@@ -45,7 +43,8 @@ void HistoryQueries::make_progress() {
   while (!waiting_queries_.empty() && !context_.history->is_awaiting_index(waiting_queries_[0].last_index)) {
     ready_queries_.push_back(pop_front(waiting_queries_));
   }
-  while (!ready_queries_.empty() && running_job_count_ < max_running_job_count) start_job();
+  while (!ready_queries_.empty() && running_job_count_ < context_.options.history.lookup_thread_count)
+    start_job();
 }
 
 Completion HistoryQueries::Query::run_on(const History& history) const {
@@ -56,8 +55,8 @@ Completion HistoryQueries::Query::run_on(const History& history) const {
 }
 
 void HistoryQueries::start_job() {
-  std::vector<Query> queries(
-      std::min(ready_queries_.size() / max_running_job_count + 1, max_job_query_count));
+  std::vector<Query> queries(std::min(
+      ready_queries_.size() / context_.options.history.lookup_thread_count + 1, max_job_query_count));
   const bool is_backlogged = context_.get_time() - ready_queries_.front().enqueue_time > max_fifo_delay;
   for (Query& query : queries) query = is_backlogged ? pop_back(ready_queries_) : pop_front(ready_queries_);
   ++running_job_count_;

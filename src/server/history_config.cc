@@ -6,6 +6,7 @@ namespace lemark {
 namespace {
 
 constexpr uint64_t max_timeout_seconds = 600;
+constexpr uint64_t max_lookup_thread_count = 1024;
 
 std::shared_ptr<Archive> read_directory_archive(TomlReader& table,
                                                 const std::filesystem::path& base_directory,
@@ -41,6 +42,7 @@ void read_history_options(TomlReader& file, const std::filesystem::path& base_di
   read_integer(table, "segment_entry_count", 1, max_segment_entry_count, history.segment_entry_count);
   read_integer(table, "segment_bytes", 1, max_segment_frame_bytes, history.segment_bytes);
   read_integer(table, "local_retention_bytes", 0, INT64_MAX, history.local_retention_bytes);
+  read_integer(table, "lookup_thread_count", 1, max_lookup_thread_count, history.lookup_thread_count);
   read_milliseconds(table, "scrub_interval_ms", 1, history.scrub_interval);
   table.reject_unknown_keys();
 

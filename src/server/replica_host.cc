@@ -9,12 +9,12 @@ namespace {
 // In the order of Lane.
 constexpr std::array<std::string_view, 7> lane_names = {"log",      "signer",      "pool",   "history",
                                                         "snapshot", "maintenance", "archive"};
-// History jobs mostly wait for a disk or an archive.
-constexpr size_t history_thread_count = 32;
+// The history lane has these besides its lookup threads, for sealing, backfill and snapshot pieces.
+constexpr size_t extra_history_thread_count = 8;
 
 size_t get_thread_count(Lane lane, const ServerConfig& config) {
   if (lane == Lane::pool) return config.worker_thread_count;
-  return lane == Lane::history ? history_thread_count : 1;
+  return lane == Lane::history ? config.replica.history.lookup_thread_count + extra_history_thread_count : 1;
 }
 
 ThreadClass get_thread_class(Lane lane) {

@@ -103,7 +103,7 @@ Bytes PieceStore::read_piece(const PieceId& id) const {
 
 Bytes PieceStore::read_range(const PieceId& id, uint64_t offset, size_t size) const {
   try {
-    return read_file_range(*state_->file_system.open_file(get_path(id), OpenMode::read_only), offset, size);
+    return read_file_range(*state_->file_system.open_file(get_path(id), OpenMode::read_random), offset, size);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;
     throw_error(ErrorCode::corrupt_data, "snapshot piece {}: {}", to_hex(id.digest), error.what());
