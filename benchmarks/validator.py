@@ -3,14 +3,12 @@
 
 import argparse
 import os
-import shutil
 import signal
 import subprocess
 import time
 
 from harness.cluster import LEMARK, Cluster, Load, start_cluster
 from harness.common import (
-    BIN_DIRECTORY,
     Report,
     create_parser,
     print_run,
@@ -22,9 +20,10 @@ from harness.usage import read_peak_memory_mb, read_proc_field
 
 PAUSE_INTERVAL_SECONDS = 30
 PAUSE_SECONDS = 0.8
+OFFLINE_RUN_COUNT = 3
 # Each pair of settings is run alternately.
 COMPARISONS = {
-    "check-cost": {"checked": (), "unchecked": ("check_steps=false",)},
+    "check-cost": {"checked": (), "unchecked": ("check_steps=false", 'validator_address=""')},
     "sync-cost": {"rebuild": (), "sync": ("sync_trace_before_send=true",)},
 }
 
@@ -52,12 +51,16 @@ def count_steps(cluster: Cluster, step_names: list[str]) -> Report:
     return {f"{name}_count": output.count(f" {name}(") for name in step_names}
 
 
-def replay_traces(cluster: Cluster, events_per_second: int) -> Report:
-    """Streams the stopped cluster's traces again, at a fixed rate, to a new validator."""
-    shutil.rmtree(cluster.directory / "traces" / "validator")
-    cluster.run_command("cluster", "start", "--replica", "validator")
-    report = run_json_command(BIN_DIRECTORY / "trace-replay", cluster.directory, events_per_second)
-    return report | {"replay_peak_memory_mb": read_peak_memory_mb(get_validator_pid(cluster))}
+def measure_offline_speed(cluster: Cluster) -> Report:
+    """Validates the stopped cluster's traces on one core."""
+    command = ("taskset", "-c", 0, LEMARK, "trace", "validate", cluster.directory / "traces", "--json")
+    reports = [run_json_command(*command) for _ in range(OFFLINE_RUN_COUNT)]
+    speeds = sorted(report["events_per_second"] for report in reports)
+    return {
+        "event_count": reports[0]["event_count"],
+        "offline_events_per_second": speeds[len(speeds) // 2],
+        "offline_speeds": speeds,
+    }
 
 
 def get_validator_pid(cluster: Cluster) -> int:
@@ -72,6 +75,8 @@ def measure_speed(options: argparse.Namespace) -> Report:
         str(options.transfers_per_signature),
         "--accounts",
         "1000",
+        "--read-kind",
+        "balance",
         "--read-fraction",
         str(options.read_fraction),
     )
@@ -86,18 +91,14 @@ def measure_speed(options: argparse.Namespace) -> Report:
             memory_samples.append(read_proc_field(validator_pid, "status", "VmRSS") // 1024)
             pause_leader(cluster)
         report = run.wait_for_report()
+        peak_memory_mb = read_peak_memory_mb(validator_pid)
         cluster.run_command("cluster", "down")
         print_run("live", report | {"validator_memory_mb": memory_samples})
-        report |= replay_traces(cluster, options.replay_rate)
-        offline = run_json_command(LEMARK, "trace", "validate", cluster.directory / "traces", "--json")
         return (
             report
+            | measure_offline_speed(cluster)
             | count_steps(cluster, ["become_leader", "truncate_log"])
-            | {
-                "validator_memory_mb": memory_samples,
-                "event_count": offline["event_count"],
-                "offline_events_per_second": offline["events_per_second"],
-            }
+            | {"validator_memory_mb": memory_samples, "validator_peak_memory_mb": peak_memory_mb}
         )
 
 
@@ -124,7 +125,6 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=25_000, help="transfers per second")
     parser.add_argument("--transfers-per-signature", type=int, default=1, help="and per frame, for speed")
     parser.add_argument("--read-fraction", type=float, default=0.05, help="share of reads, for speed")
-    parser.add_argument("--replay-rate", type=int, default=250_000, help="events per second, for speed")
     options = parser.parse_args()
     if options.case in COMPARISONS:
         return print_summary(options, {"rate": options.rate, "median_and_worst": compare_settings(options)})
@@ -133,7 +133,7 @@ def main() -> None:
         runs.append(measure_speed(options))
         print_run("speed", runs[-1])
     maximized = ["transfers_per_second", "validator_events_per_second", "offline_events_per_second"]
-    summary = summarize_runs(runs, maximized, ["validator_lag_p99_ms", "replay_lag_p99_ms"])
+    summary = summarize_runs(runs, maximized, ["validator_lag_p99_ms", "validator_peak_memory_mb"])
     print_summary(options, {"rate": options.rate, "median_and_worst": summary})
 
 

@@ -11,6 +11,7 @@ namespace {
 
 // Prefetches are issued back to back for this many transfers, so that their page walks overlap.
 constexpr size_t prefetch_group_size = 32;
+constexpr size_t field_prefetch_distance = 8;
 constexpr size_t typical_leaf_bytes = 256;
 
 Timestamp compute_window_start(Timestamp ledger_time, uint64_t window_seconds) {
@@ -62,6 +63,12 @@ void FrameExecutor::prepare_batch(size_t batch_offset) {
                                          : repeated_lookups_.emplace_back(look_up_batch(stored, batch));
   const bool is_authorized = is_batch_authorized(get_configuration(), batch);
   for (size_t offset = 0; offset < batch.items.size(); ++offset) {
+    // Another core has parsed the batch, and a payload lies between the fields of two transfers.
+    if (offset + field_prefetch_distance < batch.items.size()) {
+      const TransferFields& later_fields = batch.items[offset + field_prefetch_distance].fields;
+      prefetch_address(later_fields.debtor_account.data());
+      prefetch_address(later_fields.currency.data());
+    }
     const BatchItem& item = batch.items[offset];
     const TransferFields& fields = item.fields;
     const RecordKey& key = lookup.identity_keys[offset];

@@ -9,8 +9,10 @@ constexpr uint64_t pruning_period_steps = 1 << 14;
 
 static_assert(max_event_argument_count == std::tuple_size_v<model::Arguments>);
 
-[[noreturn]] void throw_mismatch(const std::string& condition, std::string_view name, uint64_t value,
-                                 std::string_view other_name, uint64_t other_value) {
+[[noreturn, gnu::cold, gnu::noinline]] void throw_mismatch(const std::string& condition,
+                                                           std::string_view name, uint64_t value,
+                                                           std::string_view other_name,
+                                                           uint64_t other_value) {
   throw model::ConditionFailure(
       condition, "", {fmt::format("{} = {}", name, value), fmt::format("{} = {}", other_name, other_value)});
 }
@@ -37,15 +39,20 @@ bool is_process_start(const TraceEvent& event) {
          (event.step == Step::lose_signer && event.arguments[is_restart_index] != 0);
 }
 
-void check_field(std::string_view name, uint64_t reported_value, uint64_t expected_value) {
-  if (reported_value == expected_value) return;
+[[noreturn, gnu::cold, gnu::noinline]] void throw_field_mismatch(std::string_view name,
+                                                                 uint64_t reported_value,
+                                                                 uint64_t expected_value) {
   throw_mismatch(fmt::format("{} after the step is as the rule sets it", name), "reported", reported_value,
                  "expected", expected_value);
 }
 
+void check_field(std::string_view name, uint64_t reported_value, uint64_t expected_value) {
+  if (reported_value != expected_value) throw_field_mismatch(name, reported_value, expected_value);
+}
+
 }  // namespace
 
-void ReplicaChecker::check_event(const TraceEvent& event) {
+[[gnu::flatten]] void ReplicaChecker::check_event(const TraceEvent& event) {
   check_arguments(event);
   check_stamp(event);
   if (is_state_known_) model::check_local_guard(state_, event.step, replica_, event.arguments.data());

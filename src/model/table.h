@@ -9,7 +9,7 @@ namespace lemark::model {
 template <typename Element, bool IsKeyedByLogIndex>
 class Table {
  public:
-  const Element& read_element(Value key, const CheckContext& context) const {
+  [[gnu::always_inline]] const Element& read_element(Value key, const CheckContext& context) const {
     if (key < floor_) context.has_read_pruned_element = true;
     const size_t index = find_lower_bound(key);
     return index < keys_.size() && keys_[index] == key ? elements_[index] : zero_element;
@@ -31,8 +31,12 @@ class Table {
   static auto tie_fields(auto& self) { return std::tie(self.keys_, self.elements_, self.floor_); }
 
  private:
-  size_t find_lower_bound(Value key) const {
+  [[gnu::always_inline]] size_t find_lower_bound(Value key) const {
     if (last_found_index_ < keys_.size() && keys_[last_found_index_] == key) return last_found_index_;
+    return search_keys(key);
+  }
+
+  [[gnu::noinline]] size_t search_keys(Value key) const {
     size_t end = keys_.size();
     size_t width = 1;
     for (; width <= end && keys_[end - width] >= key; width *= 2) end -= width;

@@ -27,9 +27,26 @@ inline ByteView open_record(ByteView record, SegmentContext& context) {
   return content.subspan(record_prefix_bytes);
 }
 
-[[gnu::always_inline]] inline void add_differences(uint32_t mask, ByteReader& payload, uint64_t* values) {
+// Nearly every difference has one or two bytes, in no predictable order, so those take no branch.
+[[gnu::always_inline]] inline uint64_t read_difference(ByteReader& payload) {
+  // The record's checksum follows the payload, so both bytes exist.
+  const uint8_t* bytes = payload.get_remaining().data();
+  const uint64_t first_byte = bytes[0];
+  const uint64_t second_byte = bytes[1];
+  if ((first_byte & second_byte) >= 0x80) [[unlikely]]
+    return read_varint(payload);
+  const uint64_t extra_byte_count = first_byte >> 7;
+  payload.read_raw(1 + extra_byte_count);
+  return (first_byte & 0x7f) | ((second_byte << 7) * extra_byte_count);
+}
+
+// Also stores each new value in `copies`.
+[[gnu::always_inline]] inline void add_differences(uint32_t mask, ByteReader& payload, uint64_t* values,
+                                                   auto*... copies) {
   for (; mask != 0; mask &= mask - 1) {
-    values[std::countr_zero(mask)] += static_cast<uint64_t>(decode_zigzag(read_varint(payload)));
+    const int index = std::countr_zero(mask);
+    values[index] += static_cast<uint64_t>(decode_zigzag(read_difference(payload)));
+    ((copies[index] = values[index]), ...);
   }
 }
 
@@ -145,7 +162,8 @@ void TraceDecoder::decode_records(ByteView records, TraceConsumer& consumer) {
   absorb_records();
 }
 
-inline void TraceDecoder::decode_event(uint8_t type, ByteReader payload, TraceRecord& record) {
+[[gnu::always_inline]] inline void TraceDecoder::decode_event(uint8_t type, ByteReader payload,
+                                                              TraceRecord& record) {
   if (type >= step_type_count) throw_error(ErrorCode::corrupt_data, "record type {} is unknown", type);
   if (!has_seal_ || ++context_.unsealed_event_count > max_unsealed_event_count) {
     throw_error(ErrorCode::corrupt_data, "a seal is missing");
@@ -153,7 +171,10 @@ inline void TraceDecoder::decode_event(uint8_t type, ByteReader payload, TraceRe
   auto mask = payload.read_value<uint32_t>();
   uint64_t* arguments = &context_.arguments[type * max_event_argument_count];
   auto& values = context_.common_values;
-  add_differences(take_bits(mask, max_event_argument_count), payload, arguments);
+  // A wide load directly after a narrow store stalls, so the copy precedes the changes.
+  TraceEvent& event = record.event;
+  std::memcpy(event.arguments.data(), arguments, sizeof event.arguments);
+  add_differences(take_bits(mask, max_event_argument_count), payload, arguments, event.arguments.data());
   add_differences(take_bits(mask, SegmentContext::common_value_count), payload, values.data());
   const uint32_t cause_mask = take_bits(mask, SegmentContext::cause_value_count);
   const uint32_t argument_count = mask;
@@ -168,10 +189,8 @@ inline void TraceDecoder::decode_event(uint8_t type, ByteReader payload, TraceRe
 
   const auto& [term, role_and_vote, last_index, durable_index, commit_index, incarnation, sequence,
                lamport_time, wall_time, unused_sender] = values;
-  TraceEvent& event = record.event;
   event.step = static_cast<Step>(type);
   event.argument_count = static_cast<uint8_t>(argument_count);
-  std::memcpy(event.arguments.data(), arguments, sizeof event.arguments);
   event.state = {term,
                  static_cast<Role>(role_and_vote >> 8),
                  static_cast<ReplicaId>(role_and_vote),

@@ -19,7 +19,16 @@ struct QueuedEvent {
 // One replica's events, numbered from zero: those that await replay, and the latest replayed ones.
 class EventQueue {
  public:
-  QueuedEvent& push_event();
+  QueuedEvent& push_event() {
+    const uint64_t needed_count = get_pending_count() + std::min(replayed_count_, min_replayed_count) + 1;
+    if (needed_count > slots_.size()) {
+      resize_slots(slots_.size() * 2);
+    } else if (slots_.size() > max_idle_slot_count && get_pending_count() == 0) {
+      resize_slots(slots_.size() / 2);
+    }
+    if (received_count_ - first_retained_number_ == slots_.size()) ++first_retained_number_;
+    return slots_[received_count_++ & (slots_.size() - 1)];
+  }
   const QueuedEvent& get_next_event() const { return get_event(replayed_count_); }
   void pop_event() { ++replayed_count_; }
 
@@ -35,6 +44,9 @@ class EventQueue {
   }
 
  private:
+  static constexpr uint64_t min_replayed_count = 512;
+  static constexpr size_t max_idle_slot_count = 4096;
+
   void resize_slots(size_t slot_count);
 
   std::vector<QueuedEvent> slots_ = std::vector<QueuedEvent>(64);  // A ring whose size is a power of two.

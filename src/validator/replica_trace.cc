@@ -36,6 +36,7 @@ void ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_po
 }
 
 Incarnation* ReplicaTrace::find_incarnation(uint64_t incarnation_id) {
+  if (!incarnations.empty() && incarnations.back().id == incarnation_id) return &incarnations.back();
   const auto found =
       std::ranges::find(incarnations.rbegin(), incarnations.rend(), incarnation_id, &Incarnation::id);
   return found == incarnations.rend() ? nullptr : &*found;

@@ -25,7 +25,7 @@ void Validator::finish() {
   }
 }
 
-void Validator::add_record(ReplicaId replica, const TraceRecord& record) {
+[[gnu::flatten]] void Validator::add_record(ReplicaId replica, const TraceRecord& record) {
   ReplicaTrace& trace = get_trace(replica);
   ++trace.event_count;
   if (trace.is_rejected) return;
@@ -85,7 +85,7 @@ void Validator::replay_history() {
   }
 }
 
-bool Validator::replay_ready_events(ReplicaTrace& trace) {
+[[gnu::flatten]] bool Validator::replay_ready_events(ReplicaTrace& trace) {
   const uint64_t initial_count = trace.queue.get_replayed_count();
   while (trace.queue.get_pending_count() > 0) {
     const TraceEvent& event = trace.queue.get_next_event().record.event;
@@ -140,13 +140,11 @@ void Validator::replay_next_event(ReplicaTrace& trace) {
   }
 }
 
-ReplicaTrace& Validator::get_trace(ReplicaId replica) {
+ReplicaTrace& Validator::create_trace(ReplicaId replica) {
   LEMARK_CHECK(replica < max_replica_count, "replica {} is out of range", replica);
   std::unique_ptr<ReplicaTrace>& trace = traces_by_id_[replica];
-  if (!trace) {
-    trace = std::make_unique<ReplicaTrace>(ReplicaTrace{.id = replica, .checker = ReplicaChecker(replica)});
-    traces_.push_back(trace.get());
-  }
+  trace = std::make_unique<ReplicaTrace>(ReplicaTrace{.id = replica, .checker = ReplicaChecker(replica)});
+  traces_.push_back(trace.get());
   return *trace;
 }
 

@@ -73,7 +73,11 @@ class Validator {
   void restore_state(ByteView state);
 
  private:
-  ReplicaTrace& get_trace(ReplicaId replica);
+  ReplicaTrace& get_trace(ReplicaId replica) {
+    return replica < max_replica_count && traces_by_id_[replica] ? *traces_by_id_[replica]
+                                                                 : create_trace(replica);
+  }
+  [[gnu::noinline]] ReplicaTrace& create_trace(ReplicaId replica);
   // By the highest certified checkpoint. True for every replica before the first.
   bool is_certified_voter(ReplicaId replica) const;
   void check_locally(ReplicaTrace& trace, const TraceEvent& event);
