@@ -7,12 +7,17 @@
 namespace lemark {
 
 constexpr uint32_t max_page_transfer_count = 2048;
+// These bound the time for which one page holds a history thread, and the size of the response.
+constexpr uint64_t max_page_scanned_entry_count = 65'536;
+constexpr size_t max_page_range_count = 512;
 constexpr Duration max_watch_wait = std::chrono::seconds(1);
 
 struct WatchQuery {
   std::string member;
   // The page starts after this ledger index. Without it, the page starts after the latest commit.
   std::optional<LogIndex> cursor = 0;
+  // If set, the page ends at this ledger index at the latest. It must be above `cursor`.
+  std::optional<LogIndex> last_index;
   // If set, an account of the member, which restricts the feed to its entries.
   std::string account;
   std::string currency;

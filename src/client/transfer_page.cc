@@ -17,9 +17,10 @@ TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query
       previous_index = receipt.get_index();
     }
   }
-  if (answer.next_cursor < previous_index || answer.next_cursor > answer.commit_index) {
+  const LogIndex max_cursor = std::min(answer.commit_index, query.last_index.value_or(answer.commit_index));
+  if (answer.next_cursor < previous_index || answer.next_cursor > max_cursor) {
     throw_error(ErrorCode::invalid_argument, "next_cursor {} is outside {} to {}", answer.next_cursor,
-                previous_index, answer.commit_index);
+                previous_index, max_cursor);
   }
   return page;
 }

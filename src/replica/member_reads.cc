@@ -7,10 +7,6 @@
 namespace lemark {
 namespace {
 
-// These bound the time for which one page holds a history thread, and the size of the response.
-constexpr uint64_t max_scanned_entry_count = 65'536;
-constexpr size_t max_page_range_count = 512;
-
 // Returns the parts of `segment` that may hold entries of the feed, in increasing order.
 std::vector<IndexRange> find_candidate_ranges(SegmentReader& segment, const WatchQuery& query) {
   if (query.account.empty()) return {segment.get_range()};
@@ -37,7 +33,7 @@ LogIndex read_feed_entries(SegmentReader& segment, const WatchQuery& query, Inde
       } else {
         close_range();
       }
-      if (++scanned_count == max_scanned_entry_count || match_count == query.max_count ||
+      if (++scanned_count == max_page_scanned_entry_count || match_count == query.max_count ||
           ranges.size() >= max_page_range_count) {
         close_range();
         return index;
@@ -51,7 +47,8 @@ LogIndex read_feed_entries(SegmentReader& segment, const WatchQuery& query, Inde
 // Scans from the query's cursor to at most `commit_index`, within one segment.
 WatchAnswer scan_feed(const History& history, const WatchQuery& query, LogIndex commit_index) {
   const auto segment = history.open_segment(*query.cursor + 1);
-  const IndexRange scope{*query.cursor + 1, std::min(commit_index, segment->get_range().last_index)};
+  const IndexRange scope{*query.cursor + 1, std::min({commit_index, query.last_index.value_or(commit_index),
+                                                      segment->get_range().last_index})};
   WatchAnswer answer{.commit_index = commit_index};
   answer.next_cursor = read_feed_entries(*segment, query, scope, answer.ranges);
   return answer;
@@ -127,7 +124,7 @@ void MemberReads::advance_watch(Watch watch) {
 }
 
 void MemberReads::finish_scan(Watch watch, WatchAnswer answer) {
-  if (answer.ranges.empty() && answer.next_cursor == answer.commit_index &&
+  if (answer.ranges.empty() && !watch.query.last_index && answer.next_cursor == answer.commit_index &&
       context_.get_time() < watch.deadline) {
     watch.query.cursor = answer.next_cursor;
     waiting_watches_.push_back(std::move(watch));

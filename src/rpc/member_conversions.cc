@@ -9,6 +9,7 @@ v1::WatchRequest to_proto(const WatchQuery& query) {
   message.set_member(query.member);
   message.set_cursor(query.cursor.value_or(0));
   message.set_start_at_end(!query.cursor);
+  message.set_last_index(query.last_index.value_or(0));
   message.set_account(query.account);
   message.set_currency(query.currency);
   message.set_settled_only(query.is_settled_only);
@@ -28,8 +29,13 @@ WatchQuery from_proto(const v1::WatchRequest& message) {
                   quote_text(message.account()), message.member());
     }
   }
+  if (message.last_index() != 0 && (message.start_at_end() || message.last_index() <= message.cursor())) {
+    throw_error(ErrorCode::invalid_argument, "last_index {} requires a cursor below it",
+                message.last_index());
+  }
   return {.member = message.member(),
           .cursor = message.start_at_end() ? std::nullopt : std::optional(message.cursor()),
+          .last_index = message.last_index() == 0 ? std::nullopt : std::optional(message.last_index()),
           .account = message.account(),
           .currency = message.currency(),
           .is_settled_only = message.settled_only(),

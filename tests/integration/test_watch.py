@@ -1,6 +1,7 @@
 """Member feeds, through `lemark watch` and the Python client."""
 
 import json
+from datetime import datetime, timezone
 from itertools import islice
 
 import pytest
@@ -81,6 +82,27 @@ def test_feeds_have_no_gap_or_repeat_across_failovers_and_a_stalled_consumer_blo
     assert python_references == expected_references
     assert list_references(map(json.loads, process.stdout)) == expected_references
     assert process.wait() == 0
+
+
+def test_backlog_of_varying_density_is_read_in_order_while_the_ledger_grows(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"history.segment_entry_count": 4096})
+    created_at = datetime.now(timezone.utc)
+    strides = [2] * 4000 + [500] * 6000 + [1] * 5000 + [3] * 5000
+    transfers = [
+        lemark.Transfer(f"r{index}", "bank01", "bank03" if index % stride else "bank02", 1, "EUR", created_at)
+        for index, stride in enumerate(strides)
+    ]
+    answers = cluster.connect_client("bank01").submit_transfers(transfers)
+    expected_indexes = sorted(
+        answer.receipt.index for answer in answers if answer.receipt.transfer.creditor_account == "bank02"
+    )
+    cluster.start_command("bench", "--members", "bank03,bank04", "--accounts", 4, "--duration", 600)
+    for options in ([], ["--account", "bank02", "--currency", "EUR"]):
+        assert [entry["cursor"] for entry in watch_until_end(cluster, "bank02", *options)] == expected_indexes
+    report = cluster.run_json(
+        "statement", "export", "--account", "bank02", "--currency", "EUR", "--output", tmp_path / "statement"
+    )
+    assert report["entry_count"] == len(expected_indexes)
 
 
 def test_omitted_entry_is_detected(cluster):

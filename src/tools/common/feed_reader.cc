@@ -1,27 +1,66 @@
 #include "tools/common/feed_reader.h"
 
-namespace lemark {
+#include <algorithm>
 
-FeedReader::FeedReader(Client& client, WatchQuery query) : client_(client), query_(std::move(query)) {}
+namespace lemark {
+namespace {
+
+constexpr size_t max_request_count = 7;
+
+// The number of ledger entries that would fill three quarters of a page, at the density of `page`.
+uint64_t estimate_entries_per_page(const TransferPage& page, uint64_t scanned_count) {
+  const auto range_count = std::ranges::count_if(page.receipts, [](const Receipt& receipt) {
+    return receipt.get_index() == receipt.get_range().receipts.first_index;
+  });
+  const double fill_ratio = std::max({static_cast<double>(page.receipts.size()) / max_page_transfer_count,
+                                      static_cast<double>(range_count) / max_page_range_count,
+                                      static_cast<double>(scanned_count + 1) / max_page_scanned_entry_count});
+  return std::max<uint64_t>(max_page_range_count,
+                            static_cast<uint64_t>(0.75 * static_cast<double>(scanned_count) / fill_ratio));
+}
+
+}  // namespace
 
 TransferPage FeedReader::read_page() {
-  if (!next_page_.valid()) request_page();
-  Result<TransferPage> result = next_page_.get();
+  if (requests_.empty()) requests_.push_back(request_page(query_.cursor, std::nullopt));
+  PageRequest request = std::move(requests_.front());
+  requests_.pop_front();
+  Result<TransferPage> result = request.result.get();
   if (const auto* error = std::get_if<Error>(&result)) throw *error;
   auto& page = std::get<TransferPage>(result);
-  query_.cursor = page.next_cursor;
-  if (!page.is_at_end) request_page();
+  if (!request.last_index) {
+    query_.cursor = page.next_cursor;
+    if (page.is_at_end) return std::move(page);
+    query_.min_commit_index = client_.get_consistency_proof({}).certificate.checkpoint.id.index;
+  } else if (page.next_cursor < *request.last_index) {
+    requests_.push_front(request_page(page.next_cursor, request.last_index));
+  }
+  request_backlog(estimate_entries_per_page(page, page.next_cursor - request.cursor.value_or(0)));
   return std::move(page);
 }
 
-void FeedReader::request_page() {
+// The last part of the backlog is left to a request without last_index, since only that can reach the end.
+void FeedReader::request_backlog(uint64_t entries_per_page) {
+  LogIndex& cursor = *query_.cursor;
+  while (requests_.size() < max_request_count && cursor + entries_per_page < query_.min_commit_index) {
+    requests_.push_back(request_page(cursor, cursor + entries_per_page));
+    cursor += entries_per_page;
+  }
+  if (requests_.empty()) requests_.push_back(request_page(cursor, std::nullopt));
+}
+
+FeedReader::PageRequest FeedReader::request_page(std::optional<LogIndex> cursor,
+                                                 std::optional<LogIndex> last_index) {
   WatchQuery query = query_;
+  query.cursor = cursor;
+  query.last_index = last_index;
   // A page without a cursor returns at once, so that a retry cannot move its start.
-  if (!query.cursor) query.wait = {};
+  if (!cursor) query.wait = {};
   const auto promise = std::make_shared<std::promise<Result<TransferPage>>>();
-  next_page_ = promise->get_future();
+  PageRequest request{cursor, last_index, promise->get_future()};
   client_.read_transfers_async(
       std::move(query), [promise](Result<TransferPage> result) { promise->set_value(std::move(result)); });
+  return request;
 }
 
 }  // namespace lemark

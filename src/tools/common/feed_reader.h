@@ -1,26 +1,35 @@
 #pragma once
 
+#include <deque>
 #include <future>
 
 #include "client/client.h"
 
 namespace lemark {
 
-// Reads consecutive pages of a feed. A replica builds the next page while the caller processes the current
-// one.
+// Reads consecutive pages of a feed. While it is behind, it splits the backlog into index ranges, which
+// several replicas scan at once.
 class FeedReader {
  public:
   // `client` must outlive the reader.
-  FeedReader(Client& client, WatchQuery query);
+  FeedReader(Client& client, WatchQuery query) : client_(client), query_(std::move(query)) {}
 
   TransferPage read_page();
 
  private:
-  void request_page();
+  struct PageRequest {
+    std::optional<LogIndex> cursor;
+    std::optional<LogIndex> last_index;
+    std::future<Result<TransferPage>> result;
+  };
+
+  PageRequest request_page(std::optional<LogIndex> cursor, std::optional<LogIndex> last_index);
+  void request_backlog(uint64_t entries_per_page);
 
   Client& client_;
+  // `cursor` is the end of the requested ranges, and `min_commit_index` the highest known certified index.
   WatchQuery query_;
-  std::future<Result<TransferPage>> next_page_;  // Invalid if no request is in flight.
+  std::deque<PageRequest> requests_;  // In ledger order. One without last_index is the only one.
 };
 
 }  // namespace lemark

@@ -48,6 +48,11 @@ TEST_F(TransferPageTest, ForgedProofAndBackwardCursorAreRejected) {
   EXPECT_ERROR(verify_answer(answer), bad_signature, "Merkle proof");
 }
 
+TEST_F(TransferPageTest, PageBeyondLastIndexIsRejected) {
+  query_.last_index = receipts_[1].get_index();
+  EXPECT_ERROR(verify_answer(make_answer({0, 1})), invalid_argument, "next_cursor");
+}
+
 TEST_F(TransferPageTest, OmittedEntryIsDetectedBySequenceNumbers) {
   SequenceChecker checker(query_);
   checker.check_entry(receipts_[0].get_leaf());
