@@ -35,9 +35,13 @@ void PeerLink::stop_link() {
 }
 
 void PeerLink::send_message(Bytes head, SharedBytes tail) {
+  const auto now = std::chrono::steady_clock::now();
+  const bool is_in_burst =
+      target_.channel == Channel::frames && now - last_send_time_.exchange(now) < min_direct_frame_interval;
   // A direct send must not overtake a posted message.
   if (const auto connection = get_established_connection();
-      connection && posted_message_count_ == 0 && connection->try_send_message(head, tail.get_view())) {
+      connection && !is_in_burst && posted_message_count_ == 0 &&
+      connection->try_send_message(head, tail.get_view())) {
     counters_.sent_bytes += head.size() + tail.size();
     return;
   }

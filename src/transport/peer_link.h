@@ -30,6 +30,9 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   bool is_connected() const { return get_established_connection() != nullptr; }
 
  private:
+  // A direct send costs the caller one system call. Denser frames go to the I/O thread, which coalesces them.
+  static constexpr auto min_direct_frame_interval = std::chrono::microseconds(500);
+
   std::shared_ptr<Connection> get_established_connection() const;
   void set_established_connection(std::shared_ptr<Connection> connection);
   void schedule_connection(Duration delay);
@@ -44,6 +47,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   const SocketAddress address_;
   TransportCounters& counters_;
   std::atomic<size_t> posted_message_count_ = 0;
+  std::atomic<std::chrono::steady_clock::time_point> last_send_time_{};
   mutable std::mutex mutex_;
   std::shared_ptr<Connection> established_connection_;
 
