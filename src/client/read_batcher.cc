@@ -34,7 +34,7 @@ void ReadBatcher::send_queued_attempts(Route route, Queue& queue) {
   }
   while (queue.attempts.size() >= (queue.awaited_replica == no_replica ? 1 : max_read_query_count)) {
     schedule_tick();
-    const ReplicaId replica = select_replica(route);
+    const ReplicaId replica = select_replica(route, std::min(queue.attempts.size(), max_read_query_count));
     if (replica == no_replica) return;
     const auto stream = capture_error([&] { return &open_stream(replica); });
     if (const auto* error = std::get_if<Error>(&stream)) {
@@ -47,7 +47,7 @@ void ReadBatcher::send_queued_attempts(Route route, Queue& queue) {
   }
 }
 
-ReplicaId ReadBatcher::select_replica(Route route) {
+ReplicaId ReadBatcher::select_replica(Route route, size_t query_count) {
   const auto has_capacity = [&](ReplicaId replica) {
     const auto stream = streams_.find(replica);
     return stream == streams_.end() || stream->second->has_ended() ||
@@ -55,6 +55,10 @@ ReplicaId ReadBatcher::select_replica(Route route) {
   };
   if (route.first != no_replica) return has_capacity(route.first) ? route.first : no_replica;
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
+  if (route.second == no_replica) {
+    const ReplicaId replica = tracker.select_read_replica(query_count, Clock::now());
+    if (has_capacity(replica)) return replica;
+  }
   for (int count = std::popcount(tracker.get_voters()); count > 0; --count) {
     const ReplicaId replica = tracker.select_replica(route.second, Clock::now());
     if (has_capacity(replica)) return replica;

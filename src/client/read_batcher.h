@@ -25,7 +25,7 @@ class ReadBatcher {
 
   void send_queued_attempts(Route route, Queue& queue);
   // Returns no_replica if the windows of all candidates are full.
-  ReplicaId select_replica(Route route);
+  ReplicaId select_replica(Route route, size_t query_count);
   ReadStream& open_stream(ReplicaId replica);
   void handle_progress(ReplicaId replica);
   void schedule_tick();

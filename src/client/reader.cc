@@ -164,7 +164,10 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
     }
   }
   const auto& error = std::get<Error>(result);
-  if (!is_retryable(error)) return finish_read(*read, error);
+  if (!is_retryable(error)) {
+    if (replica != no_replica) tracker.record_success(replica);
+    return finish_read(*read, error);
+  }
   if (error.get_code() == ErrorCode::unavailable && replica != no_replica) {
     tracker.record_failure(replica, Clock::now());
     // The answer may name a new configuration, or a new configuration may have removed the replica.

@@ -10,6 +10,7 @@ constexpr Duration poll_interval = 15ms;
 constexpr Duration report_lifetime = 250ms;
 // A failed replica gets one read per interval until it answers again.
 constexpr Duration trial_interval = 500ms;
+constexpr size_t max_read_group_size = 512;
 
 }  // namespace
 
@@ -114,6 +115,21 @@ void ReplicaTracker::update_leader(TimePoint now) {
 
 ReplicaId ReplicaTracker::select_replica(ReplicaId excluded_replica, TimePoint now) {
   const std::lock_guard lock(mutex_);
+  return select_next_replica(excluded_replica, now);
+}
+
+ReplicaId ReplicaTracker::select_read_replica(size_t query_count, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  ReadGroup& group = read_group_;
+  if (group.answer_count >= group.query_count || group.query_count >= max_read_group_size ||
+      !contains_replica(voters_, group.replica) || replicas_[group.replica].next_trial_time) {
+    group = {select_next_replica(no_replica, now)};
+  }
+  group.query_count += query_count;
+  return group.replica;
+}
+
+ReplicaId ReplicaTracker::select_next_replica(ReplicaId excluded_replica, TimePoint now) {
   for (const bool accept_failed : {false, true}) {
     for (int step = 1; step <= max_replica_count; ++step) {
       const auto replica = static_cast<ReplicaId>((last_selected_ + step) % max_replica_count);
@@ -132,6 +148,7 @@ ReplicaId ReplicaTracker::select_replica(ReplicaId excluded_replica, TimePoint n
 void ReplicaTracker::record_success(ReplicaId replica) {
   const std::lock_guard lock(mutex_);
   replicas_[replica].next_trial_time.reset();
+  if (replica == read_group_.replica) ++read_group_.answer_count;
 }
 
 void ReplicaTracker::record_failure(ReplicaId replica, TimePoint now) {

@@ -40,6 +40,10 @@ class ReplicaTracker {
   // The next voter in turn, preferring those that have not failed lately. Returns `excluded_replica`
   // only if it is the only voter.
   ReplicaId select_replica(ReplicaId excluded_replica, TimePoint now);
+  // Like select_replica, but concurrent reads go to one voter for a few hundred queries, so that they share
+  // its read barriers. The caller reports each of the `query_count` results to record_success or
+  // record_failure.
+  ReplicaId select_read_replica(size_t query_count, TimePoint now);
   void record_success(ReplicaId replica);
   void record_failure(ReplicaId replica, TimePoint now);
 
@@ -53,7 +57,14 @@ class ReplicaTracker {
     std::optional<TimePoint> next_trial_time;  // Set from a failure until a success.
   };
 
+  struct ReadGroup {
+    ReplicaId replica = no_replica;
+    size_t query_count = 0;
+    size_t answer_count = 0;
+  };
+
   void update_leader(TimePoint now);
+  ReplicaId select_next_replica(ReplicaId excluded_replica, TimePoint now);
 
   mutable std::mutex mutex_;
   ReplicaSet voters_;
@@ -65,6 +76,7 @@ class ReplicaTracker {
   TimePoint search_start_time_;
   TimePoint last_poll_time_;
   ReplicaId last_selected_ = 0;
+  ReadGroup read_group_;
 };
 
 }  // namespace lemark

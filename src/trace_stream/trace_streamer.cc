@@ -13,6 +13,8 @@ namespace lemark {
 namespace {
 
 constexpr auto reconnect_interval = std::chrono::milliseconds(100);
+// Just under the validator's poll interval.
+constexpr auto idle_duration = std::chrono::milliseconds(48);
 constexpr auto flush_timeout = std::chrono::seconds(1);
 constexpr size_t chunk_bytes = size_t{32} << 10;
 constexpr int max_answer_chunk_count = 16;
@@ -120,6 +122,7 @@ class TraceStreamer::State {
         const v1::TraceAnswer answer = read_answer(*reader, options_.anchor_path);
         if (answer.is_complete()) complete_poll = poll_number;
         stream->Write(answer);
+        if (answer.is_complete()) wait_while_idle();
       }
     } catch (const std::runtime_error& error) {
       context_->TryCancel();
@@ -129,6 +132,13 @@ class TraceStreamer::State {
     const grpc::Status status = stream->Finish();
     // The text of a connection failure varies between attempts, which would repeat the warning.
     return status.error_code() == grpc::UNAVAILABLE ? "it is unreachable" : status.error_message();
+  }
+
+  // A thread that waits in gRPC also polls the clients' sockets, and takes over from the RPC thread after
+  // each event.
+  void wait_while_idle() {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, idle_duration, [this] { return is_stopping_; });
   }
 
   // A poll also acknowledges the answers before it. Returns the poll's number.
