@@ -1,8 +1,7 @@
 #pragma once
 
 // The file interface of replicas. Methods throw Error(io_failure), or Error(not_found) for a missing
-// path. All are thread-safe, except that one File has one writer at a time. Nothing is durable until the
-// file, or for a name its directory, is synced.
+// path. All are thread-safe. Nothing is durable until the file, or for a name its directory, is synced.
 
 #include <filesystem>
 #include <memory>
@@ -20,9 +19,6 @@ class File {
   // Returns the number of bytes read, which is less than output.size() only at the end of the file.
   virtual size_t read_at(uint64_t offset, std::span<uint8_t> output) const = 0;
   virtual void write_at(uint64_t offset, ByteView data) = 0;
-  // Like write_at, for a file that has only zeros from `offset` on. It may bypass the page cache, and may
-  // extend the file with further zeros.
-  virtual void append_at(uint64_t offset, ByteView data) { write_at(offset, data); }
   // Reserves disk space and extends the file with zeros to at least `size` bytes.
   virtual void allocate_space(uint64_t size) = 0;
   virtual void truncate_to(uint64_t size) = 0;

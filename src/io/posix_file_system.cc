@@ -14,9 +14,7 @@ namespace {
 
 using std::filesystem::path;
 
-// O_DIRECT needs offsets, sizes and addresses that are multiples of this.
-constexpr size_t sector_bytes = 4096;
-constexpr size_t direct_block_bytes = size_t{1} << 20;
+constexpr size_t direct_block_bytes = size_t{512} << 10;
 
 void throw_if_failed(std::error_code code, std::string_view operation, const path& target) {
   if (!code) return;
@@ -58,18 +56,10 @@ class PosixFile final : public File {
     return total_size;
   }
 
-  // A large file written through the page cache reaches the disk in one burst, behind which the log's syncs
-  // wait. Direct writes keep one block in the disk's queue.
   void write_at(uint64_t offset, ByteView data) override {
-    direct_writer_.reset();
     const size_t direct_size = offset == 0 ? data.size() / direct_block_bytes * direct_block_bytes : 0;
-    if (direct_size > 0) DirectWriter(*this, 0).append_bytes(data.first(direct_size));
+    if (direct_size > 0) write_direct_blocks(data.first(direct_size));
     write_bytes(offset + direct_size, data.subspan(direct_size));
-  }
-
-  void append_at(uint64_t offset, ByteView data) override {
-    if (!direct_writer_ || direct_writer_->get_end_offset() != offset) direct_writer_.emplace(*this, offset);
-    direct_writer_->append_bytes(data);
   }
 
   void allocate_space(uint64_t size) override {
@@ -80,7 +70,6 @@ class PosixFile final : public File {
   }
 
   void truncate_to(uint64_t size) override {
-    direct_writer_.reset();
     run_system_call("truncate", path_, [&] { return ::ftruncate(descriptor_, static_cast<off_t>(size)); });
   }
 
@@ -114,46 +103,6 @@ class PosixFile final : public File {
   }
 
  private:
-  // Writes consecutive bytes with O_DIRECT. It pads the last sector with zeros, and rewrites it next time.
-  class DirectWriter {
-   public:
-    DirectWriter(const PosixFile& file, uint64_t offset)
-        : file_(std::make_unique<PosixFile>(file.path_, O_WRONLY, 0)),
-          block_offset_(offset / sector_bytes * sector_bytes),
-          block_size_(offset % sector_bytes) {
-      // A file system without O_DIRECT refuses this, and then caches the writes.
-      ::fcntl(file_->descriptor_, F_SETFL, O_DIRECT);
-      std::fill_n(block_->begin(), block_size_, 0);
-      file.read_at(block_offset_, std::span(*block_).first(block_size_));
-    }
-
-    uint64_t get_end_offset() const { return block_offset_ + block_size_; }
-
-    void append_bytes(ByteView data) {
-      while (!data.empty()) {
-        const size_t copied_size = std::min(data.size(), block_->size() - block_size_);
-        std::ranges::copy(data.first(copied_size), block_->begin() + block_size_);
-        data = data.subspan(copied_size);
-        block_size_ += copied_size;
-        const size_t padded_size = (block_size_ + sector_bytes - 1) / sector_bytes * sector_bytes;
-        std::fill(block_->begin() + block_size_, block_->begin() + padded_size, 0);
-        file_->write_bytes(block_offset_, std::span(*block_).first(padded_size));
-        const size_t complete_size = block_size_ / sector_bytes * sector_bytes;
-        block_offset_ += complete_size;
-        block_size_ -= complete_size;
-        std::memmove(block_->data(), block_->data() + complete_size, block_size_);
-      }
-    }
-
-   private:
-    struct alignas(sector_bytes) Block : std::array<uint8_t, direct_block_bytes> {};
-
-    const std::unique_ptr<PosixFile> file_;
-    const std::unique_ptr<Block> block_ = std::make_unique_for_overwrite<Block>();
-    uint64_t block_offset_;
-    size_t block_size_;
-  };
-
   void write_bytes(uint64_t offset, ByteView data) {
     while (!data.empty()) {
       const ssize_t size = run_system_call("write", path_, [&] {
@@ -162,6 +111,19 @@ class PosixFile final : public File {
       data = data.subspan(size);
       offset += size;
     }
+  }
+
+  // A large file written through the page cache reaches the disk in one burst, behind which the log's syncs
+  // wait. This keeps one block in the disk's queue. A file system without O_DIRECT ignores the request.
+  void write_direct_blocks(ByteView data) {
+    struct alignas(4096) Block : std::array<uint8_t, direct_block_bytes> {};
+    const auto block = std::make_unique_for_overwrite<Block>();
+    ::fcntl(descriptor_, F_SETFL, O_DIRECT);
+    for (size_t offset = 0; offset < data.size(); offset += block->size()) {
+      std::ranges::copy(data.subspan(offset, block->size()), block->begin());
+      write_bytes(offset, *block);
+    }
+    ::fcntl(descriptor_, F_SETFL, 0);
   }
 
   struct statx read_attributes() const {
@@ -174,7 +136,6 @@ class PosixFile final : public File {
 
   path path_;
   int descriptor_;
-  std::optional<DirectWriter> direct_writer_;
 };
 
 class PosixFileSystem final : public FileSystem {

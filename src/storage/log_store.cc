@@ -41,7 +41,7 @@ struct LogStore::State {
 
   void flush_buffer() {
     if (buffer.empty()) return;
-    active_file->append_at(written_offset, buffer);
+    active_file->write_at(written_offset, buffer);
     written_offset += buffer.size();
     buffer.clear();
   }
@@ -86,6 +86,9 @@ struct LogStore::State {
       active_file->truncate_to(written_offset);
       sync_active_segment();
     }
+    // Followers rarely lag by a whole segment, and reusing cached pages is cheaper than growing the cache.
+    if (previous_file) previous_file->evict_cached_pages();
+    previous_file = active_file;
     activate_segment(segment, file_system.open_file(get_segment_path(segment), OpenMode::create_or_truncate),
                      0);
     next_index = segment;
@@ -275,6 +278,7 @@ struct LogStore::State {
   uint64_t written_offset = 0;
   Bytes buffer;  // The records after written_offset.
   std::optional<CommitCertificate> highest_certificate;
+  std::shared_ptr<File> previous_file;
 
   // `mutex` guards these. An append or a sync never holds it during I/O; a truncation does.
   struct CachedTable {

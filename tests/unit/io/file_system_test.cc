@@ -42,36 +42,15 @@ TEST_P(FileSystemTest, ReadsWritesAllocatesAndTruncates) {
   EXPECT_ERROR(read_file_range(*file, 3, 4), corrupt_data, "found 2");
 }
 
-// The POSIX file system writes the whole 1 MiB blocks of such a file with O_DIRECT.
+// The POSIX file system writes the whole 512 KiB blocks of such a file with O_DIRECT.
 TEST_P(FileSystemTest, WritesLargeFiles) {
-  for (const size_t size : {size_t{1} << 20, (size_t{2} << 20) + 12'345}) {
+  for (const size_t size : {size_t{512} << 10, (size_t{1} << 20) + 12'345}) {
     Bytes content(size);
     for (size_t offset = 0; offset < size; ++offset) content[offset] = offset % 251;
     const auto file = file_system_.open_file(directory_ / "a", OpenMode::create_or_truncate);
     file->write_at(0, content);
     EXPECT_TRUE(read_file_range(*file, 1, size - 1) == Bytes(content.begin() + 1, content.end()));
     EXPECT_TRUE(read_file(file_system_, directory_ / "a") == content);
-  }
-}
-
-TEST_P(FileSystemTest, AppendsAtAnyOffsetWhileReading) {
-  const auto file = file_system_.open_file(directory_ / "a", OpenMode::create_or_truncate);
-  Bytes expected = {1, 2, 3};
-  file->allocate_space(100'000);
-  file->write_at(0, expected);
-  for (const size_t size : {1, 4092, 4096, 5, 70'000, 3'000'000, 17, 17}) {
-    // The last append follows a truncation inside a sector.
-    if (size == 17 && expected.back() == 17) {
-      expected.resize(expected.size() - 5000);
-      file->truncate_to(expected.size());
-    }
-    const Bytes data(size, size % 251);
-    file->append_at(expected.size(), data);
-    expected.insert(expected.end(), data.begin(), data.end());
-    Bytes padded = expected;
-    padded.resize(file->get_size());
-    EXPECT_GE(padded.size(), expected.size());
-    EXPECT_TRUE(read_file(file_system_, directory_ / "a") == padded) << "after " << size << " bytes";
   }
 }
 
