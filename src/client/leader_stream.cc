@@ -17,6 +17,7 @@ constexpr Duration max_connection_timeout = 24s;
 constexpr Duration forwarding_probe_timeout = 1s;
 // A busy client stays connected to every voter, so that a change of leader needs no TLS handshake.
 constexpr uint64_t answers_per_connection_check = 32;
+constexpr Duration max_connection_check_interval = 2s;
 
 }  // namespace
 
@@ -27,6 +28,13 @@ LeaderStream::LeaderStream(Connections& connections, Handlers handlers)
       forwarding_(connections),
       reconnect_backoff_(4ms, 250ms),
       connection_timeout_(initial_connection_timeout) {}
+
+void LeaderStream::record_answer() {
+  if (++answer_count_ % answers_per_connection_check != 0) return;
+  const TimePoint now = Clock::now();
+  if (now - std::exchange(connection_check_time_, now) < max_connection_check_interval)
+    connections_.connect_next_voter();
+}
 
 void LeaderStream::maintain_stream(TimePoint now) {
   if (forwarding_.check_progress(now)) close_stream();
@@ -104,7 +112,7 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
     handlers_.on_update(response.request_id(), std::move(update));
     if (!error) {
       reconnect_backoff_.reset_delay();
-      if (++answer_count_ % answers_per_connection_check == 0) connections_.connect_next_voter();
+      record_answer();
       connection_timeout_ = initial_connection_timeout;
       failed_replicas_ = 0;
       failure_message_.clear();

@@ -35,6 +35,7 @@ class LeaderStream {
   void close_stream();
 
  private:
+  void record_answer();
   void open_stream(ReplicaId replica);
   void handle_response(const v1::SubmitResponse& response);
   void handle_probe_update(const SubmitUpdate& update);
@@ -51,6 +52,7 @@ class LeaderStream {
   bool is_ready_ = false;
   size_t unanswered_count_ = 0;
   uint64_t answer_count_ = 0;
+  TimePoint connection_check_time_ = Clock::now();
   TimePoint silence_start_time_;
   bool is_searching_ = false;
   // Since the last successful update. A stream to one of these waits for reconnect_time_.

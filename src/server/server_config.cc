@@ -120,8 +120,7 @@ void read_limits(TomlReader& file, CallerLimits& limits) {
 
 void read_process_options(TomlReader& file, ServerConfig& config) {
   const uint64_t core_count = std::thread::hardware_concurrency();
-  config.rpc_thread_count =
-      file.get_integer("rpc_thread_count", 1, max_thread_count, std::clamp<uint64_t>(core_count / 2, 1, 4));
+  read_integer(file, "rpc_thread_count", 1, max_thread_count, config.rpc_thread_count);
   config.worker_thread_count =
       file.get_integer("worker_thread_count", 1, max_thread_count, std::clamp<uint64_t>(core_count, 2, 8));
   read_integer(file, "transport_thread_count", 1, max_thread_count, config.transport.thread_count);

@@ -40,7 +40,8 @@ struct ServerConfig {
   std::filesystem::path tls_certificate_path;
   std::filesystem::path tls_key_path;
 
-  size_t rpc_thread_count = 0;
+  // With a second thread, gRPC hands the polling over after each event, which costs two context switches.
+  size_t rpc_thread_count = 1;
   size_t worker_thread_count = 0;
   std::string log_level = "info";
   bool use_json_log = true;

@@ -59,9 +59,9 @@ class LoadRunner {
   const Duration timeout_;
   Measurements& measurements_;
   TimePoint start_time_;
-  std::atomic<size_t> unanswered_bytes_ = 0;
   std::optional<LogIndex> initial_index_;
-  std::mutex mutex_;
+  alignas(64) std::atomic<size_t> unanswered_bytes_ = 0;
+  alignas(64) std::mutex mutex_;
   std::unordered_set<LogIndex> receipted_indexes_;  // Only with initial_index_.
   std::vector<std::string> receipted_references_;   // By member.
 };

@@ -33,12 +33,12 @@ struct Measurements {
   static constexpr size_t interval_count = 120;
 
   Duration duration{};  // Of the schedule.
-  std::atomic<uint64_t> offered_count = 0;
-  std::atomic<uint64_t> receipted_count = 0;
+  alignas(64) std::atomic<uint64_t> offered_count = 0;
+  alignas(64) std::atomic<uint64_t> receipted_count = 0;
   std::atomic<uint64_t> rejected_count = 0;
   std::atomic<uint64_t> signature_count = 0;
   std::atomic<Duration> last_receipt_offset{};
-  std::atomic<Duration> max_schedule_delay{};  // How far the load generator itself fell behind.
+  alignas(64) std::atomic<Duration> max_schedule_delay{};  // How far the load generator itself fell behind.
   // Transfer latencies, by the part of the schedule in which they were due.
   std::vector<Histogram> intervals = std::vector<Histogram>(interval_count);
   Histogram read_latencies;

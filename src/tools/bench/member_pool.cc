@@ -10,10 +10,11 @@ namespace {
 // A client thread stays under half a core at these rates.
 size_t select_thread_count(const BenchOptions& options) {
   if (options.thread_count != 0) return options.thread_count;
-  const double call_rate = options.rate / static_cast<double>(options.transfers_per_signature) +
-                           options.get_request_rate() * options.read_fraction;
-  const auto count = static_cast<size_t>(2 + std::min(options.rate / 10'000, 3.0) + options.rate / 100'000 +
-                                         call_rate / 4000);
+  constexpr double messages_per_connection_second = 100;
+  const double paced_rate = messages_per_connection_second * static_cast<double>(std::max<size_t>(options.connection_count, 40));
+  const double read_rate = options.get_request_rate() * options.read_fraction;
+  const double batch_rate = std::max(options.rate / static_cast<double>(options.transfers_per_signature), std::min(options.rate, paced_rate));
+  const auto count = static_cast<size_t>(2 + options.rate / 60'000 + read_rate / 8000 + batch_rate / 3000);
   return std::min<size_t>(count, std::max(1U, std::thread::hardware_concurrency() / 2));
 }
 

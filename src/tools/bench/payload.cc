@@ -45,17 +45,18 @@ std::string generate_iban(RandomGenerator& generator) {
   return fmt::format("DE{:02}{:018}", 98 - (account_number % 97 * 1'000'000 + 131'400) % 97, account_number);
 }
 
-// Appends `length` random letters and digits.
+// Appends `length` random letters and digits, at most max_identifier_length.
 void append_identifier(std::string& message, size_t length, RandomGenerator& generator) {
   constexpr std::string_view alphabet = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
   constexpr size_t characters_per_word = 12;
-  const size_t start_offset = message.size();
-  message.resize(start_offset + length);
-  uint64_t bits = 0;
-  for (size_t offset = 0; offset < length; ++offset, bits /= alphabet.size()) {
-    if (offset % characters_per_word == 0) bits = generator();
-    message[start_offset + offset] = alphabet[bits % alphabet.size()];
+  std::array<char, max_identifier_length + characters_per_word> text{};
+  for (size_t offset = 0; offset < length; offset += characters_per_word) {
+    uint64_t bits = generator();
+    for (size_t position = 0; position < characters_per_word; ++position, bits /= alphabet.size()) {
+      text[offset + position] = alphabet[bits % alphabet.size()];
+    }
   }
+  message.append(text.data(), length);
 }
 
 // A version 4 UUID.
@@ -100,8 +101,9 @@ PayloadGenerator::PayloadGenerator(PayloadKind kind, size_t byte_count, uint64_t
   }
   RandomGenerator generator(seed);
   while (customers_.size() < customer_count) {
-    customers_.push_back(
-        {generate_word(generator) + " " + generate_word(generator), generate_iban(generator)});
+    Customer& customer = customers_.emplace_back();
+    customer.name = (generate_word(generator) + " " + generate_word(generator)).c_str();
+    customer.iban = generate_iban(generator).c_str();
   }
 }
 
@@ -111,6 +113,8 @@ std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, 
   if (kind_ == PayloadKind::random) return generate_random_bytes(byte_count_, generator);
   const Customer& debtor = customers_[generator() % customer_count];
   const Customer& creditor = customers_[generator() % customer_count];
+  __builtin_prefetch(&debtor);
+  __builtin_prefetch(&creditor);
   const std::string_view creation_time = format_creation_time(transfer.created_at);
   std::string message;
   message.reserve(byte_count_ + max_remittance_line_bytes);
@@ -127,12 +131,12 @@ std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, 
   append_parts(message, {
       R"(</UETR></PmtId><IntrBkSttlmAmt Ccy=")", transfer.currency, R"(">)", amount, "</IntrBkSttlmAmt>"
       "<IntrBkSttlmDt>", creation_time.substr(0, "1970-01-01"sv.size()), "</IntrBkSttlmDt>"
-      "<ChrgBr>SLEV</ChrgBr><Dbtr><Nm>", debtor.name, "</Nm></Dbtr>"
-      "<DbtrAcct><Id><IBAN>", debtor.iban, "</IBAN></Id></DbtrAcct>"
+      "<ChrgBr>SLEV</ChrgBr><Dbtr><Nm>", debtor.name.c_str(), "</Nm></Dbtr>"
+      "<DbtrAcct><Id><IBAN>", debtor.iban.c_str(), "</IBAN></Id></DbtrAcct>"
       "<DbtrAgt><FinInstnId><BICFI>", debtor_bic, "</BICFI></FinInstnId></DbtrAgt>"
       "<CdtrAgt><FinInstnId><BICFI>", creditor_bic, "</BICFI></FinInstnId></CdtrAgt>"
-      "<Cdtr><Nm>", creditor.name, "</Nm></Cdtr>"
-      "<CdtrAcct><Id><IBAN>", creditor.iban, "</IBAN></Id></CdtrAcct><RmtInf>"});
+      "<Cdtr><Nm>", creditor.name.c_str(), "</Nm></Cdtr>"
+      "<CdtrAcct><Id><IBAN>", creditor.iban.c_str(), "</IBAN></Id></CdtrAcct><RmtInf>"});
   // clang-format on
   // NOLINTEND(bugprone-suspicious-missing-comma)
   constexpr std::string_view suffix = "</RmtInf></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/static_string.hpp>
 #include <random>
 #include <string>
 #include <vector>
@@ -8,7 +9,24 @@
 
 namespace lemark {
 
-using RandomGenerator = std::mt19937_64;
+// SplitMix64, which takes a fifth of the time of std::mt19937_64.
+class RandomGenerator {
+ public:
+  using result_type = uint64_t;  // NOLINT(readability-identifier-naming): the standard's name.
+
+  explicit RandomGenerator(uint64_t seed) : state_(seed) {}
+  static constexpr uint64_t min() { return 0; }
+  static constexpr uint64_t max() { return UINT64_MAX; }
+  uint64_t operator()() {
+    uint64_t value = state_ += 0x9e37'79b9'7f4a'7c15;
+    value = (value ^ (value >> 30)) * 0xbf58'476d'1ce4'e5b9;
+    value = (value ^ (value >> 27)) * 0x94d0'49bb'1331'11eb;
+    return value ^ (value >> 31);
+  }
+
+ private:
+  uint64_t state_;
+};
 
 enum class PayloadKind : uint8_t { xml, random };
 
@@ -27,9 +45,10 @@ class PayloadGenerator {
                                RandomGenerator& generator) const;
 
  private:
-  struct Customer {
-    std::string name;
-    std::string iban;
+  // One cache line.
+  struct alignas(64) Customer {
+    boost::static_string<20> name;
+    boost::static_string<22> iban;
   };
 
   static void append_remittance(std::string& message, size_t end_size, RandomGenerator& generator);

@@ -17,7 +17,8 @@ struct TrackedAccount {
   std::string name;
   std::string currency;
   size_t member_index;
-  std::atomic<int64_t> balance_minor = 0;
+  // Other threads write these than read the fields above.
+  alignas(64) std::atomic<int64_t> balance_minor = 0;
   std::atomic<uint64_t> settled_count = 0;
   std::atomic<uint64_t> highest_sequence = 0;
   // The sums of the transfers that timed out, each of which may or may not have settled.

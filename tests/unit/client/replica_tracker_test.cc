@@ -46,6 +46,19 @@ TEST_F(ReplicaTrackerTest, ClientsShareOnePollPerReplica) {
   EXPECT_THAT(tracker_.start_polls(now_ + 1s), testing::ElementsAre(2));
 }
 
+TEST_F(ReplicaTrackerTest, ConcurrentReadsShareAReplicaAndSequentialOnesRotate) {
+  const ReplicaId first = tracker_.select_read_replica(1, now_);
+  tracker_.record_success(first);
+  const ReplicaId second = tracker_.select_read_replica(1, now_);
+  EXPECT_NE(second, first);
+  EXPECT_EQ(tracker_.select_read_replica(256, now_), second);
+  EXPECT_EQ(tracker_.select_read_replica(256, now_), second);
+  const ReplicaId third = tracker_.select_read_replica(2, now_);
+  EXPECT_NE(third, second);
+  tracker_.record_failure(third, now_);
+  EXPECT_NE(tracker_.select_read_replica(1, now_), third);
+}
+
 TEST_F(ReplicaTrackerTest, FailedReplicaGetsOneTrialPerInterval) {
   tracker_.record_failure(3, now_);
   const auto count_selections = [&] {
