@@ -31,7 +31,8 @@ std::shared_ptr<Connections::Stub> Connections::get_stub(ReplicaId replica) {
 
 void Connections::connect_next_voter() {
   const auto configuration = context_.get_configuration();
-  const ReplicaRecord& replica = configuration->replicas[connection_check_count_++ % configuration->replicas.size()];
+  const ReplicaRecord& replica =
+      configuration->replicas[connection_check_count_++ % configuration->replicas.size()];
   if (replica.is_voter) get_channel(replica.id)->GetState(/*try_to_connect=*/true);
 }
 

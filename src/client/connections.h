@@ -37,7 +37,8 @@ class Connections {
   std::shared_ptr<Stub> get_stub(ReplicaId replica);
   // Thread-safe. The next call to `replica` opens a new connection.
   void reset_channel(ReplicaId replica);
-  // Each call takes the next replica in turn, and starts to connect to it if it is a voter without a connection.
+  // Each call takes the next replica in turn, and starts to connect to it if it is a voter without a
+  // connection.
   void connect_next_voter();
 
   // Makes one call, and passes its converted response or its error to `callback`.

@@ -1,6 +1,5 @@
 #include "client/submitter.h"
 
-
 namespace lemark {
 namespace {
 

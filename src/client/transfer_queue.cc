@@ -1,6 +1,5 @@
 #include "client/transfer_queue.h"
 
-
 namespace lemark {
 namespace {
 

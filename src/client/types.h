@@ -45,8 +45,8 @@ struct ClientOptions {
   Duration timeout = std::chrono::seconds(30);
   // The most transfers under one signature.
   size_t max_batch_size = max_batch_transfer_count;
-  // While a batch is in flight, a small one follows the previous one after at least min_batch_interval, and at
-  // least the commit latency divided by pipeline_depth. Each batch costs every replica a signature check.
+  // While a batch is in flight, a small one follows the previous one after at least min_batch_interval, and
+  // at least the commit latency divided by pipeline_depth. Each batch costs every replica a signature check.
   Duration min_batch_interval = std::chrono::milliseconds(12);
   size_t pipeline_depth = 4;
   // Sends large batches compressed, which takes a quarter of the bandwidth for ISO 20022 payloads.

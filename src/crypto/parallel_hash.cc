@@ -64,7 +64,8 @@ void compute_each_sha256(std::span<const ByteView> messages, std::span<Digest> d
     return compute_in_parallel(messages, digests);
   }
 #endif
-  std::ranges::transform(messages, digests.begin(), [](ByteView message) { return compute_sha256({message}); });
+  std::ranges::transform(messages, digests.begin(),
+                         [](ByteView message) { return compute_sha256({message}); });
 }
 
 }  // namespace lemark

@@ -138,7 +138,8 @@ void FrameReceiver::handle_tick() {
   if (now - subscription_.last_progress_time <= options.election_timeout / 2 * (1 << stall_count_)) return;
 
   context_.environment.increment_counter("subscription_stalled");
-  if (const IncomingFrame* next = find_next_frame(); next != nullptr && exceeds_uncommitted_limit(next->frame->header))
+  if (const IncomingFrame* next = find_next_frame();
+      next != nullptr && exceeds_uncommitted_limit(next->frame->header))
     context_.environment.increment_counter("uncommitted_limit_reached");
   const ReplicaId source = subscription_.source;
   abandon_source();

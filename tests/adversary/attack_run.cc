@@ -126,8 +126,11 @@ void AttackRun::require_progress(const ExpectedRefusal& refusal) {
   const SharedBatch batch = make_transfer_batch(cluster_, "progress");
   if (refusal.needs_forwarding) {
     const auto has_receipt = std::make_shared<bool>(false);
-    cluster_.submit_batch(0, batch, [=](const SubmitUpdate& update) { *has_receipt = !update.receipts.empty(); }, /*may_forward=*/true);
-    wait_until(cluster_, [&] { return *has_receipt; }, "a receipt through a follower");
+    cluster_.submit_batch(
+        0, batch, [=](const SubmitUpdate& update) { *has_receipt = !update.receipts.empty(); },
+        /*may_forward=*/true);
+    wait_until(
+        cluster_, [&] { return *has_receipt; }, "a receipt through a follower");
   } else {
     commit_batch(cluster_, batch, refusal.loses_leadership ? correct_replicas : all_replicas);
   }

@@ -22,9 +22,12 @@ std::vector<ExpectedRefusal> load_refusals(bool needs_mutant) {
   std::vector<ExpectedRefusal> refusals;
   for (const auto& [name, node] : toml::parse_file(LEMARK_ATTACK_TABLE)) {
     const toml::table& fields = *node.as_table();
-    const ExpectedRefusal refusal{std::string(name.str()), fields["counter"].value<std::string>().value(),
-                                  fields["log_text"].value_or(""), fields["loses_leadership"].value_or(false),
-                                  !fields["edits"].as_array()->empty(), fields["needs_forwarding"].value_or(false)};
+    const ExpectedRefusal refusal{std::string(name.str()),
+                                  fields["counter"].value<std::string>().value(),
+                                  fields["log_text"].value_or(""),
+                                  fields["loses_leadership"].value_or(false),
+                                  !fields["edits"].as_array()->empty(),
+                                  fields["needs_forwarding"].value_or(false)};
     if (refusal.has_mutant || !needs_mutant) refusals.push_back(refusal);
   }
   return refusals;

@@ -11,9 +11,11 @@ namespace {
 size_t select_thread_count(const BenchOptions& options) {
   if (options.thread_count != 0) return options.thread_count;
   constexpr double messages_per_connection_second = 100;
-  const double paced_rate = messages_per_connection_second * static_cast<double>(std::max<size_t>(options.connection_count, 40));
+  const double paced_rate =
+      messages_per_connection_second * static_cast<double>(std::max<size_t>(options.connection_count, 40));
   const double read_rate = options.get_request_rate() * options.read_fraction;
-  const double batch_rate = std::max(options.rate / static_cast<double>(options.transfers_per_signature), std::min(options.rate, paced_rate));
+  const double batch_rate = std::max(options.rate / static_cast<double>(options.transfers_per_signature),
+                                     std::min(options.rate, paced_rate));
   const auto count = static_cast<size_t>(2 + options.rate / 60'000 + read_rate / 8000 + batch_rate / 3000);
   return std::min<size_t>(count, std::max(1U, std::thread::hardware_concurrency() / 2));
 }
@@ -83,7 +85,7 @@ void MemberPool::submit_transfer(size_t member_index, TransferRequest transfer,
   if (recorder_) callback = recorder_->record_transfer(member.record->name, transfer, std::move(callback));
   const size_t writer_index =
       member.writers.size() == 1 ? 0 : member.transfer_count++ % member.writers.size();
-  member.writers[writer_index]->submit_transfer_async(std::move(transfer), std::move(callback));
+  member.writers[writer_index]->submit_transfer_async(transfer, std::move(callback));
 }
 
 // Client::submit_by_reference would add a lookup to each latency, and would hide its requests from the

@@ -89,14 +89,15 @@ class SyntheticWorkload final : public Workload {
                              .creditor_account = account.name,
                              .amount_minor = amount_minor};
     });
-    connect_readers();
+    if (options_.read_fraction > 0) connect_readers();
   }
 
   Duration get_duration() const override { return to_duration(options_.duration_seconds); }
 
   size_t get_thread_count() const override {
     const double size_factor = std::max(1.0, static_cast<double>(options_.payload_bytes) / 2048);
-    const double thread_count = std::ceil(options_.get_request_rate() * size_factor / requests_per_thread_second);
+    const double thread_count =
+        std::ceil(options_.get_request_rate() * size_factor / requests_per_thread_second);
     return std::min(static_cast<size_t>(thread_count), size_t{16});
   }
 
@@ -151,14 +152,17 @@ class SyntheticWorkload final : public Workload {
   // Consecutive reads rotate over the replicas, so these open every connection of every reader.
   void connect_readers() {
     const size_t replica_count = members_.get_configuration().replicas.size();
-    run_parallel_requests("connecting", members_.get_member_count() * replica_count, 1, [&](size_t index, RequestCompletion complete) {
-      const size_t member_index = index / replica_count;
-      members_.read_balance(member_index, {members_.get_member(member_index).name, currency_.code}, no_replica,
-                            [complete = std::move(complete)](const Result<BalanceAnswer>& result) {
-                              const auto* error = std::get_if<Error>(&result);
-                              complete(error != nullptr ? std::optional(*error) : std::nullopt);
-                            });
-    });
+    run_parallel_requests("connecting", members_.get_member_count() * replica_count, 1,
+                          [&](size_t index, RequestCompletion complete) {
+                            const size_t member_index = index / replica_count;
+                            members_.read_balance(
+                                member_index, {members_.get_member(member_index).name, currency_.code},
+                                no_replica,
+                                [complete = std::move(complete)](const Result<BalanceAnswer>& result) {
+                                  const auto* error = std::get_if<Error>(&result);
+                                  complete(error != nullptr ? std::optional(*error) : std::nullopt);
+                                });
+                          });
   }
 
   TrackedAccount& select_account(RandomGenerator& generator) {

@@ -84,7 +84,8 @@ LEMARK_SCENARIO(overload_causes_no_complaint, 2) {
     for (int count = 0; count < 50; ++count) forward_batch(script, follower, script.make_batch());
   }
   script.run_for(60s);
-  LEMARK_REQUIRE(!std::ranges::all_of(records, &SubmitRecord::has_receipts) && script.get_counter("forwarded_batch_answered") > 0);
+  LEMARK_REQUIRE(!std::ranges::all_of(records, &SubmitRecord::has_receipts) &&
+                 script.get_counter("forwarded_batch_answered") > 0);
   LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0);
   require_no_election(script);
   script.run_for(200s);
