@@ -14,6 +14,7 @@ namespace lemark {
 namespace {
 
 constexpr uint32_t max_record_bytes = 16 << 20;
+constexpr size_t buffer_bytes = size_t{256} << 10;
 
 std::filesystem::path require_replaceable_path(std::filesystem::path path) {
   check_replaceable_path(path);
@@ -23,8 +24,11 @@ std::filesystem::path require_replaceable_path(std::filesystem::path path) {
 }  // namespace
 
 BufferedFile::BufferedFile(std::filesystem::path path, const char* mode)
-    : path_(std::move(path)), file_(fopen(path_.c_str(), mode), fclose) {
+    : path_(std::move(path)),
+      buffer_(std::make_unique_for_overwrite<char[]>(buffer_bytes)),
+      file_(fopen(path_.c_str(), mode), fclose) {
   check_result(file_ != nullptr, "open");
+  setvbuf(file_.get(), buffer_.get(), _IOFBF, buffer_bytes);
 }
 
 void BufferedFile::write_bytes(ByteView bytes) {

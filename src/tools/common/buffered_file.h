@@ -34,6 +34,7 @@ class BufferedFile {
   void check_result(bool is_successful, std::string_view operation) const;
 
   std::filesystem::path path_;
+  std::unique_ptr<char[]> buffer_;  // Outlives `file_`.
   std::unique_ptr<FILE, decltype(&fclose)> file_;
 };
 

@@ -117,8 +117,8 @@ class MessageReader {
     const bool changes_namespace =
         element.namespace_uri != (ancestors_.empty() ? namespace_uri_ : ancestors_.back().namespace_uri);
     ancestors_.push_back({path_.size(), section_xml_.size(), element.namespace_uri});
-    if (ancestors_.size() > 1) path_.append("/").append(element.name);
-    section_xml_.append("<").append(element.name);
+    if (ancestors_.size() > 1) (path_ += '/') += element.name;
+    (section_xml_ += '<') += element.name;
     if (changes_namespace) append_attribute("xmlns", element.namespace_uri);
     for (const XmlAttribute& attribute : element.attributes) {
       append_attribute(attribute.name, attribute.value);
@@ -141,8 +141,8 @@ class MessageReader {
     }
     const Ancestor ancestor = ancestors_.back();
     ancestors_.pop_back();
-    append_xml_text(section_xml_, text);
-    section_xml_.append("</").append(name).append(">");
+    if (!text.empty()) append_xml_text(section_xml_, text);
+    section_xml_.append("</").append(name) += '>';
     const auto field = get_fields_by_path().find(path_);
     if (field != get_fields_by_path().end()) store_field(field->second, text, ancestor);
     is_leaf_element_ = false;

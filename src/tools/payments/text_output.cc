@@ -1,6 +1,7 @@
 #include "tools/payments/text_output.h"
 
 #include <algorithm>
+#include <array>
 
 namespace lemark {
 namespace {
@@ -31,7 +32,7 @@ void append_csv_field(std::string& output, std::string_view field) {
 }
 
 // Returns "" for a byte that needs no escape.
-std::string_view get_xml_escape(char character) {
+constexpr std::string_view get_xml_escape(char character) {
   switch (character) {
     case '&':
       return "&amp;";
@@ -52,14 +53,20 @@ std::string_view get_xml_escape(char character) {
   }
 }
 
+constexpr auto needs_xml_escape = [] {
+  std::array<bool, 256> table{};
+  for (size_t byte = 0; byte < table.size(); ++byte)
+    table[byte] = !get_xml_escape(static_cast<char>(byte)).empty();
+  return table;
+}();
+
 }  // namespace
 
 void append_xml_text(std::string& output, std::string_view text) {
   size_t copied_size = 0;
   for (size_t offset = 0; offset < text.size(); ++offset) {
-    const std::string_view escape = get_xml_escape(text[offset]);
-    if (escape.empty()) continue;
-    output.append(text.substr(copied_size, offset - copied_size)).append(escape);
+    if (!needs_xml_escape[static_cast<unsigned char>(text[offset])]) continue;
+    output.append(text.substr(copied_size, offset - copied_size)).append(get_xml_escape(text[offset]));
     copied_size = offset + 1;
   }
   output += text.substr(copied_size);
