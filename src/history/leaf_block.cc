@@ -1,33 +1,140 @@
 #include "history/leaf_block.h"
 
-#include "common/codec.h"
 #include "common/compression.h"
+#include "common/varint.h"
 #include "history/manifest.h"
 
 namespace lemark {
 namespace {
 
-// Level 1 also entropy-codes literals, which are mostly digests here: 15% slower, for the same size.
-constexpr int compression_level = -1;
+// A zstd frame starts with another byte.
+constexpr uint8_t block_version = 2;
+constexpr size_t block_leaf_count = size_t{1} << block_level;
+constexpr size_t typical_leaf_bytes = 256;
+constexpr size_t max_transfer_string_bytes = UINT8_MAX;
 
-}  // namespace
-
-SharedBytes compress_leaves(const LeafList& leaves) {
-  thread_local Bytes content;
-  content.clear();
-  for (size_t offset = 0; offset < leaves.size(); ++offset) {
-    ByteWriter(content).write_fields(leaves.get_leaf(offset));
-  }
-  return compress_bytes(content, compression_level);
+// Each write_difference appends nothing and returns false if the values are equal.
+template <ScalarField Value>
+bool write_difference(Value& previous, Value value, Bytes& output) {
+  if (value == previous) return false;
+  const uint64_t difference =
+      static_cast<uint64_t>(value) - static_cast<uint64_t>(std::exchange(previous, value));
+  append_varint(encode_zigzag(static_cast<int64_t>(difference)), output);
+  return true;
 }
 
-LeafList decompress_leaves(ByteView compressed) {
-  const SharedBytes content = decompress_bytes(compressed, max_frame_bytes << block_level);
+bool write_difference(Digest& previous, const Digest& value, Bytes& output) {
+  if (value == previous) return false;
+  ByteWriter(output).write_fields(previous = value);
+  return true;
+}
+
+bool write_difference(std::string& previous, std::string_view value, Bytes& output) {
+  const size_t prefix_size = std::ranges::mismatch(value, previous).in1 - value.begin();
+  if (prefix_size == value.size() && prefix_size == previous.size()) return false;
+  append_varint(prefix_size, output);
+  append_varint(value.size() - prefix_size, output);
+  ByteWriter(output).write_raw(to_byte_view(value.substr(prefix_size)));
+  previous = value;
+  return true;
+}
+
+template <ScalarField Value>
+void read_difference(ByteReader& reader, Value& value) {
+  value = static_cast<Value>(static_cast<uint64_t>(value) + decode_zigzag(read_varint(reader)));
+}
+
+void read_difference(ByteReader& reader, Digest& value) { reader.read_fields(value); }
+
+void read_difference(ByteReader& reader, std::string& value) {
+  value.resize(std::min<uint64_t>(read_varint(reader), value.size()));
+  value += to_string_view(reader.read_raw(read_varint(reader)));
+}
+
+TransferBody get_transfer_body(const LeafFields& fields) {
+  const size_t max_size =
+      std::max({fields.member.size(), fields.reference.size(), fields.debtor_account.size(),
+                fields.creditor_account.size(), fields.currency.size()});
+  if (max_size > max_transfer_string_bytes) {
+    throw_error(ErrorCode::invalid_argument, "leaf {} has a string of {} bytes", fields.index, max_size);
+  }
+  return {{.member = fields.member,
+           .operation = fields.operation,
+           .reference = fields.reference,
+           .created_at = fields.created_at,
+           .debtor_account = fields.debtor_account,
+           .creditor_account = fields.creditor_account,
+           .amount_minor = fields.amount_minor,
+           .currency = fields.currency,
+           .payload_digest = fields.payload_digest},
+          fields.signature_commitment,
+          {fields.outcome, fields.debtor_sequence, fields.creditor_sequence, fields.detail}};
+}
+
+LeafList decode_version_1_block(ByteView block) {
+  const SharedBytes content = decompress_bytes(block, max_frame_bytes << block_level);
   LeafList leaves;
-  leaves.reserve(size_t{1} << block_level, content.size());
   for (ByteReader reader(content); !reader.get_remaining().empty();) {
     leaves.append_encoded(reader.read_value<ByteView>());
   }
+  return leaves;
+}
+
+}  // namespace
+
+void LeafBlockWriter::reset_block() {
+  previous_ = {};
+  block_.assign(1, block_version);
+}
+
+void LeafBlockWriter::append_leaf(const Leaf& leaf) {
+  const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+  const TransferBody& body = transfer != nullptr ? *transfer : get_transfer_body(previous_);
+  const std::string_view control_body =
+      transfer != nullptr ? previous_.control_body : to_string_view(std::get<ByteView>(leaf.body));
+  const TransferFields& fields = body.fields;
+  const ExecutionResult& result = body.result;
+  ++previous_.index;
+  differences_.clear();
+  uint64_t mask = 0;
+  const auto write_differences = [&](const auto&... values) {
+    std::apply(
+        [&](auto&... previous) {
+          unsigned bit = 0;
+          ((mask |= uint64_t{write_difference(previous, values, differences_)} << bit++), ...);
+        },
+        LeafFields::tie_fields(previous_));
+  };
+  write_differences(fields.reference, fields.created_at, fields.debtor_account, fields.creditor_account,
+                    fields.amount_minor, fields.payload_digest, result.debtor_sequence,
+                    result.creditor_sequence, fields.currency, body.signature_commitment, fields.member,
+                    leaf.ledger_time, leaf.kind, result.outcome, fields.operation, result.detail,
+                    leaf.id.term, leaf.id.index, control_body);
+  append_varint(mask, block_);
+  ByteWriter(block_).write_raw(differences_);
+}
+
+LeafList decode_leaf_block(ByteView block) {
+  ByteReader reader(block);
+  if (reader.read_value<uint8_t>() != block_version) return decode_version_1_block(block);
+  LeafList leaves;
+  leaves.reserve(block_leaf_count, block_leaf_count * typical_leaf_bytes);
+  LeafFields fields;
+  while (!reader.get_remaining().empty() && leaves.size() < block_leaf_count) {
+    ++fields.index;
+    const uint64_t mask = read_varint(reader);
+    std::apply(
+        [&](auto&... values) {
+          unsigned bit = 0;
+          (((mask >> bit++) % 2 == 1 ? read_difference(reader, values) : void()), ...);
+        },
+        LeafFields::tie_fields(fields));
+    Leaf leaf{
+        fields.kind, {fields.term, fields.index}, fields.ledger_time, to_byte_view(fields.control_body)};
+    if (fields.kind == EntryKind::transfer) leaf.body = get_transfer_body(fields);
+    leaves.append(leaf);
+  }
+  reader.expect_end();
   return leaves;
 }
 

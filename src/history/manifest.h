@@ -73,7 +73,7 @@ struct TreeNode {
 };
 
 struct BlockRecord {
-  Extent extent;  // The compressed leaves.
+  Extent extent;  // The leaves, as in leaf_block.h.
   Digest root{};  // Zero if the segment holds only part of the block.
 
   static auto tie_fields(auto& self) { return std::tie(self.extent, self.root); }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/codec.h"
-#include "history/leaf_block.h"
 
 namespace lemark {
 namespace {
@@ -92,10 +91,10 @@ class SegmentBuilder::Reader final : public SegmentReader {
   LeafList read_block(uint64_t block) override {
     std::unique_lock lock(builder_->mutex_);
     const uint64_t offset = block - (builder_->first_index_ >> block_level);
-    if (offset == builder_->blocks_.size()) return builder_->partial_block_;
-    const SharedBytes compressed = builder_->blocks_[offset];
+    const SharedBytes encoded = offset == builder_->blocks_.size() ? builder_->partial_block_.copy_block()
+                                                                   : builder_->blocks_[offset];
     lock.unlock();
-    return decompress_leaves(compressed.get_view());
+    return decode_leaf_block(encoded.get_view());
   }
 
   std::vector<uint16_t> find_key_blocks(SearchKey key) override {
@@ -144,10 +143,10 @@ void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
     add_account_entry(compute_account_key(fields.debtor_account, fields.currency) | block);
     add_account_entry(compute_account_key(fields.creditor_account, fields.currency) | block);
   }
-  partial_block_.append_encoded(encoded_leaf);
+  partial_block_.append_leaf(leaf);
   if ((index + 1) >> block_level == index >> block_level) return;
-  blocks_.push_back(compress_leaves(partial_block_));
-  partial_block_.clear();
+  blocks_.push_back(partial_block_.copy_block());
+  partial_block_.reset_block();
 }
 
 // Drops most repeats of a busy account within one block.
@@ -196,10 +195,9 @@ void SegmentBuilder::encode_blocks(EncodedSegment& segment) const {
   std::vector<BlockRecord> page;
   for (uint64_t block = first_block; block <= last_block; ++block) {
     const bool is_partial = block - first_block == blocks_.size();
-    const SharedBytes compressed =
-        is_partial ? compress_leaves(partial_block_) : blocks_[block - first_block];
+    const SharedBytes encoded = is_partial ? partial_block_.copy_block() : blocks_[block - first_block];
     const bool has_root = !is_partial && block << block_level >= first_index_;
-    page.push_back({append_extent(compressed.get_view(), segment.index_object),
+    page.push_back({append_extent(encoded.get_view(), segment.index_object),
                     has_root ? block_tree_.get_node(0, block) : Digest{}});
     if (block == last_block || (block + 1) % (1U << (page_level - block_level)) == 0) {
       segment.manifest.pages.push_back(append_extent(encode_fields(page), segment.index_object));

@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "history/leaf_block.h"
 #include "history/options.h"
 #include "history/segment_reader.h"
 #include "storage/log_store.h"
@@ -64,7 +65,7 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   MerkleTree block_tree_;  // Its leaves are the roots of the blocks.
   MerkleFrontier end_frontier_;
   std::vector<SharedBytes> blocks_;
-  LeafList partial_block_;
+  LeafBlockWriter partial_block_;
   std::vector<uint64_t> key_entries_;  // Each value is a block number, relative to the first block.
   std::array<uint64_t, 256> recent_account_entries_{};
   std::vector<FrameChunk> chunks_;

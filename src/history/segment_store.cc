@@ -33,7 +33,7 @@ class SealedSegmentReader final : public SegmentReader {
   }
 
   LeafList read_block(uint64_t block) override {
-    return decompress_leaves(store_.read_index_extent(record_, *manifest_, read_block_record(block).extent));
+    return decode_leaf_block(store_.read_index_extent(record_, *manifest_, read_block_record(block).extent));
   }
 
   std::vector<uint16_t> find_key_blocks(SearchKey key) override {

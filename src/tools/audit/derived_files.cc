@@ -34,7 +34,7 @@ void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_o
   for (const Extent& page : manifest.pages) {
     for (const BlockRecord& block :
          decode_value<std::vector<BlockRecord>>(slice_extent(index_object, page))) {
-      const LeafList leaves = decompress_leaves(slice_extent(index_object, block.extent));
+      const LeafList leaves = decode_leaf_block(slice_extent(index_object, block.extent));
       for (size_t offset = 0; offset < leaves.size(); ++offset)
         leaf_hashes.push_back(hash_leaf(leaves.get_leaf(offset)));
     }
