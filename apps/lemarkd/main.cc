@@ -5,6 +5,10 @@
 #include "server/certificate_source.h"
 #include "server/daemon.h"
 
+// jemalloc returns an arena's free pages only when a thread uses that arena again. With many mostly idle
+// threads, the resident size would keep rising without this (journal/duplicate-window.md).
+const char* malloc_conf = "background_thread:true";  // NOLINT(*-non-const-global-variables)
+
 namespace lemark {
 namespace {
 
