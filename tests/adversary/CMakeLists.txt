@@ -14,3 +14,18 @@ if(LEMARK_SANITIZERS)
   # The whole program takes minutes under a sanitizer, so this runs the attacks with the most varied input.
   set_tests_properties(adversary PROPERTIES ENVIRONMENT "GTEST_FILTER=*RandomRole*;LEMARK_SEED_COUNT=2")
 endif()
+
+# lemark and lemarkd with the mutants of process_checks.toml, for scripts/test_removed_checks.py.
+get_target_property(program_libraries lemark LINK_LIBRARIES)
+list(FILTER program_libraries INCLUDE REGEX ^lemark_)
+lemark_add_mutants(lemark_process_mutants process_checks.toml lemark_server ${program_libraries})
+set_target_properties(lemark_process_mutants PROPERTIES EXCLUDE_FROM_ALL ON)
+set(mutant_directory ${PROJECT_BINARY_DIR}/mutant-bin)
+add_custom_target(mutant_programs COMMAND ${CMAKE_COMMAND} -E copy $<TARGET_FILE:lemark-adversary> ${mutant_directory})
+foreach(program lemark lemarkd)
+  add_executable(${program}-mutant EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/apps/${program}/main.cc)
+  target_compile_definitions(${program}-mutant PRIVATE $<TARGET_PROPERTY:${program},COMPILE_DEFINITIONS>)
+  target_link_libraries(${program}-mutant PRIVATE lemark_process_mutants lemark_server ${program_libraries})
+  set_target_properties(${program}-mutant PROPERTIES OUTPUT_NAME ${program} RUNTIME_OUTPUT_DIRECTORY ${mutant_directory})
+  add_dependencies(mutant_programs ${program}-mutant)
+endforeach()

@@ -18,6 +18,22 @@ ATTACKS = json.loads(run_program("lemark-adversary", "list").stdout)["disk"]
 TAIL_ATTACKS = ["edit_trace_tail", "drop_trace_tail"]
 TRACE_ATTACKS = [name for name in ATTACKS if "trace" in name and name not in TAIL_ATTACKS]
 DATA_ATTACKS = sorted(set(ATTACKS) - {*TRACE_ATTACKS, *TAIL_ATTACKS, "assemble_receipts"})
+# Shows that each edit has reached its own check, although a later one would also find it.
+EXPECTED_PROBLEMS = {
+    "drop_frame": "is followed by a frame at index",
+    "edit_amount": "the batch signature of member",
+    "edit_outcome": "execution gives other results",
+    "edit_proposal": "the signature of r",
+    "edit_sealed_leaves": ".manifest: Merkle proof yields root",
+    "edit_snapshot_piece": "does not match its digest",
+    "edit_time": "execution gives another root",
+    "forge_snapshot": "snapshots: Merkle proof yields root",
+    "swap_frames": "is followed by a frame at index",
+    "swap_log_segments": "is followed by a frame at index",
+    "swap_sealed_segments": "it describes the segment that starts at index",
+    "swap_snapshot_pieces": "does not match its digest",
+    "truncate_log": "",  # A snapshot, the receipt or the other replica shows it, depending on its position.
+}
 SETTINGS = {
     "segment_bytes": 16384,
     "frame_cache_bytes": 0,
@@ -72,6 +88,7 @@ def test_the_audit_detects_an_edit_with_the_newest_receipt_or_another_replica(st
             audit = run_audit(cluster, data / name, *evidence)
             assert not audit["valid"] and audit["culprits"] == [], audit
             assert all(entry["valid"] for entry in audit["directories"][1:]), audit
+            assert EXPECTED_PROBLEMS[attack] in audit["problems"][0]["message"], audit
             if "first_index" in edit:
                 assert audit["problems"][0]["first_index"] <= edit["first_index"], audit
 
@@ -102,6 +119,8 @@ def test_a_replica_never_serves_or_cosigns_edited_data(start_cluster, attack):
         assert wait_until(find_answer, "r1 has repaired its data").receipt.leaves == [receipt.leaf_bytes]
     balance = client.start_call("GetBalance", account="bank01", currency="EUR").result()
     assert balance.balance_minor == -len(load.receipts)
+    if has_snapshot:
+        assert cluster.get_metric("r1", "lemark_events_total", event="stored_snapshot_invalid") == 1
     # Without r0, this receipt needs the co-signature of r1, which verifies only over the genuine root.
     cluster.stop_replica("r0")
     cluster.run_command(
