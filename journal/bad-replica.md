@@ -38,10 +38,18 @@ transfer settled after 103 ms at the median (the probe starts at 100 ms), and af
 
 ## Not changed
 
-- `randomize_fields` made 4 of 250 seeds read stale state, by lowering a barrier reply. Two majorities can overlap in
-  the liar alone, and a barrier of 5 in 7 would stop reads with three replicas down. `min_commit_index` covers it.
 - Refusing frames at the uncommitted limit would have let a leader fill the log to the limit and so block its
   successor. Followers wait instead, and a term's first frame is exempt.
+
+## Removing the checks of the other positions
+
+The network, the disk and a member are attacked on real processes, so their mutants need `lemark` and `lemarkd` built with them.
+`scripts/test_removed_checks.py` does that outside the default build. Two of 19 removals passed their tests at first. Without the proof
+of a stored snapshot, the attestation's signatures still refused it. Without the digests of sealed segments, the test's reads
+did not return an edited leaf. Both tests now require the refusal in the replica's log. The audit has several checks behind each other, so its tests now name the one that must fire first.
+
+`flood_uncommitted_frames` stopped detecting its mutant once followers subscribed to a successor early, because those
+subscriptions raise the same stall counter. The limit now has its own counter.
 
 ## Fuzzing
 

@@ -24,6 +24,11 @@ where one now covers the bug.
 | A candidate that had only a snapshot, and so no certificate, chose an anchor below its pruned tree and sent no proof | A correct replica was reported for a bad signature | Seed 64818 | The anchor is never below the commit index. Scenario `candidate_with_only_a_snapshot_sends_valid_evidence` |
 | Fetching a learner's log, an earlier fix, failed if every voter's log diverged from it | No election until a further voter returned | Reasoning, then a scenario that timed out | The learner drops its own entries above its mark when a candidate needs its vote, and nobody fetches from it. Scenario `learner_that_diverges_from_every_voter_does_not_block_election` |
 | A voter ignored a successor's vote request that overtook the leader's handover message | The handover could take one more heartbeat interval | Counting the messages of a handover | The voter keeps the request. Scenario `vote_request_that_overtakes_handover_is_answered` |
+| A read barrier trusted a bare majority, which can share only a lying replica with a certificate's signers. The command line and a restarted gateway sent no `min_commit_index` | A stale read after a receipt (P3) | The attack `randomize_fields`, 4 seeds in 250 | [read-freshness.md](read-freshness.md). Scenario `false_barrier_reply_causes_no_stale_read`, attack `understate_cosignatures`, `test_read_freshness.py` |
+| Followers kept a leader that sent heartbeats but ignored or refused clients, or held ledger time back | Nothing settled | Review; the last variant while designing the fix | [leader-replacement.md](leader-replacement.md). Attacks `ignore_clients`, `refuse_clients`, `freeze_ledger_time` |
+| Nothing limited a peer's messages, and those on the control connection run first | A flooding peer could take the whole replica thread | Review | `PeerThrottle`. Attacks `flood_with_forgeries`, `flood_with_requests` |
+| A client asked a follower only once about a permanent refusal, and then believed the leader | A transfer failed with a false `permission_denied` | `refuse_clients` on real processes, before the feature was merged | A permanent refusal counts only on a forwarding stream |
+| Every replica replaced `history.txt` on the signer lane at a change of configuration | Commits waited for a rename and a directory sync on a majority | Searching for the cause of a stall, see [reconfiguration.md](reconfiguration.md) | It runs on the maintenance lane. Scenario `saving_the_configuration_history_delays_no_commit` |
 
 ## Mistakes in the simulator
 

@@ -54,6 +54,27 @@ A real defect showed up on reading, not in a test: a follower that had not yet r
 member with a permanent error. Clients now send the configuration number that they know, and a replica that is behind
 it answers `UNAVAILABLE`.
 
+## A learner with the latest log
+
+A candidate that holds a learner's uncommitted promotion needs that learner's vote, and the learner may hold a later term.
+
+| Option | Result |
+|---|---|
+| A voter fetches the learner's log and stands (first fix) | Fails if every live voter's log diverges from it |
+| The learner proves the divergence like a leader | Needs a second way to lower a mark, and a change of the spec |
+| The learner drops its entries above its commit and mark (chosen) | It has promised nothing about them, so the existing `truncate_log` rule allows it |
+
+Pre-votes now go only to the candidate's voters, so a learner drops entries only when its vote is needed.
+
+## The stall of 2.5 s
+
+One of three early runs that replaced all seven replicas under load had a stall of 2,534 ms. Its logs were not kept. Three
+further runs, with 21 replacements at host loads of 39 to 67, had maxima of 134 ms (10,000/s), and 761 and 568 ms (25,000/s),
+and no replica distrusted a leader or stepped down. So the cause is not proven. The likeliest is the disk, which all replicas
+and other jobs shared: beside one buffered writer, a sync in place took up to 1,128 ms, and replacing a file up to 1,862 ms.
+Each of the three changes of a replacement made every replica replace a file in front of its next mark. That now runs on another
+lane; the last two runs include this.
+
 ## Disaster recovery
 
 The first design resumed from the last checkpoint on any disk. That drops an unsigned tail, whose transfers can have

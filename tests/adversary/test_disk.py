@@ -34,6 +34,17 @@ EXPECTED_PROBLEMS = {
     "swap_snapshot_pieces": "does not match its digest",
     "truncate_log": "",  # A snapshot, the receipt or the other replica shows it, depending on its position.
 }
+# The same for a replica. The other edits end its log early, with a message that depends on their position.
+EXPECTED_LOG_TEXTS = {
+    "edit_outcome": "execution gives other results",
+    "edit_proposal": "does not verify",
+    "edit_sealed_leaves": "do not match their digest",
+    "edit_snapshot_piece": "does not match its digest",
+    "edit_time": "execution gives another root",
+    "forge_snapshot": "Merkle proof yields root",
+    "swap_sealed_segments": "is bad",
+    "swap_snapshot_pieces": "does not match its digest",
+}
 SETTINGS = {
     "segment_bytes": 16384,
     "frame_cache_bytes": 0,
@@ -119,8 +130,8 @@ def test_a_replica_never_serves_or_cosigns_edited_data(start_cluster, attack):
         assert wait_until(find_answer, "r1 has repaired its data").receipt.leaves == [receipt.leaf_bytes]
     balance = client.start_call("GetBalance", account="bank01", currency="EUR").result()
     assert balance.balance_minor == -len(load.receipts)
-    if has_snapshot:
-        assert cluster.get_metric("r1", "lemark_events_total", event="stored_snapshot_invalid") == 1
+    if text := EXPECTED_LOG_TEXTS.get(attack):
+        wait_until(lambda: text in cluster.read_log("r1"), f"r1 logs {text!r}")
     # Without r0, this receipt needs the co-signature of r1, which verifies only over the genuine root.
     cluster.stop_replica("r0")
     cluster.run_command(
