@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Removes each check of tests/adversary/process_checks.toml in turn, and requires that its test then fails."""
+"""Removes each check of tests/adversary/process_checks.toml in turn, and requires that its test fails."""
 
 import argparse
 import os
@@ -34,7 +34,8 @@ def main() -> None:
     def is_removal_detected(name: str) -> bool:
         exit_statuses = [run_test(checks[name]["test"], mutant_name) for mutant_name in ("", name)]
         is_detected = exit_statuses == [0, 1]
-        print(f"{name}: {'detected' if is_detected else f'exit statuses {exit_statuses}, expected [0, 1]'}", flush=True)
+        verdict = "detected" if is_detected else f"exit statuses {exit_statuses}, expected [0, 1]"
+        print(f"{name}: {verdict}", flush=True)
         return is_detected
 
     with ThreadPoolExecutor(arguments.jobs) as executor:

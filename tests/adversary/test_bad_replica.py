@@ -76,7 +76,8 @@ def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, 
         provoke_refusals(cluster, [attack], lambda: hand_leadership_to(cluster, "r3"))
         cluster.wait_for_leader()
         load.wait_for_batches()
-        assert any(count_events(cluster, CORRECT_NAMES, name) for name in ("leader_distrusted", "peer_throttled"))
+        event = "peer_throttled" if attack == "flood_with_forgeries" else "leader_distrusted"
+        assert count_events(cluster, CORRECT_NAMES, event) > 0
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
 
@@ -90,7 +91,8 @@ def test_a_client_settles_although_the_leader_does_not_serve_it(start_cluster, a
         def has_settled_under_attack():
             hand_leadership_to(cluster, "r3")
             if client == "python":
-                (answer,) = cluster.connect_client("bank01").submit_transfers(create_transfers(uuid4().hex, 1))
+                (transfer,) = create_transfers(uuid4().hex, 1)
+                answer = cluster.connect_client("bank01").submit_transfer(transfer)
                 assert answer.receipt.is_settled
             else:
                 options = ("--from", "bank01", "--to", "bank02", "--amount", "1", "--currency", "EUR")

@@ -97,8 +97,9 @@ bool forward_forged_batch(Interception& interception) {
   Bytes encoded =
       to_bytes(sign_batch(context.get_origin(), "bank01", context.signer->get_key(), {&transfer, 1})
                    ->encoded.get_view());
-  const auto key = std::ranges::search(encoded, context.signer->get_key().get_public_key());
-  std::ranges::copy(context.get_configuration()->find_member("bank01")->public_key, key.begin());
+  const PublicKey own_key = context.signer->get_key().get_public_key();
+  const auto key_position = std::search(encoded.begin(), encoded.end(), own_key.begin(), own_key.end());
+  std::ranges::copy(context.get_configuration()->find_member("bank01")->public_key, key_position);
   interception.send_message(interception.peer, ForwardedBatch{SharedBytes(std::move(encoded))});
   return true;
 }
