@@ -18,12 +18,12 @@ from harness.common import (
 )
 from harness.usage import read_peak_memory_mb, read_proc_field
 
-PAUSE_INTERVAL_SECONDS = 30
+PAUSE_INTERVAL_SECONDS = 60
 PAUSE_SECONDS = 0.8
 OFFLINE_RUN_COUNT = 3
 # Each pair of settings is run alternately.
 COMPARISONS = {
-    "check-cost": {"checked": (), "unchecked": ("check_steps=false", 'validator_address=""')},
+    "check-cost": {"checked": (), "unchecked": ("check_steps=false",)},
     "sync-cost": {"rebuild": (), "sync": ("sync_trace_before_send=true",)},
 }
 
@@ -69,7 +69,7 @@ def get_validator_pid(cluster: Cluster) -> int:
 
 
 def measure_speed(options: argparse.Namespace) -> Report:
-    """Each signed batch gets its own frame, which multiplies the events per transfer."""
+    """Each signed batch gets its own frame, which multiplies the events per transfer. So do reads."""
     arguments = (
         "--transfers-per-signature",
         str(options.transfers_per_signature),
@@ -85,9 +85,8 @@ def measure_speed(options: argparse.Namespace) -> Report:
         run = cluster.start_bench(Load(options.rate, options.duration, "random", 8, arguments))
         run.wait_for_load()
         memory_samples = []
-        interval_seconds = min(PAUSE_INTERVAL_SECONDS, options.duration / 2)
-        for _ in range(int(options.duration / interval_seconds) - 1):
-            time.sleep(interval_seconds - PAUSE_SECONDS)
+        for _ in range(int(options.duration / PAUSE_INTERVAL_SECONDS) - 1):
+            time.sleep(PAUSE_INTERVAL_SECONDS - PAUSE_SECONDS)
             memory_samples.append(read_proc_field(validator_pid, "status", "VmRSS") // 1024)
             pause_leader(cluster)
         report = run.wait_for_report()
@@ -123,8 +122,8 @@ def main() -> None:
     parser = create_parser(__doc__, 10)
     parser.add_argument("case", choices=["speed", *COMPARISONS])
     parser.add_argument("--rate", type=int, default=25_000, help="transfers per second")
-    parser.add_argument("--transfers-per-signature", type=int, default=1, help="and per frame, for speed")
-    parser.add_argument("--read-fraction", type=float, default=0.05, help="share of reads, for speed")
+    parser.add_argument("--transfers-per-signature", type=int, default=8, help="and per frame, for speed")
+    parser.add_argument("--read-fraction", type=float, default=0.86, help="share of reads, for speed")
     options = parser.parse_args()
     if options.case in COMPARISONS:
         return print_summary(options, {"rate": options.rate, "median_and_worst": compare_settings(options)})
