@@ -19,7 +19,7 @@ struct CallerLimits {
   // Further unary calls are refused.
   size_t max_active_call_count = 4096;
   // Faster unary calls are delayed. A refused batch counts as several calls.
-  uint64_t max_calls_per_second = 5000;
+  uint64_t max_calls_per_second = 10'000;
   uint64_t max_auditor_calls_per_second = 50'000;
 };
 
