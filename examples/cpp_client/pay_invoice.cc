@@ -14,14 +14,11 @@ int main(int argument_count, char** arguments) try {
   const lemark::ConfigurationHistory history(lemark::load_genesis(arguments[1]));
   lemark::Client client(std::make_shared<lemark::ClientContext>(history), arguments[3],
                         lemark::load_signing_key(arguments[2]));
-  const std::string reference = arguments[5];
-  const lemark::TransferAnswer answer =
-      client.submit_transfer({.reference = reference,
-                              .created_at = client.resolve_created_at(reference),
-                              .debtor_account = client.get_name(),
-                              .creditor_account = arguments[4],
-                              .amount_minor = 1250,
-                              .currency = "EUR"});
+  const lemark::TransferAnswer answer = client.submit_by_reference({.reference = arguments[5],
+                                                                    .debtor_account = client.get_name(),
+                                                                    .creditor_account = arguments[4],
+                                                                    .amount_minor = 1250,
+                                                                    .currency = "EUR"});
   if (!answer.receipt) throw std::runtime_error("the transfer has expired");
   std::cout << answer.receipt->format_text();
   return answer.receipt->get_transfer().result.outcome == lemark::Outcome::settled ? 0 : 1;
