@@ -42,7 +42,9 @@ void ReadBatcher::send_queued_attempts(Route route, Queue& queue) {
     }
     ReadStream& open = *std::get<ReadStream*>(stream);
     open.send_attempts(
-        take_attempts(queue.attempts, std::min(max_read_query_count, open.get_free_query_count())));
+        take_attempts(queue.attempts, std::min(max_read_query_count, open.get_free_query_count())),
+        route.first == no_replica &&
+            std::popcount(connections_.get_context().get_tracker().get_voters()) > 1);
     queue.awaited_replica = replica;
   }
 }

@@ -25,16 +25,19 @@ void ReadStream::start_stream() {
                            create_tag(&ReadStream::handle_start));
 }
 
-void ReadStream::send_attempts(std::vector<ReadAttempt> attempts) {
+void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica) {
   const TimePoint now = Clock::now();
-  // The latency of an earlier backlog says nothing about an idle stream.
-  if (open_queries_.empty()) smoothed_latency_ = {};
+  if (open_queries_.empty()) {
+    smoothed_latency_ = {};  // That of an earlier backlog says nothing about an idle stream.
+    silence_start_time_ = now;
+  }
   v1::ReadRequest& request = write_queue_.emplace_back();
   request.set_first_query_id(next_query_id_);
   for (ReadAttempt& attempt : attempts) {
     *request.add_queries() = to_read_proto(attempt.query);
     const Duration timeout = std::max(attempt.timeout, latency_timeout_factor * smoothed_latency_);
     open_queries_[next_query_id_++] = {now, std::min(attempt.deadline, now + timeout),
+                                       has_other_replica ? std::optional(timeout) : std::nullopt,
                                        std::move(attempt.handle_answer)};
   }
   if (is_writable_) handle_write(true);
@@ -44,8 +47,10 @@ bool ReadStream::expire_attempts(TimePoint now) {
   std::vector<decltype(OpenQuery::handle_answer)> handlers;
   bool has_attempt = false;
   for (auto& [id, query] : open_queries_) {
-    if (query.handle_answer && now >= query.deadline)
+    const bool is_silent = query.max_silence && now - silence_start_time_ >= *query.max_silence;
+    if (query.handle_answer && (now >= query.deadline || is_silent)) {
       handlers.push_back(std::exchange(query.handle_answer, {}));
+    }
     has_attempt = has_attempt || query.handle_answer;
   }
   for (const auto& handle_answer : handlers) {
@@ -71,6 +76,7 @@ void ReadStream::handle_read(bool is_ok) {
     is_writable_ = false;
     return call_->Finish(&status_, create_tag(&ReadStream::handle_finish));
   }
+  if (!response_.answers().empty()) silence_start_time_ = Clock::now();
   for (const v1::ReadResponse::Answer& answer : response_.answers()) accept_answer(answer);
   call_->Read(&response_, create_tag(&ReadStream::handle_read));
   handle_progress_();

@@ -27,7 +27,8 @@ class ReadStream : public std::enable_shared_from_this<ReadStream> {
 
   void start_stream();
   // Requires 1 to max_read_query_count attempts, and at most get_free_query_count.
-  void send_attempts(std::vector<ReadAttempt> attempts);
+  // With `has_other_replica`, a timeout also counts the stream's silence before the attempt.
+  void send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica);
   // Fails the attempts whose timeout has passed. Returns true if others remain.
   bool expire_attempts(TimePoint now);
   // Fails every attempt, asynchronously.
@@ -41,6 +42,7 @@ class ReadStream : public std::enable_shared_from_this<ReadStream> {
   struct OpenQuery {
     TimePoint send_time;
     TimePoint deadline;
+    std::optional<Duration> max_silence;
     decltype(ReadAttempt::handle_answer) handle_answer;  // Empty after a timeout.
   };
 
@@ -64,6 +66,7 @@ class ReadStream : public std::enable_shared_from_this<ReadStream> {
   std::map<uint64_t, OpenQuery> open_queries_;  // By query ID.
   uint64_t next_query_id_ = 0;
   Duration smoothed_latency_{};
+  TimePoint silence_start_time_;  // The last response, or the first request after an idle period.
   bool is_writable_ = false;
   bool has_ended_ = false;
 };

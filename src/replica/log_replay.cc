@@ -44,13 +44,27 @@ class LogReplay {
   }
 
  private:
+  // A frame that needs a damaged run ends the log, as a damaged frame does. The peers then supply both.
+  bool look_up_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                     std::vector<BatchLookup>& lookups) {
+    try {
+      lookups = context_.snapshot_keeper->get_replay_check().look_up_frame(frame, batches);
+      return true;
+    } catch (const Error& error) {
+      const bool has_peer = context_.ledger.get_configuration()->replicas.size() > 1;
+      if (error.get_code() != ErrorCode::corrupt_data || !has_peer) throw;
+      spdlog::error("the stored frame at index {} cannot be replayed, so the log ends before it: {}",
+                    frame.header.first_index, error.what());
+      context_.environment.increment_counter("replay_ended_by_damaged_run");
+      return false;
+    }
+  }
+
   bool accept_frame(const SharedFrame& frame) {
-    // A failed lookup says nothing about the frame, so its Error must not end the log.
     const auto batches = capture_error([&] { return decompress_batches(frame->batches); });
     const auto* parsed_batches = std::get_if<std::vector<SharedBatch>>(&batches);
     std::vector<BatchLookup> lookups;
-    ReplayCheck& check = context_.snapshot_keeper->get_replay_check();
-    if (parsed_batches != nullptr) lookups = check.look_up_frame(*frame, *parsed_batches);
+    if (parsed_batches != nullptr && !look_up_frame(*frame, *parsed_batches, lookups)) return false;
     try {
       if (parsed_batches == nullptr) throw Error(std::get<Error>(batches));
       if (frame->header.get_previous_id() != context_.consensus.get_last_id()) {
@@ -64,7 +78,7 @@ class LogReplay {
       context_.environment.increment_counter("stored_frame_invalid");
       return false;
     }
-    check.accept_frame(frame->header.get_last_id());
+    context_.snapshot_keeper->get_replay_check().accept_frame(frame->header.get_last_id());
     if (frame->certificate) remember_certificate(*frame->certificate);
     return true;
   }
@@ -102,10 +116,12 @@ void replay_log(ReplicaContext& context) {
   try {
     store.replay_records(base_index + 1,
                          [&replay](const LogRecord& record) { return replay.accept_record(record); });
-  } catch (const Error&) {
-    // No peer is reachable yet. Without the piece, the next start does not use this snapshot.
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corrupt_data || !context.snapshot_keeper->is_repairing()) throw;
     context.snapshot_keeper->get_store().get_pieces().remove_damaged_pieces();
-    throw;
+    throw_error(ErrorCode::corrupt_data,
+                "{}; it was removed from {}, and the next start rebuilds the snapshot", error.what(),
+                (context.options.data_directory / "snapshots").string());
   }
   if (const auto& certified = context.snapshot_keeper->get_certified()) {
     // A crash may have interrupted the snapshot's installation, and left a divergent tail below it.

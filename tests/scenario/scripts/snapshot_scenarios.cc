@@ -271,6 +271,28 @@ LEMARK_SCENARIO(edited_filter_is_repaired_after_restart, 3) {
   LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
 }
 
+// The log after the snapshot holds a retry, whose replay reads the run.
+LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
+  start_cluster(script);
+  const TestTransfer original{.created_at = script.make_batch()->items[0].fields.created_at};
+  const EntryId id = get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id;
+  grow_ledger(script);
+  const SharedBatch batch =
+      make_test_batch("bank01", {original, {.reference = "other", .created_at = original.created_at}});
+  script.commit_batch(batch);
+  script.wait_until_converged();
+  script.crash_replicas(make_set({2}), CrashKind::kill);
+  script.get_host(2).mark_damaged();
+  corrupt_runs(script, 2, &RunDescriptor::records);
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(script.get_counter("replay_ended_by_damaged_run") == 1);
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 0);
+  script.crash_replicas(make_set({1}));
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batch)).id == id);
+  script.commit_transfer();
+}
+
 LEMARK_SCENARIO(leader_that_cannot_repair_its_runs_resigns, 3) {
   start_cluster(script);
   const SharedBatch batch = script.make_batch();

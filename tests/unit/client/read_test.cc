@@ -1,4 +1,5 @@
 #include <latch>
+#include <thread>
 
 #include "testing/error_matchers.h"
 #include "unit/client/mock_cluster.h"
@@ -34,6 +35,26 @@ TEST_F(ReadTest, ReadFailsOverFromSilentAndStoppedReplicas) {
   cluster_.set_behavior(0, {.is_silent = true});
   cluster_.stop_replica(1);
   expect_every_balance_read_correct();
+}
+
+// The replica stays silent for longer than the first timeout, so the reads in its window are retried.
+TEST_F(ReadTest, RetriesAddLittleLoadToASilentReplica) {
+  constexpr size_t read_count = 4 * max_open_query_count;
+  cluster_.set_behavior(0, {.is_silent = true});
+  std::latch unanswered_reads(read_count);
+  for (size_t index = 0; index < read_count; ++index) {
+    client_->get_balance_async(
+        {"bank01", "EUR"},
+        [&](const Result<BalanceAnswer>& result) {
+          EXPECT_TRUE(std::holds_alternative<BalanceAnswer>(result));
+          unanswered_reads.count_down();
+        },
+        0);
+  }
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  cluster_.set_behavior(0, {});
+  unanswered_reads.wait();
+  EXPECT_LE(cluster_.get_log(0).min_commit_indexes.size(), read_count + 2 * max_open_query_count);
 }
 
 TEST_F(ReadTest, StaleAnswerIsRejected) {
