@@ -155,14 +155,14 @@ Json edit_sealed_leaves(const ServerConfig& config, RandomSource& random) {
     return ByteView(index).subspan(extent.offset, extent.size);
   };
   auto blocks = decode_value<std::vector<BlockRecord>>(slice_extent(manifest.pages.front()));
-  const LeafList leaves = decompress_leaves(slice_extent(blocks.front().extent));
-  LeafList edited_leaves;
+  const LeafList leaves = decode_leaf_block(slice_extent(blocks.front().extent));
+  LeafBlockWriter edited_leaves;
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     Leaf leaf = parse_leaf(leaves.get_leaf(offset));
     ++leaf.ledger_time;
-    edited_leaves.append(leaf);
+    edited_leaves.append_leaf(leaf);
   }
-  blocks.front().extent = append_extent(index, compress_leaves(edited_leaves).get_view());
+  blocks.front().extent = append_extent(index, edited_leaves.copy_block().get_view());
   manifest.pages.front() = append_extent(index, encode_fields(blocks));
   manifest.index_object = {0, static_cast<uint32_t>(index.size()), compute_sha256({index})};
   replace_file(file_system, get_index_path(path), index);
