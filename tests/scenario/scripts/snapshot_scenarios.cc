@@ -289,7 +289,8 @@ LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
   script.wait_until_converged();
   LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 0);
   script.crash_replicas(make_set({1}));
-  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batch)).id == id);
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id == id);
+  script.commit_batch(batch);
   script.commit_transfer();
 }
 
