@@ -9,6 +9,10 @@
 namespace lemark {
 namespace {
 
+// Without this limit, a few batches of old transfers fill the queue of the history, and each loses some
+// lookups.
+constexpr size_t max_batch_lookup_count = 32;
+
 void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id) {
   if (!runs.empty()) {
     PendingRun& run = runs.back();
@@ -111,10 +115,24 @@ void Submissions::make_progress() {
 }
 
 void Submissions::answer_batch(const SharedTrackedBatch& tracked) {
-  tracked->lookup_count = tracked->runs.size() + tracked->old_offsets.size() + 1;
-  for (const PendingRun& run : tracked->runs) resolve_run(tracked, run);
-  for (const uint32_t offset : tracked->old_offsets) resolve_old_transfer(tracked, offset);
-  finish_lookup(*tracked);
+  if (std::exchange(tracked->is_starting_lookups, true)) return;  // A lookup has finished synchronously.
+  const std::optional<Error>& error = tracked->final_update.error;
+  const size_t run_count = tracked->runs.size();
+  while (tracked->lookup_count < max_batch_lookup_count &&
+         tracked->started_lookup_count < run_count + tracked->old_offsets.size() &&
+         !(error && error->get_code() == ErrorCode::overloaded)) {
+    ++tracked->lookup_count;
+    const size_t position = tracked->started_lookup_count++;
+    if (position < run_count) {
+      resolve_run(tracked, tracked->runs[position]);
+    } else {
+      resolve_old_transfer(tracked, tracked->old_offsets[position - run_count]);
+    }
+  }
+  tracked->is_starting_lookups = false;
+  if (tracked->lookup_count > 0) return;
+  tracked->final_update.is_final = true;
+  tracked->callback(std::move(tracked->final_update));
 }
 
 void Submissions::resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run) {
@@ -123,11 +141,11 @@ void Submissions::resolve_run(const SharedTrackedBatch& tracked, const PendingRu
         auto* receipts = std::get_if<ReceiptRange>(&result);
         if (receipts == nullptr) {
           tracked->final_update.error = std::get<Error>(result);
-          return finish_lookup(*tracked);
+          return finish_lookup(tracked);
         }
         const auto count = static_cast<uint32_t>(receipts->leaves.size());
         tracked->final_update.receipts.push_back({run.first_offset, std::move(*receipts)});
-        if (count == run.count) return finish_lookup(*tracked);
+        if (count == run.count) return finish_lookup(tracked);
         resolve_run(
             tracked,
             {run.first_offset + count, run.count - count, {run.first_id.term, run.first_id.index + count}});
@@ -141,7 +159,7 @@ void Submissions::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32
     tracked->final_update.error =
         Error(ErrorCode::unavailable,
               fmt::format("committed time has not passed the window of {}", fields.reference));
-    return finish_lookup(*tracked);
+    return finish_lookup(tracked);
   }
   context_.receipt_lookup->search_history(
       {std::string(fields.member),
@@ -157,21 +175,20 @@ void Submissions::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32
         } else {
           update.expired_offsets.push_back(offset);
         }
-        finish_lookup(*tracked);
+        finish_lookup(tracked);
       });
 }
 
-void Submissions::finish_lookup(TrackedBatch& tracked) {
+void Submissions::finish_lookup(const SharedTrackedBatch& tracked) {
   // The events come from the answer itself, so that no path can add `expired` unchecked.
-  const auto& expired_offsets = tracked.final_update.expired_offsets;
-  while (tracked.recorded_expiry_count < expired_offsets.size()) {
+  const auto& expired_offsets = tracked->final_update.expired_offsets;
+  while (tracked->recorded_expiry_count < expired_offsets.size()) {
     const TransferFields& fields =
-        tracked.batch->items[expired_offsets[tracked.recorded_expiry_count++]].fields;
+        tracked->batch->items[expired_offsets[tracked->recorded_expiry_count++]].fields;
     context_.receipt_lookup->record_expiry(fields.member, fields.reference, fields.created_at);
   }
-  if (--tracked.lookup_count > 0) return;
-  tracked.final_update.is_final = true;
-  tracked.callback(std::move(tracked.final_update));
+  --tracked->lookup_count;
+  answer_batch(tracked);
 }
 
 }  // namespace lemark

@@ -32,7 +32,9 @@ class Submissions {
     std::vector<uint32_t> old_offsets;
     SubmitUpdate final_update;
     size_t recorded_expiry_count = 0;  // Of final_update.expired_offsets.
-    size_t lookup_count = 0;
+    size_t started_lookup_count = 0;   // Among `runs` and then `old_offsets`.
+    size_t lookup_count = 0;           // In progress.
+    bool is_starting_lookups = false;
   };
   using SharedTrackedBatch = std::shared_ptr<TrackedBatch>;
 
@@ -41,10 +43,11 @@ class Submissions {
   std::pair<LogIndex, SharedTrackedBatch> track_batch(const SharedBatch& batch, SubmitCallback callback,
                                                       std::span<const TransferResult> results,
                                                       LogIndex& next_index);
+  // Starts the next lookups, or sends the final update once none remains.
   void answer_batch(const SharedTrackedBatch& tracked);
   void resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run);
   void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);
-  void finish_lookup(TrackedBatch& tracked);
+  void finish_lookup(const SharedTrackedBatch& tracked);
 
   ReplicaContext& context_;
   std::multimap<LogIndex, SharedTrackedBatch> waiting_batches_;  // By the index that must commit.

@@ -77,6 +77,24 @@ LEMARK_SCENARIO(old_transfer_gets_receipt_from_history_or_expires, 2) {
   LEMARK_REQUIRE(script.read_status(1, get_reference_key(unsent)) == TransferStatus::expired);
 }
 
+// Together they have more transfers than the queue of the history holds.
+LEMARK_SCENARIO(many_old_batches_are_answered_without_overload, 1) {
+  start_cluster(script);
+  std::vector<SharedBatch> batches(20);
+  for (SharedBatch& batch : batches) batch = script.make_batch(1000);
+  pass_duplicate_window(script);
+  script.get_host(0).get_lanes().set_stalled(Lane::history, true);
+  std::vector<std::shared_ptr<const SubmitRecord>> records;
+  records.reserve(batches.size());
+  for (const SharedBatch& batch : batches) records.push_back(script.submit_batch(0, batch));
+  script.run_for(200ms);
+  script.get_host(0).clear_faults();
+  for (const auto& record : records) {
+    script.wait_until([&] { return record->final_update.has_value(); });
+    LEMARK_REQUIRE(record->final_update->expired_offsets.size() == 1000);
+  }
+}
+
 // The leader's ledger time passes the window in an entry that never commits. A successor with slower
 // clocks then settles the transfer.
 LEMARK_SCENARIO(expired_needs_committed_time, 3) {
