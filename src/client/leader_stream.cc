@@ -53,6 +53,11 @@ void LeaderStream::maintain_stream(TimePoint now) {
   }
 }
 
+bool LeaderStream::is_responsive(TimePoint time) const {
+  return is_ready_ && !is_searching_ &&
+         (unanswered_count_ == 0 || time - silence_start_time_ < suspicion_timeout);
+}
+
 void LeaderStream::check_silence(TimePoint now) {
   const auto silence = now - silence_start_time_;
   if (is_ready_ && silence < suspicion_timeout) return;

@@ -25,6 +25,8 @@ class LeaderStream {
 
   // Opens, checks or replaces the stream. Call it every few milliseconds while requests wait.
   void maintain_stream(TimePoint now);
+  // Whether the stream is ready, and will not be suspected by `time` even if it stays silent.
+  bool is_responsive(TimePoint time) const;
   bool is_ready() const { return is_ready_; }
   // These two require is_ready(). `request_id` is not 0.
   void send_batch(uint64_t request_id, SharedBatch batch);

@@ -8,6 +8,8 @@ using namespace std::chrono_literals;
 constexpr size_t max_in_flight_batch_count = 4096;
 // How often deadlines, retries and the leader's silence are checked while transfers wait.
 constexpr Duration check_interval = 5ms;
+// The same while the leader responds and no batch waits for a retry.
+constexpr Duration relaxed_check_interval = 30ms;
 // Bounds the pacing interval, and the effect of one slow batch on those that follow it.
 constexpr Duration max_latency_sample = 400ms;
 
@@ -92,7 +94,10 @@ void Submitter::advance_state() {
   stream_.maintain_stream(now);
   if (now >= next_check_time_) {
     check_deadlines(now);
-    next_check_time_ = now + check_interval;
+    const bool is_relaxed =
+        stream_.is_responsive(now + relaxed_check_interval) && now >= resume_time_ &&
+        std::ranges::none_of(batches_, [](const auto& entry) { return entry.second.retry_time.has_value(); });
+    next_check_time_ = now + (is_relaxed ? relaxed_check_interval : check_interval);
   }
   if (stream_.is_ready() && now >= resume_time_) send_waiting_transfers(now);
   const TimePoint partial_time = get_next_partial_time();
@@ -168,6 +173,7 @@ void Submitter::resend_batches() {
 
 void Submitter::handle_stream_failure(const Error& error) {
   if (!is_retryable(error)) fail_transfers(error);
+  next_check_time_ = {};
   advance_state();
 }
 
@@ -255,6 +261,8 @@ void Submitter::prepare_retry(Batch& batch, const Error& error) {
     sign_queued_batch(batch, std::move(remainder));
   }
   batch.retry_time = Clock::now() + batch.backoff.take_delay();
+  next_check_time_ = std::min(next_check_time_, *batch.retry_time);
+  schedule_wakeup(next_check_time_);
   if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
   if (error.get_code() == ErrorCode::overloaded) resume_time_ = std::max(resume_time_, *batch.retry_time);
 }

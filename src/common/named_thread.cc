@@ -4,8 +4,13 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace lemark {
 namespace {
+
+// A sixth of the weight of the other threads. SCHED_IDLE could starve snapshots, and with them the log.
+constexpr int background_nice_increment = 8;
 
 // The argument of sched_setattr(2), for which glibc 2.36 has no declaration.
 struct SchedulingAttributes {
@@ -25,6 +30,7 @@ void set_thread_class(ThreadClass thread_class) {
   SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
   if (thread_class == ThreadClass::background) {
     attributes.policy = SCHED_BATCH;
+    attributes.nice = std::min(attributes.nice + background_nice_increment, PRIO_MAX - 1);
   } else {
     attributes.slice_ns = thread_class == ThreadClass::relay ? 150'000 : 1'000'000;
   }

@@ -13,7 +13,7 @@ namespace lemark {
 enum class ThreadClass {
   relay,        // Runs briefly between events. The shortest slice, with which it preempts the others.
   computation,  // Works for a commit that is waiting.
-  background,   // Never preempts another thread when it wakes.
+  background,   // Has a lower weight, and never preempts another thread when it wakes.
 };
 
 // Applies to the calling thread. Linux honours the slice from version 6.12 on.

@@ -61,7 +61,7 @@ class TraceStreamer::State {
   State(TraceStreamerOptions options, const SigningKey& key)
       : options_(std::move(options)),
         key_(key),
-        thread_(start_named_thread("trace-stream", ThreadClass::background, [this] { run_streams(); })) {}
+        thread_(start_named_thread("trace-stream", ThreadClass::computation, [this] { run_streams(); })) {}
 
   ~State() {
     const std::lock_guard lock(mutex_);

@@ -149,20 +149,15 @@ class SyntheticWorkload final : public Workload {
         });
   }
 
-  // Consecutive reads rotate over the replicas, so these open every connection of every reader.
+  // The concurrent reads of one round go to one replica, and the next round to the next replica.
   void connect_readers() {
-    const size_t replica_count = members_.get_configuration().replicas.size();
-    run_parallel_requests("connecting", members_.get_member_count() * replica_count, 1,
-                          [&](size_t index, RequestCompletion complete) {
-                            const size_t member_index = index / replica_count;
-                            members_.read_balance(
-                                member_index, {members_.get_member(member_index).name, currency_.code},
-                                no_replica,
-                                [complete = std::move(complete)](const Result<BalanceAnswer>& result) {
-                                  const auto* error = std::get_if<Error>(&result);
-                                  complete(error != nullptr ? std::optional(*error) : std::nullopt);
-                                });
-                          });
+    AccountList settlement_accounts;
+    for (size_t index = 0; index < members_.get_member_count(); ++index) {
+      settlement_accounts.emplace_back(members_.get_member(index).name, currency_.code, index);
+    }
+    for (size_t round = 0; round < 2 * members_.get_configuration().replicas.size(); ++round) {
+      read_accounts("connecting", members_, settlement_accounts, [](size_t, const BalanceAnswer&) {});
+    }
   }
 
   TrackedAccount& select_account(RandomGenerator& generator) {

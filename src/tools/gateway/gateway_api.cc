@@ -68,8 +68,7 @@ Callback<Value> make_response_callback(const HttpResponder& respond, Formatter f
 }
 
 void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback) {
-  if (input.has_created_at)
-    return client.submit_transfer_async(std::move(input.transfer), std::move(callback));
+  if (input.has_created_at) return client.submit_transfer_async(input.transfer, std::move(callback));
   client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
 }
 

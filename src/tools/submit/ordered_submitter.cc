@@ -20,12 +20,11 @@ void OrderedSubmitter::submit_instruction(PaymentInstruction instruction) {
   Submission& submission = state_->submissions.emplace_back(
       Submission{std::move(instruction), transfer.payload.size() + submission_overhead_bytes, std::nullopt});
   in_flight_bytes_ += submission.byte_count;
-  client_.submit_transfer_async(std::move(transfer),
-                                [state = state_, &submission](Result<TransferAnswer> result) {
-                                  const std::lock_guard lock(state->mutex);
-                                  submission.result = std::move(result);
-                                  state->answer_arrived.notify_one();
-                                });
+  client_.submit_transfer_async(transfer, [state = state_, &submission](Result<TransferAnswer> result) {
+    const std::lock_guard lock(state->mutex);
+    submission.result = std::move(result);
+    state->answer_arrived.notify_one();
+  });
 }
 
 void OrderedSubmitter::wait_for_answers() {

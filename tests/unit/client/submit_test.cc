@@ -8,11 +8,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::future<Result<TransferAnswer>> start_transfer(Client& client, TransferRequest transfer) {
+std::future<Result<TransferAnswer>> start_transfer(Client& client, const TransferRequest& transfer) {
   auto promise = std::make_shared<std::promise<Result<TransferAnswer>>>();
-  client.submit_transfer_async(std::move(transfer), [promise](Result<TransferAnswer> result) {
-    promise->set_value(std::move(result));
-  });
+  client.submit_transfer_async(
+      transfer, [promise](Result<TransferAnswer> result) { promise->set_value(std::move(result)); });
   return promise->get_future();
 }
 
