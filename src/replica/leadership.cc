@@ -30,7 +30,7 @@ void Leadership::start_term(const ElectionCertificate& election, const Cause& ca
   spdlog::info("leading term {}", election.ballot.term);
   election_ = election;
   term_start_time_ = last_commit_time_ = context_.get_time();
-  relay_plan_ = {};
+  relay_plan_ = RelayPlan(context_.options.topology);
   announced_indexes_.clear();
   successor_ = no_replica;
   context_.log->start_term(election, get_supported_time(), cause);
@@ -126,9 +126,7 @@ void Leadership::send_heartbeats() {
     announced_indexes_.push_back(last_index);
     if (announced_indexes_.size() > relay_lag_heartbeat_count) announced_indexes_.pop_front();
   }
-  if (options.relay_within_site) {
-    relay_plan_.update_relays(*configuration, context_.get_self(), get_caught_up_followers());
-  }
+  relay_plan_.update_relays(*configuration, context_.get_self(), get_caught_up_followers());
   Heartbeat heartbeat{election_, context_.log->copy_certificate(), last_index};
   for (const ReplicaRecord& replica : configuration->replicas) {
     if (replica.id == context_.get_self()) continue;

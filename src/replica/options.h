@@ -5,6 +5,7 @@
 #include "history/options.h"
 #include "receipt/history.h"
 #include "replica/snapshot_options.h"
+#include "replication/relay_plan.h"
 #include "storage/log_store.h"
 
 namespace lemark {
@@ -43,8 +44,7 @@ struct ReplicaOptions {
   size_t max_member_queue_bytes = size_t{16} << 20;
   // Writes are refused while the data directory's file system has less space than this.
   uint64_t min_available_disk_bytes = uint64_t{512} << 20;
-  // Send one copy of each frame per site, and relay it inside the site.
-  bool relay_within_site = true;
+  Topology topology = Topology::remote_relays;
 
   std::shared_ptr<MessageInterceptor> interceptor;
 };

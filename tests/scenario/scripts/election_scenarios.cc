@@ -176,7 +176,7 @@ LEMARK_SCENARIO(handover_takes_seven_message_delays, 5) {
   constexpr Duration message_delay = 10ms;
   script.get_options().network = {.min_latency = message_delay, .max_latency = message_delay};
   script.get_options().latencies = {.disk_job = 200us, .cpu_job = 50us, .completion = 10us};
-  script.get_options().replica.relay_within_site = false;
+  script.get_options().replica.topology = Topology::direct;
   script.start_cluster(7);
   SimulationContext& context = script.get_cluster().get_context();
   const auto last_batch = script.submit_batch(0, script.make_batch());

@@ -21,7 +21,7 @@ TEST(SendWindow, ClosesAtTheByteLimitAndOpensOnAcknowledgement) {
 
 TEST(RelayPlan, KeepsOneRelayPerRemoteSiteWhileItIsEligible) {
   const Configuration configuration{.replicas = {{0, "a"}, {1, "a"}, {2, "b"}, {3, "b"}}};
-  RelayPlan plan;
+  RelayPlan plan(Topology::remote_relays);
   plan.update_relays(configuration, 0, 0b1010);
   plan.update_relays(configuration, 0, 0b1110);
   EXPECT_EQ(plan.get_relay(configuration.replicas[1]), no_replica);
@@ -29,6 +29,26 @@ TEST(RelayPlan, KeepsOneRelayPerRemoteSiteWhileItIsEligible) {
   EXPECT_EQ(plan.get_relay(configuration.replicas[3]), no_replica);
   plan.update_relays(configuration, 0, 0b0110);
   EXPECT_EQ(plan.get_relay(configuration.replicas[3]), 2);
+}
+
+TEST(RelayPlan, EachTopologyGivesEveryFollowerItsSource) {
+  const Configuration configuration{
+      .replicas = {{0, "b"}, {1, "b"}, {2, "b"}, {3, "a"}, {4, "a"}, {5, "c"}, {6, "c"}}};
+  const auto list_sources = [&](Topology topology, ReplicaSet eligible) {
+    RelayPlan plan(topology);
+    plan.update_relays(configuration, 0, eligible);
+    std::string sources;
+    for (const ReplicaRecord& follower : std::span(configuration.replicas).subspan(1)) {
+      const ReplicaId relay = plan.get_relay(follower);
+      sources += std::to_string(relay == no_replica ? 0 : relay);
+    }
+    return sources;
+  };
+  EXPECT_EQ(list_sources(Topology::direct, 0b1111110), "000000");
+  EXPECT_EQ(list_sources(Topology::remote_relays, 0b1111110), "000305");
+  EXPECT_EQ(list_sources(Topology::site_relays, 0b1111110), "010305");
+  EXPECT_EQ(list_sources(Topology::chain, 0b1111110), "010335");
+  EXPECT_EQ(list_sources(Topology::chain, 0b1100110), "010005");
 }
 
 TEST(BatchQueue, ABacklogOfOneMemberDoesNotDelayAnother) {
