@@ -141,7 +141,9 @@ void BatchForwarder::resend_batches() {
   const bool should_broadcast =
       oldest.forwarder == no_replica && wait_time_ >= context_.options.election_timeout * broadcast_timeout;
   if (should_broadcast) context_.broadcast_message(ForwardedBatch{oldest.batch->encoded});
-  for (size_t offset = should_broadcast ? 1 : 0; offset < window_.size(); ++offset) {
+  // A busy leader probably still has the batches, and each copy would cost it a signature check.
+  const size_t batch_count = context_.get_time() < busy_deadline_ ? 1 : window_.size();
+  for (size_t offset = should_broadcast ? 1 : 0; offset < batch_count; ++offset) {
     const SentBatch& sent = window_[offset];
     if (!sent.is_finished && !sent.execution)
       context_.send_message(leader_, ForwardedBatch{sent.submission.batch->encoded});

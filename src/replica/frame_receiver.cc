@@ -74,7 +74,10 @@ void FrameReceiver::cancel_subscription() {
 
 void FrameReceiver::abandon_source() {
   const Duration now = context_.get_time();
-  if (subscription_.source == context_.leader_monitor->get_relay()) {
+  // Without a leader the relay is out of date, and may be selected again at once in another role.
+  const ReplicaId leader = context_.leader_monitor->get_leader();
+  if (subscription_.source == context_.leader_monitor->get_relay() && leader != no_replica &&
+      subscription_.source != leader) {
     relay_retry_time_ = now + context_.options.election_timeout * relay_retry_delay;
   } else {
     next_subscription_time_ = now + context_.options.heartbeat_interval / 4;

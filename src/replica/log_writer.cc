@@ -38,7 +38,7 @@ void LogWriter::rewrite_log(StoreOperation operation) {
 bool LogWriter::has_capacity() const { return queued_bytes_ + running_bytes_ < max_unwritten_bytes; }
 
 Duration LogWriter::get_stall_duration() const {
-  return is_running_ ? context_.get_time() - job_start_time_ : Duration{};
+  return is_waiting_for_disk_ ? context_.get_time() - job_start_time_ : Duration{};
 }
 
 void LogWriter::handle_tick() {
@@ -63,6 +63,7 @@ void LogWriter::start_job() {
     });
   }
   is_running_ = true;
+  is_waiting_for_disk_ = true;
   job_start_time_ = context_.get_time();
   running_bytes_ = std::exchange(queued_bytes_, 0);
   FileSystem& file_system = context_.environment.get_file_system();
@@ -74,6 +75,7 @@ void LogWriter::start_job() {
                         if (needs_sync) store_.sync_records();
                         const uint64_t available_bytes =
                             file_system.get_available_bytes(context_.options.data_directory);
+                        is_waiting_for_disk_ = false;
                         return [=, this, stored_index = store_.get_synced_index()] {
                           is_running_ = false;
                           running_bytes_ = 0;

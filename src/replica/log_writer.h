@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "replica/context.h"
 #include "storage/log_store.h"
 
@@ -48,6 +50,8 @@ class LogWriter {
   size_t queued_bytes_ = 0;
   size_t running_bytes_ = 0;
   bool is_running_ = false;
+  // The job itself clears it. Under overload its completion can wait for long, which is no fault of the disk.
+  std::atomic<bool> is_waiting_for_disk_ = false;
   Duration job_start_time_{};
   uint64_t available_bytes_;
 };

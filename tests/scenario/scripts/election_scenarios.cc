@@ -201,4 +201,14 @@ LEMARK_SCENARIO(vote_request_that_overtakes_handover_is_answered, 3) {
   script.wait_for_step(1, Step::become_leader);
 }
 
+// Under overload, the completion of a sync waits behind the clients' batches.
+LEMARK_SCENARIO(late_completion_of_sync_causes_no_handover, 2) {
+  script.start_cluster(3);
+  script.get_host(0).get_lanes().set_completions_held(Lane::log, true);
+  script.commit_transfer();
+  script.run_for(2s);
+  LEMARK_REQUIRE(script.get_counter("handover_for_stalled_disk") == 0 &&
+                 script.get_status(0).role == "leader");
+}
+
 }  // namespace lemark::simulation

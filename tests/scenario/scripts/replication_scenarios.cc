@@ -214,4 +214,22 @@ LEMARK_SCENARIO(slow_replica_catches_up_under_load, 2) {
   }
 }
 
+// r4 takes its relay r1 for the successor, and every subscription to r1 ends at once.
+LEMARK_SCENARIO(refused_subscription_to_former_relay_is_not_repeated_at_once, 3) {
+  script.start_cluster(7);
+  script.wait_until([&] { return script.get_counter("subscribed_to_relay") > 0; });
+  script.hold_messages<Subscribe>(make_set({4}), make_set({1}));
+  script.drop_messages<Heartbeat>(all_replicas, make_set({4}));
+  script.run_for(5ms);
+  script.forge_message(0, 4, Handover{script.get_status(0).term, 1});
+  size_t subscription_count = 0;
+  for (int round = 0; round < 100; ++round) {
+    script.get_host(4).post_call([](Replica& replica) { replica.handle_disconnect(1); });
+    script.run_for(1ms);
+    subscription_count += script.get_network().take_held_packets().size();
+  }
+  LEMARK_REQUIRE(subscription_count > 0 && subscription_count <= 10);
+  script.crash_replicas(make_set({4}));  // Otherwise it would ignore the leader for the rest of the term.
+}
+
 }  // namespace lemark::simulation
