@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "replica/requests.h"
+#include "api/requests.h"
 
 namespace lemark {
 

@@ -2,11 +2,11 @@
 
 #include <memory>
 
+#include "api/requests.h"
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
 #include "replica/environment.h"
 #include "replica/options.h"
-#include "replica/requests.h"
 #include "wire/messages.h"
 
 namespace lemark {

@@ -2,17 +2,18 @@
 
 #include <memory>
 
+#include "api/requests.h"
 #include "api/signed_transfer.h"
 #include "api/watch.h"
 #include "replica/environment.h"
 #include "replica/options.h"
-#include "replica/requests.h"
 
 namespace lemark {
 
 struct ReplicaContext;
 
-// One replica, without sockets, threads or clocks. Every method runs on the replica thread.
+// One replica, without sockets, threads or clocks. Every method runs on the replica thread, and so do
+// the callbacks of requests, which must not block.
 // The environment must finish or drop all jobs and callbacks before it destroys the replica.
 class Replica {
  public:

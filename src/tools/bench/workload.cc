@@ -1,5 +1,6 @@
 #include "tools/bench/workload.h"
 
+#include "crypto/random_text.h"
 #include "tools/bench/parallel_requests.h"
 
 namespace lemark {
@@ -21,10 +22,6 @@ void read_accounts(std::string_view activity, MemberPool& members, const Account
       });
 }
 
-std::string generate_run_id() {
-  std::array<uint8_t, 5> bytes{};
-  fill_random_bytes(bytes);
-  return to_hex(bytes);
-}
+std::string generate_run_id() { return generate_random_hex(5); }
 
 }  // namespace lemark

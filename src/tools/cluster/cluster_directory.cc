@@ -7,6 +7,7 @@
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "crypto/key_file.h"
+#include "crypto/random_text.h"
 #include "server/server_config.h"
 #include "signer/signer.h"
 #include "tools/governance/configuration_editor.h"
@@ -36,11 +37,7 @@ std::vector<std::string> assign_addresses(const ClusterLayout& layout) {
 }
 
 // Each cluster has its own origin, so that its signatures are valid in no other.
-std::string draw_origin() {
-  std::array<uint8_t, 4> suffix{};
-  fill_random_bytes(suffix);
-  return "lemark.example/local-" + to_hex(suffix);
-}
+std::string draw_origin() { return "lemark.example/local-" + generate_random_hex(4); }
 
 // Sites hold consecutive replicas, and the first sites hold the remainder: 3, 2 and 2 of 7.
 std::string get_site_name(const ClusterLayout& layout, ReplicaId id) {

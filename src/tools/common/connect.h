@@ -5,6 +5,9 @@
 
 namespace lemark {
 
+// The ledger answered, and an operation had no effect.
+constexpr int rejected_exit_status = 3;
+
 // Creates a client with its own context, as the identity that load_identity returns.
 // Its reads are no older than any receipt of a client with the same state directory.
 std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::string_view default_party);

@@ -6,6 +6,7 @@
 
 #include "common/file.h"
 #include "common/text.h"
+#include "crypto/random_text.h"
 #include "tools/common/connect.h"
 #include "tools/gateway/gateway_api.h"
 #include "tools/gateway/http_server.h"
@@ -26,9 +27,7 @@ struct GatewayOptions {
 
 std::string load_or_create_token(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path)) {
-    std::array<uint8_t, 32> secret{};
-    fill_random_bytes(secret);
-    create_new_file(path, to_hex(secret) + "\n", 0600);
+    create_new_file(path, generate_random_hex(32) + "\n", 0600);
   }
   using std::filesystem::perms;
   if ((std::filesystem::status(path).permissions() & perms::others_read) != perms::none) {

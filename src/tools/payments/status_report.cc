@@ -1,6 +1,7 @@
 #include "tools/payments/status_report.h"
 
 #include "common/text.h"
+#include "crypto/random_text.h"
 #include "receipt/amount.h"
 #include "tools/payments/text_output.h"
 
@@ -62,13 +63,11 @@ void StatusReportWriter::append_header(std::string& output, Timestamp report_tim
                             "debtor_account", "creditor_account", "amount", "currency"});
     return;
   }
-  std::array<uint8_t, 16> message_id{};
-  fill_random_bytes(message_id);
   output += fmt::format(
       "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n"
       "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10\"><FIToFIPmtStsRpt>\n"
       "<GrpHdr><MsgId>{}</MsgId><CreDtTm>{}</CreDtTm></GrpHdr>\n",
-      to_hex(message_id), format_timestamp(report_time));
+      generate_random_hex(16), format_timestamp(report_time));
 }
 
 void StatusReportWriter::append_status(std::string& output, const PaymentInstruction& instruction,

@@ -2,6 +2,7 @@
 
 #include "common/file.h"
 #include "common/text.h"
+#include "crypto/random_text.h"
 #include "receipt/statement.h"
 #include "tools/common/buffered_file.h"
 #include "tools/common/feed_reader.h"
@@ -26,10 +27,8 @@ TransferAnswer record_balance(Client& client, const StatementRequest& request) {
     throw_error(ErrorCode::invalid_argument, "only the owner of {} can record its balance; set --closing",
                 request.account);
   }
-  std::array<uint8_t, 16> nonce{};
-  fill_random_bytes(nonce);
   return client.submit_transfer({.operation = Operation::close_statement,
-                                 .reference = "statement-" + to_hex(nonce),
+                                 .reference = "statement-" + generate_random_hex(16),
                                  .created_at = get_current_timestamp(),
                                  .debtor_account = request.account,
                                  .currency = request.currency});

@@ -16,7 +16,6 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_previewed_transfer_count = 20;
-constexpr int rejected_exit_status = 3;
 
 struct SubmitCommandOptions {
   ConnectionOptions connection;

@@ -1,6 +1,7 @@
 #include "tools/transfer/write_commands.h"
 
 #include "common/file.h"
+#include "crypto/random_text.h"
 #include "tools/common/connect.h"
 #include "tools/common/created_at.h"
 #include "tools/common/output_option.h"
@@ -8,9 +9,6 @@
 
 namespace lemark {
 namespace {
-
-// The ledger answered, and the operation had no effect.
-constexpr int rejected_exit_status = 3;
 
 struct WriteOptions {
   ConnectionOptions connection;
@@ -22,12 +20,6 @@ struct WriteOptions {
   bool use_json = false;
 };
 
-std::string generate_reference() {
-  std::array<uint8_t, 16> bytes{};
-  fill_random_bytes(bytes);
-  return to_hex(bytes);
-}
-
 TransferRequest build_request(const WriteOptions& options, Client& client) {
   TransferRequest request = options.request;
   const uint8_t minor_digits = get_minor_digits(*client.get_context().get_configuration(), request.currency);
@@ -35,7 +27,7 @@ TransferRequest build_request(const WriteOptions& options, Client& client) {
     request.amount_minor = parse_amount(options.amount, minor_digits);
   if (!options.payload_path.empty())
     request.payload = read_text_file(options.payload_path, max_payload_bytes);
-  if (request.reference.empty()) request.reference = generate_reference();
+  if (request.reference.empty()) request.reference = generate_random_hex(16);
   validate_transfer(request.get_view());
   request.created_at =
       options.created_at.empty() ? get_current_timestamp() : parse_created_at(options.created_at);
