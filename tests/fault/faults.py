@@ -7,6 +7,7 @@ import shlex
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -38,7 +39,7 @@ def copy_directory(source, destination):
 class FaultInjector:
     """Each method inject_NAME is the fault NAME. The seed fixes the choices, but not the leaders."""
 
-    def __init__(self, cluster, supervisor, network, recorder, seed, max_hold_seconds):
+    def __init__(self, cluster, network, recorder, seed, max_hold_seconds):
         self.workload = None
         self.edited_names = set()  # Replicas whose data directory the audit may refuse.
         self.adversary_names = []  # Replicas whose trace the validator may refuse.
@@ -49,7 +50,7 @@ class FaultInjector:
         self._max_hold_seconds = max_hold_seconds
         self._copies_directory = cluster.directory / "copies"
         self._copies_directory.mkdir()
-        self._supervisor = supervisor
+        self._settings = {}  # By replica.
         self._names = [replica.name for replica in load_verifier(cluster).configuration.replicas]
 
     def route_through_proxies(self):
@@ -58,7 +59,7 @@ class FaultInjector:
         self._names = [replica.name for replica in replicas]
         for source, target in itertools.permutations(replicas, 2):
             address = self._network.open_route(source.name, target.name, target.peer_address)
-            self._supervisor.settings.setdefault(source.name, {})[f"peer_addresses.{target.name}"] = address
+            self._settings.setdefault(source.name, {})[f"peer_addresses.{target.name}"] = address
         self._kill_replicas(self._names)
         for name in self._names:
             self._save_copy(name)
@@ -102,7 +103,7 @@ class FaultInjector:
         self.log_action(f"pause {names}")
         try:
             for name in names:
-                self._supervisor.pause_replica(name)
+                self._cluster.pause_replica(name)
             self._hold_with_progress()
         finally:
             for name in names:
@@ -178,8 +179,7 @@ class FaultInjector:
     def inject_leader_transfer(self):
         """A failed transfer breaks no promise."""
         for name in self._pick_replicas(2):
-            result = self._cluster.run_command("replica", "transfer-leadership", "--to", name, check=False)
-            self.log_action(f"transfer to {name}: {(result.stdout + result.stderr).strip()}")
+            self._transfer_leadership(name)
             self.workload.wait_for_commit()
 
     def inject_replacement(self):
@@ -218,7 +218,7 @@ class FaultInjector:
         self._cluster.run_command("cluster", "start", "--replica", name, env=environment)
         assert library_path.name in Path(f"/proc/{self._cluster.get_pid(name)}/maps").read_text()
         wait_until(self._are_all_recovered, "no replica is recovering")
-        self._cluster.run_command("replica", "transfer-leadership", "--to", name, check=False)
+        self._transfer_leadership(name)
         for offset in self._random.sample(["+10d", "-10d", "+7", "-7"], 2):
             self.log_action(f"set the clock of {name} to {offset}")
             new_path = offset_path.with_suffix(".new")
@@ -243,8 +243,8 @@ class FaultInjector:
         program_path.chmod(0o755)
         self._cluster.start_replica(name, program=program_path)
         wait_until(self._are_all_recovered, "no replica is recovering")
-        for leader in (self._random.choice(self._list_others([name])), name):
-            self._cluster.run_command("replica", "transfer-leadership", "--to", leader, check=False)
+        for leader in (self._random.choice(self._list_others([name])), name) * 2:
+            self._transfer_leadership(leader)
             self._hold_with_progress()
         metrics = self._cluster.fetch_page(name, "/metrics")[1]
         self.log_action(f"attempted {[attack for attack in attacks if f'attempted_{attack}' in metrics]}")
@@ -256,6 +256,10 @@ class FaultInjector:
         options = ["--directory", self._cluster.directory, "--replica", name, "--attack", attack]
         options += ["--seed", self._random.getrandbits(32)]
         return [str(part) for part in (BIN_DIRECTORY / "lemark-adversary", position, *options)]
+
+    def _transfer_leadership(self, name):
+        result = self._cluster.run_command("replica", "transfer-leadership", "--to", name, check=False)
+        self.log_action(f"transfer to {name}: {(result.stdout + result.stderr).strip()}")
 
     def _are_all_recovered(self):
         replicas = self._cluster.get_replicas()
@@ -299,11 +303,12 @@ class FaultInjector:
 
     def _kill_replicas(self, names):
         self.log_action(f"kill {names}")
-        self._supervisor.kill_replicas(names)
+        self._cluster.kill_replicas(*names)
 
     def _start_replicas(self, names):
         self.log_action(f"start {names}")
-        self._supervisor.start_replicas(names)
+        with ThreadPoolExecutor(len(names)) as executor:
+            list(executor.map(self._cluster.start_replica, names, [self._settings[name] for name in names]))
 
     def _kill_minority(self, names):
         self._kill_replicas(names)
@@ -383,8 +388,6 @@ class FaultInjector:
             offset = generator.randrange(len(content.rstrip(b"\0")) or 1)
             action = generator.choice(("invert", "invert", "truncate", "remove")) if content else "remove"
             self.log_action(f"{action} {path.relative_to(self._cluster.directory)} at offset {offset}")
-            if path.parent.name == "pieces":
-                self._supervisor.damaged_pieces.append(path)
             if action == "remove":
                 path.unlink()
             else:

@@ -19,7 +19,6 @@ from fault.faults import DEFAULT_FAULT_NAMES, FAULT_NAMES, FaultInjector
 from fault.history import History
 from fault.proxy import Network
 from fault.recording_client import Recorder, load_verifier
-from fault.supervisor import Supervisor
 from fault.workload import MEMBERS, Workload
 from support.cluster import Cluster
 from support.history import format_archives_option
@@ -99,9 +98,7 @@ def run_faults(cluster, fault_names, options):
         network, recorder = Network(), Recorder(cluster.directory / "clients.record")
         stack.callback(network.stop_process)
         stack.callback(recorder.close_file)
-        supervisor = Supervisor(cluster)
-        stack.callback(supervisor.stop_polling)
-        injector = FaultInjector(cluster, supervisor, network, recorder, seed, options.max_hold_seconds)
+        injector = FaultInjector(cluster, network, recorder, seed, options.max_hold_seconds)
         injector.route_through_proxies()
         workload = injector.workload = Workload(cluster, recorder, seed)
         stack.callback(workload.stop_clients)
