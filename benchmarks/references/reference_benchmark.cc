@@ -20,7 +20,10 @@ class RunTreeWindow {
   explicit RunTreeWindow(const std::filesystem::path& directory)
       : pieces_(get_posix_file_system(), directory) {}
 
-  void reopen_window() { tree_ = RunTree(pieces_, tree_.get_descriptors()); }
+  void reopen_window() {
+    tree_ = RunTree(pieces_, tree_.get_descriptors());
+    for (const auto& run : tree_.list_runs()) run->load_filter();
+  }
   void add_table(const ReferenceTable& table) {
     tree_.add_table(pieces_, table, 0);
     std::set<PieceId> used_pieces;

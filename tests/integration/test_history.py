@@ -166,6 +166,22 @@ def test_consistency_proof_between_old_and_new_checkpoints(start_cluster, archiv
     assert run_lemark(*verify, middle, new, check=False).returncode != 0
 
 
+def test_statement_and_evidence_come_from_archived_history(start_cluster, archives, tmp_path):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    history = submit_history(cluster.connect_client("bank01"), "old")
+    wait_until_evicted(cluster)
+    first_log_path = cluster.directory / "data/r0/log" / f"{1:020}.log"
+    wait_until(lambda: not first_log_path.exists(), "the first log segment is removed")
+    statement, evidence = tmp_path / "statement", tmp_path / "evidence"
+    cluster.run_command("statement", "export", "--account=bank02", "--currency=EUR", "--output", statement)
+    report = run_lemark_json("statement", "verify", statement, "--genesis", cluster.genesis_path)
+    assert report["entry_count"] == len(history)
+    reference = history[0][0].reference
+    cluster.run_command("evidence", "export", "--member=bank01", "--reference", reference, "--output", evidence)
+    report = run_lemark_json("evidence", "verify", evidence, "--genesis", cluster.genesis_path)
+    assert report["reference"] == reference
+
+
 @pytest.mark.parametrize(
     "archive, message",
     [
