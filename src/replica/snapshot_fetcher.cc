@@ -100,7 +100,24 @@ void SnapshotFetcher::start_transfer(ReplicaId source) {
                        .id = id,
                        .assembler = PieceAssembler(id, context_.options.snapshots.chunk_bytes),
                        .senders = {{source, {context_.get_time()}}}};
-  context_.send_message(source, SnapshotRequest{id});
+}
+
+// Before the first snapshot is certified, no peer announces or offers one, but they hold the same pieces.
+void SnapshotFetcher::start_repair_without_offer() {
+  std::vector<std::pair<uint64_t, ReplicaId>> peers;
+  for (const ReplicaRecord& replica : context_.get_configuration()->replicas) {
+    if (replica.id != context_.get_self()) peers.emplace_back(sources_[replica.id].failure_count, replica.id);
+  }
+  if (peers.empty()) return;
+  start_transfer(std::ranges::min(peers).second);
+  transfer_->is_repair = true;
+  request_damaged_pieces();
+  continue_transfer();
+}
+
+void SnapshotFetcher::request_damaged_pieces() {
+  const std::set<PieceId> pieces = context_.snapshot_keeper->get_store().get_pieces().get_damaged_pieces();
+  request_pieces({pieces.begin(), pieces.end()});
 }
 
 void SnapshotFetcher::fail_transfer(ReplicaId source, std::string_view reason) {
@@ -112,12 +129,12 @@ void SnapshotFetcher::fail_transfer(ReplicaId source, std::string_view reason) {
 }
 
 void SnapshotFetcher::handle_message(const Cause& cause, const SnapshotOffer& message) {
-  if (!is_current(cause, message.transfer_id) || transfer_->proof) return;
+  if (!is_current(cause, message.transfer_id) || !transfer_->is_awaiting_offer()) return;
   const SnapshotId snapshot = message.proof.parse_attestation().snapshot;
   if (snapshot.manifest.size == 0 || snapshot.manifest.size > max_manifest_bytes) {
     throw_error(ErrorCode::invalid_argument, "the offered manifest has {} bytes", snapshot.manifest.size);
   }
-  SnapshotKeeper& keeper = *context_.snapshot_keeper;
+  const SnapshotKeeper& keeper = *context_.snapshot_keeper;
   transfer_->is_repair = !lacks_entry(snapshot.last_id);
   if (transfer_->is_repair && !keeper.is_repairing()) {
     return fail_transfer(cause.sender, "the log already holds the offered snapshot");
@@ -125,8 +142,7 @@ void SnapshotFetcher::handle_message(const Cause& cause, const SnapshotOffer& me
   transfer_->cause = cause;
   transfer_->proof = message.proof;
   if (snapshot.last_id.index <= keeper.get_built_index()) {
-    const std::set<PieceId> damaged_pieces = keeper.get_store().get_pieces().get_damaged_pieces();
-    request_pieces({damaged_pieces.begin(), damaged_pieces.end()});
+    request_damaged_pieces();
   } else {
     transfer_->assembler.add_piece(snapshot.manifest);
   }
@@ -254,14 +270,14 @@ void SnapshotFetcher::retry_requests() {
   const auto has_timed_out = [&](ReplicaId replica) {
     const Duration elapsed_time = context_.get_time() - transfer.senders.at(replica).last_progress_time;
     return elapsed_time > context_.options.election_timeout * request_timeout &&
-           (!transfer.proof || !transfer.assembler.get_outstanding_requests(replica).empty());
+           (transfer.is_awaiting_offer() || !transfer.assembler.get_outstanding_requests(replica).empty());
   };
   const ReplicaId source = transfer.cause.sender;
   if (has_timed_out(source)) {
     Sender& sender = transfer.senders.at(source);
     if (++sender.retry_count > max_retry_count) return fail_transfer(source, "the source does not answer");
     sender.last_progress_time = context_.get_time();
-    if (!transfer.proof) context_.send_message(source, SnapshotRequest{transfer.id});
+    if (transfer.is_awaiting_offer()) context_.send_message(source, SnapshotRequest{transfer.id});
     for (const ChunkRequest& request : transfer.assembler.get_outstanding_requests(source)) {
       context_.send_message(source, request);
     }
@@ -287,7 +303,12 @@ void SnapshotFetcher::handle_tick() {
   if (transfer_) {
     retry_requests();
   } else if ((!is_up_to_date || context_.snapshot_keeper->is_repairing()) && now >= next_transfer_time_) {
-    if (const ReplicaId source = select_source(); source != no_replica) start_transfer(source);
+    if (const ReplicaId source = select_source(); source != no_replica) {
+      start_transfer(source);
+      context_.send_message(source, SnapshotRequest{transfer_->id});
+    } else if (context_.snapshot_keeper->is_repairing()) {
+      start_repair_without_offer();
+    }
   }
 }
 

@@ -48,6 +48,8 @@ class SnapshotFetcher {
     bool has_piece_list = false;                 // Every piece to fetch is in the assembler.
     std::map<ReplicaId, Sender> senders;
     size_t running_job_count = 0;
+
+    bool is_awaiting_offer() const { return !proof && !has_piece_list; }
   };
   // Its Error ends the transfer, unless it is an io_failure. Only on the snapshot lane may it use more of
   // the store than get_pieces.
@@ -60,6 +62,8 @@ class SnapshotFetcher {
   std::vector<ReplicaId> rank_sources() const;
   ReplicaId select_source() const;
   void start_transfer(ReplicaId source);
+  void start_repair_without_offer();
+  void request_damaged_pieces();
   void retry_requests();
   void fail_transfer(ReplicaId source, std::string_view reason);
   // An Error of `job` counts as a failure of `source`.

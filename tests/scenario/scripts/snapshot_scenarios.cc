@@ -271,6 +271,19 @@ LEMARK_SCENARIO(edited_filter_is_repaired_after_restart, 3) {
   LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
 }
 
+// Until the first snapshot is certified, no peer announces one.
+LEMARK_SCENARIO(run_is_repaired_without_an_announcement, 3) {
+  start_cluster(script);
+  script.drop_messages<SnapshotAnnouncement, SnapshotOffer>(all_replicas);
+  const SharedBatch batch = script.make_batch();
+  script.commit_batch(batch);
+  grow_ledger(script);
+  corrupt_runs(script, 2, &RunDescriptor::records);
+  LEMARK_REQUIRE(!script.read_status(2, get_reference_key(batch)));
+  script.wait_until([&] { return script.get_counter("snapshot_run_repaired") > 0; });
+  LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
+}
+
 // The log after the snapshot holds a retry, whose replay reads the run.
 LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
   start_cluster(script);
@@ -310,7 +323,7 @@ LEMARK_SCENARIO(later_snapshot_replaces_run_that_no_peer_has, 3) {
   start_cluster(script);
   for (int count = 0; count < 2; ++count) grow_ledger(script);
   corrupt_runs(script, 2, &RunDescriptor::records);
-  script.drop_messages<SnapshotOffer>(all_replicas);
+  script.drop_messages<SnapshotOffer, SnapshotChunk>(all_replicas);
   while (script.get_status(2).is_healthy) {
     script.commit_batch(script.make_batch(400));
     script.run_for(1s);
