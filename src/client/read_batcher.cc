@@ -7,6 +7,8 @@ namespace {
 
 // How long attempts wait behind a slow request, and the resolution of their timeouts.
 constexpr Duration tick_interval = std::chrono::milliseconds(10);
+// After this silence, status polls find the replicas that are up, so that a retry goes to one of them.
+constexpr Duration suspicion_timeout = std::chrono::milliseconds(200);
 
 std::vector<ReadAttempt> take_attempts(std::deque<ReadAttempt>& queue, size_t max_count) {
   const auto end = queue.begin() + static_cast<ptrdiff_t>(std::min(queue.size(), max_count));
@@ -96,7 +98,9 @@ void ReadBatcher::handle_tick() {
   is_tick_scheduled_ = false;
   const TimePoint now = Clock::now();
   for (const auto& [replica, stream] : std::map(streams_)) {
-    if (stream->expire_attempts(now)) schedule_tick();
+    if (!stream->expire_attempts(now)) continue;
+    schedule_tick();
+    if (stream->get_silence(now) >= suspicion_timeout) connections_.poll_replicas(now);
   }
   for (auto& [route, queue] : queues_) {
     const auto unexpired = std::ranges::find_if(

@@ -35,6 +35,10 @@ class ReadStream : public std::enable_shared_from_this<ReadStream> {
   void cancel_stream() { context_.TryCancel(); }
 
   size_t get_free_query_count() const { return max_open_query_count - open_queries_.size(); }
+  // How long the replica has left its open queries without any answer.
+  Clock::duration get_silence(TimePoint now) const {
+    return open_queries_.empty() ? Clock::duration() : now - silence_start_time_;
+  }
   bool has_ended() const { return has_ended_; }
   const std::shared_ptr<Connections::Stub>& get_stub() const { return stub_; }
 

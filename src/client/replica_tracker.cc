@@ -122,18 +122,28 @@ ReplicaId ReplicaTracker::select_read_replica(size_t query_count, TimePoint now)
   const std::lock_guard lock(mutex_);
   ReadGroup& group = read_group_;
   if (group.answer_count >= group.query_count || group.query_count >= max_read_group_size ||
-      !contains_replica(voters_, group.replica) || replicas_[group.replica].next_trial_time) {
+      !contains_replica(get_live_voters(now), group.replica) || replicas_[group.replica].next_trial_time) {
     group = {select_next_replica(no_replica, now)};
   }
   group.query_count += query_count;
   return group.replica;
 }
 
+// The voters that have answered a recent poll if they are a majority, or else all.
+ReplicaSet ReplicaTracker::get_live_voters(TimePoint now) const {
+  ReplicaSet reporters = 0;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (now < replicas_[replica].report_expiry_time) reporters |= to_replica_set(replica);
+  }
+  return contains_majority(reporters, voters_) ? reporters & voters_ : voters_;
+}
+
 ReplicaId ReplicaTracker::select_next_replica(ReplicaId excluded_replica, TimePoint now) {
+  const ReplicaSet candidates = get_live_voters(now);
   for (const bool accept_failed : {false, true}) {
     for (int step = 1; step <= max_replica_count; ++step) {
       const auto replica = static_cast<ReplicaId>((last_selected_ + step) % max_replica_count);
-      if (!contains_replica(voters_, replica) || replica == excluded_replica) continue;
+      if (!contains_replica(candidates, replica) || replica == excluded_replica) continue;
       if (auto& next_trial_time = replicas_[replica].next_trial_time; next_trial_time && !accept_failed) {
         if (now < *next_trial_time) continue;
         next_trial_time = now + trial_interval;

@@ -37,8 +37,8 @@ class ReplicaTracker {
   // request failed.
   void finish_poll(ReplicaId replica, const ReplicaStatus* status, TimePoint now);
 
-  // The next voter in turn, preferring those that have not failed lately. Returns `excluded_replica`
-  // only if it is the only voter.
+  // The next voter in turn, preferring those that answer polls and have not failed lately. Returns
+  // `excluded_replica` only if it is the only voter.
   ReplicaId select_replica(ReplicaId excluded_replica, TimePoint now);
   // Like select_replica, but concurrent reads go to one voter for a few hundred queries, so that they share
   // its read barriers. The caller reports each of the `query_count` results to record_success or
@@ -64,6 +64,7 @@ class ReplicaTracker {
   };
 
   void update_leader(TimePoint now);
+  ReplicaSet get_live_voters(TimePoint now) const;
   ReplicaId select_next_replica(ReplicaId excluded_replica, TimePoint now);
 
   mutable std::mutex mutex_;

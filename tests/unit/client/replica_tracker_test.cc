@@ -59,6 +59,15 @@ TEST_F(ReplicaTrackerTest, ConcurrentReadsShareAReplicaAndSequentialOnesRotate) 
   EXPECT_NE(tracker_.select_read_replica(1, now_), third);
 }
 
+TEST_F(ReplicaTrackerTest, SelectsOnlyRespondersWhileAMajorityAnswersPolls) {
+  report_leader({0, 2, 4}, no_replica, 1);
+  for (const ReplicaId replica : {0, 2, 4}) tracker_.record_failure(replica, now_);
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_THAT(tracker_.select_read_replica(512, now_), testing::AnyOf(0, 2, 4));
+  }
+  EXPECT_THAT(tracker_.select_replica(no_replica, now_ + 300ms), testing::AnyOf(1, 3));
+}
+
 TEST_F(ReplicaTrackerTest, FailedReplicaGetsOneTrialPerInterval) {
   tracker_.record_failure(3, now_);
   const auto count_selections = [&] {
