@@ -39,3 +39,29 @@ evaluation.
 Two concurrent requests with one reference and no `created_at` both find it unused, and pick different times. One settles,
 and the other is rejected with AM05, so its caller would believe that nothing was paid. The gateway and the Python client
 now look the time up again after such an AM05, and resubmit. A test sends them from 8 threads.
+
+## Sparse feeds
+
+An account with one entry in 39 was read at 8,000 entries per second, against 40,000 to 96,000 for consecutive ones. A profile
+of the replicas showed SHA-256 first: each receipt rehashed its block of 64 leaves and its page of 64 block roots, and each
+block was decompressed once to scan it and once more for the proofs. The table is `watch --json` of 15,385 such entries, in single runs.
+
+| Change | Replicas, load average | Time |
+|---|---|---|
+| None | 3, about 20 | 2.2 s |
+| Cache the nodes of the current block and page, build receipts during the scan, fetch one page ahead | 3, 44 | 1.5 s |
+| The same | 7, about 50 | 2.0 s |
+| Also split the backlog among the replicas, with `last_index` | 7, 35 | 0.55 s |
+
+The guess was that the cache would give three times the rate. On an idle host with 7 replicas and half as many entries it gave
+nothing measurable: 8,100 per second. A replica still spent about 100 us per entry, 39 of them in SHA-256, and only one replica worked at
+a time. Storing the lower nodes would add up to 64 bytes per transfer to every archive, so the work is spread instead.
+
+The ranges end below a certified index, not below the `commit_index` that a replica claims, since a false claim would make every
+later request wait. The last page has no `last_index`: with one, `--no-follow` would never reach the end of a growing ledger.
+
+## The gateway without a time
+
+The recorded 4,900 transfers per second had the size of one replica's limit of 5,000 calls per second, and a rerun gave 38,800 with no
+change, about seven times that limit. When clients began to send 512 reads at a time to one replica, more than the limit's burst of 500, it fell to
+22,000 at p99 210 ms. A default limit of 10,000 gave 37,500 at p99 51 ms.

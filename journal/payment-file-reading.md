@@ -21,6 +21,10 @@ The check cannot overlap the sending, by requirement, so pacs.008 is limited by 
 step would be to parse byte ranges of the file in parallel. That needs a scan for element boundaries outside the XML parser,
 which comments and CDATA sections can mislead, so it was left out.
 
+Sending is limited by the same thread, which reads the spool and writes the report. For 400,000 transactions, in one run each,
+stdio buffers of 256 KiB instead of 4 KiB halved its kernel time (1.36 to 0.68 s). With a table for XML escapes, the whole run fell
+from 5.9 s to 5.2 s. The check alone went from 2.5 s to 2.4 s.
+
 ## Payload
 
 The raw bytes of a transaction would differ after a change of indentation, line ends or prefixes, and the same file saved

@@ -18,6 +18,10 @@ CPU per transfer of 1 KB, in us, for 100,000 transfers, in two alternating runs 
 About half the cost of futures is the collector traversing their locks and conditions. A library must not turn it off, so lists
 are the fast path.
 
+One shared callback instead of a closure per future, and waking the workers only when the queue was empty, left the rate where it was:
+15,800 per second on an idle host, against one earlier run of 16,300. Sharing one condition among futures was not tried, because
+`Future.result` treats a wake-up without a result as a timeout. A subclass with a lazy condition would depend on private attributes.
+
 A bug: after all replicas restarted, the client did not find a leader again. A fail-fast call on a failed channel returns without
 driving gRPC's reconnection. The leader search now uses `wait_for_ready`.
 
