@@ -64,6 +64,15 @@ void drop_event(TraceSegment& segment, ptrdiff_t position, const SigningKey& /*h
   segment.records.erase(segment.records.begin() + position);
 }
 
+void duplicate_event(TraceSegment& segment, ptrdiff_t position, const SigningKey& /*host_key*/) {
+  const TraceRecord duplicate = segment.records[position];
+  segment.records.insert(segment.records.begin() + position, duplicate);
+}
+
+void reorder_events(TraceSegment& segment, ptrdiff_t position, const SigningKey& /*host_key*/) {
+  std::swap(segment.records[position], segment.records[(position + 1) % segment.records.size()]);
+}
+
 // The events stay legal, so only the pinned key can expose this.
 void replace_key(TraceSegment& segment, ptrdiff_t /*position*/, const SigningKey& host_key) {
   segment.header.public_key = host_key.get_public_key();
@@ -140,6 +149,8 @@ DiskAttacks list_trace_attacks() {
   return {{"edit_trace_event", make_rewrite(edit_event)},
           {"drop_trace_event", make_rewrite(drop_event)},
           {"replace_trace_key", make_rewrite(replace_key)},
+          {"duplicate_trace_event", make_rewrite(duplicate_event)},
+          {"reorder_trace_events", make_rewrite(reorder_events)},
           {"truncate_trace", truncate_trace},
           {"drop_trace_segment", drop_trace_segment},
           {"replay_trace_segment", replay_trace_segment},

@@ -13,7 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lemark import load_signing_key
 from lemark.keys import create_party_certificate, create_trust_anchor, format_signing_key, get_public_key
 from support.governance import apply_change, generate_party_key
-from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.raw_client import CHANNEL_OPTIONS
 
 SEAL_BYTES = 71
@@ -210,6 +210,11 @@ def test_only_the_anchors_confirm_the_ends_of_the_traces(traces, finished_direct
     assert run_lemark_json("trace", "validate", traces)["verdict"] == "partial"
     (violation,) = run_lemark_json(*arguments, check=False)["violations"]
     assert violation["replica"] == "r1" and "do not reach it" in violation["condition"]
+
+
+@pytest.mark.parametrize("program", ["lemark", "lemarkd"])
+def test_shipped_programs_hold_no_mutant(program):
+    assert b"LEMARK_MUTANT" not in (BIN_DIRECTORY / program).read_bytes()
 
 
 def test_traces_validate_and_dump(traces):

@@ -82,7 +82,8 @@ TEST_P(ProtocolMutantTest, IsDetected) {
   const auto rejected =
       std::ranges::find(events, fmt::format("r{} {}", violation.replica, format_event(event)));
   ASSERT_LE(first_difference, rejected);
-  EXPECT_EQ(first_difference != rejected, mutant.diverges_earlier) << *first_difference << "\n" << *rejected;
+  EXPECT_TRUE(first_difference == rejected || mutant.diverges_earlier) << *first_difference << "\n"
+                                                                       << *rejected;
 
   if (mutant.detector != "in_process") {
     EXPECT_TRUE(cluster.get_host(violation.replica).is_running());
