@@ -58,3 +58,7 @@ Each target ran 600 s under ASan and UBSan on a loaded host, with checksums disa
 | Target | message | frame | batch | receipt | log_segment | sealed_segment | snapshot | trace |
 |---|---|---|---|---|---|---|---|---|
 | Inputs, millions | 8.7 | 4.0 | 4.5 | 4.0 | 0.7 | 1.2 | 3.4 | 2.2 |
+
+After the forwarding messages and the trace anchor were added, six targets ran again for 600 to 720 s on a starved host, without a
+finding: `message` 1.8 million inputs, `batch` 0.9, `snapshot` 0.8, `trace` 0.5, `sealed_segment` 0.2 and `log_segment` 0.1. The
+processes were suspended at times, which libFuzzer reported as timeouts; each such input replays in under 50 ms.

@@ -31,7 +31,13 @@ where one now covers the bug.
 | Every replica replaced `history.txt` on the signer lane at a change of configuration | Commits waited for a rename and a directory sync on a majority | Searching for the cause of a stall, see [reconfiguration.md](reconfiguration.md) | It runs on the maintenance lane. Scenario `saving_the_configuration_history_delays_no_commit` |
 | Without a leader, a follower whose source was its former relay subscribed again without a delay | A loop of subscriptions at the speed of the network, which the new throttle took for a flood | The rule that no correct replica is throttled, seeds 7326 and 69262 | Only the move from a live relay to the leader is immediate. Scenario `refused_subscription_to_former_relay_is_not_repeated_at_once` |
 | A leader counted the time that a sync's completion waited for the replica thread as a stall of its disk | Ten handovers in 14 s under overload | Seven replicas on two cores, offered 40,000/s | The job itself ends the stall. Scenario `late_completion_of_sync_causes_no_handover` |
-| The repair of a damaged run had no end if no peer had a certified snapshot, or none that holds the piece | The replica stayed behind for as long as the ledger was idle | The progress check, seeds 8291 and 17935 at d845aeb | After 20 election timeouts it stops between two transfers, and a restart replays the log. No scenario covers it |
+| The repair of a damaged run waited for an announcement, although no snapshot was certified yet | The replica stayed behind while the ledger was idle | The progress check, seed 8291 at d845aeb | Commit 8ee3ae4 |
+
+## Open
+
+In seed 17935 at d845aeb, a replica with a damaged run fetches the peers' later snapshot again and again ("fetching 0 pieces"), and its
+repair never ends. Seed 25945 timed out on the same check. Neither was replayed with 8ee3ae4. Stopping the replica after 20 election
+timeouts made seeds 8291 and 17935 pass (0239872), and was reverted, since a replica should repair a run without a restart.
 
 ## Mistakes in the simulator
 

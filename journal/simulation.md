@@ -45,7 +45,15 @@ Seeds 1 to 100,000 ran once each, at about 90 ms of CPU per seed, but on two com
 | 74c5e78 | 1 to 30,000, and 80,001 to 100,000 | Seed 84194: a false alarm, in [bugs-found.md](bugs-found.md) |
 
 No seed gave a wrong answer or lost a receipted transfer. A second run, on the code of 913ed0b alone, passed 99,999 in under 6 minutes on
-32 cores; seed 64818 is open in [bugs-found.md](bugs-found.md).
+32 cores. Seed 64818 was a real bug.
+
+Later passes shared the host with other work, and none was completed. Their failures are in [bugs-found.md](bugs-found.md).
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| 66938e1 | From 1 to beyond 69,262 | 69262 |
+| d845aeb | From 1 to beyond 25,945 | 7326, 8291, 17935, 25945 |
+| 0239872 | 1 to 5,000 | None |
 
 ## Mutants
 

@@ -16,7 +16,6 @@ constexpr int announcement_lifetime = 3;
 constexpr int replication_stall_timeout = 3;
 constexpr int request_timeout = 2;
 constexpr int startup_duration = 4;
-constexpr int repair_source_timeout = 20;
 
 constexpr int max_retry_count = 3;
 // One connection between machines carries about 230 MB/s, so more senders would exceed a disk's rate.
@@ -301,14 +300,6 @@ void SnapshotFetcher::handle_tick() {
     last_commit_time_ = now;
   if (partial_snapshot_ && partial_snapshot_->id.last_id.index <= commit_index) partial_snapshot_ = nullptr;
 
-  // No peer may have the piece, and an idle ledger gets no later snapshot. A restart replays the
-  // log.
-  if (!transfer_ && context_.leader_monitor->get_leader() != no_replica &&
-      context_.snapshot_keeper->get_repair_duration() >
-          context_.options.election_timeout * repair_source_timeout) {
-    throw_error(ErrorCode::corrupt_data,
-                "a snapshot piece is damaged, and no peer has supplied it; restart this replica");
-  }
   if (transfer_) {
     retry_requests();
   } else if ((!is_up_to_date || context_.snapshot_keeper->is_repairing()) && now >= next_transfer_time_) {
