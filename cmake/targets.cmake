@@ -32,8 +32,3 @@ function(lemark_use_jemalloc target)
     target_link_libraries(${target} PRIVATE PkgConfig::Jemalloc)
   endif()
 endfunction()
-
-# Position-independent code otherwise inlines no function that has external linkage.
-function(lemark_allow_inlining name)
-  target_compile_options(lemark_${name} PRIVATE -fno-semantic-interposition)
-endfunction()

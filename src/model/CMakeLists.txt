@@ -18,4 +18,3 @@ target_sources(lemark_model PRIVATE ${include_directory}/model/state.h ${include
 target_include_directories(lemark_model PUBLIC $<BUILD_INTERFACE:${include_directory}>)
 set_source_files_properties(${include_directory}/model/rules.cc PROPERTIES COMPILE_OPTIONS
                             "-Wno-unused;-Wno-unused-parameter;-Wno-type-limits;-Wno-parentheses")
-lemark_allow_inlining(model)

@@ -1,3 +1,2 @@
 lemark_add_library(validator lemark_model lemark_receipt nlohmann_json::nlohmann_json)
 add_subdirectory(live)
-lemark_allow_inlining(validator)
