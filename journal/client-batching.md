@@ -27,6 +27,9 @@ All figures are single runs of 3 to 5 s on one 32-core host that compilers kept 
 Depth 2 adds up to half a commit latency of waiting, so depth 4 may win between sites, where CPU is
 plentiful. That was not measured; `lemark bench --pipeline-depth` selects it.
 
+The interval is now the larger of 12 ms and a quarter of the latency; [write-path-cost.md](write-path-cost.md) has the reasons. Between
+sites, depth 4 won: p99 38 ms against 48 at 25,000/s, and 175,000/s against 148,000/s at the limit.
+
 ## Cost per message
 
 A profile of `lemark bench` at 25,000/s was flat, with gRPC, TLS and the kernel above half of it. Two
@@ -48,3 +51,6 @@ Leaving a leader after a fixed silence would make every client resend its batche
 overloaded. Instead, 100 ms of silence starts a status poll of all replicas, shared by the clients of a
 process, and a client moves only when they name another leader. A new stream carries a probe first, so a
 search resends nothing.
+
+Reads use the same polls. With a silent site, a read first waited out timeouts of 300, 600 and 1,200 ms on its three replicas, 2.4 s at worst.
+A retry now goes to a replica that answers polls, and the longest of four runs waited 464 ms.

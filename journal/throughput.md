@@ -48,9 +48,9 @@ host. That used 21 cores, nearly as many as 250,000/s. The rule now multiplies t
 
 One transport thread instead of three, one or two RPC threads instead of four, a checkpoint interval of 2 or 8 ms, frames of 200 KB,
 and snapshots switched off: p50 between 59 and 107 ms in all, in the order of the host's load. Direct fan-out instead of site relays
-also gave 75 ms on one host, where there is no uplink to save. It stays as `relay_within_site = false`; between machines it was not measured, and a chain was not built.
+also gave 75 ms on one host, where there is no uplink to save. [replication-topology.md](replication-topology.md) has the runs between machines.
 
-## Why p99 stays above 50 ms at 250,000/s
+## Why p99 stayed at 266 ms at 250,000/s
 
 CPU use levels off at 23 to 26 of 32 cores, whatever the offered rate. At 250,000/s, threads wait for a core about as long as they
 run (24 core-seconds per second each), and a commit passes through a dozen threads. All seven replicas verify, execute and
@@ -72,3 +72,5 @@ fewer threads on the commit path, indexing with a per-replica offset, and multi-
 
 The second pacing rule did not deliver what its estimate promised, which was 150,000/s within 50 ms. At 75,000/s it still sends 6,300
 batches a second, and p99 is 63 ms. The first rule had 56 ms at 100,000/s in one run, so the change may be a small loss; the two were not run alternately.
+
+The work continues in [write-path-cost.md](write-path-cost.md).

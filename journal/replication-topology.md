@@ -1,0 +1,28 @@
+# The routes of frames
+
+## Problem
+
+On seven machines, one cluster stopped at 175,000 transfers/s while its leader sent 251 MB/s: four copies of each frame, and the receipts.
+The followers used under half of their cores. Fewer copies from the leader might raise that limit, at the price of a hop before a majority has a frame.
+
+## Options
+
+All four are built, as the setting `topology`. Seven machines of 8 cores in sites of 3, 2 and 2, with measured round trips of about 3.5 ms inside
+a site and 6 and 12 ms from the leader's to the others. The leader was the same, and the options alternated. Latencies are p50 / p99 in ms.
+
+| `topology` | Copies | Leader's MB/s at 200,000/s | 200,000/s for 15 s | 25,000/s for 7 s |
+|---|---|---|---|---|
+| `direct` | 6 | 327 | 51 / 159 | 23 / 32 |
+| `remote_relays` | 4 | 245 | 46 / 1,475 (the first run, on cold machines), 54 / 108 | 25 / 37 |
+| `site_relays` | 3 | 188 | 43 / 123, 65 / 168 | 27 / 37 |
+| `chain` | 2 | 147 | 45 / 101, 54 / 186 | 27 / 39 |
+
+On one host at 250,000/s, `site_relays` and `remote_relays` had the same p99, 105 to 113 ms in two runs each.
+
+## Decision: `remote_relays`
+
+The guess was wrong for these machines, which were newer than those of the 175,000/s: every option receipted all 200,000/s, and none won beyond the noise.
+The leader's cores limit p99. Its intake and compression come in bursts, and wait for a core as long as they run.
+
+`direct` saves 2 ms but sends a third more, all of it between sites, where bandwidth costs most. `site_relays` and `chain` cost 2 ms more, and suit a leader
+whose uplink is below about 2 Gbit/s at that rate.
