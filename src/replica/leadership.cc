@@ -21,6 +21,8 @@ constexpr int transfer_timeout = 6;
 constexpr int reelection_interval = 20;
 constexpr int min_term_duration = 2;
 
+// In multiples of max_uncommitted_entry_count. A follower catches up on this many within a handover.
+constexpr uint64_t max_successor_lag_factor = 4;
 constexpr size_t relay_lag_heartbeat_count = 3;
 constexpr Timestamp max_wall_time = Timestamp{1} << 62;
 
@@ -207,6 +209,14 @@ void Leadership::transfer_leadership(ReplicaId target, Callback<ReplicaId> callb
     return callback(Error(ErrorCode::unavailable,
                           target == no_replica ? "no follower is ready to lead"
                                                : format_replica_name(target) + " is not a responsive voter"));
+  }
+  // Writes pause during a handover, and would wait in vain for this successor.
+  const LogIndex commit_index = context_.consensus.get_commit_id().index;
+  const uint64_t lag = commit_index - std::min(commit_index, followers_.at(successor).reply.last_id.index);
+  if (target != no_replica && lag > max_successor_lag_factor * context_.options.max_uncommitted_entry_count) {
+    return callback(
+        Error(ErrorCode::unavailable, fmt::format("{} is {} entries behind; retry when it has caught up",
+                                                  format_replica_name(target), lag)));
   }
   transfer_requests_.push_back(
       {std::move(callback), context_.get_time() + context_.options.election_timeout * transfer_timeout});

@@ -162,6 +162,21 @@ LEMARK_SCENARIO(leadership_transfer_loses_no_pending_transfer, 5) {
   LEMARK_REQUIRE(script.read_status(3, id) == TransferStatus::committed);
 }
 
+LEMARK_SCENARIO(leadership_transfer_to_lagging_follower_is_refused_at_once, 3) {
+  script.get_options().replica.max_uncommitted_entry_count = 100;
+  script.start_cluster(5);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({3}));
+  script.commit_batch(script.make_batch(500));
+  std::optional<Result<ReplicaId>> result;
+  script.get_host(0).post_call([&](Replica& leader) {
+    leader.transfer_leadership(3, [&](Result<ReplicaId> answer) { result = std::move(answer); });
+  });
+  script.run_for(5ms);
+  LEMARK_REQUIRE(result && std::holds_alternative<Error>(*result));
+  LEMARK_REQUIRE(std::string_view(std::get<Error>(*result).what()).find("entries behind") !=
+                 std::string_view::npos);
+}
+
 // etcd issue 15247.
 LEMARK_SCENARIO(leader_with_stalled_disk_hands_over, 5) {
   script.start_cluster(3);
