@@ -24,7 +24,7 @@ CPU time in the new root, on a loaded host whose cores share caches and executio
 | Build of `lemark` and `lemarkd` | 29 CPU minutes, 60% of it in `src/tools` |
 | The rest of the release build | 16 CPU minutes |
 | CTest | 20 CPU minutes, 17 of them model checking; at most 1 GB |
-| pytest, each file pinned to 2 cores | About 17 minutes of wall time, with no failure |
+| pytest, each file pinned to 2 cores | About 14 minutes of wall time, with no failure |
 
 The other four stages build the tree three more times and run clang-tidy on it, so the default became `release`, and CI runs `all`.
 
