@@ -88,11 +88,15 @@ void add_certificate(AuditedLedger& ledger, const AuditedCheckpoint& certified) 
 void audit_snapshot(const AuditContext& context, AuditedLedger& ledger,
                     const std::filesystem::path& directory) {
   FileSystem& file_system = get_posix_file_system();
+  std::vector<std::future<void>> piece_checks;
   for (const std::filesystem::path& path : list_files(directory / "pieces", "")) {
-    if (to_hex(compute_sha256({read_file(file_system, path)})) != path.filename()) {
-      throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
-    }
+    piece_checks.push_back(run_on_pool(context.pool, [&file_system, path] {
+      if (to_hex(compute_sha256({read_file(file_system, path)})) != path.filename()) {
+        throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
+      }
+    }));
   }
+  for (std::future<void>& check : piece_checks) check.get();
   SnapshotStore store(file_system, directory);
   const std::optional<CertifiedSnapshot> certified = store.read_certified(context.genesis);
   if (!certified) return;
