@@ -56,3 +56,42 @@ docs/performance.md has the current figures.
 - The first real trace was rejected: a replica that had only received messages raised the Lamport time in the stamp of its last event.
 - Checksums alone let a host edit a trace and repair them. Seals signed with the replica's key close that, at one signature per 4,096
   events. A keyed checksum per record was dropped, because the offline validator has no secret key.
+
+## Clearing 5 million events a second
+
+A trace with elections took 4.3 million a second, and the profile was flat: some 25 small functions, each a call. Position-independent code
+inlines no function with external linkage. Medians of seven alternating runs on 1.75 million events; the host's other tenants moved
+single runs by 30%, so only the last row is a clear gain.
+
+| Change, cumulative | Million events/s |
+|---|---|
+| Before | 5.4 |
+| `-fno-semantic-interposition` | 6.8 (5.2 against 5.1 in another round) |
+| Differences of one or two bytes decode without a branch | 5.6 |
+| Flatten the per-event path, move failures out of line, inline the tables' last-hit test | 8.1 |
+
+A quarter of the decoder's samples were then vector loads of values that had just been stored one by one. The arguments are now copied
+before they change, and that file is not vectorised. This was not measured alone.
+
+## Making the replicas emit 200,000 events a second
+
+Single runs of 4 s at 25,000 transfers/s, with one batch per frame. A frame is 8 events, and a read about 1.
+
+| Transfers per frame | Reads/s | Events/s | p99 ms |
+|---|---|---|---|
+| 1 | 1,300 | 203,000, but only 23,500 transfers/s | 1,020 |
+| 2 | 1,300 | 124,000 | 37 |
+| 4 | 122,000 | 205,000 | 70 |
+| 8 | 183,000 | 268,000 | 83 |
+
+One transfer per frame needs 175,000 signature checks a second and has no headroom, so the benchmark uses 8 per frame and adds reads.
+When small messages began to leave on the sender's thread, that first row fell to 8,400 frames/s, with the leader's replica thread at 98%. Frames
+less than 500 us apart now go through the I/O thread, which coalesces them: 17,900/s. The program that replayed traces at a fixed rate is no longer needed, and was removed.
+
+## Two mutants that the validator missed
+
+- **A skipped log sync.** The event reported what the caller believed. It now also carries the index that the log store itself last synced.
+  A store that omits the system call would still pass; the simulator's power losses cover that.
+- **`expired` for a transfer that history holds.** No step described the answer. Now a search that finds nothing is `confirm_absence`,
+  and `answer_expired` must follow it. The second event is derived from the answer as it is finished, not recorded beside the decision, since a bug
+  in the decision would skip it.
