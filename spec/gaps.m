@@ -12,6 +12,9 @@ var
     -- What each replica may have sent in gaps that have ended, from its signer state at the restart.
     ended: array [Replica] of record term: Term; signed_term: Term; signed_index: Index; end;
     ended_replicas: ReplicaSet;
+    -- The checkpoint through which a lost signer state was restored after a gap. It bounds the ballots of the
+    -- gap's votes, but not their terms: an election may have begun that the restoring majority never saw.
+    restored: array [Replica] of record term: Term; index: Index; end;
     -- The highest checkpoint with a rebuilt co-signature.
     rebuilt_term: Term;
     rebuilt_index: Index;
@@ -36,6 +39,12 @@ begin
     gaps.ended[replica].signed_term := signed_term;
     gaps.ended[replica].signed_index := signed_index;
   end;
+end;
+
+procedure restore_after_gap(replica: Replica; term: Term; index: Index);
+begin
+  gaps.restored[replica].term := term;
+  gaps.restored[replica].index := index;
 end;
 
 -- The barrier's reads are then not compared with what was certified at its start.
@@ -91,7 +100,10 @@ function assume_voted(term: Term; candidate: Replica; checkpoint_term: Term; che
                       voters: ReplicaSet): boolean;
 begin
   for voter: Replica do
-    if contains_replica(voters, voter) & has_gap_in_term(voter, term) then
+    if contains_replica(voters, voter)
+       & (has_gap_in_term(voter, term)
+          | !is_at_least(checkpoint_term, checkpoint_index, gaps.restored[voter].term,
+                         gaps.restored[voter].index)) then
       record_vote(voter, term, candidate, checkpoint_term, checkpoint_index);
     end;
   end;

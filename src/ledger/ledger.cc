@@ -57,6 +57,17 @@ void commit_first_frame(LedgerState& state) {
   state.uncommitted.pop_front();
 }
 
+const ReferenceRecord* find_committed_record(const LedgerState& state, const BatchLookup& lookup,
+                                             const RecordKey& key) {
+  const LogIndex commit_index = state.committed.last_id.index;
+  for (const FrameChanges& changes : state.uncommitted) {
+    for (const ReferenceRecord& record : changes.replaced_records) {
+      if (record.key == key && record.index <= commit_index) return &record;
+    }
+  }
+  return state.references.find_record_through(commit_index, lookup, key);
+}
+
 }  // namespace
 
 Ledger::Ledger(const Configuration& genesis, uint64_t hash_seed)
@@ -160,8 +171,15 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
   const RecordKey& key = lookup.identity_keys.front();
   const ReferenceRecord* record =
       state_->references.find_record(lookup, state_->references.hash_key(key), key);
-  if (record == nullptr || record->created_at < state_->committed.retention_horizon) return std::nullopt;
-  return record->index;
+  const auto is_retained = [&](const ReferenceRecord* candidate) {
+    return candidate != nullptr && candidate->created_at >= state_->committed.retention_horizon;
+  };
+  // An uncommitted frame may have reused the reference, at a ledger time after the original's window.
+  if (record != nullptr && record->index > state_->committed.last_id.index) {
+    if (const ReferenceRecord* original = find_committed_record(*state_, lookup, key); is_retained(original))
+      return original->index;
+  }
+  return is_retained(record) ? std::optional(record->index) : std::nullopt;
 }
 
 Timestamp Ledger::get_committed_retention_horizon() const { return state_->committed.retention_horizon; }

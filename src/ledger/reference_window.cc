@@ -17,6 +17,15 @@ const ReferenceRecord* ReferenceWindow::find_record(const BatchLookup& lookup, u
   return lookup.find_record(key);
 }
 
+const ReferenceRecord* ReferenceWindow::find_record_through(LogIndex max_index, const BatchLookup& lookup,
+                                                            const RecordKey& key) const {
+  for (size_t count = tables_.size(); count > 0; --count) {
+    const ReferenceRecord* record = tables_[count - 1]->find_record(hash_key(key), key);
+    if (record != nullptr && record->index <= max_index) return record;
+  }
+  return lookup.find_record(key);
+}
+
 void ReferenceWindow::add_table() { tables_.push_back(std::make_shared<ReferenceTable>(hash_seed_)); }
 
 void ReferenceWindow::remove_newest_table() {

@@ -34,8 +34,11 @@ struct LostTail {
   uint64_t next_event_number = 0;
   // The first intact signer state after it, which bounds what the lost events can have sent.
   std::optional<model::SignerState> next_signer;
+  bool was_signer_lost = false;  // Then next_signer is the restored state.
 
-  static auto tie_fields(auto& self) { return std::tie(self.next_event_number, self.next_signer); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.next_event_number, self.next_signer, self.was_signer_lost);
+  }
 };
 
 enum class CitationStatus : uint8_t {

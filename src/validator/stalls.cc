@@ -21,6 +21,8 @@ void end_replayed_gaps(model::HistoryState& history, ReplicaTrace& trace) {
     const auto& signer = tail.next_signer;
     if (!signer || tail.next_event_number > trace.queue.get_replayed_count()) return false;
     model::end_gap(history, trace.id, signer->term, signer->signed_term, signer->signed_index);
+    if (tail.was_signer_lost)
+      model::restore_after_gap(history, trace.id, signer->mark_term, signer->mark_index);
     return true;
   });
 }

@@ -49,9 +49,10 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
     // A trace that starts with a used signer has lost its beginning, with the disk.
     if (trace.event_count == 1 && (state.signer.term > 0 || state.is_signer_lost)) trace.add_lost_tail();
   }
-  if (!trace.lost_tails.empty() && !trace.lost_tails.back().next_signer && !state.is_signer_lost) {
-    trace.lost_tails.back().next_signer = state.signer;
-  }
+  if (trace.lost_tails.empty() || trace.lost_tails.back().next_signer) return;
+  LostTail& tail = trace.lost_tails.back();
+  tail.was_signer_lost |= state.is_signer_lost;
+  if (!state.is_signer_lost) tail.next_signer = state.signer;
 }
 
 void Validator::mark_complete(ReplicaId replica, uint64_t poll) {

@@ -139,6 +139,16 @@ TEST_F(LedgerTest, ExpiredReferenceNeverExecutesAgainButCanBeReused) {
   EXPECT_EQ(ledger_.find_reference("bank01", "a"), 2);
 }
 
+TEST_F(LedgerTest, UncommittedReuseDoesNotHideTheCommittedOriginal) {
+  execute_transfer({.reference = "a"});
+  ledger_.commit_through(1);
+  time_ += window + 1;
+  EXPECT_EQ(execute_for_outcome({.reference = "a", .created_at = time_}), Outcome::settled);
+  EXPECT_EQ(ledger_.find_reference("bank01", "a"), 1);
+  ledger_.commit_through(2);
+  EXPECT_EQ(ledger_.find_reference("bank01", "a"), 2);
+}
+
 TEST_F(LedgerTest, BatchOfAnotherKeyOrAnUnknownMemberChangesNothing) {
   const FrameOutput output =
       execute_batches({sign_with_key_of("bank02", "bank01", {.reference = "a"}),
