@@ -32,6 +32,9 @@ where one now covers the bug.
 | Without a leader, a follower whose source was its former relay subscribed again without a delay | A loop of subscriptions at the speed of the network, which the new throttle took for a flood | The rule that no correct replica is throttled, seeds 7326 and 69262 | Only the move from a live relay to the leader is immediate. Scenario `refused_subscription_to_former_relay_is_not_repeated_at_once` |
 | A leader counted the time that a sync's completion waited for the replica thread as a stall of its disk | Ten handovers in 14 s under overload | Seven replicas on two cores, offered 40,000/s | The job itself ends the stall. Scenario `late_completion_of_sync_causes_no_handover` |
 | The repair of a damaged run waited for an announcement, although no snapshot was certified yet | The replica stayed behind while the ledger was idle | The progress check, seed 8291 at d845aeb | Commit 8ee3ae4 |
+| An uncommitted frame reused a reference just after its window, and replaced the record that status queries read | A committed transfer read as `pending` until that frame committed (P4) | `PromiseChecker`, seed 88301 at 5c6dbcf | The committed record has precedence. Test `UncommittedReuseDoesNotHideTheCommittedOriginal` |
+| The validator bounded the votes in a lost trace tail by the term of the restored signer state, which can be lower | A false alarm, after a power loss and a lost signer during a candidacy | Seed 76181 at 5c6dbcf | Such votes are bounded by their ballot's checkpoint instead (`spec/gaps.m`) |
+| A handover to a follower a million entries behind paused writes until it timed out | 0.6 s without writes per attempt | Seven machines at 200,000/s | It is refused at once. Scenario `leadership_transfer_to_lagging_follower_is_refused_at_once` |
 
 ## Open
 
