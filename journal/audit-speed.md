@@ -35,3 +35,8 @@ The executing thread now takes 0.8 us per transfer, of which 0.2 us are inner tr
 Later runs gave only 600,000 to 700,000/s, with the executing thread idle half the time. I suspected that woken pool threads preempted it,
 and gave them `SCHED_BATCH`: no change. A window of 512 records gave 740,000 to 790,000/s and 1.5 GB of memory. Then `/proc/stat` showed that another job
 was using 24 cores. Both changes were dropped.
+
+## Result
+
+Two idle machines gave medians of 1,056,000/s and 965,000/s, so the goal is reached without margin. A window of 256 records was
+tried once more, but other work disturbed that comparison too. The inner tree nodes are the next thing to move.
