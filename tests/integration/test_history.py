@@ -177,7 +177,8 @@ def test_statement_and_evidence_come_from_archived_history(start_cluster, archiv
     report = run_lemark_json("statement", "verify", statement, "--genesis", cluster.genesis_path)
     assert report["entry_count"] == len(history)
     reference = history[0][0].reference
-    cluster.run_command("evidence", "export", "--member=bank01", "--reference", reference, "--output", evidence)
+    cluster.run_command("evidence", "export", "--member=bank01", "--reference", reference,
+                        "--output", evidence)
     report = run_lemark_json("evidence", "verify", evidence, "--genesis", cluster.genesis_path)
     assert report["reference"] == reference
 
