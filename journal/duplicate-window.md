@@ -61,11 +61,54 @@ The first trial, with huge pages for the whole heap, showed 1.20 against 0.53 us
 pool at 48 million references showed no gain. jemalloc in the replica changed neither its memory (870 to 1,050 MB against 940 to
 1,010 MB) nor its CPU time per transfer, in one run each.
 
+## A start without the filters
+
+A start hashed every filter on one thread: 0.8 s per 100 million references, and 90 s for a full window.
+
+| Option | Outcome |
+|---|---|
+| Map the filters | The host can change a mapped page after its check, and so hide a reference. Rejected |
+| Load each filter at its first use | Alone it gains nothing: replaying 400,000 entries touches every run |
+| **That, and a replay without lookups** | Chosen. A certified root confirms that a reference was new. Only the uncommitted frames are looked up, by a job, before the replica co-signs |
+
+Restarts took 0.54 s at 10 million and 0.82 s at 100 million, and 1.45 s at 1 million, where the log after the snapshot was presumably longest.
+New transfers still need the filters, which eight threads load at 0.35 to 0.42 s of CPU time per 100 million.
+
+## Repair
+
+A corrupt run stopped the replica. Now the lookup fails, the frame waits, and the piece is fetched by its digest from any peer. Three cases
+needed more:
+
+- The peers may have compacted the piece away, while their snapshot is not beyond this replica's log, so it cannot be installed. The replica then
+  adopts it as the result of its queued builds.
+- A retry in the log needs its run during the replay, when no peer is connected. I thought that too rare to handle, and the fault suite hit it within half an
+  hour. The log now ends there, as at a damaged frame.
+- Before the first certified snapshot no peer announces anything, so the repair had no source (simulator seed 8291).
+
+## The other 1.8 bytes per reference
+
+Memory grew by 4.3 bytes per reference, of which the filters were 2.5. The rest was not per reference. jemalloc's statistics showed 200 to 330 MB
+allocated throughout, and it returns an arena's free pages only when a thread uses that arena again. Resident memory of a follower
+in the last third of a fill of 6 million transfers, one run each:
+
+| Setting | MB |
+|---|---|
+| Default | 519, and 630 to 760 without the filters between 12 and 40 million |
+| `background_thread:true` (chosen) | 383 to 404, and about 400 through 19 million |
+| That, with `narenas:4,oversize_threshold:0` | 359 to 389, with a third fewer page faults |
+| `narenas:1,oversize_threshold:0` | 298 to 321 |
+
+Fewer arenas would share locks between background threads and the write path, which I did not measure. Building reference tables also no longer
+fills the cache of manifests. The growth is now 2.7 bytes.
+
+## Sorting
+
+Keys are hashes, so a counting sort on their top bits replaced `stable_sort`. `reference_benchmark --tables 32`, three alternating runs on tmpfs:
+0.43 to 0.49 us of CPU per inserted reference before, and 0.30 to 0.32 after.
+
 ## Known limits
 
-- A start hashes every filter: 0.8 s of CPU time per 100 million retained references, on one thread. A full window of
-  10.8 billion would take about 90 s.
+- Peak throughput at 100 million is 37% below an empty cluster's, and 27% below that at 10 million. It was not profiled. The suspects are the probes
+  (about 11 runs per key), the false positives (one block read per 370 keys, from the disk since runs bypass the page cache), and a third level of compaction.
 - Record keys are unkeyed hashes, because all replicas must agree on them. A member that grinds references can crowd one bucket,
   which makes the scan of that bucket linear, or one subtree, which makes its runs larger.
-- A corrupt run stops the replica, and the next start replays the local log from genesis or fetches the piece. Fetching it while
-  running would be faster on a long log.

@@ -78,3 +78,62 @@ its share of a batch, and the backlog sustains itself. Batching the retries too 
 Three segments at a time, in requests of 256 KiB, stored 46 to 59 MB/s from peers under write load on a busy host. Five segments in requests
 of 1 MiB stored 229 to 242 MB/s from a directory archive, without write load and with a higher scheduling weight. The conditions differ, so
 this does not isolate the change. A rebuild takes 4.3 us of CPU per transfer, so its rate follows the cores that it gets.
+
+## Lookups by date at any size
+
+The figures above came from a saturated host. A first run of the old code with 7.7 million transfers gave p99 25 ms by time and 44 ms by date
+at 10,000/s, and later runs of the new code gave 52 and 64 ms. I suspected the worker pool's wakeups. `/proc/stat` showed 24 cores of
+compilers during the later runs, and probably the first had them too. Without them the same binary had 4.4 ms. Read the idle time first.
+
+The roofline of one lookup, estimated, with its blocks in the page cache:
+
+| Step | us |
+|---|---|
+| A bucket of up to 8 KB: open, read, SHA-256, scan | 14 each |
+| A page of 4.6 KB and a block of 4 KB | 22 |
+| Decoding 64 leaves, and hashing them and 126 nodes for the proof | 55 |
+| The client: the proof; a certificate that it has not seen | 5; 65 per signature |
+
+That is about 135 us with four buckets. The measured 234 us includes a thread wakeup per job, since jobs rarely hold more than one lookup.
+The client's cache held 256 certificates, and 100 million transfers have 763, one per segment; it now holds 4,096. A longer history makes the
+client verify one per lookup: 2.6 cores at 10,000/s with four signatures.
+
+What grew with the history was the number of buckets. The search ran newest first, through up to 15 small tables per level, and then
+descended one table per level and the segment's own.
+
+| Option | Outcome |
+|---|---|
+| One merged table per date | One read, but only for closed days, and a second structure beside the tree. Not built |
+| Rebuild a cumulative table whenever a child completes | Eight times the writes per level. Not built |
+| Filters in memory for the small tables | Memory that grows beyond the window. Not built |
+| **Entries name the block** | No descent. A table of level L omits the 4 (L - 1) bits of its partition, which are exactly the extra bits that its block numbers need, so an entry stays 8 bytes |
+| **A search by date runs oldest first** | The oldest tables are the largest, so a random hit needs 1 to 9 on average at any size. It also makes the answer for a reused reference stable. An absent reference still reads every table |
+
+Together: 234 us at 1 million and 258 us at 100 million. I did not measure the two apart. Cold reads also skip readahead, which is 8 MB on
+this disk; p99 was 29 ms before and 26 ms after in single runs on a shared host, so no gain was shown.
+
+## Overload
+
+Batching the retries, as planned above, would still have retried queries that were merely queued. `Read` is now a stream with a window of 1,024
+queries, which a query occupies until it is answered, even after its attempt has timed out, and timeouts follow the latency. Offered 40,000/s,
+35,700/s completed. Answers return separately, so a slow query no longer delays its batch.
+
+The write path had the same failure. A fill that fell behind a 5 s window made every transfer an old one. Each batch queued up to 1,024
+lookups, the queue of 16,384 refused some of each, every batch was retried, and the cluster refused 4.9 million lookups in 90 s. A batch now
+runs 32 at a time. The scenario `many_old_batches_are_answered_without_overload` covers it; I did not repeat the real run.
+
+From SeaweedFS, a lookup takes about five requests and 1.5 ms of the replica's CPU. Capacity was 1,300 to 1,900/s with 24 threads and 2,500/s with 64.
+
+## The catalog
+
+It held every segment in memory, and a start verified three MACs per segment: 8.6 GB after ten years. A sorted file with a binary search would
+need the running minimum of `created_at` from the end, which changes with every append. Pages of 256 evicted segments form a tree instead, whose
+entries carry their time range. The file is rewritten at each fold, so it stays under a few thousand records. The price is that one lost
+page is a gap of at least 256 segments. A search compares a loss counter before and after, or a page lost in between would look like an absence.
+
+## Leaf blocks without zstd
+
+zstd on the blocks was 7% of a replica's samples at 450,000 transfers/s, and 0.76 cores of seven replicas at 200,000/s. A leaf is now stored as the
+fields that differ from its predecessor's. An index with empty payloads takes 54 bytes per transfer. I did not time the encoder by itself.
+Uploads also hashed the log's frames twice, and now do so once. Sealing and snapshot builds start after a random delay of up to half their
+interval, so that a majority is not slow at once; its effect on latency was not measured by itself.

@@ -52,3 +52,15 @@ With 20 million transfers behind, on a host with a load average near 100: 0.5 s 
 and 4.8 s for the log after the snapshot. One thread hashes, writes and syncs the pieces, and the log's member signatures are all
 verified. Two changes would shorten this, and neither was built or measured: hashing pieces on the pool, and fetching a second,
 newer snapshot, which shares most of its pieces with the first.
+
+## Faster transfers
+
+Between machines, one connection carried 230 MB/s, so a snapshot of 2.1 GB took 14 s.
+
+| Option | Outcome |
+|---|---|
+| **Pieces from up to four followers, verified and stored in parallel** | Chosen. Pieces are named by content, so any peer serves them without a lease. One sender supplies a whole piece, so a wrong digest identifies it. The leader is left out, since its uplink carries the live frames |
+| Vote once the filters and accounts have arrived, 6% of the bytes | Not built. One key in 370 needs a block of records, which would become a remote read on the write path, and a replica would vote with a snapshot that it cannot restart from |
+
+On an idle host with three replicas, and so one sender, a replica 20 million behind votes after 2.6 (3.1) s. The earlier 9.3 s came from a
+saturated host, so the difference does not measure this change.
