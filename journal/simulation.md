@@ -47,13 +47,15 @@ Seeds 1 to 100,000 ran once each, at about 90 ms of CPU per seed, but on two com
 No seed gave a wrong answer or lost a receipted transfer. A second run, on the code of 913ed0b alone, passed 99,999 in under 6 minutes on
 32 cores. Seed 64818 was a real bug.
 
-Later passes shared the host with other work, and none was completed. Their failures are in [bugs-found.md](bugs-found.md).
+Of the later passes, the first three shared the host with other work and were not completed. The failures are in [bugs-found.md](bugs-found.md).
 
 | Commit | Seeds | Failures |
 |---|---|---|
 | 66938e1 | From 1 to beyond 69,262 | 69262 |
 | d845aeb | From 1 to beyond 25,945 | 7326, 8291, 17935, 25945 |
 | 0239872 | 1 to 5,000 | None |
+| 5c6dbcf | 1 to 100,000 | 76181, a false alarm, and 88301, a wrong status |
+| bd463a9 | 1 to 100,000 | None |
 
 ## Mutants
 
