@@ -108,21 +108,46 @@ class LogSource final : public HistorySource {
 
 class ArchiveSource final : public HistorySource {
  public:
-  ArchiveSource(SegmentStore& store, Archive& archive, uint64_t seed)
-      : store_(store), archive_(archive), seed_(seed) {}
+  ArchiveSource(SegmentStore& store, Archive& archive, const LogStore& log, uint64_t seed)
+      : store_(store), archive_(archive), log_(log), seed_(seed) {}
 
   MerkleFrontier find_segment_start(IndexRange candidates) override {
+    if (const std::optional<LogIndex> end_index = find_unarchived_start(candidates)) {
+      log_start_index_ = *end_index;
+      return build_frontier(store_.open_reader(find_record(*end_index - 1))->get_node_reader(), *end_index);
+    }
     const auto segment = store_.open_reader(find_record(candidates.last_index));
     return build_frontier(segment->get_node_reader(),
                           std::max(candidates.first_index, segment->get_range().first_index));
   }
 
   std::vector<SharedFrame> read_frames(LogIndex index) override {
+    if (index >= log_start_index_) return log_.read_frames(index, read_target_bytes);
     return read_several_chunks(*store_.open_reader(find_record(index)), index);
   }
 
  private:
   static constexpr size_t max_recent_record_count = 16;
+
+  // The newest entries may be in the log alone, which lacks the frontier at their start. Returns the index
+  // after the last archived segment, if that is among `candidates` and the log has it.
+  std::optional<LogIndex> find_unarchived_start(IndexRange candidates) {
+    const auto is_in_log = [&](LogIndex index) {
+      return capture_error([&] { return log_.read_frames(index, 1); }).index() == 0;
+    };
+    const LogIndex last_index = candidates.last_index;
+    if (!is_in_log(last_index)) return std::nullopt;
+    LogIndex end_index = 0;
+    for (const LogIndex directory_index :
+         {last_index - std::min(last_index, archive_directory_entry_count), last_index}) {
+      for (const std::string& name : archive_.list_objects(format_archive_directory(directory_index))) {
+        const auto range = parse_manifest_name(name);
+        if (range && range->first_index <= last_index) end_index = std::max(end_index, range->last_index + 1);
+      }
+    }
+    return candidates.contains_index(end_index) && is_in_log(end_index) ? std::optional(end_index)
+                                                                        : std::nullopt;
+  }
 
   SegmentRecord find_record(LogIndex index) {
     const std::lock_guard lock(mutex_);
@@ -161,7 +186,9 @@ class ArchiveSource final : public HistorySource {
 
   SegmentStore& store_;
   Archive& archive_;
+  const LogStore& log_;
   const uint64_t seed_;
+  std::atomic<LogIndex> log_start_index_ = UINT64_MAX;  // The frames from it on are not archived.
   std::mutex mutex_;
   std::deque<SegmentRecord> recent_records_;
 };
@@ -177,8 +204,8 @@ std::shared_ptr<HistorySource> make_log_source(const History& history, const Log
   return std::make_shared<LogSource>(history, log, options);
 }
 
-std::shared_ptr<HistorySource> make_archive_source(SegmentStore& store, Archive& archive, uint64_t seed) {
-  return std::make_shared<ArchiveSource>(store, archive, seed);
+std::shared_ptr<HistorySource> make_archive_source(const History& history, Archive& archive, uint64_t seed) {
+  return std::make_shared<ArchiveSource>(history.get_store(), archive, history.get_log(), seed);
 }
 
 SegmentRebuild::SegmentRebuild(const MerkleFrontier& start, LogIndex last_index, bool is_in_log)

@@ -23,8 +23,9 @@ class HistorySource {
 std::shared_ptr<HistorySource> make_history_source(const History& history);
 std::shared_ptr<HistorySource> make_log_source(const History& history, const LogStore& log,
                                                const HistoryOptions& options);
-// `seed` chooses among the segments that different replicas have archived for one index.
-std::shared_ptr<HistorySource> make_archive_source(SegmentStore& store, Archive& archive, uint64_t seed);
+// `seed` chooses among the segments that different replicas have archived for one index. The log supplies the
+// frames after the last one.
+std::shared_ptr<HistorySource> make_archive_source(const History& history, Archive& archive, uint64_t seed);
 
 // One segment in the making. One thread at a time calls it. After an Error, discard it.
 class SegmentRebuild {

@@ -104,7 +104,7 @@ void HistoryBackfill::select_source(Attempt& attempt) const {
   } else if (source_position_ <= options.archives.size()) {
     Archive& archive = *options.archives[source_position_ - 1];
     attempt.source_name = archive.get_location();
-    attempt.local_source = make_archive_source(history.get_store(), archive, failed_round_count_);
+    attempt.local_source = make_archive_source(history, archive, failed_round_count_);
   } else {
     attempt.peer = list_peers()[source_position_ - 1 - options.archives.size()];
     attempt.source_name = format_replica_name(attempt.peer);

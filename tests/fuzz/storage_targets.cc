@@ -111,7 +111,7 @@ void parse_sealed_segment(const SharedBytes& input) {
       {.range = range, .manifest = manifest_extent, .state = SegmentState::evicted});
   reader->find_key_ranges(compute_account_key("bank01", "EUR"));
   describe_failure([&] { reader->read_receipts({range.last_index, range.last_index}); });
-  const auto source = make_archive_source(history.get_store(), *archive, 0);
+  const auto source = make_archive_source(history, *archive, 0);
   SegmentRebuild rebuild(source->find_segment_start(range), range.last_index, false);
   rebuild.add_frames(source->read_frames(range.first_index));
 }

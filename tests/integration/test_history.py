@@ -133,6 +133,21 @@ def test_backfill_and_repair_from_peers(start_cluster):
     assert "has no good copy" in cluster.read_log("r2")
 
 
+def test_history_is_rebuilt_from_archives_and_the_log_without_a_peer(start_cluster, archives):
+    """Frequent snapshots leave entries below the last one that are in no archive yet."""
+    settings = SMALL_HISTORY | {"snapshot_interval_entry_count": 70, "history.segment_entry_count": 256}
+    cluster = start_cluster(format_directories_option(archives), settings=settings)
+    client = cluster.connect_client("bank01")
+    history = submit_history(client, "old", batch_count=28)  # It ends in the middle of the fifth segment.
+    wait_until_evicted(cluster)
+    cluster.stop_all()
+    shutil.rmtree(cluster.directory / "data/r2/history")
+    cluster.start_replica("r2")
+    wait_until(lambda: "rebuilt entries 1 to" in cluster.read_log("r2"), "r2 has rebuilt its first segment")
+    cluster.start_all()
+    check_receipts(cluster, "r2", history)
+
+
 def test_scrubbing_repairs_an_archive_from_the_other(start_cluster, archives):
     cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
     submit_history(cluster.connect_client("bank01"), "old")

@@ -127,7 +127,7 @@ TEST(CatalogTest, EditedPageHidesNoReferenceAndIsRebuiltFromAnArchive) {
     EXPECT_ERROR(replica.scrub_all_segments(), unavailable, "page");
     replica.archive_segments(0);
     EXPECT_ERROR(replica.history->find_reference({"bank01", "absent"}), unavailable, "history yet");
-    const auto source = make_archive_source(replica.history->get_store(), *replica.options.archives[0], 0);
+    const auto source = make_archive_source(*replica.history, *replica.options.archives[0], 0);
     replica.rebuild_range(*source, replica.history->get_missing_ranges().at(0));
     replica.archive_segments(0);
     replica.expect_complete_history(29);

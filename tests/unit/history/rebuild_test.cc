@@ -67,8 +67,7 @@ TEST_F(RebuildTest, BackfillsFromAnArchiveAlone) {
   peer_.archive_segments(0);
   file_system_.remove_directory("/peer");
   file_system_.remove_directory("/archive0");
-  replica_.rebuild_range(
-      *make_archive_source(replica_.history->get_store(), *replica_.options.archives[1], 0), gap_);
+  replica_.rebuild_range(*make_archive_source(*replica_.history, *replica_.options.archives[1], 0), gap_);
   file_system_.remove_directory("/archive1");
   replica_.expect_complete_history();
 }
