@@ -14,8 +14,10 @@ the server's source.
 | The client libraries as the only clients | Rejected. They send `min_commit_index` and fail over, which would hide a stale replica |
 | Raw calls to every replica, in the record format of `lemark bench` | Chosen. One checker reads both kinds of record |
 
-A bench record takes 2.6 KB per transfer, or 15 GB for 4 minutes at 25,000/s. So at most 500 transfers/s of the bench load are
-recorded, and a second bench on other members checks its own answers. The checker read 20,000 lines in 0.7 s, start included.
+A bench record takes 2.6 KB per transfer, or 15 GB for 4 minutes at 25,000/s. So only part of the bench load is
+recorded, and a second bench on other members checks its own answers. The first limit was 500 transfers/s, whatever the run's
+length. It is now a count, 500,000 by default, because the cost is per transfer: for 1,000,000, the Python client read the feeds in
+180 s and the checker took 104 s. Smaller payloads would have saved disk, but not that time.
 
 An outage is checked without a timing assertion: a transfer that was created after the majority was removed must have no receipt
 before it returns. A slow host makes this check see less, and never makes it fail.
@@ -29,6 +31,8 @@ before it returns. A slow host makes this check see less, and never makes it fai
    CPU, while the proxy shared one with the whole test run.
 3. Chosen: the same in a session of its own, with `peer_timeout_ms = 5000`. The two changes were not measured separately. Because
    a short partition then closes no connection, healing resets those of 0, 2 or 7 replicas.
+4. Long runs now use the default of 800 ms. Two runs of 30 minutes on 8 cores, at a load average of up to 33, did not starve the
+   proxy. Under pytest, where several clusters share the host, the timeout stays at 5,000 ms.
 
 A trap in the test of four signers: the proxy holds back frames from the signer that will be wiped. Delivered later, they would
 let the other three catch up legitimately. Its connections are reset first.
@@ -38,20 +42,83 @@ let the other three catch up legitimately. Its connections are reset first.
 libfaketime deadlocks in jemalloc's initialization, where its `dlsym` call allocates. Preloading libstdc++ and libc after it
 selects the default allocator. A replica's log timestamps confirmed the jump.
 
+## The adversary
+
+`lemark-adversary` refuses a cluster with an address that is not a loopback address, so it never ran against separate machines. It
+joined the one-host suite instead, as `edited_data` and `bad_replica`. The second is optional: after the first violation the validator
+checks only local steps, which would weaken the rest of a run. With one leadership transfer per fault, the leader's attack ran in 1 of 6
+faults, because a follower that claims absurd terms is often refused as a successor. With two it ran in 4 of 6.
+
+## Seven machines
+
+The same clients and checker ran on a machine of their own, against seven replicas in three sites. The faults came from a fixed
+schedule outside the suite. A power loss there drops unsynced writes, which SIGKILL on one host does not. Each replica had two directory
+archives on its own host. Afterwards every replica's directory was audited against one final receipt, and the traces were validated offline.
+
+| Promise, and where it is made | Checked by |
+|---|---|
+| P1 to P4, P7, P8 (README, promises.md) | The checker; the bench's own reads and balances for the unrecorded load |
+| P5, and the attacks that trust-model.md lists as stopped | `no_forgery` and the audit; with an attacker only on one host |
+| P6; a killed process loses no event, and a power loss raises no alarm (traces.md) | Offline validation after each run |
+| Any majority resumes after a power loss everywhere, and three commit nothing | `majority`, with three replicas started first |
+| Crashes, pauses and partitions cost only time (promises.md) | Every transfer of the raw clients resolves, and all replicas become healthy. A miss of the bench is no violation, so its rate over time was read too |
+| No safety property depends on a clock | Jumps of the leader's clock by +10 days, -10 days and +7 s, and of two followers' by -7 s |
+| History survives an archive outage, and is backfilled (history.md) | A replica loses its data meanwhile; the audit reads the archive |
+| A replica is replaced under load, and old receipts still verify (governance.md) | The checker verifies receipts of all configurations from genesis |
+| Damage is repaired (snapshots.md, storage.md) | `corrupt_data` and `edited_data`, on one host; any exit fails the run |
+
+Not checked from outside under faults: the gateway, payment files, statements, S3 archives, a full disk and disaster recovery. They have their own tests.
+
 ## Findings
 
-A truncated reference run passed the start, and stopped the replica 0.1 s later at the first lookup (seed 3, 25,000/s). The stop
-is documented, and the runner had wrongly assumed that a corrupt replica always stays up. It now restarts a replica only if the
-fatal message names a piece that the runner damaged.
-The start now checks the size of each piece.
+No run broke a safety promise. These were found:
 
-## Runs on commit 913ed0b
+| Finding | Found by | Outcome |
+|---|---|---|
+| A truncated reference run passed the start, and stopped the replica at the first lookup | Seed 3, 25,000/s | The start checks the size of each piece. The runner restarted such replicas for a while |
+| After lookups learned to repair a run, the replay at a start still exited on one | Seed 33, 5,000/s | Fixed. The runner now restarts nothing |
+| The C++ client never recovered from faults at 200,000/s, although the cluster was idle: 15.0 of 21.7 million transfers missed. Up to 100,000 reads were retried as one call each, and gRPC removes a queued call in linear time | Seven machines. A second client on the same machine had normal latency, and `perf` named the function | Fixed: reads share one stream per replica |
+| A read waited 1,071 ms for a silent leader, while transfers waited at most 661 ms | Seven machines, 25,000/s | Reads leave a silent replica sooner. With a whole site lost one still took 1,079 ms, and 732 ms once retries preferred replicas that answer polls |
+| The live verdict stayed `incomplete` after a killed replica had been replaced | Seven machines | Fixed: its missing events count as a lost window, and the verdict is `partial` |
+| Five leader faults 15 s apart at 200,000/s lowered the rate to 119,000/s for the rest of the run. Followers fell behind, one distrusted an honest leader, and each handover to a lagging replica paused writes for 2 s | Seven machines | A handover to a lagging replica is now refused at once. That schedule was not repeated, and the distrust is not explained. The final mixed run at that rate recovered after every fault |
 
-One shared host with 32 cores and a load average of 45 to 70, with one fault after another. No check failed, and all traces
-were valid. In both runs with misses, the first was an overflow of the bench's 256 MiB client queue.
+Two failures were the tester's own. The first run on seven machines reported 93,846 forged entries, which were exactly the entries of
+an unrecorded trial bench on the same ledger. The first run of 30 minutes ended after 11, when a replacement replica found its port taken:
+that host's ephemeral range began at 16,384, inside the range from which `lemark cluster replace` draws. The same seed then ran in a
+network namespace with the default range.
 
-| Offered per second | Seconds | Seed | Faults | Offered | Receipted | Missed | Entries in the records | Last fault to healthy and drained |
+A killed replica whose host then loses power, and which never restarts, makes offline validation fail until `--lost` names it. That is documented.
+
+## Review of a changed test
+
+Commit 6a729c8 lowered `segment_bytes` of the history tests from 16,384 to 4,096 after a timeout. A model that had not written the change
+reviewed it. No assertion changed. With the old size, one of two runs kept a first segment of entries 1 to 465, part of which must stay local.
+With the new size that segment held entries 1 to 127, and the log began at 384 to 423 of 505 after trimming. So retries are still answered
+from the archives, and the test is as strict.
+
+## Runs
+
+Each run below passed the checker, the validator and the audit, except that the runs on 913ed0b had no audit. In every run with misses, the first was an
+overflow of one member's 256 MiB client queue. With the adversary, only its own trace was refused.
+
+| Where | Commit | Offered per second | Seconds | Seed | Faults | Offered | Missed | Entries in the records |
 |---|---|---|---|---|---|---|---|---|
-| 25,000 | 240 | 21 | 49 | 6,000,000 | 6,000,000 | 0 | 149,017 | 21 s |
-| 80,000 | 40 | 22 | 9 | 3,200,000 | 3,142,019 | 57,981 | 26,069 | 8 s |
-| 130,000 | 40 | 23 | 9 | 5,200,000 | 5,147,708 | 52,292 | 27,073 | 15 s |
+| 32 cores, shared | 913ed0b | 25,000 | 240 | 21 | 49 | 6,000,000 | 0 | 149,017 |
+| | 913ed0b | 80,000 | 40 | 22 | 9 | 3,200,000 | 57,981 | 26,069 |
+| | 913ed0b | 130,000 | 40 | 23 | 9 | 5,200,000 | 52,292 | 27,073 |
+| | bd463a9 | 25,000 | 200 | 36 | 39 | 5,000,000 | 0 | 527,149 |
+| | bd463a9 | 200,000 | 45 | 37 | 6 | 9,000,000 | 3,075,095 | 205,635 |
+| | bd463a9 | 25,000 | 70 | 38 | 9, with the adversary | 1,750,000 | 0 | 159,953 |
+| | b8c89ec | 25,000 | 120 | 39 | 23 | 3,000,000 | 0 | 215,146 |
+| | b8c89ec | 200,000 | 30 | 40 | 6 | 6,000,000 | 741,594 | 105,159 |
+| 8 cores | 1cf5430 | 5,000 | 1,800 | 31 | 151 | 9,000,000 | 0 | 1,436,640 |
+| | 326bd55 | 5,000 | 420 | 34 | 70, with the adversary, without `corrupt_data` | 2,100,000 | 0 | 236,159 |
+| | 528fe27 | 5,000 | 1,800 | 33 | 209 | 9,000,000 | 0 | 1,009,471 |
+| Seven machines | 521c892 | 200,000 | 110 | | The short schedule | 22,000,000 | 14,989,237 | 326,303 |
+| | bd463a9 | 25,000 | 250 | | The long schedule | 6,250,000 | 0 | 535,507 |
+| | bd463a9 | 200,000 | 110 | | The short schedule | 22,000,000 | 1,800,154 | 314,677 |
+
+The short schedule kills and pauses the leader, kills four, cuts off a site, flaps a one-way partition, cuts the power of all seven, moves
+clocks, restarts one replica empty and two from copies, hides the archives and replaces a replica. The long one adds a power loss of one
+site and a second of all seven, a three-way partition, and the wipe of one of exactly four signers. Its traces had 18 lost windows, one per
+replica and power loss, and one for the replaced replica.
