@@ -79,3 +79,24 @@ Cores at 200,000/s, before the last two changes to leaf blocks and the generator
 No row is more than twice its idle-core minimum, and a busy core is 1.5 times slower than an idle one. The next gains would need a
 client protocol without gRPC, or batch verification of signatures, which is also the limit with one signature per transfer: 175,000
 verifications a second take 14 of the cores.
+
+## Runs of 60 s are still slow
+
+All of the above rests on runs of under 10 s, which was a mistake: 200,000/s has a p99 of 42 ms for 8 s, but over 60 s, 250,000/s completed only
+224,000/s, and 175,000/s had a p99 of 71 ms in the first round and seconds in the later ones. The busiest member's client fills its queue and refuses transfers.
+
+One such run at 250,000/s on a second machine, against a run of 8 s there:
+
+| | 8 s | 60 s |
+|---|---|---|
+| Cores | 23.3 | 21.9, and 1.0 taken by other tenants |
+| Log sync, signer sync | 2.2 ms, 1.0 ms | 6.1 ms, 3.6 ms |
+| Pool job | 1.4 ms | 2.7 ms, for less CPU in all |
+| Snapshot lane | 0.4 cores | 0.8 cores, with compaction |
+
+The seven replicas wrote 600 MB/s to the one disk, and the share of time with a task stalled on I/O rose from 4% to over 20% after 15 s. So the limit is
+waiting for that disk, not CPU. Seven machines with a disk each receipt all of 200,000/s for 60 s.
+
+I guessed that the pool waits for the filters' false positives, since `O_DIRECT` keeps reference runs out of the page cache. Writing the runs through
+the cache gave 200,000/s instead of 237,000/s in one run each, with slower syncs, so it was not kept; the load generator was also starved in that run.
+Whether the host throttles the disk or compaction's bursts delay the syncs is not known. The next steps are fio for 60 s, and separate disks for the logs.
