@@ -21,7 +21,7 @@ the cores of the affected threads are the evidence, and latencies only support i
 | Change | Its own effect |
 |---|---|
 | TLS over our own buffers, so that one system call moves 256 KiB; small messages leave on the sender's thread | At 200,000/s the transport fell from 2.9 to 1.9 cores, and the replica threads rose by 0.6. One hop less in each direction |
-| Whole files of 1 MiB or more are written with `O_DIRECT`, one block at a time | Sealing and snapshots fell from 1.66 to 1.07 cores: growing the page cache cost 1.1 ns per byte |
+| Whole files of 512 KiB or more are written with `O_DIRECT`, one block at a time | Sealing and snapshots fell from 1.66 to 1.07 cores: growing the page cache cost 1.1 ns per byte |
 | A batch interval of at least 12 ms, and no wait from 256 KiB, instead of the congestion factor | With a generator that sleeps at least 0.5 ms, at 200,000/s p50 fell from 97 to 62 ms. At 25,000/s, 16.1 cores became 11.3 (with 10 ms). The old rule fed back: latency tripled the interval, and batches of 1,024 took 17 ms in the client |
 | The client encodes a transfer on the submitting thread | Validation and copying in the client's thread fell from 0.38 to 0.11 cores, and the generator rose by 0.15. The total did not move measurably |
 | Payloads hashed 16 at a time (intel-ipsec-mb) | 289 ns per KiB instead of 721. The followers' hashing fell only from 1.42 to 1.23 cores, since hyperthreads share the vector units. No gain below 256 bytes. 2.8 million digests on seven code paths agreed with OpenSSL |
