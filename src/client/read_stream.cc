@@ -14,16 +14,9 @@ constexpr Duration max_latency_sample = std::chrono::seconds(1);
 
 ReadStream::ReadStream(Connections& connections, ReplicaId replica, std::shared_ptr<Connections::Stub> stub,
                        std::function<void()> handle_progress)
-    : connections_(connections),
-      replica_(replica),
+    : StreamCall(connections, replica),
       stub_(std::move(stub)),
       handle_progress_(std::move(handle_progress)) {}
-
-void ReadStream::start_stream() {
-  set_configuration_number(context_, connections_.get_context().get_configuration()->number);
-  call_ = stub_->AsyncRead(&context_, connections_.get_executor().get_queue(),
-                           create_tag(&ReadStream::handle_start));
-}
 
 void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica) {
   const TimePoint now = Clock::now();
@@ -40,7 +33,7 @@ void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other
                                        has_other_replica ? std::optional(timeout) : std::nullopt,
                                        std::move(attempt.handle_answer)};
   }
-  if (is_writable_) handle_write(true);
+  start_write();
 }
 
 bool ReadStream::expire_attempts(TimePoint now) {
@@ -59,26 +52,16 @@ bool ReadStream::expire_attempts(TimePoint now) {
   return has_attempt;
 }
 
-void* ReadStream::create_tag(void (ReadStream::*method)(bool)) {
-  return connections_.get_executor().create_tag(
-      [stream = shared_from_this(), method](bool is_ok) { (*stream.*method)(is_ok); });
+bool ReadStream::prepare_request(v1::ReadRequest& request) {
+  if (write_queue_.empty()) return false;
+  request = std::move(write_queue_.front());
+  write_queue_.pop_front();
+  return true;
 }
 
-void ReadStream::handle_start(bool is_ok) {
-  if (!is_ok) return handle_read(false);
-  call_->Read(&response_, create_tag(&ReadStream::handle_read));
-  handle_write(true);
-}
-
-void ReadStream::handle_read(bool is_ok) {
-  if (!is_ok) {
-    has_ended_ = true;
-    is_writable_ = false;
-    return call_->Finish(&status_, create_tag(&ReadStream::handle_finish));
-  }
-  if (!response_.answers().empty()) silence_start_time_ = Clock::now();
-  for (const v1::ReadResponse::Answer& answer : response_.answers()) accept_answer(answer);
-  call_->Read(&response_, create_tag(&ReadStream::handle_read));
+void ReadStream::handle_response(const v1::ReadResponse& response) {
+  if (!response.answers().empty()) silence_start_time_ = Clock::now();
+  for (const v1::ReadResponse::Answer& answer : response.answers()) accept_answer(answer);
   handle_progress_();
 }
 
@@ -106,21 +89,9 @@ void ReadStream::accept_answer(const v1::ReadResponse::Answer& message) {
   handle_answer(replica_, std::move(value));
 }
 
-// A failed write needs no handling, because the outstanding read fails too.
-void ReadStream::handle_write(bool is_ok) {
-  is_writable_ = is_ok && !has_ended_;
-  if (!is_writable_ || write_queue_.empty()) return;
-  is_writable_ = false;
-  call_->Write(write_queue_.front(), create_tag(&ReadStream::handle_write));  // It serializes at once.
-  write_queue_.pop_front();
-}
-
-void ReadStream::handle_finish(bool /*is_ok*/) {
-  const Error error = bad_answer_error_.value_or(
-      attribute_error(replica_, status_.ok() ? Error(ErrorCode::unavailable, "the replica closed the stream")
-                                             : from_grpc_status(status_)));
+void ReadStream::handle_end(const Error& error) {
   for (const auto& [id, query] : std::exchange(open_queries_, {})) {
-    if (query.handle_answer) query.handle_answer(replica_, error);
+    if (query.handle_answer) query.handle_answer(replica_, bad_answer_error_.value_or(error));
   }
   handle_progress_();
 }

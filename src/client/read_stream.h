@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "client/connections.h"
+#include "client/stream_call.h"
 
 namespace lemark {
 
@@ -19,27 +19,26 @@ struct ReadAttempt {
 //
 // A query occupies the stream's window until the replica answers it, even after its attempt has timed out.
 // Timeouts also grow with the latency of the answers. So retries add no load to a replica that is behind.
-class ReadStream : public std::enable_shared_from_this<ReadStream> {
+class ReadStream final : public StreamCall<v1::ReadRequest, v1::ReadResponse> {
  public:
   // `handle_progress` runs after each response, and after the stream has ended.
   ReadStream(Connections& connections, ReplicaId replica, std::shared_ptr<Connections::Stub> stub,
              std::function<void()> handle_progress);
 
-  void start_stream();
+  void start_stream() { start_call(*stub_, &Connections::Stub::AsyncRead); }
   // Requires 1 to max_read_query_count attempts, and at most get_free_query_count.
   // With `has_other_replica`, a timeout also counts the stream's silence before the attempt.
   void send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica);
   // Fails the attempts whose timeout has passed. Returns true if others remain.
   bool expire_attempts(TimePoint now);
   // Fails every attempt, asynchronously.
-  void cancel_stream() { context_.TryCancel(); }
+  void cancel_stream() { cancel_call(); }
 
   size_t get_free_query_count() const { return max_open_query_count - open_queries_.size(); }
   // How long the replica has left its open queries without any answer.
   Clock::duration get_silence(TimePoint now) const {
     return open_queries_.empty() ? Clock::duration() : now - silence_start_time_;
   }
-  bool has_ended() const { return has_ended_; }
   const std::shared_ptr<Connections::Stub>& get_stub() const { return stub_; }
 
  private:
@@ -50,29 +49,19 @@ class ReadStream : public std::enable_shared_from_this<ReadStream> {
     decltype(ReadAttempt::handle_answer) handle_answer;  // Empty after a timeout.
   };
 
-  void* create_tag(void (ReadStream::*method)(bool));
-  void handle_start(bool is_ok);
-  void handle_read(bool is_ok);
+  bool prepare_request(v1::ReadRequest& request) override;
+  void handle_response(const v1::ReadResponse& response) override;
+  void handle_end(const Error& error) override;
   void accept_answer(const v1::ReadResponse::Answer& message);
-  void handle_write(bool is_ok);
-  void handle_finish(bool is_ok);
 
-  Connections& connections_;
-  const ReplicaId replica_;
   const std::shared_ptr<Connections::Stub> stub_;
   const std::function<void()> handle_progress_;
-  grpc::ClientContext context_;
-  std::unique_ptr<grpc::ClientAsyncReaderWriter<v1::ReadRequest, v1::ReadResponse>> call_;
   std::deque<v1::ReadRequest> write_queue_;
-  v1::ReadResponse response_;
-  grpc::Status status_;
   std::optional<Error> bad_answer_error_;
   std::map<uint64_t, OpenQuery> open_queries_;  // By query ID.
   uint64_t next_query_id_ = 0;
   Duration smoothed_latency_{};
   TimePoint silence_start_time_;  // The last response, or the first request after an idle period.
-  bool is_writable_ = false;
-  bool has_ended_ = false;
 };
 
 }  // namespace lemark

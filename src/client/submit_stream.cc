@@ -22,67 +22,36 @@ void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
 }  // namespace
 
 SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, bool is_forwarding, Handlers handlers)
-    : connections_(connections),
-      replica_(replica),
-      is_forwarding_(is_forwarding),
-      handlers_(std::move(handlers)) {}
-
-void SubmitStream::start_stream() {
-  set_configuration_number(context_, connections_.get_context().get_configuration()->number);
-  request_.set_group_responses(true);
-  call_ = connections_.get_stub(replica_)->AsyncSubmit(&context_, connections_.get_executor().get_queue(),
-                                                       create_tag(&SubmitStream::handle_start));
-}
+    : StreamCall(connections, replica), is_forwarding_(is_forwarding), handlers_(std::move(handlers)) {}
 
 void SubmitStream::send_request(uint64_t request_id, SharedBatch batch) {
   write_queue_.emplace_back(request_id, std::move(batch));
-  // The write waits for the current task, which may send more requests.
-  if (!std::exchange(is_writable_, false)) return;
-  connections_.get_executor().schedule_task({},
-                                            [stream = shared_from_this()] { stream->handle_write(true); });
+  schedule_write();
 }
 
 void SubmitStream::cancel_stream() {
   is_cancelled_ = true;
   write_queue_.clear();
-  context_.TryCancel();
+  cancel_call();
 }
 
-void* SubmitStream::create_tag(void (SubmitStream::*method)(bool)) {
-  return connections_.get_executor().create_tag(
-      [stream = shared_from_this(), method](bool is_ok) { (*stream.*method)(is_ok); });
-}
-
-void SubmitStream::handle_start(bool is_ok) {
-  if (!is_ok) return handle_read(false);
-  call_->Read(&response_, create_tag(&SubmitStream::handle_read));
-  handle_write(true);
-}
-
-void SubmitStream::handle_read(bool is_ok) {
-  if (!is_ok) {
-    has_ended_ = true;
-    call_->Finish(&status_, create_tag(&SubmitStream::handle_finish));
-    return;
-  }
-  if (!is_cancelled_) handlers_.on_response(response_);
-  for (const v1::SubmitResponse& response : response_.further_responses()) {
+void SubmitStream::handle_response(const v1::SubmitResponse& message) {
+  if (!is_cancelled_) handlers_.on_response(message);
+  for (const v1::SubmitResponse& response : message.further_responses()) {
     if (!is_cancelled_) handlers_.on_response(response);
   }
-  call_->Read(&response_, create_tag(&SubmitStream::handle_read));
 }
 
-// A failed write needs no handling, because the outstanding read fails too.
-void SubmitStream::handle_write(bool is_ok) {
-  is_writable_ = is_ok && !has_ended_;
-  if (!is_writable_ || write_queue_.empty()) return;
-  request_.clear_further_requests();
+bool SubmitStream::prepare_request(v1::SubmitRequest& message) {
+  if (write_queue_.empty()) return false;
+  message.set_group_responses(true);
+  message.clear_further_requests();
   size_t byte_count = 0;
   for (int count = 0;
        count < max_submit_group_count && byte_count < submit_group_bytes && !write_queue_.empty();
        ++count, write_queue_.pop_front()) {
     const auto& [request_id, batch] = write_queue_.front();
-    v1::SubmitRequest& request = count == 0 ? request_ : *request_.add_further_requests();
+    v1::SubmitRequest& request = count == 0 ? message : *message.add_further_requests();
     request.set_request_id(request_id);
     request.set_forward(is_forwarding_);
     request.set_omit_pending(!connections_.get_options().on_pending);
@@ -90,15 +59,11 @@ void SubmitStream::handle_write(bool is_ok) {
               connections_.get_options().compress_batches);
     byte_count += std::max<size_t>(request.batch().size(), request.uncompressed_size());
   }
-  is_writable_ = false;
-  call_->Write(request_, create_tag(&SubmitStream::handle_write));
+  return true;
 }
 
-void SubmitStream::handle_finish(bool /*is_ok*/) {
-  if (is_cancelled_) return;
-  const Error error = status_.ok() ? Error(ErrorCode::unavailable, "the replica closed the stream")
-                                   : from_grpc_status(status_);
-  handlers_.on_failure(attribute_error(replica_, error));
+void SubmitStream::handle_end(const Error& error) {
+  if (!is_cancelled_) handlers_.on_failure(error);
 }
 
 }  // namespace lemark

@@ -58,7 +58,7 @@ void add_ledger_service(RpcServer& server) {
   using Service = LedgerService;
   auto& service = server.add_service<Service>();
   server.add_listener([&](grpc::ServerCompletionQueue& queue) {
-    SubmitSession::accept_stream(server.get_context(), service, queue);
+    SubmitSession::accept_stream(server.get_context(), service, &Service::RequestSubmit, queue);
   });
   add_point_read_methods(server, service);
   add_member_read_methods(server, service);

@@ -58,7 +58,7 @@ void add_point_read_methods(RpcServer& server, v1::Ledger::AsyncService& service
   server.add_unary_method(service, &Service::RequestGetBalance, handle_get_balance);
   server.add_unary_method(service, &Service::RequestGetStatus, handle_get_status);
   server.add_listener([&](grpc::ServerCompletionQueue& queue) {
-    ReadSession::accept_stream(server.get_context(), service, queue);
+    ReadSession::accept_stream(server.get_context(), service, &Service::RequestRead, queue);
   });
 }
 

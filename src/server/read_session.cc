@@ -1,7 +1,6 @@
 #include "server/read_session.h"
 
 #include "rpc/conversions.h"
-#include "rpc/credentials.h"
 #include "server/point_reads.h"
 
 namespace lemark {
@@ -15,10 +14,10 @@ constexpr Duration max_answer_delay = std::chrono::milliseconds(4);
 }  // namespace
 
 // It counts as an active call until its last answer is written.
-class ReadSession::Request : public std::enable_shared_from_this<Request> {
+class OpenReadRequest : public std::enable_shared_from_this<OpenReadRequest> {
  public:
   // Runs on an RPC thread. A query that is not admitted gets its Error as the answer.
-  Request(std::shared_ptr<ReadSession> session, const v1::ReadRequest& message)
+  OpenReadRequest(std::shared_ptr<ReadSession> session, const v1::ReadRequest& message)
       : session_(std::move(session)),
         first_query_id_(message.first_query_id()),
         call_weight_(get_call_weight(message.ByteSizeLong())),
@@ -38,7 +37,7 @@ class ReadSession::Request : public std::enable_shared_from_this<Request> {
     for (const auto& query : message.queries())
       queries_.push_back(capture_error([&] { return from_proto(query); }));
   }
-  ~Request() {
+  ~OpenReadRequest() {
     session_->usage_->active_call_count -= call_weight_;
     --session_->context_.active_request_count;
     session_->context_.metrics.record_call(
@@ -94,7 +93,8 @@ class ReadSession::Request : public std::enable_shared_from_this<Request> {
   }
 
   void release_answers() {
-    if (!held_answers_.empty()) session_->queue_answers(std::exchange(held_answers_, {}));
+    std::vector<QueuedAnswer> answers = std::exchange(held_answers_, {});
+    if (!answers.empty()) session_->queue_outputs(answers);
   }
 
   const std::shared_ptr<ReadSession> session_;
@@ -105,56 +105,20 @@ class ReadSession::Request : public std::enable_shared_from_this<Request> {
   std::vector<Result<ReadQuery>> queries_;
   // Only the replica thread uses these.
   size_t unanswered_count_;
-  std::vector<Answer> held_answers_;
+  std::vector<QueuedAnswer> held_answers_;
 };
-
-void ReadSession::accept_stream(ServiceContext& context, v1::Ledger::AsyncService& service,
-                                grpc::ServerCompletionQueue& queue) {
-  const auto session = std::make_shared<ReadSession>(context, queue);
-  service.RequestRead(&session->server_context_, &session->stream_, &queue, &queue,
-                      create_completion_tag([session, &context, &service, &queue](bool is_ok) {
-                        accept_stream(context, service, queue);
-                        if (is_ok) session->start_session();
-                      }));
-}
 
 ReadSession::~ReadSession() {
   if (usage_) --usage_->active_call_count;
 }
 
-void ReadSession::start_session() {
-  try {
-    caller_key_ = get_caller_key(server_context_);
-    const SharedCaller caller =
-        context_.callers.get_caller(caller_key_, get_configuration_number(server_context_));
-    usage_ = caller->usage;
-    context_.require_call_capacity(*caller, ++usage_->active_call_count);
-  } catch (const Error& error) {
-    context_.metrics.count_request_error(error.get_code());
-    return finish_read(to_grpc_status(error));
-  }
-  advance_stream();
+void ReadSession::admit_caller(const Caller& caller) {
+  usage_ = caller.usage;
+  context_.require_call_capacity(caller, ++usage_->active_call_count);
 }
 
-void ReadSession::advance_stream() {
-  std::unique_lock lock(mutex_);
-  if (is_reading_ || has_finished_) return;
-  if (final_status_) {
-    if (open_query_count_ > 0) return;
-    has_finished_ = true;
-    lock.unlock();
-    return stream_.Finish(*final_status_, create_completion_tag([self = shared_from_this()](bool) {}));
-  }
-  if (open_query_count_ >= max_open_query_count) return;
-  is_reading_ = true;
-  lock.unlock();
-  stream_.Read(&message_,
-               create_completion_tag([self = shared_from_this()](bool is_ok) { self->handle_read(is_ok); }));
-}
-
-void ReadSession::handle_read(bool is_ok) {
-  if (!is_ok) return finish_read(grpc::Status::OK);
-  const size_t query_count = message_.queries_size();
+void ReadSession::handle_message(v1::ReadRequest& message) {
+  const size_t query_count = message.queries_size();
   if (query_count == 0 || query_count > max_read_query_count) {
     context_.metrics.count_request_error(ErrorCode::invalid_argument);
     return finish_read(grpc::Status(
@@ -163,69 +127,37 @@ void ReadSession::handle_read(bool is_ok) {
   }
   // Each query counts as a call. The first delays this request, and the others delay later ones.
   const auto now = SteadyClock::now();
-  const Duration delay = usage_->rate_limiter.reserve_events(get_call_weight(message_.ByteSizeLong()), now);
+  const Duration delay = usage_->rate_limiter.reserve_events(get_call_weight(message.ByteSizeLong()), now);
   usage_->rate_limiter.reserve_events(query_count - 1, now);
-  if (delay == Duration::zero()) return start_request();
+  if (delay == Duration::zero()) return start_request(message);
   context_.metrics.count_event("call_throttled");
-  schedule_on_queue(queue_, delay, [self = shared_from_this()] { self->start_request(); });
+  schedule_on_queue(queue_, delay, [self = shared_from_this(), &message] { self->start_request(message); });
 }
 
-void ReadSession::start_request() {
+void ReadSession::start_request(const v1::ReadRequest& message) {
   {
     const std::scoped_lock lock(mutex_);
-    open_query_count_ += message_.queries_size();
+    open_request_count_ += message.queries_size();
   }
-  context_.host.post_request([request = std::make_shared<Request>(shared_from_this(), message_)](
+  context_.host.post_request([request = std::make_shared<OpenReadRequest>(shared_from_this(), message)](
                                  Replica& replica) { request->start_queries(replica); });
-  finish_read(std::nullopt);
+  finish_read();
 }
 
-void ReadSession::finish_read(std::optional<grpc::Status> final_status) {
-  {
-    const std::scoped_lock lock(mutex_);
-    is_reading_ = false;
-    final_status_ = std::move(final_status);
-  }
-  advance_stream();
-}
-
-void ReadSession::queue_answers(std::vector<Answer> answers) {
-  {
-    const std::scoped_lock lock(mutex_);
-    std::ranges::move(answers, std::back_inserter(answers_));
-    if (std::exchange(is_writing_, true)) return;
-  }
-  context_.workers.submit_task([self = shared_from_this()] { self->write_answers(); });
-}
-
-// Requires a queued answer.
-void ReadSession::write_answers() {
-  std::vector<Answer> answers;
-  for (const std::scoped_lock lock(mutex_); !answers_.empty() && answers.size() < max_read_query_count;
-       answers_.pop_front()) {
-    answers.push_back(std::move(answers_.front()));
+void ReadSession::write_outputs() {
+  std::vector<QueuedAnswer> answers;
+  for (const std::scoped_lock lock(mutex_); !outputs_.empty() && answers.size() < max_read_query_count;
+       outputs_.pop_front()) {
+    answers.push_back(std::move(outputs_.front()));
   }
   v1::ReadResponse message;
-  for (Answer& answer : answers) {
+  for (QueuedAnswer& answer : answers) {
     answer.request->encode_answer(answer.offset, std::move(answer.value), *message.add_answers());
   }
-  auto handle_completion = [self = shared_from_this(), answers = std::move(answers)](bool is_ok) {
-    self->handle_write(answers.size(), is_ok);
-  };
-  if (has_write_failed_) return context_.workers.submit_task([=] { handle_completion(false); });
-  stream_.Write(message, create_completion_tag(std::move(handle_completion)));
-}
-
-void ReadSession::handle_write(size_t answer_count, bool is_ok) {
-  has_write_failed_ = !is_ok;
-  bool has_next_answer = false;
-  {
-    const std::scoped_lock lock(mutex_);
-    open_query_count_ -= answer_count;
-    has_next_answer = is_writing_ = !answers_.empty();
-  }
-  if (has_next_answer) context_.workers.submit_task([self = shared_from_this()] { self->write_answers(); });
-  advance_stream();
+  write_message(message, [self = shared_from_this(), answers = std::move(answers)](bool is_ok) {
+    if (self->finish_write(answers.size(), is_ok)) self->post_write();
+    self->advance_stream();
+  });
 }
 
 }  // namespace lemark

@@ -3,7 +3,6 @@
 #include "common/compression.h"
 #include "common/text.h"
 #include "rpc/conversions.h"
-#include "rpc/credentials.h"
 
 namespace lemark {
 namespace {
@@ -46,64 +45,24 @@ grpc::ByteBuffer serialize_response(const v1::SubmitResponse& message) {
 
 }  // namespace
 
-void SubmitSession::accept_stream(ServiceContext& context, LedgerService& service,
-                                  grpc::ServerCompletionQueue& queue) {
-  const auto session = std::make_shared<SubmitSession>(context, queue);
-  service.RequestSubmit(&session->server_context_, &session->stream_, &queue, &queue,
-                        create_completion_tag([session, &context, &service, &queue](bool is_ok) {
-                          accept_stream(context, service, queue);
-                          if (is_ok) session->start_session();
-                        }));
-}
-
 SubmitSession::~SubmitSession() {
   if (usage_) --usage_->stream_count;
 }
 
-void* SubmitSession::create_tag(void (SubmitSession::*method)(bool)) {
-  return create_completion_tag([self = shared_from_this(), method](bool is_ok) { (*self.*method)(is_ok); });
-}
-
-void SubmitSession::start_session() {
-  try {
-    caller_key_ = get_caller_key(server_context_);
-    const SharedCaller caller =
-        context_.callers.get_caller(caller_key_, get_configuration_number(server_context_));
-    caller->require_role(CallerRole::member);
-    usage_ = caller->usage;
-    const size_t max_stream_count = context_.config.limits.max_stream_count;
-    if (++usage_->stream_count > max_stream_count) {
-      throw_error(ErrorCode::overloaded, "{} has {} Submit streams, its limit", caller->name,
-                  max_stream_count);
-    }
-  } catch (const Error& error) {
-    context_.metrics.count_request_error(error.get_code());
-    stream_.Finish(to_grpc_status(error), create_completion_tag([self = shared_from_this()](bool) {}));
-    return;
+void SubmitSession::admit_caller(const Caller& caller) {
+  caller.require_role(CallerRole::member);
+  usage_ = caller.usage;
+  const size_t max_stream_count = context_.config.limits.max_stream_count;
+  if (++usage_->stream_count > max_stream_count) {
+    throw_error(ErrorCode::overloaded, "{} has {} Submit streams, its limit", caller.name, max_stream_count);
   }
   // A new stream counts as a call, or reopening the stream would avoid the delay after a refusal.
   read_delay_ = usage_->rate_limiter.reserve_events(1, std::chrono::steady_clock::now());
-  advance_stream();
 }
 
-void SubmitSession::advance_stream() {
-  std::unique_lock lock(mutex_);
-  if (is_reading_ || has_finished_) return;
-  if (final_status_) {
-    if (ticket_count_ > 0) return;
-    has_finished_ = true;
-    lock.unlock();
-    return stream_.Finish(*final_status_, create_completion_tag([self = shared_from_this()](bool) {}));
-  }
-  // An idle stream always reads, so a stream waits only for its own responses, never for another stream.
-  if (ticket_count_ > 0 && usage_->submit_bytes >= context_.config.limits.max_submit_bytes) return;
-  is_reading_ = true;
-  const Duration delay = std::exchange(read_delay_, {});
-  lock.unlock();
-  if (delay == Duration::zero()) return stream_.Read(&request_, create_tag(&SubmitSession::handle_read));
-  schedule_on_queue(queue_, delay, [self = shared_from_this()] {
-    self->stream_.Read(&self->request_, self->create_tag(&SubmitSession::handle_read));
-  });
+// An idle stream always reads, so a stream waits only for its own responses, never for another stream.
+bool SubmitSession::is_window_full() const {
+  return open_request_count_ > 0 && usage_->submit_bytes >= context_.config.limits.max_submit_bytes;
 }
 
 void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_formed) {
@@ -118,7 +77,7 @@ void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_form
   ++context_.active_request_count;
   {
     const std::scoped_lock lock(mutex_);
-    ++ticket_count_;
+    ++open_request_count_;
     groups_responses_ = groups_responses_ || request.group_responses();
   }
   try {
@@ -133,22 +92,13 @@ void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_form
   }
 }
 
-void SubmitSession::handle_read(bool is_ok) {
-  v1::SubmitRequest request;
-  std::optional<grpc::Status> final_status;
-  if (!is_ok) {
-    final_status = grpc::Status::OK;
-  } else if (!grpc::SerializationTraits<v1::SubmitRequest>::Deserialize(&request_, &request).ok()) {
-    final_status = grpc::Status(grpc::INVALID_ARGUMENT, "the message is not a SubmitRequest");
-  } else {
-    accept_message(request);
+void SubmitSession::handle_message(grpc::ByteBuffer& encoded) {
+  v1::SubmitRequest message;
+  if (!grpc::SerializationTraits<v1::SubmitRequest>::Deserialize(&encoded, &message).ok()) {
+    return finish_read(grpc::Status(grpc::INVALID_ARGUMENT, "the message is not a SubmitRequest"));
   }
-  {
-    const std::scoped_lock lock(mutex_);
-    is_reading_ = false;
-    final_status_ = std::move(final_status);
-  }
-  advance_stream();
+  accept_message(message);
+  finish_read();
 }
 
 void SubmitSession::accept_message(v1::SubmitRequest& message) {
@@ -232,12 +182,8 @@ void SubmitSession::refuse_request(const Ticket& ticket, const Error& error) {
 }
 
 void SubmitSession::queue_response(const Ticket& ticket, SubmitUpdate update) {
-  {
-    const std::scoped_lock lock(mutex_);
-    responses_.push_back({ticket, std::move(update)});
-    if (std::exchange(is_writing_, true)) return;
-  }
-  context_.workers.submit_task([self = shared_from_this()] { self->write_next_response(); });
+  Response response{ticket, std::move(update)};
+  queue_outputs({&response, 1});
 }
 
 // Requires a queued response.
@@ -246,14 +192,14 @@ std::vector<SubmitSession::Response> SubmitSession::take_responses() {
   std::vector<Response> responses;
   size_t receipt_count = 0;
   do {
-    receipt_count += count_receipts(responses.emplace_back(std::move(responses_.front())).update);
-    responses_.pop_front();
-  } while (groups_responses_ && !responses_.empty() && responses.size() < max_submit_group_count &&
+    receipt_count += count_receipts(responses.emplace_back(std::move(outputs_.front())).update);
+    outputs_.pop_front();
+  } while (groups_responses_ && !outputs_.empty() && responses.size() < max_submit_group_count &&
            receipt_count * receipt_response_bytes < submit_group_bytes);
   return responses;
 }
 
-void SubmitSession::write_next_response() {
+void SubmitSession::write_outputs() {
   v1::SubmitResponse message;
   CompletedRequests completed;
   bool is_first = true;
@@ -267,22 +213,12 @@ void SubmitSession::write_next_response() {
     target = to_proto(response.update);
     target.set_request_id(response.ticket.request_id);
   }
-  auto handle_completion = [self = shared_from_this(), completed](bool is_ok) {
-    self->handle_write(completed, is_ok);
-  };
-  if (has_write_failed_) return context_.workers.submit_task([=] { handle_completion(false); });
-  stream_.Write(serialize_response(message), create_completion_tag(std::move(handle_completion)));
+  write_message(serialize_response(message),
+                [self = shared_from_this(), completed](bool is_ok) { self->handle_write(completed, is_ok); });
 }
 
 void SubmitSession::handle_write(CompletedRequests completed, bool is_ok) {
-  has_write_failed_ = !is_ok;
-  bool has_next_response = false;
-  {
-    const std::scoped_lock lock(mutex_);
-    ticket_count_ -= completed.count;
-    has_next_response = is_writing_ = !responses_.empty();
-  }
-  if (has_next_response) write_next_response();
+  if (finish_write(completed.count, is_ok)) write_outputs();
   if (completed.count == 0) return;
   usage_->submit_bytes -= completed.charged_bytes;
   context_.active_request_count -= completed.count;
