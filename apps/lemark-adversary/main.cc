@@ -1,55 +1,49 @@
-// Plays the host of a local test cluster. docs/trust-model.md describes the positions.
+// Plays the host of a test cluster. docs/trust-model.md describes the positions.
 
 #include <CLI/CLI.hpp>
 
+#include "address_policy.h"
 #include "adversary/bad_replica/bad_replica.h"
 #include "positions.h"
 #include "server/daemon.h"
-#include "transport/asio.h"
-#include "transport/socket_address.h"
 
 namespace lemark::adversary {
 namespace {
 
 struct Options {
   std::filesystem::path directory;
+  std::filesystem::path config_path;
+  std::vector<std::string> allowed_addresses;
   uint64_t seed = 1;
-  std::string replica_name;
+  std::string replica_name = "r0";
   std::vector<std::string> attack_names;
   uint64_t fault_interval = 400;
 };
 
-// A name is refused too, so that no resolver is asked.
-void require_loopback(const std::string& address) {
-  SocketError error;
-  const auto ip_address = asio::ip::make_address(parse_socket_address(address).host, error);
-  if (error || !ip_address.is_loopback()) {
-    throw_error(ErrorCode::permission_denied, "{} is not a loopback address, so this is not a test cluster",
-                address);
-  }
-}
-
-ServerConfig load_test_config(const Options& options, const std::string& replica_name) {
-  ServerConfig config = load_server_config(options.directory / "config" / (replica_name + ".toml"));
-  const ReplicaOptions& replica = config.replica;
-  for (const Configuration* configuration :
-       {&replica.genesis, &replica.configuration_history->get_latest()}) {
-    for (const ReplicaRecord& record : configuration->replicas) require_loopback(record.peer_address);
-  }
-  for (const auto& [peer, address] : config.transport.peer_addresses) require_loopback(address);
-  for (const std::string& address : {config.transport.listen_address, config.client_listen_address,
-                                     config.monitoring_listen_address, config.validator_address}) {
-    if (!address.empty()) require_loopback(address);
-  }
-  for (const auto& archive : replica.history.archives) {
-    if (archive->get_location().find("://") == std::string::npos) continue;
-    throw_error(ErrorCode::permission_denied, "the archive {} is not a directory", archive->get_location());
-  }
+// A cluster beyond the loopback interface must be one whose key files the caller holds.
+ServerConfig load_test_config(const Options& options) {
+  const AddressPolicy policy(options.allowed_addresses);
+  ServerConfig config = load_server_config(options.config_path.empty() ? options.directory / "config" /
+                                                                             (options.replica_name + ".toml")
+                                                                       : options.config_path);
+  policy.require_confined_replica(config);
+  if (!options.allowed_addresses.empty()) load_replica_key(config);
+  // A later configuration entry can name further peers.
+  config.transport.is_address_allowed = [policy](const std::string& address) {
+    return policy.is_allowed(address);
+  };
   return config;
 }
 
+void run_network(const Options& options) {
+  const Configuration genesis = load_test_config(options).replica.genesis;
+  const AddressPolicy policy(options.allowed_addresses);
+  for (const ReplicaRecord& replica : genesis.replicas) policy.require_allowed(replica.peer_address);
+  run_network_attack(genesis, options.seed, options.fault_interval);
+}
+
 void run_bad_replica(const Options& options) {
-  ServerConfig config = load_test_config(options, options.replica_name);
+  ServerConfig config = load_test_config(options);
   std::vector<Attack> attacks;
   attacks.reserve(options.attack_names.size());
   for (const std::string& name : options.attack_names) attacks.push_back(get_attack(name));
@@ -66,7 +60,7 @@ DiskAttacks list_disk_attacks() {
 }
 
 void run_disk_attacks(const Options& options) {
-  const ServerConfig config = load_test_config(options, options.replica_name);
+  const ServerConfig config = load_test_config(options);
   RandomSource random(options.seed);
   nlohmann::json edits;
   for (const std::string& name : options.attack_names)
@@ -85,15 +79,23 @@ void print_attacks() {
 }
 
 int run_command(int argument_count, char** arguments) {
-  CLI::App app("Attacks the loopback test cluster in --directory. It has no default target.",
+  CLI::App app("Attacks the test cluster in --directory or --config. It has no default target.",
                "lemark-adversary");
   app.require_subcommand(1);
   Options options;
   const auto add_position = [&](const std::string& name, const std::string& description) {
     CLI::App* command = app.add_subcommand(name, description);
-    command->add_option("--directory", options.directory, "A directory of `lemark cluster up`")
-        ->required()
+    CLI::App* target = command->add_option_group("Target")->require_option(1);
+    target->add_option("--directory", options.directory, "A directory of `lemark cluster up`")
         ->check(CLI::ExistingDirectory);
+    target->add_option("--config", options.config_path, "The lemarkd config file of one replica")
+        ->check(CLI::ExistingFile);
+    command
+        ->add_option(
+            "--allow-address", options.allowed_addresses,
+            "Every IP:PORT that it may contact, instead of the loopback addresses; needs the replica's "
+            "key file")
+        ->delimiter(',');
     command->add_option("--seed", options.seed, "Decides every random choice")->capture_default_str();
     return command;
   };
@@ -102,19 +104,20 @@ int run_command(int argument_count, char** arguments) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   CLI::App* replica =
-      add_position("replica", "Take a stopped replica's place; its metrics count the attempts");
+      add_position("replica", "Run instead of a stopped replica; its metrics count the attempts");
   CLI::App* disk = add_position("disk", "Edit a stopped replica's data or traces, without its key");
   for (CLI::App* command : {replica, disk}) {
-    command->add_option("--replica", options.replica_name, "Such as r1")->required();
+    CLI::Option* name =
+        command->add_option("--replica", options.replica_name, "With --directory, such as r1");
+    command->get_option("--directory")->needs(name);
+    name->excludes(command->get_option("--config"));
     command->add_option("--attack", options.attack_names, "Names that `list` prints")
         ->required()
         ->delimiter(',');
   }
   disk->get_option("--attack")->check(CLI::IsMember(list_disk_attacks()));
 
-  network->callback([&] {
-    run_network_attack(load_test_config(options, "r0").replica.genesis, options.seed, options.fault_interval);
-  });
+  network->callback([&] { run_network(options); });
   replica->callback([&] { run_bad_replica(options); });
   disk->callback([&] { run_disk_attacks(options); });
   app.add_subcommand("list", "Print the attacks by position and role")->callback(print_attacks);

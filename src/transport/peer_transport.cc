@@ -73,10 +73,13 @@ class PeerTransport::State {
                                               Channel channel) const {
     const ReplicaRecord* record = configuration.find_replica(peer);
     if (record == nullptr || peer == id_) return std::nullopt;
-    const auto found = options_.peer_addresses.find(peer);
-    return PeerLink::Target{peer, channel,
-                            found == options_.peer_addresses.end() ? record->peer_address : found->second,
-                            record->public_key};
+    const std::string& address = options_.get_peer_address(*record);
+    if (options_.is_address_allowed && !options_.is_address_allowed(address)) {
+      spdlog::warn("no {} connection to r{}: its address {} is not allowed", get_channel_name(channel), peer,
+                   address);
+      return std::nullopt;
+    }
+    return PeerLink::Target{peer, channel, address, record->public_key};
   }
 
   void update_link(const std::shared_ptr<const Configuration>& configuration, ReplicaId peer,

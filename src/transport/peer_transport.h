@@ -15,6 +15,13 @@ struct TransportOptions {
   // A connection without input for this long is closed and reopened.
   Duration peer_timeout = std::chrono::milliseconds(800);
   size_t thread_count = 3;
+  // If set, no connection is opened to a peer whose address it refuses.
+  std::function<bool(const std::string& address)> is_address_allowed;
+
+  const std::string& get_peer_address(const ReplicaRecord& peer) const {
+    const auto found = peer_addresses.find(peer.id);
+    return found == peer_addresses.end() ? peer.peer_address : found->second;
+  }
 };
 
 // Both run on transport threads.

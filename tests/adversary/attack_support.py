@@ -16,7 +16,8 @@ BATCH_TRANSFER_COUNT = 20
 @contextmanager
 def start_adversary(cluster, position, *options):
     """Yields the process, which must not exit by itself."""
-    command = [BIN_DIRECTORY / "lemark-adversary", position, "--directory", cluster.directory, *options]
+    target = () if "--config" in options else ("--directory", cluster.directory)
+    command = [BIN_DIRECTORY / "lemark-adversary", position, *target, *options]
     log_path = cluster.directory / "logs" / "adversary.log"
     with open(log_path, "a") as log, subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log) as process:
         try:

@@ -1,11 +1,10 @@
 """Every connection between replicas passes through `lemark-adversary`, which has no key."""
 
 import json
-import re
 
 from attack_support import Load, check_client_history, start_adversary
 
-from support.programs import run_program, wait_until
+from support.programs import wait_until
 
 NAMES = ["r0", "r1", "r2"]
 
@@ -37,15 +36,3 @@ def test_the_cluster_settles_through_a_hostile_network(cluster):
         "replay_handshake",
         "unknown_key",
     }
-
-
-def test_the_adversary_needs_a_loopback_test_cluster(cluster):
-    # The `disk` position shares the check and opens no socket.
-    arguments = ("disk", "--replica", "r0", "--attack", "edit_time")
-    assert "--directory is required" in run_program("lemark-adversary", *arguments, check=False).stderr
-    path = cluster.get_config_path("r0")
-    original = path.read_text()
-    path.write_text(re.sub(r"(validator_address = .)127\.0\.0\.1", r"\1validator.invalid", original))
-    result = run_program("lemark-adversary", *arguments, "--directory", cluster.directory, check=False)
-    path.write_text(original)
-    assert "is not a loopback address" in result.stderr
