@@ -37,13 +37,10 @@ where one now covers the bug.
 | A handover to a follower a million entries behind paused writes until it timed out | 0.6 s without writes per attempt | Seven machines at 200,000/s | It is refused at once. Scenario `leadership_transfer_to_lagging_follower_is_refused_at_once` |
 | Entries below the snapshot that were not yet sealed were in no archive, and the log lacked the frontier at their start | A replica that had lost its history directory could rebuild nothing until a peer ran | The S3 test, when a snapshot happened to follow its last batch | The last archived segment gives the frontier. Test `test_history_is_rebuilt_from_archives_and_the_log_without_a_peer` |
 
-Seeds 8291, 17935 and 25945 at d845aeb all pass with the change of 8ee3ae4 applied, but the log of 17935 shows another cause (see Open). Stopping the
+Seeds 8291, 17935 and 25945 at d845aeb all pass with the change of 8ee3ae4 applied, but the log of 17935 shows another cause ([duplicate-window.md](duplicate-window.md#repair)). Stopping the
 replica after 20 election timeouts also made two of them pass (0239872), and was reverted, since a replica should repair a run without a restart.
 
 ## Open
-
-A run's repair stalls until the peers certify another snapshot if they have compacted the run away, and their snapshot point is in this
-replica's log but uncommitted, behind the frame that needs the run (seed 17935 at d845aeb).
 
 A follower that overload had put a million entries behind distrusted its correct leader once, on seven machines at 200,000/s with a fault
 every 15 s. That run fell to 119,000/s and did not recover within 60 s. No promise was broken.

@@ -76,7 +76,7 @@ New transfers still need the filters, which eight threads load at 0.35 to 0.42 s
 
 ## Repair
 
-A corrupt run stopped the replica. Now the lookup fails, the frame waits, and the piece is fetched by its digest from any peer. Three cases
+A corrupt run stopped the replica. Now the lookup fails, the frame waits, and the piece is fetched by its digest from any peer. Four cases
 needed more:
 
 - The peers may have compacted the piece away, while their snapshot is not beyond this replica's log, so it cannot be installed. The replica then
@@ -84,6 +84,11 @@ needed more:
 - A retry in the log needs its run during the replay, when no peer is connected. I thought that too rare to handle, and the fault suite hit it within half an
   hour. The log now ends there, as at a damaged frame.
 - Before the first certified snapshot no peer announces anything, so the repair had no source (simulator seed 8291).
+- The peers' snapshot point can be in the log but uncommitted here, behind the frame that needs the run. Lookups then use that snapshot's runs until it
+  commits, and reads by reference are refused meanwhile. I had foreseen this and judged it too rare; seed 17935 at d845aeb hit it. The first fix had two
+  faults, found by reading it: after a restart, the check of the replayed frames found their own references in those runs and stopped the replica as
+  forged, and a rollback below the snapshot point kept the runs. Installing the snapshot instead would leave the lookups alone, but drops co-signed
+  entries within their term, which the spec forbids. Scenario `repair_uses_snapshot_that_is_uncommitted_in_own_log`.
 
 ## The other 1.8 bytes per reference
 

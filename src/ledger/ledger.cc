@@ -114,6 +114,10 @@ void Ledger::roll_back_to(LogIndex last_index) {
                "last_index {} does not end a frame at or above commit_index {}", last_index,
                state_->committed.last_id.index);
   state_->tree.truncate_to(last_index + 1);
+  if (last_index < state_->substituted_index) {
+    state_->substituted_index = 0;
+    state_->references.substitute_stored_references(std::exchange(state_->original_references, nullptr));
+  }
 }
 
 void Ledger::commit_through(LogIndex commit_index) {
@@ -137,7 +141,16 @@ void Ledger::prune_tree_below(uint64_t tree_size) {
 std::vector<LedgerDelta> Ledger::take_deltas() { return std::exchange(state_->closed_deltas, {}); }
 
 void Ledger::replace_stored_references(SharedStoredReferences references) {
+  state_->substituted_index = 0;
+  state_->original_references = nullptr;
   state_->references.replace_stored_references(std::move(references));
+}
+
+void Ledger::substitute_stored_references(SharedStoredReferences references, LogIndex snapshot_index) {
+  if (std::exchange(state_->substituted_index, snapshot_index) == 0) {
+    state_->original_references = get_stored_references();
+  }
+  state_->references.substitute_stored_references(std::move(references));
 }
 
 const SharedStoredReferences& Ledger::get_stored_references() const {
@@ -165,6 +178,10 @@ const SharedConfigurationState& Ledger::get_committed_configuration_state() cons
 
 std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference,
                                                BatchLookup lookup) const {
+  if (state_->committed.last_id.index < state_->substituted_index) {
+    throw_error(ErrorCode::corrupt_data, "the stored references are those of the uncommitted index {}",
+                state_->substituted_index);
+  }
   if (lookup.identity_keys.empty() || lookup.source != get_stored_references()) {
     lookup = look_up_reference(get_stored_references(), member, reference);
   }

@@ -71,6 +71,10 @@ class Ledger {
   std::vector<LedgerDelta> take_deltas();
   // `references` holds the records of every delta through the oldest one that is still in memory.
   void replace_stored_references(SharedStoredReferences references);
+  // Uses the references of the executed snapshot point at `snapshot_index` for lookups, until the next
+  // replace_stored_references or a rollback below it. They lack the records that have expired by then, so
+  // find_reference throws Error(corrupt_data) until that point commits.
+  void substitute_stored_references(SharedStoredReferences references, LogIndex snapshot_index);
   // Null before the first snapshot.
   const SharedStoredReferences& get_stored_references() const;
 

@@ -39,6 +39,9 @@ struct LedgerState {
 
   AccountTable accounts;
   ReferenceWindow references;
+  // While `references` uses the runs of a later snapshot point: its index, and the runs that they replace.
+  LogIndex substituted_index = 0;
+  SharedStoredReferences original_references;
   MerkleTree tree;
   FrameBoundary committed;
   std::deque<FrameChanges> uncommitted;

@@ -31,6 +31,8 @@ class ReferenceWindow {
   std::shared_ptr<const ReferenceTable> share_next_table();
   // Removes the oldest table, which must be shared, and whose records `stored` includes.
   void replace_stored_references(SharedStoredReferences stored);
+  // Keeps every table. `stored` may also have the records of some of them.
+  void substitute_stored_references(SharedStoredReferences stored) { stored_ = std::move(stored); }
   const SharedStoredReferences& get_stored_references() const { return stored_; }
 
  private:

@@ -37,10 +37,12 @@ std::vector<BatchLookup> ReplayCheck::look_up_frame(const Frame& frame,
   return lookups;
 }
 
+void ReplayCheck::confirm_frames_through(LogIndex last_index) {
+  while (!frames_.empty() && frames_.front().last_id.index <= last_index) frames_.pop_front();
+}
+
 void ReplayCheck::accept_frame(EntryId last_id) {
-  while (!frames_.empty() && frames_.front().last_id.index <= context_.consensus.get_commit_id().index) {
-    frames_.pop_front();
-  }
+  confirm_frames_through(context_.consensus.get_commit_id().index);
   if (assumed_keys_.empty()) return;
   frames_.push_back({last_id, context_.ledger.get_retention_horizon(), std::exchange(assumed_keys_, {})});
 }

@@ -19,6 +19,8 @@ class ReplayCheck {
   std::vector<BatchLookup> look_up_frame(const Frame& frame, std::span<const SharedBatch> batches);
   // Call it once the frame of the last look_up_frame has executed.
   void accept_frame(EntryId last_id);
+  // Ends the check of the frames through `last_index`, whose root a majority has certified.
+  void confirm_frames_through(LogIndex last_index);
   bool is_finished() const { return frames_.empty(); }
 
   void make_progress();

@@ -40,6 +40,7 @@ class SnapshotKeeper {
   // Replaces the ledger and the log. `certified` is saved, and the log lacks its checkpoint.
   void install_snapshot(const CertifiedSnapshot& certified, LoadedSnapshot loaded, const Cause& cause);
   // Uses a peer's certified `snapshot` as the result of the queued builds through it, if it is among them.
+  // If its checkpoint is in the log but not yet committed here, only the lookups use it.
   void replace_builds(const SharedSnapshot& snapshot, LoadedSnapshot loaded);
   // Call it after the frames from `first_index` on have committed, and before the tree is pruned.
   void handle_commit(LogIndex first_index, bool is_replaying);

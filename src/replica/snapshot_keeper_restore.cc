@@ -39,6 +39,16 @@ void SnapshotKeeper::reset_builder(BuilderState state) {
 }
 
 void SnapshotKeeper::replace_builds(const SharedSnapshot& snapshot, LoadedSnapshot loaded) {
+  // The certificate that would commit the snapshot point may follow a frame that needs the damaged run.
+  const Checkpoint& checkpoint = snapshot->manifest.log.checkpoint;
+  const Checkpoint* own_checkpoint = context_.consensus.find_checkpoint(checkpoint.id);
+  if (checkpoint.id > context_.consensus.get_commit_id() && own_checkpoint != nullptr &&
+      *own_checkpoint == checkpoint) {
+    context_.ledger.substitute_stored_references(loaded.ledger.get_stored_references(), checkpoint.id.index);
+    replay_check_.confirm_frames_through(checkpoint.id.index);
+    store_.get_pieces().retain_damage_marks(snapshot->manifest.list_pieces());
+    return context_.environment.increment_counter("snapshot_references_substituted");
+  }
   const auto is_replaced = [&](const auto& input) {
     return input->log.checkpoint.id == snapshot->id.last_id;
   };

@@ -343,6 +343,46 @@ LEMARK_SCENARIO(later_snapshot_replaces_run_that_no_peer_has, 3) {
   LEMARK_REQUIRE(script.get_counter("snapshot_certified") > certified_count);
 }
 
+// The eighth snapshot compacts every run. Its point is in r2's log, but each certificate that r2 gets follows
+// a frame that needs a damaged run. With even seeds r2 has restarted, and must still check its replayed
+// frames.
+LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
+  start_cluster(script);
+  const TestTransfer original{.created_at = script.make_batch()->items[0].fields.created_at};
+  const EntryId id = get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id;
+  for (int count = 0; count < 7; ++count) {
+    script.commit_batch(script.make_batch(400));
+    script.run_for(1s);
+  }
+  script.hold_messages<CoSignature>(all_replicas);
+  script.append_batch(0, script.make_batch(400));
+  const std::vector<Packet> cosignatures = script.wait_for_held_packets();
+  script.append_batch(0, script.make_batch());
+  for (const Packet& packet : cosignatures) script.get_network().inject_packet(packet);
+  script.run_for(20ms);
+  corrupt_runs(script, 2, &RunDescriptor::records);
+  script.append_batch(
+      0, make_test_batch("bank01", {original, {.reference = "other", .created_at = original.created_at}}));
+  script.heal_network();
+  script.drop_messages<SnapshotRequest, ChunkRequest, CoSignature>(make_set({2}));
+  script.run_for(2s);
+  if (script.get_options().seed % 2 == 0) {
+    script.crash_replicas(make_set({2}), CrashKind::kill);
+    corrupt_runs(script, 2, &RunDescriptor::filter);
+    script.heal_network();
+    script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+    script.start_processes(make_set({2}));
+    script.run_for(1s);
+  }
+  script.heal_network();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("snapshot_references_substituted") > 0);
+  LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 0);
+  script.crash_replicas(make_set({1}));
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id == id);
+  LEMARK_REQUIRE(script.read_settled_count(2) == 3402);
+}
+
 // The replay has assumed that the references of the uncommitted frame are new.
 LEMARK_SCENARIO(replayed_tail_is_not_cosigned_before_its_references_are_checked, 3) {
   start_cluster(script);

@@ -118,6 +118,20 @@ TEST_F(SnapshotStoreTest, KeepsOnlyThePiecesOfReferencedSnapshots) {
             second.snapshot->manifest.list_pieces().size() + 1);
 }
 
+TEST_F(SnapshotStoreTest, SubstitutedReferencesAnswerNoReadAndEndAtARollback) {
+  SimulatedFileSystem peer_file_system{2};
+  SnapshotFixture peer(peer_file_system);
+  peer.take_snapshot("first");
+  const std::vector<ControlEntry> entries{{EntryKind::snapshot}};
+  const std::vector batches{make_test_batch("bank01", {{.reference = "first"}})};
+  ledger.execute_frame({1, test_time, entries, batches, true});
+  ledger.substitute_stored_references(peer.ledger.get_stored_references(), ledger.get_tree().get_size() - 1);
+  EXPECT_THROW(ledger.find_reference("bank01", "first"), Error);
+
+  ledger.roll_back_to(0);
+  EXPECT_EQ(commit_frame(entries, batches).results.at(0).disposition, Disposition::appended);
+}
+
 TEST_F(SnapshotStoreTest, RestoresAccountsOfSeveralGroups) {
   constexpr size_t account_count = AccountImage::group_account_count + 10;
   std::vector<TestTransfer> transfers;
