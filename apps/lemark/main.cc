@@ -32,6 +32,16 @@ std::string format_failure(const CLI::App* command, const CLI::Error& error) {
                      fmt::join(names, ", "));
 }
 
+// Commands treat an empty value as an absent option, so an unset shell variable would skip a check
+// (--payload-file) or widen a command (--replica).
+// NOLINTNEXTLINE(misc-no-recursion): the depth is that of the subcommands.
+void reject_empty_values(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    option->check([](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) reject_empty_values(*subcommand);
+}
+
 int run_command(int argument_count, char** arguments) {
   CLI::App app("Lemark: a replicated, tamper-evident settlement ledger", "lemark");
   app.set_version_flag("--version", LEMARK_VERSION);
@@ -50,6 +60,7 @@ int run_command(int argument_count, char** arguments) {
   lemark::register_watch_commands(app);
   lemark::register_statement_commands(app);
   lemark::register_evidence_commands(app);
+  reject_empty_values(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -192,3 +192,16 @@ def test_other_content_beyond_the_duplicate_window_names_the_original(start_clus
     repeated = read_report(run_transfer(cluster, "--reference", "old", "--json"))
     assert repeated["transaction_id"] == original["transaction_id"]
     assert get_balance(cluster, "bank02") == 1250
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ("cluster", "stop", "--directory", ".", "--replica"),
+        ("receipt", "verify", __file__, "--genesis", __file__, "--payload-file"),
+        ("watch", "--directory", ".", "--member", "bank01", "--cursor-file"),
+    ],
+)
+def test_empty_value_is_not_an_absent_option(arguments):
+    result = run_lemark(*arguments, "", check=False)
+    assert result.returncode != 0 and f"{arguments[-1]}: the value is empty" in result.stderr

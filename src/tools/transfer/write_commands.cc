@@ -74,10 +74,9 @@ void run_write_command(const WriteOptions& options) {
 
 void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& options) {
   add_currency_option(command, options->request.currency);
-  command
-      .add_option("--reference", options->request.reference,
-                  "The member's identifier of the operation, which executes at most once (default: random)")
-      ->check([](const std::string& reference) { return reference.empty() ? "the value is empty" : ""; });
+  command.add_option(
+      "--reference", options->request.reference,
+      "The member's identifier of the operation, which executes at most once (default: random)");
   command.add_option("--created-at", options->created_at,
                      "RFC 3339 time (default: that of the reference's first use, or now)");
   add_output_option(command, "--receipt", options->receipt_path, "File to save the receipt to",
