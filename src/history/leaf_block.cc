@@ -1,13 +1,11 @@
 #include "history/leaf_block.h"
 
-#include "common/compression.h"
 #include "common/varint.h"
 #include "history/manifest.h"
 
 namespace lemark {
 namespace {
 
-// A zstd frame starts with another byte.
 constexpr uint8_t block_version = 2;
 constexpr size_t block_leaf_count = size_t{1} << block_level;
 constexpr size_t typical_leaf_bytes = 256;
@@ -71,15 +69,6 @@ TransferBody get_transfer_body(const LeafFields& fields) {
           {fields.outcome, fields.debtor_sequence, fields.creditor_sequence, fields.detail}};
 }
 
-LeafList decode_version_1_block(ByteView block) {
-  const SharedBytes content = decompress_bytes(block, max_frame_bytes << block_level);
-  LeafList leaves;
-  for (ByteReader reader(content); !reader.get_remaining().empty();) {
-    leaves.append_encoded(reader.read_value<ByteView>());
-  }
-  return leaves;
-}
-
 }  // namespace
 
 void LeafBlockWriter::reset_block() {
@@ -116,7 +105,10 @@ void LeafBlockWriter::append_leaf(const Leaf& leaf) {
 
 LeafList decode_leaf_block(ByteView block) {
   ByteReader reader(block);
-  if (reader.read_value<uint8_t>() != block_version) return decode_version_1_block(block);
+  if (const auto version = reader.read_value<uint8_t>(); version != block_version) {
+    throw_error(ErrorCode::invalid_argument, "the leaf block has version {}, expected {}", version,
+                block_version);
+  }
   LeafList leaves;
   leaves.reserve(block_leaf_count, block_leaf_count * typical_leaf_bytes);
   LeafFields fields;

@@ -3,8 +3,7 @@
 // The stored form of a block of leaves: version 2, and then each leaf as its differences from the previous
 // one. A varint has a bit for each field that differs, in the order of LeafFields::tie_fields. An integer
 // follows as the zigzag varint of its difference, a digest in full, and a string as the varint lengths of the
-// common prefix and of the rest, and that rest. Version 1 is one zstd frame of the leaves, each with a u32
-// length.
+// common prefix and of the rest, and that rest.
 
 #include "receipt/leaf.h"
 
