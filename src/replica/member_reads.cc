@@ -76,9 +76,10 @@ void MemberReads::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
       });
 }
 
-void MemberReads::read_signed_transfer(LogIndex index, Callback<SignedTransferAnswer> callback) {
+void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
   context_.read_barrier->wait_for_barrier(
-      0, [this, index, callback = std::move(callback)](const std::optional<Error>& error) {
+      query.min_commit_index,
+      [this, index = query.index, callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) return callback(*error);
         context_.consensus.answer_read();
         const LogIndex commit_index = context_.consensus.get_commit_id().index;

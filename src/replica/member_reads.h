@@ -13,7 +13,7 @@ class MemberReads {
 
   // Answers with one page. Nothing is kept between pages, so a slow consumer costs nothing.
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
-  void read_signed_transfer(LogIndex index, Callback<SignedTransferAnswer> callback);
+  void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void handle_tick();
 
  private:

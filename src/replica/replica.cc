@@ -167,7 +167,7 @@ void Replica::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
 }
 
 void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
-  context_->member_reads->read_signed_transfer(query.index, std::move(callback));
+  context_->member_reads->read_signed_transfer(query, std::move(callback));
   context_->make_progress();
 }
 

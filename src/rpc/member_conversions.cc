@@ -62,10 +62,13 @@ WatchAnswer from_proto(const v1::WatchResponse& message) {
 v1::GetSignedTransferRequest to_proto(const SignedTransferQuery& query) {
   v1::GetSignedTransferRequest message;
   message.set_index(query.index);
+  message.set_min_commit_index(query.min_commit_index);
   return message;
 }
 
-SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message) { return {message.index()}; }
+SignedTransferQuery from_proto(const v1::GetSignedTransferRequest& message) {
+  return {message.index(), message.min_commit_index()};
+}
 
 v1::GetSignedTransferResponse to_proto(const SignedTransferAnswer& answer) {
   const auto to_string = [](ByteView bytes) { return std::string(to_string_view(bytes)); };

@@ -60,6 +60,9 @@ def test_the_python_client_accepts_an_index_from_another_process(shared_cluster)
     client = shared_cluster.connect_client("bank01", timeout=3)
     client.raise_commit_index(index)
     assert client.get_balance("bank01", "EUR").commit_index >= client.commit_index == index
+    receipt = client.read_transfers(index - 1).receipts[0]
     client.raise_commit_index(FUTURE_INDEX)
     with pytest.raises(UnavailableError):
         client.get_balance("bank01", "EUR")
+    with pytest.raises(UnavailableError):
+        client.get_payload(receipt)

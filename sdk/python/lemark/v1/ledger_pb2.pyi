@@ -115,10 +115,12 @@ class GetReplicaStatusResponse(_message.Message):
     def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ...) -> None: ...
 
 class GetSignedTransferRequest(_message.Message):
-    __slots__ = ["index"]
+    __slots__ = ["index", "min_commit_index"]
     INDEX_FIELD_NUMBER: _ClassVar[int]
+    MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     index: int
-    def __init__(self, index: _Optional[int] = ...) -> None: ...
+    min_commit_index: int
+    def __init__(self, index: _Optional[int] = ..., min_commit_index: _Optional[int] = ...) -> None: ...
 
 class GetSignedTransferResponse(_message.Message):
     __slots__ = ["batch_root", "commit_index", "offset", "payload", "proof", "public_key", "receipt", "signature", "transfer_count"]
