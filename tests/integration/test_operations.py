@@ -128,7 +128,8 @@ def test_incident_bundle_validates_and_holds_no_secret(cluster, tmp_path):
     bundle = tmp_path / "bundle"
     report = cluster.run_json("incident", "collect", "--output", bundle)
     subprocess.run(["sha256sum", "--check", "--quiet", "SHA256SUMS"], cwd=bundle, check=True)
-    assert run_lemark_json("trace", "validate", bundle / "traces")["event_count"] > 0
+    assert run_lemark_json("trace", "validate", bundle / "traces")["verdict"] == "valid"
+    assert {path.name for path in bundle.glob("signers/*/*")} == {"trace-anchor"}
     contents = [path.read_bytes() for path in bundle.rglob("*") if path.is_file()]
     assert len(contents) == report["file_count"] + 1
     assert not any(b"PRIVATE KEY" in content or b"confidential" in content for content in contents)
@@ -140,3 +141,4 @@ def test_incident_bundle_validates_and_holds_no_secret(cluster, tmp_path):
         "incident", "collect", "--replica-config", cluster.get_config_path("r1"), "--output", tmp_path / "r1"
     )
     assert [path.name for path in (tmp_path / "r1/traces").iterdir()] == ["r1"]
+    assert list(tmp_path.glob("r1/signers/*/*")) == [tmp_path / "r1/signers/r1/trace-anchor"]

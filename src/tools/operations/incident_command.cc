@@ -4,6 +4,7 @@
 #include "tools/cluster/cluster_directory.h"
 #include "tools/common/formats.h"
 #include "tools/operations/commands.h"
+#include "trace/trace_anchor.h"
 
 namespace lemark {
 namespace {
@@ -19,8 +20,8 @@ struct IncidentOptions {
   bool use_json = false;
 };
 
-// Copies evidence into a directory with the layout of a cluster directory. It takes no key, no signer
-// state and no ledger data, so the result can go to the other sites.
+// Copies evidence into a directory with the layout of a cluster directory. It takes no private key, no
+// signer state and no ledger data, so the result can go to the other sites.
 class IncidentBundle {
  public:
   explicit IncidentBundle(fs::path directory) : directory_(std::move(directory)) {
@@ -34,8 +35,10 @@ class IncidentBundle {
     add_file(get_default_history_path(genesis_path), "history.txt");
   }
 
-  void add_trace(ReplicaId id, const fs::path& trace_directory) {
+  void add_trace(ReplicaId id, const fs::path& trace_directory, const fs::path& signer_directory) {
     const std::string name = format_replica_name(id);
+    // First, because a trace that ends before its anchor's position is a violation.
+    add_file(get_anchor_path(signer_directory), get_anchor_path(fs::path("signers") / name));
     add_directory(trace_directory, fs::path("traces") / name);
     if (fs::exists(trace_directory / "halted")) halted_names_.push_back(name);
   }
@@ -80,7 +83,8 @@ class IncidentBundle {
 void add_local_cluster(const ClusterDirectory& cluster, IncidentBundle& bundle) {
   bundle.add_genesis(cluster.get_genesis_path());
   for (ReplicaId id = 0; id < max_replica_count; ++id) {
-    bundle.add_trace(id, cluster.get_path() / "traces" / format_replica_name(id));
+    const std::string name = format_replica_name(id);
+    bundle.add_trace(id, cluster.get_path() / "traces" / name, cluster.get_path() / "signers" / name);
   }
   bundle.add_directory(cluster.get_path() / "logs", "logs");
 }
@@ -99,7 +103,7 @@ void collect_incident(IncidentOptions options) {
   if (!options.replica_config_path.empty()) {
     const ServerConfig config = load_server_config(options.replica_config_path);
     bundle.add_genesis(config.genesis_path);
-    bundle.add_trace(config.replica.id, config.trace_directory);
+    bundle.add_trace(config.replica.id, config.trace_directory, config.replica.signer_directory);
   }
   for (const fs::path& path : options.log_paths) bundle.add_file(path, "logs" / path.filename());
 
@@ -120,8 +124,9 @@ void collect_incident(IncidentOptions options) {
 
 void add_incident_commands(CLI::App& app) {
   const auto options = std::make_shared<IncidentOptions>();
-  CLI::App& command = *get_command_group(app, "incident", "Preserve the evidence of a violation")
-                           .add_subcommand("collect", "Copy this host's traces, validator state and logs");
+  CLI::App& command =
+      *get_command_group(app, "incident", "Preserve the evidence of a violation")
+           .add_subcommand("collect", "Copy this host's traces and anchors, validator state and logs");
   CLI::App& sources = *command.add_option_group("Sources")->require_option(1, 0);
   sources.add_option("--directory", options->cluster_directory, "A local cluster's directory");
   sources.add_option("--replica-config", options->replica_config_path, "The config file of lemarkd")
