@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: The validator found a step that the specification does not allow.
           runbook: operations.md#lemarkviolation
+      - alert: LemarkTraceLost
+        expr: delta(lemark_validator_lost_windows[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The end of a trace is lost. That is no violation, but it needs a power loss to explain it.
+          runbook: operations.md#lemarktracelost
       - alert: LemarkValidatorSilent
         expr: absent(up{job="lemark-validator"} == 1)
         for: 1m

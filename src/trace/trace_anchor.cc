@@ -95,6 +95,14 @@ void verify_anchored_segment(const std::filesystem::path& directory, const Trace
   }
 }
 
+bool has_interrupted_append(const std::filesystem::path& directory, const TraceAnchor& anchor) {
+  const Result<TraceChunk> result = capture_error(
+      [&] { return TraceReader(directory, anchor.written_position).read_chunk(2 * max_trace_record_bytes); });
+  const auto* chunk = std::get_if<TraceChunk>(&result);
+  return !anchor.is_copy && chunk != nullptr && chunk->position == anchor.written_position &&
+         !chunk->records.empty() && chunk->records.size() == chunk->records[0];
+}
+
 TraceAnchorWriter::TraceAnchorWriter(std::filesystem::path path)
     : path_(std::move(path)), file_(create_anchor_file(path_, tag_key_), anchor_bytes) {}
 

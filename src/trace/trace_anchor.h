@@ -33,6 +33,10 @@ std::optional<TraceAnchor> load_trace_anchor(const std::filesystem::path& path);
 // Throws Error(corrupt_data) unless `directory` holds the records through anchor.written_position unchanged.
 void verify_anchored_segment(const std::filesystem::path& directory, const TraceAnchor& anchor);
 
+// Whether exactly one record follows the position of a current anchor, as after a kill between the two writes
+// of an append. That record is not part of the trace: nothing authenticates it, and its step had no effect.
+bool has_interrupted_append(const std::filesystem::path& directory, const TraceAnchor& anchor);
+
 // The anchor of one process. It is a shared mapping, so an update needs no system call and survives a kill.
 class TraceAnchorWriter {
  public:

@@ -82,7 +82,9 @@ SegmentEnd classify_end(const std::filesystem::path& directory, const SegmentSca
   if (volatile_position.segment_number == 0 || volatile_position > end) return SegmentEnd::lost;
   // The host keeps the volatile position, so only the anchor can confirm that nothing is missing.
   if (is_anchor_current && anchor->written_position > end) return SegmentEnd::lost;
-  return is_anchor_current && anchor->written_position == end ? SegmentEnd::killed : SegmentEnd::unconfirmed;
+  const bool is_confirmed = is_anchor_current && holds_written_position(scan, anchor) &&
+                            (anchor->written_position == end || has_interrupted_append(directory, *anchor));
+  return is_confirmed ? SegmentEnd::killed : SegmentEnd::unconfirmed;
 }
 
 // Ends the trace at `position`, durably.
@@ -131,7 +133,9 @@ SegmentHeader recover_trace(const std::filesystem::path& directory, const std::o
 
   SegmentScan scan = scan_last_segment(directory, numbers);
   header.previous_end = classify_end(directory, scan, anchor, volatile_position);
-  if (header.previous_end == SegmentEnd::lost) {
+  const bool has_extra_record = header.previous_end == SegmentEnd::killed && anchor &&
+                                anchor->written_position < scan.decoder.get_position();
+  if (header.previous_end == SegmentEnd::lost || has_extra_record) {
     // The next seal would sign whatever is kept, so only authenticated records may stay.
     const TracePosition end = holds_written_position(scan, anchor)
                                   ? std::max(scan.sealed_position, anchor->written_position)

@@ -13,6 +13,8 @@ constexpr uint64_t progress_interval_polls = 256;
 struct TraceSource {
   ReplicaId replica = 0;
   TraceReader reader;
+  // The start of a record whose append a kill interrupted.
+  std::optional<TracePosition> interrupted_position;
   bool has_reached_end = false;
 };
 
@@ -69,7 +71,8 @@ class DirectoryValidator {
       chunks_.load_checkpoint(checkpoint_path);
     }
     for (const auto& [replica, directory] : directories) {
-      sources_.push_back({replica, TraceReader(directory, chunks_.get_decoder(replica).get_position())});
+      sources_.push_back({replica, TraceReader(directory, chunks_.get_decoder(replica).get_position()),
+                          find_interrupted_append(replica)});
       present_replicas_ |= to_replica_set(replica);
       validator_.set_silent(replica, false);
     }
@@ -98,14 +101,41 @@ class DirectoryValidator {
     return has_data;
   }
 
+  std::optional<TraceAnchor> load_anchor(ReplicaId replica) const {
+    if (options_.signers_directory.empty() || contains_replica(options_.lost_replicas, replica))
+      return std::nullopt;
+    return load_trace_anchor(get_anchor_path(options_.signers_directory / format_replica_name(replica)));
+  }
+
+  std::filesystem::path get_trace_directory(ReplicaId replica) const {
+    return options_.directory / format_replica_name(replica);
+  }
+
+  std::optional<TracePosition> find_interrupted_append(ReplicaId replica) const {
+    const std::optional<TraceAnchor> anchor = load_anchor(replica);
+    if (!anchor || !has_interrupted_append(get_trace_directory(replica), *anchor)) return std::nullopt;
+    return anchor->written_position;
+  }
+
+  TraceChunk read_chunk(TraceSource& source) const {
+    // A running replica has completed the append since.
+    if (source.interrupted_position == source.reader.get_position()) {
+      source.interrupted_position = find_interrupted_append(source.replica);
+    }
+    return source.interrupted_position ? source.reader.read_chunk(chunk_bytes, *source.interrupted_position)
+                                       : source.reader.read_chunk(chunk_bytes);
+  }
+
   bool read_source(TraceSource& source, uint64_t poll) {
     const bool is_lost = contains_replica(options_.lost_replicas, source.replica);
     try {
       if (!validator_.is_rejected(source.replica)) {
-        const TraceChunk chunk = source.reader.read_chunk(chunk_bytes);
+        const TraceChunk chunk = read_chunk(source);
         chunks_.add_chunk(source.replica, chunk, SealCheck::deferred);
         if (!chunk.records.empty()) return true;
-        if (!source.has_reached_end && !is_lost) source.reader.check_end(chunks_.get_decoder(source.replica));
+        if (!source.has_reached_end && !is_lost && !source.interrupted_position) {
+          source.reader.check_end(chunks_.get_decoder(source.replica));
+        }
       }
     } catch (const Error& error) {
       validator_.reject_trace(source.replica, error.what());
@@ -136,16 +166,13 @@ class DirectoryValidator {
   // Returns whether the replica's anchor covers everything that was read. Rejects a trace that contradicts
   // it.
   bool try_confirm_tail(ReplicaId replica) {
-    const std::string name = format_replica_name(replica);
-    if (options_.signers_directory.empty() || validator_.is_rejected(replica)) return false;
-    const auto anchor = load_trace_anchor(get_anchor_path(options_.signers_directory / name));
-    if (!anchor || contains_replica(options_.lost_replicas, replica)) return false;
-    const TraceDecoder& decoder = chunks_.get_decoder(replica);
-    const TracePosition end = decoder.get_position();
+    const std::optional<TraceAnchor> anchor = load_anchor(replica);
+    if (!anchor || validator_.is_rejected(replica)) return false;
+    const TracePosition end = chunks_.get_decoder(replica).get_position();
     // An old copy of the anchor can describe a tail that a power loss has taken since.
     if (anchor->written_position.segment_number < end.segment_number) return false;
     try {
-      verify_anchored_segment(options_.directory / name, *anchor);
+      verify_anchored_segment(get_trace_directory(replica), *anchor);
     } catch (const Error& error) {
       validator_.reject_trace(
           replica, fmt::format("{}; if its machine lost power, name it with --lost", error.what()));

@@ -80,7 +80,7 @@ std::string format_report(const ValidationReport& report) {
       fmt::format("{}: {} events, {} lost, certified through {}.{}\n", report.get_verdict(),
                   report.event_count, report.lost_event_count, report.certified_term, report.certified_index);
   for (const ReplicaVerdict& verdict : report.replicas) {
-    text += fmt::format("  r{}: {}, {} events{}{}\n", verdict.replica, verdict.is_valid ? "valid" : "invalid",
+    text += fmt::format("  r{}: {}, {} events{}{}\n", verdict.replica, verdict.get_verdict(),
                         verdict.event_count, verdict.is_silent ? ", silent" : "",
                         verdict.is_complete ? "" : ", with a lost or unconfirmed tail");
   }
@@ -88,6 +88,11 @@ std::string format_report(const ValidationReport& report) {
     text += fmt::format("r{}: the tail after event {} may be lost; other replicas cite {} events of it\n",
                         window.replica, format_stamp({window.incarnation, window.last_sequence}),
                         window.lost_event_count);
+  }
+  if (report.get_verdict() == "partial") {
+    text +=
+        "No step is illegal, but some cannot be checked. A power loss, a stopped replica or a missing anchor "
+        "causes that, and so can a host that hides steps.\n";
   }
   for (const Violation& violation : report.violations) text += format_violation(violation) + "\n";
   return text;
@@ -108,9 +113,9 @@ Json describe_report(const ValidationReport& report) {
             {"violations", Json::array()}};
   for (const ReplicaVerdict& verdict : report.replicas) {
     json["replicas"].push_back({{"id", format_replica_name(verdict.replica)},
-                                {"valid", verdict.is_valid},
+                                {"valid", verdict.is_valid()},
+                                {"verdict", verdict.get_verdict()},
                                 {"silent", verdict.is_silent},
-                                {"complete", verdict.is_complete},
                                 {"event_count", verdict.event_count},
                                 {"pending_event_count", verdict.pending_event_count}});
   }

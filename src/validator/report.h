@@ -38,8 +38,12 @@ struct LostWindow {
 };
 
 struct ReplicaVerdict {
+  // "invalid", "partial" or "valid", as for the whole report.
+  std::string_view get_verdict() const { return is_charged ? "invalid" : is_complete ? "valid" : "partial"; }
+  bool is_valid() const { return get_verdict() == "valid"; }
+
   ReplicaId replica = 0;
-  bool is_valid = true;
+  bool is_charged = false;
   bool is_silent = false;
   bool is_complete = true;  // False after a lost tail, or one that no anchor confirms.
   uint64_t event_count = 0;
@@ -50,8 +54,10 @@ struct ValidationReport {
   // "invalid"; or "incomplete" while events that other replicas cite have not arrived; or "partial"
   // if all events are legal but some trace is not known to be complete; or "valid".
   std::string_view get_verdict() const;
-  // True for "valid" and "partial", since a power loss must raise no alarm.
-  bool is_valid() const { return violations.empty() && awaited_event_count == 0; }
+  bool is_valid() const { return get_verdict() == "valid"; }
+  // True for "valid" and "partial". A host can feign a power loss, so only a caller that knows of a real one
+  // may settle for this.
+  bool is_valid_or_partial() const { return violations.empty() && awaited_event_count == 0; }
 
   uint64_t event_count = 0;
   uint64_t lost_event_count = 0;

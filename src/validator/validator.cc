@@ -165,12 +165,14 @@ std::optional<Timestamp> Validator::get_oldest_pending_time() const {
   return oldest_time;
 }
 
-bool Validator::is_certified_voter(ReplicaId replica) const {
+bool Validator::is_replaced(ReplicaId replica) const {
   const model::History& history = history_.history;
   const model::Quorum& quorum = history.proposals.read_element(history.certified_term, history_)
                                     .read_element(history.certified_index, history_)
                                     .quorum;
-  return quorum.voters == 0 || contains_replica(quorum.voters | quorum.next_voters, replica);
+  const ReplicaSet voters = quorum.voters | quorum.next_voters;
+  // IDs are never reused, so a replica above every voter is a learner.
+  return !contains_replica(voters, replica) && voters > to_replica_set(replica);
 }
 
 ValidationReport Validator::get_report() const {
@@ -182,17 +184,16 @@ ValidationReport Validator::get_report() const {
   for (const auto& trace : traces_by_id_) {
     if (!trace) continue;
     report.event_count += trace->event_count;
-    ReplicaVerdict& verdict =
-        report.replicas.emplace_back(ReplicaVerdict{trace->id, !trace->is_charged, trace->is_silent,
-                                                    !trace->has_lost_tail && !trace->has_unconfirmed_tail,
-                                                    trace->event_count, trace->queue.get_pending_count()});
+    ReplicaVerdict& verdict = report.replicas.emplace_back(ReplicaVerdict{
+        trace->id, trace->is_charged, trace->is_silent, !trace->has_lost_tail && !trace->has_unconfirmed_tail,
+        trace->event_count, trace->queue.get_pending_count()});
     for (const LostWindow& window : trace->list_awaited_windows()) {
-      if (is_certified_voter(trace->id)) {
+      verdict.is_complete = false;
+      if (!is_replaced(trace->id)) {
         report.awaited_event_count += window.lost_event_count;
         continue;
       }
-      // The replica has been replaced, so its events may never arrive.
-      verdict.is_complete = false;
+      // The events of a replaced replica may never arrive.
       report.lost_windows.push_back(window);
       report.lost_event_count += window.lost_event_count;
     }

@@ -78,8 +78,8 @@ class Validator {
                                                                  : create_trace(replica);
   }
   [[gnu::noinline]] ReplicaTrace& create_trace(ReplicaId replica);
-  // By the highest certified checkpoint. True for every replica before the first.
-  bool is_certified_voter(ReplicaId replica) const;
+  // By the voters of the highest certified checkpoint.
+  bool is_replaced(ReplicaId replica) const;
   void check_locally(ReplicaTrace& trace, const TraceEvent& event);
 
   bool replay_ready_events(ReplicaTrace& trace);

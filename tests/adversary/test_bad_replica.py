@@ -193,5 +193,5 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
         assert any("have committed different entries" in problem["message"] for problem in audit["problems"])
     assert run_audit(cluster, data / "r0", data / "r1", data / "r2")["valid"]
     assert not run_audit(cluster, data / "r4", "--receipts", load.save_receipts())["valid"]
-    assert not cluster.validate_traces()["valid"]
+    assert cluster.validate_traces()["verdict"] == "invalid"
     verify_traces(cluster)

@@ -178,7 +178,7 @@ def test_edited_traces_are_never_valid(stopped_load, tmp_path, attack):
     cluster = copy_cluster(stopped_load.cluster, tmp_path / "copy")
     assert cluster.validate_traces()["verdict"] == "valid"
     edit_files(cluster, name, attack)
-    assert not cluster.validate_traces()["valid"]
+    assert cluster.validate_traces()["verdict"] == "invalid"
 
 
 @pytest.mark.parametrize("attack", ["edit_trace_event", "replace_trace_key", "replay_trace_segment"])
@@ -228,7 +228,8 @@ def test_the_edited_tail_of_a_killed_replica_is_never_valid(cluster, attack):
     cluster.start_all()
     # A drop of events that were never synced is the same as a power loss.
     expected_verdicts = ("invalid",) if attack == "edit_trace_tail" else ("invalid", "partial")
-    assert cluster.validate_traces()["verdict"] in expected_verdicts
+    report = cluster.validate_traces()
+    assert report["verdict"] in expected_verdicts and not report["valid"]
 
 
 def test_a_trace_that_is_dropped_before_a_restart_is_never_valid(cluster):

@@ -364,6 +364,7 @@ class FaultInjector:
 
     def _restore_data_and_signer(self, name):
         self._restore_data(name)
+        self._cluster.allow_unconfirmed_tails = True
         signer_directory = self._cluster.directory / "signers" / name
         shutil.rmtree(signer_directory)
         shutil.copytree(self._copies_directory / f"{name}.signer", signer_directory)

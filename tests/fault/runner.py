@@ -86,7 +86,7 @@ def check_stored_files(cluster, injector):
     run_lemark("audit", "--genesis", cluster.genesis_path, *sources, timeout=None)
     if injector.adversary_names:
         report = cluster.validate_traces()
-        charged_names = {replica["id"] for replica in report["replicas"] if not replica["valid"]}
+        charged_names = {replica["id"] for replica in report["replicas"] if replica["verdict"] == "invalid"}
         assert charged_names <= set(injector.adversary_names) and report["lost_event_count"] == 0, report
 
 

@@ -54,6 +54,7 @@ def test_start_reports_why_the_replica_exited(cluster):
     with socket.create_server((host, int(port))):
         result = cluster.run_command("cluster", "start", "--replica", "r0", check=False)
     assert result.returncode == 1 and f"cannot listen on {host}:{port}" in result.stderr
+    cluster.allow_unconfirmed_tails = True
     shutil.rmtree(cluster.directory / "signers/r0")
     assert "lemark keygen" in cluster.run_command("cluster", "start", "--replica", "r0", check=False).stderr
 

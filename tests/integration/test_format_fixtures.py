@@ -47,7 +47,7 @@ def is_monitoring(cluster, name):
 
 
 @contextmanager
-def run_replica(cluster, name, addresses):
+def run_replica(cluster, name, addresses, expected_verdict):
     """Runs lemarkd on `addresses`, since the ports in the stored genesis file may be in use."""
     config = {
         "replica": name,
@@ -71,7 +71,7 @@ def run_replica(cluster, name, addresses):
             process.terminate()
         assert process.wait(TIMEOUT_SECONDS) == 0
     report = cluster.validate_traces()
-    assert report["valid"] and report["lost_event_count"] == 0, report
+    assert report["verdict"] == expected_verdict and report["lost_windows"] == [], report
 
 
 def test_receipts_verify(stored, expected):
@@ -135,7 +135,8 @@ def test_ledger_passes_the_audit(stored, expected):
 def test_replica_restores_the_snapshot_the_log_and_the_sealed_segments(stored, expected, capfd):
     """A copied signer state counts as lost, so this replica opens its files but does not vote."""
     first_indexes = [int(path.stem) for path in stored.directory.glob("data/r0/history/*.manifest")]
-    with run_replica(stored, "r0", find_free_addresses()):
+    # r0 starts from a copy of its anchor, which confirms nothing.
+    with run_replica(stored, "r0", find_free_addresses(), "partial"):
         wait_until(lambda: stored.get_metric("r0", "lemark_last_index") > 0, "r0 reports its state")
         assert stored.get_metric("r0", "lemark_last_index") == expected["commit_index"]
         assert stored.get_metric("r0", "lemark_events_total", event="snapshot_restored") == 1
@@ -162,7 +163,7 @@ def test_recovered_replica_continues_the_ledger(stored, expected):
         *("--output", directory / "history.txt"),
     )
     shutil.rmtree(directory / "traces")
-    with run_replica(stored, "r1", addresses):
+    with run_replica(stored, "r1", addresses, "valid"):
         timeout = ("--timeout", TIMEOUT_SECONDS)
         run_transfer(stored, "bank01", "bank02", *timeout, check=True)
         first = expected["receipts"][0]

@@ -47,7 +47,7 @@ def run_load(cluster):
     def run_benches():
         options = ["--rate", 1000, "--duration", 4, "--accounts", 20, "--timeout", TIMEOUT_SECONDS]
         while not is_done.is_set():
-            report = cluster.run_json("bench", *options, "--members", "bank01", "bank02")
+            report = cluster.run_json("bench", *options, "--allow-partial", "--members", "bank01", "bank02")
             assert report["receipted_count"] == report["offered_count"] > 0
 
     with ThreadPoolExecutor() as executor:
@@ -72,6 +72,9 @@ def test_all_seven_replicas_are_replaced_under_load(start_cluster, tmp_path):
             (replace_replica_and_kill_leader if index == 3 else replace_replica)(cluster, f"r{index}")
 
     assert list(cluster.get_replicas()) == [f"r{index}" for index in range(7, 14)]
+    # If r3 was the killed leader, it never streams its last events. A planned replacement loses none.
+    status = cluster.run_json("validator", "status", check=False)
+    assert {window["replica"] for window in status["lost_windows"]} <= {"r3"}, status
     run_transfer(cluster, "bank03", "bank04", "--receipt", tmp_path / "after", check=True)
     cluster.run_command(
         "receipt", "get", "--member", "bank03", "--reference", "old", "--receipt", tmp_path / "old"

@@ -3,6 +3,8 @@
 import json
 import os
 import shutil
+import signal
+import struct
 import tomllib
 from html.parser import HTMLParser
 
@@ -16,6 +18,7 @@ from support.governance import apply_change, generate_party_key
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.raw_client import CHANNEL_OPTIONS
 
+ANCHOR_SLOT_OFFSETS = (512, 536)
 SEAL_BYTES = 71
 SEGMENT_BYTES = 4 << 20
 
@@ -32,6 +35,10 @@ def fetch_status(cluster):
 
 def index_replicas(report):
     return {replica["id"]: replica for replica in report["replicas"]}
+
+
+def assert_partial(report):
+    assert (report["verdict"], report["valid"], report["violations"]) == ("partial", False, []), report
 
 
 def list_segments(trace_directory):
@@ -59,6 +66,7 @@ def finished_directory(shared_cluster):
 @pytest.fixture
 def traces(finished_directory, tmp_path):
     shutil.copy(finished_directory / "genesis.toml", tmp_path)
+    shutil.copytree(finished_directory / "signers", tmp_path / "signers")
     return shutil.copytree(finished_directory / "traces", tmp_path / "traces")
 
 
@@ -136,10 +144,15 @@ def test_tail_lost_with_the_page_cache_is_reported_and_rebuilt(cluster):
     cluster.start_all()
     run_load(cluster)
     for report in (stop_replicas_and_fetch_status(cluster), cluster.validate_traces()):
-        assert report["valid"] and report["lost_event_count"] > 0 and report["rebuilt_step_count"] > 0, report
+        assert_partial(report)
+        assert report["lost_event_count"] > 0 and report["rebuilt_step_count"] > 0, report
         assert [window["replica"] for window in report["lost_windows"]] == [leader]
-        assert report["verdict"] == "partial"
-        assert [replica["id"] for replica in report["replicas"] if not replica["complete"]] == [leader]
+        assert [replica["id"] for replica in report["replicas"] if not replica["valid"]] == [leader]
+    assert cluster.run_command("validator", "status", check=False).returncode == 3
+    cluster.run_command("validator", "status", "--allow-partial")
+    for name, value in {"valid": 0, "violations": 0, "lost_windows": 1, "replica_charged": 0}.items():
+        assert cluster.get_metric("validator", f"lemark_validator_{name}") == value
+    assert cluster.fetch_page("validator", "/health")[0] == 200
 
 
 def test_replica_returns_without_its_trace_and_its_anchor(cluster):
@@ -150,8 +163,42 @@ def test_replica_returns_without_its_trace_and_its_anchor(cluster):
     (cluster.directory / "signers/r1/trace-anchor").unlink()
     cluster.start_all()
     run_load(cluster)
-    report = stop_replicas_and_fetch_status(cluster)
-    assert report["valid"] and report["verdict"] == "partial", report
+    assert_partial(stop_replicas_and_fetch_status(cluster))
+
+
+@pytest.mark.parametrize("options", [(), ("--allow-partial",)])
+def test_bench_fails_if_a_tail_is_lost_during_its_run(cluster, options):
+    cluster.allow_lost_events = True
+    name = min(set(cluster.get_replica_names()) - {cluster.wait_for_leader()})
+    load = ("--rate", 300, "--duration", 5, "--accounts", 4, "--timeout", TIMEOUT_SECONDS)
+    bench = cluster.start_command("bench", *load, "--json", *options)
+    wait_until(lambda: " offered, " in bench.stderr.readline(), "the run has started")
+    os.kill(bench.pid, signal.SIGSTOP)
+    cluster.kill_replicas(name)
+    shutil.rmtree(cluster.directory / "traces" / name)
+    (cluster.directory / "signers" / name / "trace-anchor").unlink()
+    cluster.start_all()
+    wait_until(lambda: fetch_status(cluster)["lost_windows"], "the validator reports the window")
+    os.kill(bench.pid, signal.SIGCONT)
+    report = json.loads(bench.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert (report["validator_verdict"], report["validator_lost_window_count"]) == ("partial", 1)
+    assert any("trace tails were lost" in failure for failure in report["failures"]) == (not options)
+
+
+def test_kill_between_a_record_and_its_anchor_leaves_the_trace_valid(cluster):
+    cluster.stop_replica("validator")
+    cluster.kill_replicas(*cluster.get_replica_names())
+    cluster.start_replica("r0")
+    cluster.kill_replicas("r0")
+    # The anchor's older slot describes the trace without its last record.
+    with (cluster.directory / "signers/r0/trace-anchor").open("r+b") as file:
+        content = file.read()
+        newest_offset = max(ANCHOR_SLOT_OFFSETS, key=lambda offset: struct.unpack_from("<Q", content, offset))
+        os.pwrite(file.fileno(), bytes(8), newest_offset)
+    assert cluster.validate_traces()["verdict"] == "valid"
+    cluster.start_all()
+    run_load(cluster)
+    assert stop_replicas_and_fetch_status(cluster)["verdict"] == "valid"
 
 
 def test_unstreamed_events_of_a_dead_replica_count_as_lost_once_it_is_replaced(cluster):
@@ -201,13 +248,14 @@ def test_only_replicas_stream_and_only_parties_ask_for_the_status(cluster):
 
 
 def test_only_the_anchors_confirm_the_ends_of_the_traces(traces, finished_directory):
-    assert run_lemark_json("trace", "validate", traces)["verdict"] == "partial"
+    shutil.rmtree(traces.with_name("signers"))
+    assert_partial(run_lemark_json("trace", "validate", traces, "--allow-partial"))
     arguments = ("trace", "validate", traces, "--signers", finished_directory / "signers")
     assert run_lemark_json(*arguments)["verdict"] == "valid"
     # Without its closing seal, the segment looks like that of a killed process.
     segment = list_segments(traces / "r1")[-1]
     segment.write_bytes(segment.read_bytes()[:-SEAL_BYTES].ljust(SEGMENT_BYTES, b"\0"))
-    assert run_lemark_json("trace", "validate", traces)["verdict"] == "partial"
+    assert_partial(run_lemark_json("trace", "validate", traces, "--allow-partial"))
     (violation,) = run_lemark_json(*arguments, check=False)["violations"]
     assert violation["replica"] == "r1" and "do not reach it" in violation["condition"]
 
@@ -255,11 +303,13 @@ DAMAGES = {
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_damaged_trace_is_never_valid(traces, damage):
     shutil.rmtree(traces / "validator")
+    # The seals and the other traces must suffice.
+    shutil.rmtree(traces.with_name("signers"))
     DAMAGES[damage](list_segments(traces / "r0"))
     result = run_lemark("trace", "validate", traces, "--json", check=False)
     report = json.loads(result.stdout)
     assert result.returncode == 1 and not report["valid"]
-    assert not index_replicas(report)["r0"]["valid"] and index_replicas(report)["r2"]["valid"]
+    assert [index_replicas(report)[name]["verdict"] for name in ("r0", "r2")] == ["invalid", "partial"]
 
 
 def test_traces_of_another_ledger_are_rejected(traces, cluster):
@@ -269,8 +319,12 @@ def test_traces_of_another_ledger_are_rejected(traces, cluster):
 
 def test_lost_machine_is_accepted_only_if_named(traces):
     shutil.rmtree(traces / "r1")
-    report = run_lemark_json("trace", "validate", traces, "--lost", "r1")
-    assert report["valid"] and {window["replica"] for window in report["lost_windows"]} == {"r1"}
+    arguments = ("trace", "validate", traces)
+    assert run_lemark(*arguments, "--allow-partial", check=False).returncode == 1
+    assert run_lemark(*arguments, "--lost", "r1", check=False).returncode == 3
+    report = run_lemark_json(*arguments, "--lost", "r1", "--allow-partial")
+    assert_partial(report)
+    assert {window["replica"] for window in report["lost_windows"]} == {"r1"}
 
 
 class ClassCollector(HTMLParser):

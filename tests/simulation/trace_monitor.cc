@@ -51,8 +51,8 @@ void TraceMonitor::finish_validation() {
   if (validator_.has_violation() && excused_replica_ != no_replica) return;
   const ValidationReport report = validator_.get_report();
   context_.increment_counter("validator.rebuilt_step", report.rebuilt_step_count);
-  require_condition(report.is_valid() && (loses_trace_tails_ || report.lost_event_count == 0), "P6: {}",
-                    format_report(report));
+  require_condition(report.is_valid_or_partial() && (loses_trace_tails_ || report.lost_event_count == 0),
+                    "P6: {}", format_report(report));
 }
 
 void TraceMonitor::report_violations() {

@@ -44,6 +44,8 @@ class Cluster:
         self.stopped_names = set()
         # Set it if the test simulates a power loss or destroys a trace.
         self.allow_lost_events = False
+        # Set it if the test removes or restores a trace anchor, but loses no event.
+        self.allow_unconfirmed_tails = False
         # Set it if the test provokes a violation; it then checks validate_traces() itself.
         self.expect_violation = False
         self._clients = []
@@ -183,7 +185,9 @@ class Cluster:
             ), f"{name} crashed:\n{log[-8000:]}"
         if not self.expect_violation:
             report = self.validate_traces()
-            assert report["valid"] and report["event_count"] > 0, report
+            allow_partial = self.allow_lost_events or self.allow_unconfirmed_tails
+            assert report["valid"] or (allow_partial and report["verdict"] == "partial"), report
+            assert report["event_count"] > 0, report
             assert self.allow_lost_events or report["lost_event_count"] == 0, report
         # Preallocated segments would otherwise fill the disk, because pytest keeps its last runs.
         shutil.rmtree(self.directory / "data")

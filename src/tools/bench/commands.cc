@@ -52,12 +52,15 @@ void register_bench_commands(CLI::App& app) {
   add_output_option(command, "--record", options->record_path, "File to save every request and answer to");
   add_output_option(command, "--plot", options->plot_path, "SVG file to plot latency over time to");
   add_validator_option(command, options->validator_address);
+  command.add_flag("--allow-partial", options->allow_partial,
+                   "Do not fail if trace events are lost during the run, as with a power loss");
   add_connection_options(command, options->connection);
   const CLI::Option* real_funds =
       command.add_flag("--move-real-funds")
           ->description("Required with --config, since the load debits that member's settlement account");
   add_json_option(command, options->use_json);
-  command.footer("Fails after a miss, a wrong answer or a violation that the validator reports.");
+  command.footer(
+      "Fails after a miss, a wrong answer, or a violation or lost trace tail that the validator reports.");
   command.callback([options, real_funds] {
     if (!options->connection.config_path.empty() && real_funds->count() == 0) {
       throw_error(ErrorCode::invalid_argument,

@@ -29,6 +29,7 @@ struct BenchOptions {
   std::filesystem::path record_path;
   std::filesystem::path plot_path;
   std::string validator_address;
+  bool allow_partial = false;
   bool use_json = false;
 
   // Transfers and reads per second.

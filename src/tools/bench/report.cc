@@ -12,7 +12,8 @@ double compute_ratio(double dividend, double divisor) {
   return divisor == 0 ? 0 : std::round(10 * dividend / divisor) / 10;
 }
 
-Json list_failures(const Measurements& measurements, const ValidatorSummary& validator) {
+Json list_failures(const BenchOptions& options, const Measurements& measurements,
+                   const ValidatorSummary& validator) {
   Json failures = Json::array();
   for (const auto& [label, counter] : {std::pair("missed transfers", &measurements.missed_transfers),
                                        std::pair("missed reads", &measurements.missed_reads),
@@ -22,6 +23,11 @@ Json list_failures(const Measurements& measurements, const ValidatorSummary& val
         fmt::format("{} {}; the first: {}", counter->get_count(), label, counter->get_first_description()));
   }
   if (validator.verdict == "invalid") failures.push_back("the validator reports: " + validator.detail);
+  if (validator.lost_window_count > 0 && !options.allow_partial) {
+    failures.push_back(
+        fmt::format("{} trace tails were lost, which is no violation; --allow-partial accepts that",
+                    validator.lost_window_count));
+  }
   return failures;
 }
 
@@ -63,9 +69,10 @@ Json build_report(const BenchOptions& options, const MemberPool& members, const 
                                    measurements.wrong_answers.get_count() == 0},
           {"generator_delay_max_ms", 1000 * to_seconds(measurements.max_schedule_delay)},
           {"validator_verdict", validator.verdict},
+          {"validator_lost_window_count", validator.lost_window_count},
           {"validator_lag_p99_ms", validator.lag_p99_ms ? Json(*validator.lag_p99_ms) : Json()},
           {"validator_events_per_second", compute_ratio(static_cast<double>(validator.event_count), seconds)},
-          {"failures", list_failures(measurements, validator)}};
+          {"failures", list_failures(options, measurements, validator)}};
 }
 
 void print_report(const Json& report, bool use_json) {

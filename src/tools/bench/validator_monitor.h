@@ -6,11 +6,12 @@
 namespace lemark {
 
 struct ValidatorSummary {
-  // The validator's `valid`, `incomplete` or `invalid`; `unreachable`; or `none` if it has no known address.
+  // The validator's verdict; `unreachable`; or `none` if it has no known address.
   std::string verdict = "none";
   std::string detail;                // The violations.
   std::optional<double> lag_p99_ms;  // Over the events of the run.
   uint64_t event_count = 0;
+  size_t lost_window_count = 0;  // Of the trace tails that were lost during the run.
 };
 
 // Asks the live validator for its state at construction, and again after the run.

@@ -4,6 +4,7 @@
 #include "tools/common/progress_line.h"
 #include "tools/trace/commands.h"
 #include "tools/trace/diagram.h"
+#include "tools/trace/exit_status.h"
 #include "validator/directory_validation.h"
 
 namespace lemark {
@@ -16,6 +17,7 @@ struct ValidateOptions {
   std::filesystem::path signers_directory;
   std::filesystem::path diagram_path;
   std::vector<std::string> lost_replica_names;
+  bool allow_partial = false;
   bool use_json = false;
 };
 
@@ -47,7 +49,7 @@ DirectoryValidation validate_with_progress(const ValidateOptions& options) {
   return validate_trace_directory(validation);
 }
 
-bool run_validate_command(const ValidateOptions& options) {
+void run_validate_command(const ValidateOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const DirectoryValidation result = validate_with_progress(options);
   const double seconds = std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
@@ -79,7 +81,7 @@ bool run_validate_command(const ValidateOptions& options) {
   if (!options.diagram_path.empty() && !report.violations.empty()) {
     replace_file(options.diagram_path, format_diagram(report.violations));
   }
-  return report.is_valid();
+  require_accepted_verdict(report.get_verdict(), options.allow_partial);
 }
 
 }  // namespace
@@ -110,11 +112,10 @@ void add_trace_validate_command(CLI::App& parent) {
   add_output_option(command, "--diagram", options->diagram_path,
                     "HTML file to draw the steps before a violation to");
   add_json_option(command, options->use_json);
-  command.footer(
-      "Exit status: 0 if the verdict is valid, or partial (legal, with a lost or unconfirmed tail).");
+  add_allow_partial_option(command, options->allow_partial);
   command.callback([options] {
     try {
-      if (!run_validate_command(*options)) throw CLI::RuntimeError(1);
+      run_validate_command(*options);
     } catch (const Error& error) {
       if (options->use_json) print_json({{"valid", false}, {"error", error.what()}});
       throw;

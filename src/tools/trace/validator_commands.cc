@@ -6,6 +6,7 @@
 #include "tools/common/formats.h"
 #include "tools/common/validator_address.h"
 #include "tools/trace/commands.h"
+#include "tools/trace/exit_status.h"
 #include "trace_stream/validator_status.h"
 #include "validator/live/validator_server.h"
 
@@ -22,6 +23,7 @@ struct RunOptions {
 struct StatusOptions {
   ConnectionOptions connection;
   std::string validator_address;
+  bool allow_partial = false;
   bool use_json = false;
 };
 
@@ -62,7 +64,7 @@ void add_run_command(CLI::App& parent) {
   command.callback([options] { run_validator(*options); });
 }
 
-bool print_status(const StatusOptions& options) {
+void print_status(const StatusOptions& options) {
   const std::string address = find_validator_address(options.connection, options.validator_address);
   if (address.empty()) throw_error(ErrorCode::invalid_argument, "--validator is required with --config");
   const ValidatorStatus status = fetch_validator_status(
@@ -73,7 +75,7 @@ bool print_status(const StatusOptions& options) {
   } else {
     fmt::print("{}", status.report_text);
   }
-  return status.report.at("valid");
+  require_accepted_verdict(status.report.at("verdict").get<std::string>(), options.allow_partial);
 }
 
 void add_status_command(CLI::App& parent) {
@@ -83,10 +85,8 @@ void add_status_command(CLI::App& parent) {
   add_connection_options(command, options->connection);
   add_validator_option(command, options->validator_address);
   add_json_option(command, options->use_json);
-  command.footer("Exit status: 0 if the verdict is valid or partial.");
-  command.callback([options] {
-    if (!print_status(*options)) throw CLI::RuntimeError(1);
-  });
+  add_allow_partial_option(command, options->allow_partial);
+  command.callback([options] { print_status(*options); });
 }
 
 }  // namespace

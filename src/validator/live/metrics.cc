@@ -21,9 +21,11 @@ std::string format_metrics(const LiveStatus& status) {
     family.Add(labels).Increment(static_cast<double>(value));
   };
   const ValidationReport& report = status.report;
-  add_gauge("valid", "1 if the verdict is valid or partial, 0 if it is invalid or incomplete",
+  add_gauge("valid",
+            "1 if every event is present and legal; 0 if the verdict is partial, incomplete or invalid",
             report.is_valid());
   add_gauge("violations", "Violations found", report.violations.size());
+  add_gauge("lost_windows", "Trace tails that may be lost", report.lost_windows.size());
   add_gauge("lag_seconds", "Age of the oldest unchecked event of a replica that is not silent",
             std::chrono::duration<double>(status.lag).count());
   add_gauge("awaited_events", "Cited events that silent replicas have not streamed",
@@ -34,10 +36,9 @@ std::string format_metrics(const LiveStatus& status) {
               report.rebuilt_step_count);
   for (const ReplicaVerdict& verdict : report.replicas) {
     const prometheus::Labels labels{{"replica", format_replica_name(verdict.replica)}};
-    add_gauge("replica_valid", "0 if a violation is charged to the replica", verdict.is_valid, labels);
+    add_gauge("replica_valid", "1 if the replica's trace is complete and legal", verdict.is_valid(), labels);
+    add_gauge("replica_charged", "1 if a violation is charged to the replica", verdict.is_charged, labels);
     add_gauge("replica_silent", "1 if the replica does not stream its trace", verdict.is_silent, labels);
-    add_gauge("replica_complete", "0 if the replica's trace has a lost or unconfirmed tail",
-              verdict.is_complete, labels);
     add_gauge("pending_events", "Events that wait for another replica's", verdict.pending_event_count,
               labels);
     add_counter("events_total", "Events received", verdict.event_count, labels);

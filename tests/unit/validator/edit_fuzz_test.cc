@@ -35,7 +35,7 @@ std::set<std::string> find_surviving_edits(const Edit& apply_edit) {
       const std::string name = apply_edit(edited, random.draw_element(indexes), random);
       if (name.empty()) continue;
       ++edit_count;
-      if (validate_recording(edited).is_valid()) ++survivor_counts[name];
+      if (validate_recording(edited).is_valid_or_partial()) ++survivor_counts[name];
     }
   }
   EXPECT_GT(edit_count, edit_count_per_seed);

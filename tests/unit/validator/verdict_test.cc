@@ -31,7 +31,7 @@ class VerdictTest : public ::testing::Test {
   static void expect_only_invalid_replica(const ValidationReport& report, ReplicaId replica) {
     EXPECT_EQ(report.get_verdict(), "invalid");
     for (const ReplicaVerdict& verdict : report.replicas) {
-      EXPECT_EQ(verdict.is_valid, verdict.replica != replica) << format_report(report);
+      EXPECT_EQ(verdict.is_charged, verdict.replica == replica) << format_report(report);
       EXPECT_EQ(verdict.pending_event_count, 0);
     }
   }
@@ -104,7 +104,8 @@ TEST_F(VerdictTest, RebuildsTheSameTailIfItWasLost) {
   remove_tail(leader_, first_frame_index_);
   recording_.push_back({leader_, std::nullopt});
   const ValidationReport report = validate_recording(recording_);
-  ASSERT_TRUE(report.is_valid()) << format_report(report);
+  ASSERT_EQ(report.get_verdict(), "partial") << format_report(report);
+  EXPECT_FALSE(report.is_valid());
   EXPECT_GT(report.lost_event_count, 0);
   EXPECT_GT(report.rebuilt_step_count, 0);
   EXPECT_GT(report.certified_index, certified_index / 2);
