@@ -21,18 +21,19 @@ class RunTreeWindow {
       : pieces_(get_posix_file_system(), directory) {}
 
   void reopen_window() {
-    tree_ = RunTree(pieces_, tree_.get_descriptors());
+    tree_ = RunTree(pieces_, tree_.get_descriptor());
     for (const auto& run : tree_.list_runs()) run->load_filter();
   }
   void add_table(const ReferenceTable& table) {
     tree_.add_table(pieces_, table, 0);
     std::set<PieceId> used_pieces;
-    for (const RunDescriptor& run : tree_.get_descriptors()) used_pieces.insert({run.records, run.filter});
+    for (const RunDescriptor& run : tree_.get_descriptor().runs)
+      used_pieces.insert({run.records, run.filter});
     pieces_.remove_other_pieces(used_pieces);
   }
   uint64_t get_memory_bytes() const {
     uint64_t byte_count = 0;
-    for (const RunDescriptor& run : tree_.get_descriptors()) byte_count += run.filter.size;
+    for (const RunDescriptor& run : tree_.get_descriptor().runs) byte_count += run.filter.size;
     return byte_count;
   }
   std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const {

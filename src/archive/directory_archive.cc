@@ -24,7 +24,7 @@ class DirectoryArchive final : public Archive {
     const auto temporary_path = path.parent_path() / (writer_name_ + ".tmp");
     file_system_.create_directories(path.parent_path());
     const auto file = file_system_.open_file(temporary_path, OpenMode::create_or_truncate);
-    file->write_at(0, content);
+    file->write_content(content);
     file->sync_data();
     publish_file(file_system_, temporary_path, path);
   }

@@ -51,4 +51,10 @@ class SharedBytes {
   ByteView view_;
 };
 
+// The memory of a contiguous range.
+template <typename Elements>
+ByteView get_object_bytes(const Elements& elements) {
+  return {reinterpret_cast<const uint8_t*>(elements.data()), elements.size() * sizeof elements[0]};
+}
+
 }  // namespace lemark

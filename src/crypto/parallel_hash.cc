@@ -16,7 +16,7 @@ namespace {
 // With fewer messages, or with a long one among them, most lanes would idle.
 constexpr ptrdiff_t min_parallel_count = 8;
 
-bool has_parallel_size(ByteView message) { return message.size() >= 256 && message.size() <= 8192; }
+bool has_parallel_size(ByteView message) { return message.size() >= 256 && message.size() <= 16'384; }
 
 IMB_MGR* get_job_manager() {
   thread_local const auto manager = [] {

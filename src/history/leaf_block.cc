@@ -6,7 +6,7 @@
 namespace lemark {
 namespace {
 
-constexpr uint8_t block_version = 2;
+constexpr uint8_t block_version = 1;
 constexpr size_t block_leaf_count = size_t{1} << block_level;
 constexpr size_t typical_leaf_bytes = 256;
 constexpr size_t max_transfer_string_bytes = UINT8_MAX;
@@ -106,8 +106,7 @@ void LeafBlockWriter::append_leaf(const Leaf& leaf) {
 LeafList decode_leaf_block(ByteView block) {
   ByteReader reader(block);
   if (const auto version = reader.read_value<uint8_t>(); version != block_version) {
-    throw_error(ErrorCode::invalid_argument, "the leaf block has version {}, expected {}", version,
-                block_version);
+    throw_error(ErrorCode::invalid_argument, "leaf block version is {}, expected {}", version, block_version);
   }
   LeafList leaves;
   leaves.reserve(block_leaf_count, block_leaf_count * typical_leaf_bytes);

@@ -1,6 +1,6 @@
 #pragma once
 
-// The stored form of a block of leaves: version 2, and then each leaf as its differences from the previous
+// The stored form of a block of leaves: version 1, and then each leaf as its differences from the previous
 // one. A varint has a bit for each field that differs, in the order of LeafFields::tie_fields. An integer
 // follows as the zigzag varint of its difference, a digest in full, and a string as the varint lengths of the
 // common prefix and of the rest, and that rest.

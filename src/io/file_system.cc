@@ -25,7 +25,7 @@ void replace_file(FileSystem& file_system, const std::filesystem::path& path, By
                   OpenMode mode) {
   const std::filesystem::path temporary_path = path.string() + ".tmp";
   const auto file = file_system.open_file(temporary_path, mode);
-  file->write_at(0, content);
+  file->write_content(content);
   file->sync_data();
   publish_file(file_system, temporary_path, path);
 }

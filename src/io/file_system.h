@@ -19,6 +19,9 @@ class File {
   // Returns the number of bytes read, which is less than output.size() only at the end of the file.
   virtual size_t read_at(uint64_t offset, std::span<uint8_t> output) const = 0;
   virtual void write_at(uint64_t offset, ByteView data) = 0;
+  // Fills an empty file. Large content bypasses the page cache, through which it would reach the disk in one
+  // burst that delays the log's syncs.
+  virtual void write_content(ByteView content) { write_at(0, content); }
   // Reserves disk space and extends the file with zeros to at least `size` bytes.
   virtual void allocate_space(uint64_t size) = 0;
   virtual void truncate_to(uint64_t size) = 0;

@@ -57,9 +57,19 @@ class PosixFile final : public File {
   }
 
   void write_at(uint64_t offset, ByteView data) override {
-    const size_t direct_size = offset == 0 ? data.size() / direct_block_bytes * direct_block_bytes : 0;
-    if (direct_size > 0) write_direct_blocks(data.first(direct_size));
-    write_bytes(offset + direct_size, data.subspan(direct_size));
+    while (!data.empty()) {
+      const ssize_t size = run_system_call("write", path_, [&] {
+        return ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
+      });
+      data = data.subspan(size);
+      offset += size;
+    }
+  }
+
+  void write_content(ByteView content) override {
+    const size_t direct_size = content.size() / direct_block_bytes * direct_block_bytes;
+    if (direct_size > 0) write_direct_blocks(content.first(direct_size));
+    write_at(direct_size, content.subspan(direct_size));
   }
 
   void allocate_space(uint64_t size) override {
@@ -103,25 +113,14 @@ class PosixFile final : public File {
   }
 
  private:
-  void write_bytes(uint64_t offset, ByteView data) {
-    while (!data.empty()) {
-      const ssize_t size = run_system_call("write", path_, [&] {
-        return ::pwrite(descriptor_, data.data(), data.size(), static_cast<off_t>(offset));
-      });
-      data = data.subspan(size);
-      offset += size;
-    }
-  }
-
-  // A large file written through the page cache reaches the disk in one burst, behind which the log's syncs
-  // wait. This keeps one block in the disk's queue. A file system without O_DIRECT ignores the request.
+  // Keeps one block in the disk's queue. A file system without O_DIRECT ignores the request.
   void write_direct_blocks(ByteView data) {
     struct alignas(4096) Block : std::array<uint8_t, direct_block_bytes> {};
     const auto block = std::make_unique_for_overwrite<Block>();
     ::fcntl(descriptor_, F_SETFL, O_DIRECT);
     for (size_t offset = 0; offset < data.size(); offset += block->size()) {
       std::ranges::copy(data.subspan(offset, block->size()), block->begin());
-      write_bytes(offset, *block);
+      write_at(offset, *block);
     }
     ::fcntl(descriptor_, F_SETFL, 0);
   }

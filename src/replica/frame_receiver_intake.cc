@@ -108,18 +108,22 @@ void FrameReceiver::start_verifications() {
   for (const auto& [first_index, incoming] : subscription_.frames) {
     if (++frame_count > max_verified_frame_count || verifying_frame_count_ >= max_verified_frame_count)
       return;
-    if (context_.should_repeat_lookups(incoming->lookups)) *incoming = {incoming->frame, incoming->cause};
-    if (std::exchange(incoming->is_started, true)) continue;
+    if (std::exchange(incoming->is_started, true) && !context_.should_repeat_lookups(incoming->lookups))
+      continue;
     if (incoming->frame->batches.empty()) {
       incoming->batches.emplace();
       continue;
     }
     ++verifying_frame_count_;
+    incoming->lookups.clear();
     context_.submit_job(
         Lane::pool,
         [this, incoming = incoming, origin = context_.get_origin(),
+         verified = std::exchange(incoming->batches, std::nullopt),
          stored = context_.ledger.get_stored_references()]() -> Completion {
-          auto batches = capture_error([&] { return verify_frame_batches(origin, *incoming->frame); });
+          auto batches = verified
+                             ? *verified
+                             : capture_error([&] { return verify_frame_batches(origin, *incoming->frame); });
           std::vector<BatchLookup> lookups;
           if (const auto* valid_batches = std::get_if<0>(&batches))
             lookups = try_look_up_batches(stored, *valid_batches);

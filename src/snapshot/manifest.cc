@@ -20,7 +20,7 @@ void verify_proposal_signature(const Manifest& manifest, const Signature& signat
 std::set<PieceId> Manifest::list_pieces() const {
   std::set<PieceId> pieces;
   for (const AccountGroupDescriptor& group : account_groups) pieces.insert({group.names, group.balances});
-  for (const RunDescriptor& run : runs) pieces.insert({run.records, run.filter});
+  for (const RunDescriptor& run : references.runs) pieces.insert({run.records, run.filter});
   return pieces;
 }
 

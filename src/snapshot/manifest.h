@@ -2,7 +2,7 @@
 
 #include "consensus/term_history.h"
 #include "snapshot/account_image.h"
-#include "snapshot/reference_run.h"
+#include "snapshot/run_tree.h"
 #include "wire/election.h"
 
 namespace lemark {
@@ -23,12 +23,12 @@ struct Manifest {
   LogSummary log;
   LedgerSummary summary;
   std::vector<AccountGroupDescriptor> account_groups;
-  std::vector<RunDescriptor> runs;
+  RunTreeDescriptor references;
 
   // Without the manifest itself.
   std::set<PieceId> list_pieces() const;
   static auto tie_fields(auto& self) {
-    return std::tie(self.log, self.summary, self.account_groups, self.runs);
+    return std::tie(self.log, self.summary, self.account_groups, self.references);
   }
 };
 

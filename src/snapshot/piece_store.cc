@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "common/text.h"
+#include "crypto/parallel_hash.h"
 
 namespace lemark {
 
@@ -28,7 +29,23 @@ struct PieceStore::State {
   std::set<std::string> temporary_names;  // Of the writes in progress.
 };
 
-PieceId compute_piece_id(ByteView content) { return {compute_sha256({content}), content.size()}; }
+std::vector<Digest> hash_piece_blocks(ByteView content) {
+  std::vector<ByteView> blocks;
+  for (size_t offset = 0; offset < content.size(); offset += piece_block_bytes) {
+    blocks.push_back(content.subspan(offset, std::min(piece_block_bytes, content.size() - offset)));
+  }
+  std::vector<Digest> digests(blocks.size());
+  compute_each_sha256(blocks, digests);
+  return digests;
+}
+
+PieceId combine_block_digests(std::span<const Digest> block_digests, uint64_t piece_size) {
+  return {compute_sha256({get_object_bytes(block_digests)}), piece_size};
+}
+
+PieceId compute_piece_id(ByteView content) {
+  return combine_block_digests(hash_piece_blocks(content), content.size());
+}
 
 PieceStore::PieceStore(FileSystem& file_system, std::filesystem::path directory)
     : state_(std::make_shared<State>(file_system, std::move(directory))) {}
@@ -52,7 +69,7 @@ void PieceStore::write_piece(const PieceId& id, ByteView content) const {
   }
   const auto file =
       state.file_system.open_file(state.directory / temporary_name, OpenMode::create_or_truncate);
-  file->write_at(0, content);
+  file->write_content(content);
   file->sync_data();
   state.file_system.rename_file(state.directory / temporary_name, get_path(id));
   state.change_damaged_pieces([&](std::set<PieceId>& damaged_pieces) {

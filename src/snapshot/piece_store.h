@@ -7,9 +7,14 @@
 
 namespace lemark {
 
+// A piece's digest is the SHA-256 of the SHA-256 digests of its blocks, which are hashed in parallel.
+constexpr size_t piece_block_bytes = 10'240;
+
+std::vector<Digest> hash_piece_blocks(ByteView content);
+PieceId combine_block_digests(std::span<const Digest> block_digests, uint64_t piece_size);
 PieceId compute_piece_id(ByteView content);
 
-// A directory of immutable files, each named by the SHA-256 of its content. A file has its name only
+// A directory of immutable files, each named by the digest of its content. A file has its name only
 // once its content is durable. Copies are cheap and share their state. Thread-safe.
 class PieceStore {
  public:

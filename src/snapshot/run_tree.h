@@ -1,9 +1,10 @@
 #pragma once
 
-// The runs of a snapshot form a tree over key prefixes. New records enter the root as one run. A node
-// with 8 runs is compacted into one run for each of its 8 children, so every run and every compaction
-// has about the same size however large the window is. The tree is a deterministic function of the
-// ledger, which lets every replica compute the same digests.
+// The runs of a snapshot form a tree over key prefixes. New records enter the root as one run. With
+// each such table, every level compacts one range of the next level, in turn. A range has gathered an eighth
+// of each of 8 runs when its turn comes, so every run has about the same size however large the window is,
+// and the disk sees no burst. The tree is a deterministic function of the ledger, which lets every
+// replica compute the same digests.
 
 #include <map>
 
@@ -13,37 +14,53 @@
 
 namespace lemark {
 
+struct RunTreeDescriptor {
+  uint64_t table_count = 0;
+  std::vector<RunDescriptor> runs;  // Upper levels first.
+
+  static auto tie_fields(auto& self) { return std::tie(self.table_count, self.runs); }
+};
+
 // A copy shares the runs. Const methods are thread-safe.
 class RunTree final : public StoredReferences {
  public:
   using RunList = std::vector<std::shared_ptr<const ReferenceRun>>;
 
   RunTree() = default;
-  // `descriptors` is a result of get_descriptors. Each filter is loaded at its first use.
-  RunTree(const PieceStore& pieces, const std::vector<RunDescriptor>& descriptors);
+  // Each filter is loaded at its first use.
+  RunTree(const PieceStore& pieces, const RunTreeDescriptor& descriptor);
 
-  // Adds the records of `table`, drops the runs that precede `retention_horizon`, and compacts at most
-  // one node. One compaction per call suffices, as a call causes 1/8 of a compaction per level.
+  // Adds the records of `table`, drops the runs that precede `retention_horizon`, and compacts.
   // After an Error, discard the tree.
   void add_table(const PieceStore& pieces, const ReferenceTable& table, Timestamp retention_horizon);
 
   // Upper levels first.
   RunList list_runs() const;
-  std::vector<RunDescriptor> get_descriptors() const;
+  RunTreeDescriptor get_descriptor() const;
   std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const override;
 
  private:
-  // `records` is ordered from old to new wherever keys are equal.
-  void add_run(const PieceStore& pieces, KeyRange range, const std::vector<ReferenceRecord>& records,
-               Timestamp retention_horizon);
-  void remove_expired_runs(Timestamp retention_horizon);
-  void compact_fullest_node(const PieceStore& pieces, Timestamp retention_horizon);
-  // The runs that can hold `key`, newest first.
-  void list_candidate_runs(const RecordKey& key, std::vector<const ReferenceRun*>& runs) const;
+  struct NodeRun {
+    std::shared_ptr<const ReferenceRun> run;
+    uint8_t compacted_children = 0;
 
-  // Each list is oldest first. A record in a node is newer than any with the same key in the node's
+    bool holds_child(uint32_t child) const { return (compacted_children >> child & 1) == 0; }
+  };
+  // Oldest first.
+  using Node = std::vector<NodeRun>;
+  struct Probe;
+
+  // `records` is ordered from old to new wherever keys are equal.
+  void add_run(const PieceStore& pieces, KeyRange range, const auto& records, Timestamp retention_horizon);
+  void remove_expired_runs(Timestamp retention_horizon);
+  void compact_next_child(const PieceStore& pieces, uint8_t level, Timestamp retention_horizon);
+  // Appends one probe for each run that can hold the newest record of `key`, newest first.
+  void append_probes(const RecordKey& key, std::vector<Probe>& probes) const;
+
+  // No node is empty. A record in a node is at least as new as any with the same key in the node's
   // descendants.
-  std::map<KeyRange, RunList> nodes_;
+  std::map<KeyRange, Node> nodes_;
+  uint64_t table_count_ = 0;
 };
 
 }  // namespace lemark

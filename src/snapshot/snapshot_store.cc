@@ -40,7 +40,7 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   runs.add_table(pieces_, *delta.references, summary.retention_horizon);
   builder_state_.runs = std::move(runs);
   Manifest manifest{std::move(log), summary, builder_state_.accounts.apply_delta(pieces_, delta),
-                    builder_state_.runs.get_descriptors()};
+                    builder_state_.runs.get_descriptor()};
   const SnapshotId id{summary.last_id, summary.configuration_state.configuration.number,
                       pieces_.write_piece(encode_manifest(manifest))};
   builder_state_.snapshot = register_snapshot(id, std::move(manifest));
@@ -64,7 +64,7 @@ LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint
     throw_error(ErrorCode::not_found, "snapshot at index {} lacks {} pieces", snapshot->id.last_id.index,
                 count);
   }
-  RunTree runs(pieces_, manifest.runs);
+  RunTree runs(pieces_, manifest.references);
   Ledger ledger(manifest.summary, share_references(snapshot, runs), hash_seed);
   AccountImage accounts(pieces_, manifest.account_groups, ledger);
   ledger.finish_restore();

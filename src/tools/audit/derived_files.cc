@@ -91,7 +91,7 @@ void audit_snapshot(const AuditContext& context, AuditedLedger& ledger,
   std::vector<std::future<void>> piece_checks;
   for (const std::filesystem::path& path : list_files(directory / "pieces", "")) {
     piece_checks.push_back(run_on_pool(context.pool, [&file_system, path] {
-      if (to_hex(compute_sha256({read_file(file_system, path)})) != path.filename()) {
+      if (to_hex(compute_piece_id(read_file(file_system, path)).digest) != path.filename()) {
         throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
       }
     }));

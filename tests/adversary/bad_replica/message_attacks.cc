@@ -236,7 +236,7 @@ bool forge_snapshot(Interception& interception) {
   auto* offer = interception.find_outgoing<SnapshotOffer>();
   if (offer == nullptr) return false;
   Manifest manifest = interception.context.snapshot_keeper->get_certified()->snapshot->manifest;
-  manifest.runs.clear();
+  manifest.references.runs.clear();
   forged_manifest = encode_manifest(manifest);
   SnapshotAttestation attestation = offer->proof.parse_attestation();
   attestation.snapshot.manifest = compute_piece_id(forged_manifest);

@@ -39,7 +39,7 @@ void corrupt_runs(Script& script, ReplicaId replica, PieceId RunDescriptor::*pie
   host.mark_data_corrupted();
   const std::filesystem::path directory = host.get_options().data_directory / "snapshots";
   const auto certified = SnapshotStore(host.get_disk(), directory).read_certified(host.get_options().genesis);
-  for (const RunDescriptor& run : certified.value().snapshot->manifest.runs) {
+  for (const RunDescriptor& run : certified.value().snapshot->manifest.references.runs) {
     for (uint64_t offset = 0; offset < (run.*piece).size; offset += 1024) {
       host.get_disk().corrupt_byte(directory / "pieces" / to_hex((run.*piece).digest), offset);
     }
@@ -235,7 +235,7 @@ LEMARK_SCENARIO(edited_reference_run_settles_nothing_twice, 10) {
   const ReplicaId replica = script.get_options().seed % 2 == 1 ? 0 : 2;
   corrupt_runs(script, replica, &RunDescriptor::records);
   LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batch)).id == id);
-  // The eighth snapshot compacts every run.
+  // From the fourth snapshot on, compactions read these runs.
   for (int count = 0; count < 3; ++count) grow_ledger(script);
   script.wait_until_converged();
   LEMARK_REQUIRE(script.get_counter("snapshot_run_repaired") > 0);
@@ -321,7 +321,8 @@ LEMARK_SCENARIO(leader_that_cannot_repair_its_runs_resigns, 3) {
 // r2 finds the damage in its compaction, after the peers have compacted and deleted their copies.
 LEMARK_SCENARIO(later_snapshot_replaces_run_that_no_peer_has, 3) {
   start_cluster(script);
-  for (int count = 0; count < 2; ++count) grow_ledger(script);
+  // The eleventh snapshot is the first to delete a run.
+  for (int count = 0; count < 5; ++count) grow_ledger(script);
   corrupt_runs(script, 2, &RunDescriptor::records);
   script.drop_messages<SnapshotOffer, SnapshotChunk>(all_replicas);
   while (script.get_status(2).is_healthy) {
@@ -343,14 +344,19 @@ LEMARK_SCENARIO(later_snapshot_replaces_run_that_no_peer_has, 3) {
   LEMARK_REQUIRE(script.get_counter("snapshot_certified") > certified_count);
 }
 
-// The eighth snapshot compacts every run. Its point is in r2's log, but each certificate that r2 gets follows
-// a frame that needs a damaged run. With even seeds r2 has restarted, and must still check its replayed
-// frames.
+// The eleventh snapshot deletes the first run. Its point is in r2's log, but each certificate that r2 gets
+// follows a frame that needs a damaged run. With even seeds r2 has restarted, and must still check its
+// replayed frames.
 LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
   start_cluster(script);
-  const TestTransfer original{.created_at = script.make_batch()->items[0].fields.created_at};
-  const EntryId id = get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id;
-  for (int count = 0; count < 7; ++count) {
+  const Timestamp created_at = script.make_batch()->items[0].fields.created_at;
+  // So many that the tenth snapshot still has some of them in that run.
+  std::vector<TestTransfer> transfers(64, {.created_at = created_at});
+  for (size_t index = 0; index < transfers.size(); ++index)
+    transfers[index].reference = std::to_string(index);
+  const SharedBatch originals = make_test_batch("bank01", transfers);
+  const EntryId id = get_first_leaf(script.commit_batch(originals)).id;
+  for (int count = 0; count < 10; ++count) {
     script.commit_batch(script.make_batch(400));
     script.run_for(1s);
   }
@@ -361,8 +367,8 @@ LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
   for (const Packet& packet : cosignatures) script.get_network().inject_packet(packet);
   script.run_for(20ms);
   corrupt_runs(script, 2, &RunDescriptor::records);
-  script.append_batch(
-      0, make_test_batch("bank01", {original, {.reference = "other", .created_at = original.created_at}}));
+  transfers.push_back({.reference = "other", .created_at = created_at});
+  script.append_batch(0, make_test_batch("bank01", transfers));
   script.heal_network();
   script.drop_messages<SnapshotRequest, ChunkRequest, CoSignature>(make_set({2}));
   script.run_for(2s);
@@ -379,8 +385,8 @@ LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
   LEMARK_REQUIRE(script.get_counter("snapshot_references_substituted") > 0);
   LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 0);
   script.crash_replicas(make_set({1}));
-  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id == id);
-  LEMARK_REQUIRE(script.read_settled_count(2) == 3402);
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(originals)).id == id);
+  LEMARK_REQUIRE(script.read_settled_count(2) == 65 * 100 + 11 * 400 + 2);
 }
 
 // The replay has assumed that the references of the uncommitted frame are new.

@@ -54,10 +54,10 @@ class RunTreeTest : public testing::Test {
 TEST_F(RunTreeTest, FindsTheNewestRecordsAcrossLevelsAndAfterLoading) {
   for (int table = 0; table < 700; ++table) add_random_table(40, table, 0);
   std::map<KeyRange, int> run_counts;
-  for (const RunDescriptor& run : tree_.get_descriptors()) EXPECT_LE(++run_counts[run.range], 16);
+  for (const RunDescriptor& run : tree_.get_descriptor().runs) EXPECT_LE(++run_counts[run.range], 16);
   EXPECT_EQ(run_counts.rbegin()->first.level, 3);
   expect_retained_records(tree_, 0);
-  expect_retained_records(RunTree(pieces_, tree_.get_descriptors()), 0);
+  expect_retained_records(RunTree(pieces_, tree_.get_descriptor()), 0);
 }
 
 TEST_F(RunTreeTest, DiskUseStopsGrowingBeyondTheWindow) {
@@ -66,7 +66,7 @@ TEST_F(RunTreeTest, DiskUseStopsGrowingBeyondTheWindow) {
   for (Timestamp time = window; time < 10 * window; ++time) {
     add_random_table(table_record_count, time, time - window);
     uint64_t byte_count = 0;
-    for (const RunDescriptor& run : tree_.get_descriptors()) byte_count += run.records.size;
+    for (const RunDescriptor& run : tree_.get_descriptor().runs) byte_count += run.records.size;
     ASSERT_LE(byte_count, 2 * window * table_record_count * sizeof(ReferenceRecord));
   }
   expect_retained_records(tree_, 9 * window - 1);
@@ -74,17 +74,18 @@ TEST_F(RunTreeTest, DiskUseStopsGrowingBeyondTheWindow) {
 
 TEST_F(RunTreeTest, FilterNeedsUnderThreeBytesPerRecord) {
   add_random_table(10'000, 0, 0);
-  EXPECT_LT(tree_.get_descriptors().at(0).filter.size, 2.6 * static_cast<double>(expected_records_.size()));
+  EXPECT_LT(tree_.get_descriptor().runs.at(0).filter.size,
+            2.6 * static_cast<double>(expected_records_.size()));
 }
 
 TEST_F(RunTreeTest, FindsRecordsInEveryChunkOfALoadedFilter) {
   add_random_table(2 * filter_chunk_bytes / 3, 0, 0);
-  expect_retained_records(RunTree(pieces_, tree_.get_descriptors()), 0);
+  expect_retained_records(RunTree(pieces_, tree_.get_descriptor()), 0);
 }
 
 TEST_F(RunTreeTest, EditedRecordIsAnErrorAndNeverAnAbsence) {
   add_random_table(1000, 0, 0);
-  const PieceId records = tree_.get_descriptors().at(0).records;
+  const PieceId records = tree_.get_descriptor().runs.at(0).records;
   const Bytes content = pieces_.read_piece(records);
   file_system_.corrupt_byte(get_path(records), 0);
   const std::array keys = {expected_records_.begin()->first};
@@ -99,10 +100,10 @@ TEST_F(RunTreeTest, EditedRecordIsAnErrorAndNeverAnAbsence) {
 
 TEST_F(RunTreeTest, FilterIsReadAndVerifiedAtItsFirstUse) {
   add_random_table(1000, 0, 0);
-  const PieceId filter = tree_.get_descriptors().at(0).filter;
+  const PieceId filter = tree_.get_descriptor().runs.at(0).filter;
   const Bytes content = pieces_.read_piece(filter);
   file_system_.corrupt_byte(get_path(filter), 500);
-  const RunTree loaded(pieces_, tree_.get_descriptors());
+  const RunTree loaded(pieces_, tree_.get_descriptor());
   const std::array keys = {expected_records_.begin()->first};
   EXPECT_ERROR(loaded.find_records(keys), corrupt_data, "does not match its digest");
   EXPECT_THAT(pieces_.get_damaged_pieces(), testing::ElementsAre(filter));

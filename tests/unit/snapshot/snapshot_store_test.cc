@@ -93,7 +93,7 @@ TEST_F(SnapshotStoreTest, ManifestNeedsACertificateThatCoversItsEntry) {
   EXPECT_EQ(verify_manifest(get_genesis(), certified.proof, encoded).summary.last_id.index, 3);
 
   Manifest forged = certified.snapshot->manifest;
-  forged.runs.clear();
+  forged.references.runs.clear();
   EXPECT_ERROR(verify_manifest(get_genesis(), certified.proof, encode_manifest(forged)), bad_signature,
                "digest");
   EXPECT_ERROR(verify_manifest(make_test_genesis(3, 3), certified.proof, encoded), bad_signature, "genesis");
