@@ -67,10 +67,10 @@ class LocalCluster:
         self.directory = directory
         self.transfer_count = 0
 
-    def run_command(self, *arguments: object) -> Any:
+    def run_command(self, *arguments: object, check: bool = True) -> Any:
         command = [str(part) for part in (self.program, *arguments, "--directory", self.directory, "--json")]
         result = subprocess.run(command, capture_output=True, text=True)
-        if result.returncode != 0:
+        if not result.stdout or (check and result.returncode != 0):
             raise RuntimeError(f"{' '.join(command)}\n{result.stdout}{result.stderr[-2000:]}")
         return json.loads(result.stdout)
 
@@ -79,6 +79,16 @@ class LocalCluster:
         report: dict[str, Any] = self.run_command(
             "bench", "--rate", rate, "--duration", seconds, "--timeout", 300, *options
         )
+        self.transfer_count += report["receipted_count"]
+        return report
+
+    def run_overload(self, rate: int, seconds: float, *options: object) -> dict[str, Any]:
+        """Like run_load, but the clients may refuse what does not fit their queues."""
+        report: dict[str, Any] = self.run_command(
+            "bench", "--rate", rate, "--duration", seconds, *options, check=False
+        )
+        if not report["balances_correct"] or report["validator_verdict"] != "valid":
+            raise RuntimeError(f"lemark bench found an error: {report}")
         self.transfer_count += report["receipted_count"]
         return report
 

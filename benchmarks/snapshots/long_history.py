@@ -25,6 +25,11 @@ from local_cluster import (
 MEMORY_SAMPLE_INTERVAL_SECONDS = 0.5
 MEMORY_SAMPLE_COUNT = 32
 FIRST_TRANSFER = ("transfer", "--from", "bank01", "--to", "bank02", "--amount", "1", "--currency", "JPY")
+# The offered rate and the options of each throughput run: the main job, and transfers without payloads.
+PEAK_WORKLOADS: dict[str, tuple[int, tuple[object, ...]]] = {
+    "xml": (500_000, ()),
+    "small": (1_000_000, ("--read-fraction", 0, *SMALL_TRANSFER_OPTIONS)),
+}
 # Title, then the label and the key of each series, then the unit's divisor.
 PANELS = (
     (
@@ -40,7 +45,12 @@ PANELS = (
     ("Restart until healthy, s", {"after kill -9": "restart_seconds"}, 1),
     (
         "Peak transfers/s, thousands",
-        {"this history": "transfers_per_second", "empty": "empty_transfers_per_second"},
+        {
+            "xml": "xml_transfers_per_second",
+            "xml, empty cluster": "empty_xml_transfers_per_second",
+            "no payload": "small_transfers_per_second",
+            "no payload, empty cluster": "empty_small_transfers_per_second",
+        },
         1e3,
     ),
 )
@@ -65,16 +75,15 @@ def measure_memory_bytes(cluster: LocalCluster, run_load: Callable[[], object]) 
     return [median(sizes) for sizes in zip(*samples[-MEMORY_SAMPLE_COUNT:])]
 
 
-def measure_peak(cluster: LocalCluster, arguments: argparse.Namespace) -> dict[str, float]:
+def measure_peak(cluster: LocalCluster, arguments: argparse.Namespace, workload: str) -> dict[str, float]:
     """Offers more than the cluster can take, so that the receipt rate is its capacity."""
+    rate, options = PEAK_WORKLOADS[workload]
     start_cpu_seconds = cluster.read_cpu_seconds()
-    seconds = arguments.peak_transfers / arguments.peak_rate
-    report = cluster.run_load(arguments.peak_rate, seconds, "--read-fraction", 0, *SMALL_TRANSFER_OPTIONS)
+    report = cluster.run_overload(rate, arguments.peak_transfers / rate, *options)
+    cpu_seconds = cluster.read_cpu_seconds() - start_cpu_seconds
     return {
-        "transfers_per_second": report["transfers_per_second"],
-        "cpu_us_per_transfer": 1e6
-        * (cluster.read_cpu_seconds() - start_cpu_seconds)
-        / report["receipted_count"],
+        f"{workload}_transfers_per_second": report["transfers_per_second"],
+        f"{workload}_cpu_us_per_transfer": 1e6 * cpu_seconds / report["receipted_count"],
     }
 
 
@@ -82,15 +91,16 @@ def compare_peak_with_empty_cluster(
     cluster: LocalCluster, arguments: argparse.Namespace
 ) -> dict[str, list[float]]:
     samples: dict[str, list[float]] = {}
-    for _ in range(arguments.repeats):
+    for workload in list(PEAK_WORKLOADS) * arguments.repeats:
         archive_directory = arguments.archive_directory / "empty"
         settings = create_archive_settings(archive_directory)
         with start_cluster(arguments, cluster.directory / "empty", *settings) as empty_cluster:
-            for key, value in measure_peak(empty_cluster, arguments).items():
+            for key, value in measure_peak(empty_cluster, arguments, workload).items():
                 samples.setdefault(f"empty_{key}", []).append(value)
         shutil.rmtree(archive_directory)
-        for key, value in measure_peak(cluster, arguments).items():
+        for key, value in measure_peak(cluster, arguments, workload).items():
             samples.setdefault(key, []).append(value)
+        cluster.wait_until_archived()
     return samples
 
 
@@ -153,7 +163,6 @@ def main() -> None:
     )
     parser.add_argument("--rate", type=int, default=25_000, help="xml transfers per second after a fill")
     parser.add_argument("--load-seconds", type=float, default=32, help="length of that load")
-    parser.add_argument("--peak-rate", type=int, default=1_000_000, help="offered rate of a throughput run")
     parser.add_argument("--peak-transfers", type=int, default=2_000_000, help="transfers of a throughput run")
     parser.add_argument("--plot", type=Path, help="SVG file to write; needs Matplotlib")
     parser.add_argument("--keep", action="store_true", help="keep the stopped cluster and its archives")
