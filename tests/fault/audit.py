@@ -1,6 +1,7 @@
 """The reads after the last fault, which show that everything with a receipt is still there."""
 
 import itertools
+import json
 import random
 from collections import defaultdict
 from contextlib import contextmanager
@@ -58,6 +59,16 @@ def read_final_state(cluster, recorder, workload, feed_members, seed):
                 page = retry_read(auditor.read_feed_page, replica, member, cursor)
                 cursor, commit_index = page.next_cursor, page.commit_index
             recorder.write_line({"type": "feed_end", "member": member})
+
+
+def save_receipts(record_path, output_directory, seed):
+    """Saves the receipt with the highest index in a record file, and a sample of the others."""
+    with open(record_path) as record_file:
+        answers = [json.loads(line)["answer"] for line in record_file if '"receipt"' in line]
+    last_answer = max(answers, key=lambda answer: parse_transaction_id(answer["transaction_id"]))
+    output_directory.mkdir()
+    for answer in (last_answer, *sample_elements(random.Random(seed), answers)):
+        (output_directory / f"{answer['transaction_id']}.receipt").write_text(answer["receipt"])
 
 
 def read_consistency_proofs(cluster, path, history, seed):

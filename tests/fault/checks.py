@@ -3,13 +3,15 @@
 import base64
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from itertools import accumulate, pairwise
+from datetime import datetime, timedelta, timezone
+from itertools import accumulate, chain, pairwise
 
 from fault.history import parse_transaction_id
 from lemark import LemarkError
 from lemark.merkle import verify_consistency
 
 FINAL_STATUSES = ("committed", "invalid", "expired")
+MAX_CLOCK_OFFSET = timedelta(minutes=1)
 
 
 def check_consistency_proofs(history):
@@ -31,10 +33,27 @@ def check_entry_order(history, entries):
             history.report_violation("one_history", f"the term or time falls from {earlier} to {later}")
 
 
+def check_ledger_time(history, entries):
+    """A replica whose clock is ahead must neither advance the ledger's time nor expire a transfer early."""
+    max_time = datetime.now(timezone.utc) + MAX_CLOCK_OFFSET
+    if entries and datetime.fromisoformat(entries[-1].ledger_time) > max_time:
+        history.report_violation("ledger_time", f"{entries[-1]} is in the future")
+    duplicate_window = timedelta(seconds=history.verifier.configuration.duplicate_window_seconds)
+    for key in history.expired_keys:
+        if datetime.fromisoformat(key[2]) + duplicate_window > max_time:
+            history.report_violation("ledger_time", f"{key} was reported expired inside the duplicate window")
+
+
 def check_durability(history, entries):
     for entry in entries:
         if entry.content.member in history.feed_members and entry.log_index not in history.feed_indexes:
             history.report_violation("durability", f"the final feed lacks {entry}")
+    for line in chain.from_iterable(timeline.statuses for timeline in history.timelines):
+        if line["answer"]["status"] == "committed":
+            transaction_id = get_transaction_id(line)
+            member = line.get("member") or history.pending_references.get(transaction_id, [None])[0]
+            if member in history.feed_members and transaction_id[1] not in history.feed_indexes:
+                history.report_violation("durability", f"the final feed lacks the entry of {line}")
 
 
 def check_exactly_once(history, entries):
@@ -61,6 +80,10 @@ def get_status_key(line):
     return line["member"], line["reference"]
 
 
+def get_transaction_id(line):
+    return parse_transaction_id(line.get("transaction_id") or line["answer"]["transaction_id"])
+
+
 def check_final_statuses(history, entries):
     committed_terms = {entry.log_index: entry.term for entry in entries}
     ids_by_reference = defaultdict(set)
@@ -75,7 +98,7 @@ def check_final_statuses(history, entries):
     for line in lines:
         if line["answer"]["status"] == "committed":
             key = get_status_key(line)
-            term, index = parse_transaction_id(line.get("transaction_id") or line["answer"]["transaction_id"])
+            term, index = get_transaction_id(line)
             known_ids = ids_by_reference.get(key, {(term, index)})
             if committed_terms.setdefault(index, term) != term or (term, index) not in known_ids:
                 history.report_violation("final_status", f"a receipt or status contradicts {line}")
@@ -107,6 +130,8 @@ def check_freshness(history, timeline):
         observations.append((line["answered_at_ms"], line["answer"].get("commit_index", 0)))
         if line["answer"].get("status") in ("committed", "invalid"):
             record_final_time(get_status_key(line), line["answered_at_ms"])
+    for answered_at_ms, key in timeline.expiries:
+        record_final_time(key, answered_at_ms)
     observations.sort()
     highest_indexes = [0, *accumulate((index for _, index in observations), max)]
 
@@ -212,6 +237,7 @@ def check_history(history, is_exclusive=False):
     requests = set().union(*(timeline.first_send_times for timeline in history.timelines))
     check_consistency_proofs(history)
     check_entry_order(history, entries)
+    check_ledger_time(history, entries)
     check_durability(history, entries)
     check_exactly_once(history, entries)
     check_final_statuses(history, entries)

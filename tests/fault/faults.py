@@ -43,6 +43,7 @@ class FaultInjector:
         self.workload = None
         self.edited_names = set()  # Replicas whose data directory the audit may refuse.
         self.adversary_names = []  # Replicas whose trace the validator may refuse.
+        self.attempted_attacks = set()
         self._cluster = cluster
         self._network = network
         self._recorder = recorder
@@ -50,6 +51,7 @@ class FaultInjector:
         self._max_hold_seconds = max_hold_seconds
         self._copies_directory = cluster.directory / "copies"
         self._copies_directory.mkdir()
+        self._edited_copy_names = set()
         self._settings = {}  # By replica.
         self._names = [replica.name for replica in load_verifier(cluster).configuration.replicas]
 
@@ -73,6 +75,16 @@ class FaultInjector:
 
     def log_action(self, text):
         print(f"{time.strftime('%H:%M:%S')} at_ms={get_time_ms():.0f} {text}", flush=True)
+
+    def check_live_verdict(self):
+        """Waits until the live validator has checked every cited event, and fails on a violation."""
+
+        def is_checked():
+            report = self._cluster.run_json("validator", "status", check=False)
+            assert report["verdict"] != "invalid", report
+            return report["verdict"] != "incomplete"
+
+        wait_until(is_checked, "the live validator has every cited event")
 
     def inject_leader_kill(self):
         self._kill_minority(self._pick_replicas(1, includes_leader=True))
@@ -234,6 +246,9 @@ class FaultInjector:
         if not set(self.adversary_names) & set(self._names):
             self.adversary_names += self._pick_replicas(1, includes_leader=False)
         name, attacks = self.adversary_names[-1], select_replica_attacks(self._random)
+        if not self._cluster.expect_violation:
+            # Later, an earlier violation of this replica could not be told from the adversary's.
+            self.check_live_verdict()
         self._cluster.expect_violation = True
         self._kill_replicas([name])
         self.log_action(f"start the adversary as {name} with {attacks}")
@@ -247,7 +262,9 @@ class FaultInjector:
             self._transfer_leadership(leader)
             self._hold_with_progress()
         metrics = self._cluster.fetch_page(name, "/metrics")[1]
-        self.log_action(f"attempted {[attack for attack in attacks if f'attempted_{attack}' in metrics]}")
+        attempted_attacks = [attack for attack in attacks if f"attempted_{attack}" in metrics]
+        self.log_action(f"attempted {attempted_attacks}")
+        self.attempted_attacks.update(attempted_attacks)
         self._kill_replicas([name])
         self._remove_data(name)
         self._start_replicas([name])
@@ -353,13 +370,18 @@ class FaultInjector:
         data_copy = self._copies_directory / f"{name}.data"
         if sum(path.stat().st_size for path in list_files(data_directory)) <= MAX_COPY_BYTES:
             copy_directory(data_directory, data_copy)
+            if name in self.edited_names:
+                self._edited_copy_names.add(name)
         data_copy.mkdir(exist_ok=True)
         copy_directory(self._cluster.directory / "signers" / name, self._copies_directory / f"{name}.signer")
 
     def _remove_data(self, name):
         shutil.rmtree(self._cluster.directory / "data" / name)
+        self.edited_names.discard(name)
 
     def _restore_data(self, name):
+        if name in self._edited_copy_names:
+            self.edited_names.add(name)
         copy_directory(self._copies_directory / f"{name}.data", self._cluster.directory / "data" / name)
 
     def _restore_data_and_signer(self, name):

@@ -57,6 +57,7 @@ class Timeline:
         self.first_send_times = {}  # By Content.
         self.balances = []
         self.statuses = []
+        self.expiries = []  # (answered_at_ms, (member, reference))
         self.outages = []
 
 
@@ -171,6 +172,7 @@ class History:
             timeline.receipts.append((line["at_ms"], line["answered_at_ms"], entry, answer["tree_size"]))
         if answer.get("status") == "expired":
             self.expired_keys.add((line["member"], line["reference"], line["created_at"]))
+            timeline.expiries.append((line["answered_at_ms"], (line["member"], line["reference"])))
         match line["type"]:
             case "transfer" | "open_account":
                 send_times = timeline.first_send_times

@@ -2,6 +2,9 @@
 
 import base64
 import copy
+from datetime import datetime, timezone
+
+from fault.history import format_time
 
 PLANTED_BUGS = []
 OTHER_DIGEST = base64.b64encode(bytes(32)).decode()
@@ -118,6 +121,24 @@ def lose_receipted_transfer(lines):
     return [line for line in lines if line["type"] != "entry" or line["answer"]["transaction_id"] != lost_id]
 
 
+@expect_violation("durability")
+def lose_transfer_with_committed_status(lines):
+    line = create_later_status(lines, "reference", "committed", transaction_id="99.999999")
+    return [*lines, line | {"reference": "lost"}]
+
+
+@expect_violation("ledger_time")
+def advance_ledger_time(lines):
+    fields = {"transaction_id": "99.999999", "tree_size": 10**6, "ledger_time": "9999-01-01T00:00:00.000000Z"}
+    return [*lines, copy_payment_without_receipt(lines, **fields)]
+
+
+@expect_violation("ledger_time")
+def expire_new_transfer(lines):
+    line = create_later_status(lines, "reference", "expired")
+    return [*lines, line | {"reference": "new", "created_at": format_time(datetime.now(timezone.utc))}]
+
+
 @expect_violation("exactly_once")
 def execute_retry_again(lines):
     return [*lines, copy_payment_without_receipt(lines, transaction_id="99.999999", tree_size=10**6)]
@@ -159,6 +180,12 @@ def forget_opened_account(lines):
 @expect_violation("fresh_read")
 def forget_committed_reference(lines):
     return [*lines, create_later_status(lines, "reference", "unknown")]
+
+
+@expect_violation("fresh_read")
+def forget_expired_reference(lines):
+    line = create_later_status(lines, "reference", "expired") | {"reference": "old"}
+    return [*lines, line, line | {"at_ms": line["answered_at_ms"] + 1, "answer": {"status": "unknown"}}]
 
 
 @expect_violation("fresh_read")

@@ -12,7 +12,7 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
-from fault.audit import read_consistency_proofs, read_final_state
+from fault.audit import read_consistency_proofs, read_final_state, save_receipts
 from fault.bench_load import DEFAULT_RECORDED_COUNT, MEMBER_NAMES, RECORDED_MEMBERS, BenchLoad
 from fault.checks import check_history
 from fault.faults import DEFAULT_FAULT_NAMES, FAULT_NAMES, FaultInjector
@@ -76,18 +76,26 @@ def check_records(cluster, seed, bench_reports):
     return check_history(history, is_exclusive=True) | {"seed": seed, "bench": totals}
 
 
-def check_stored_files(cluster, injector):
-    """Stops the cluster, and audits a data directory that was never edited, or else an archive."""
+def check_stored_files(cluster, injector, seed):
+    """Stops the cluster, and audits an unedited data directory against receipts, or else an archive."""
     assert cluster.get_pid("validator"), cluster.read_log("validator")[-8000:]
+    if not injector.adversary_names:
+        injector.check_live_verdict()
     names = sorted({replica.name for replica in injector.workload.replicas} - injector.edited_names)
     archive = cluster.directory / "archives/first"
-    sources = [cluster.directory / "data" / names[0], "--archive", archive] if names else [archive]
+    sources = [archive]
+    if names:
+        receipts_directory = cluster.directory / "receipts"
+        save_receipts(cluster.directory / "clients.record", receipts_directory, seed)
+        data_directory = cluster.directory / "data" / names[0]
+        sources = [data_directory, "--archive", archive, "--receipts", receipts_directory]
     cluster.stop_all()
     run_lemark("audit", "--genesis", cluster.genesis_path, *sources, timeout=None)
     if injector.adversary_names:
         report = cluster.validate_traces()
         charged_names = {replica["id"] for replica in report["replicas"] if replica["verdict"] == "invalid"}
         assert charged_names <= set(injector.adversary_names) and report["lost_event_count"] == 0, report
+        assert injector.attempted_attacks, "the adversary attempted no attack"
 
 
 def run_faults(cluster, fault_names, options):
@@ -123,7 +131,7 @@ def run_faults(cluster, fault_names, options):
         report = check_records(cluster, seed, bench_reports)
     if report["valid"]:
         injector.log_action("audit the ledger")
-        check_stored_files(cluster, injector)
+        check_stored_files(cluster, injector, seed)
     return report
 
 
