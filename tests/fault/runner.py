@@ -91,11 +91,14 @@ def check_stored_files(cluster, injector, seed):
         sources = [data_directory, "--archive", archive, "--receipts", receipts_directory]
     cluster.stop_all()
     run_lemark("audit", "--genesis", cluster.genesis_path, *sources, timeout=None)
-    if injector.adversary_names:
-        report = cluster.validate_traces()
-        charged_names = {replica["id"] for replica in report["replicas"] if replica["verdict"] == "invalid"}
-        assert charged_names <= set(injector.adversary_names) and report["lost_event_count"] == 0, report
-        assert injector.attempted_attacks, "the adversary attempted no attack"
+
+
+def check_traces(cluster, injector):
+    """No fault cuts the power, so no trace may have a lost window."""
+    report = cluster.validate_traces()
+    charged_names = {replica["id"] for replica in report["replicas"] if replica["verdict"] == "invalid"}
+    assert charged_names <= set(injector.adversary_names) and not report["lost_windows"], report
+    assert injector.attempted_attacks or not injector.adversary_names, "the adversary attempted no attack"
 
 
 def run_faults(cluster, fault_names, options):
@@ -132,6 +135,7 @@ def run_faults(cluster, fault_names, options):
     if report["valid"]:
         injector.log_action("audit the ledger")
         check_stored_files(cluster, injector, seed)
+        check_traces(cluster, injector)
     return report
 
 
