@@ -96,6 +96,31 @@ reviewed it. No assertion changed. With the old size, one of two runs kept a fir
 With the new size that segment held entries 1 to 127, and the log began at 384 to 423 of 505 after trimming. So retries are still answered
 from the archives, and the test is as strict.
 
+## Second review of the suite
+
+A reader who had written neither the product nor the suite compared the checker with the promises, and read the suite's commits.
+759eeb1 was less strict than its parent, because it restarted a replica that stopped on a damaged piece; 292b11a removed that. bde8cb3
+added faults and weakened only runs with the adversary. Nothing else lowered an assertion. These gaps were closed:
+
+| A wrong behaviour that passed | Now |
+|---|---|
+| A status of `committed`, for a transfer that has no receipt and never appears in a feed | `durability` |
+| A reference that was `expired`, and later reads as `unknown` or `pending` | `fresh_read` |
+| A clock 10 days ahead moves the ledger's time, or expires a new transfer. `clock_jump` noticed only if the cluster then stopped | `ledger_time` |
+| A truncated log, which is valid by itself | The audit gets the newest receipt and a sample |
+| After a few faults every directory counted as edited, so only an archive was audited | A directory that was emptied counts as unedited again |
+| A violation of the adversary's replica from before the attack | The live verdict is checked first |
+| An adversary that attempts nothing, or a lost trace window whose events nobody cites | Both fail the run |
+
+**`peer_timeout_ms = 5000` under pytest.** Partitions there are shorter, so no connection times out. Held-back bytes then arrive late,
+which is the harder case for safety, and the resets cover reconnection. It would hide a bug in the timeout path from CI only: the long runs
+and the separate machines use the default.
+
+**The checker reads a sample.** Recorded receipts have the same roots as the unrecorded ones, so a fork or a rollback of a checkpoint shows in
+them. The audit re-executes every entry, which finds a forgery or a second execution. What the sample does hide is a wrong status or
+a stale read that only an unrecorded member gets, beyond the bench's own checks. After a miss, the bench compares that account's balance only with an
+interval. The suite also accepts any number of misses, so a client that never recovers passes it; the receipts per second must be read.
+
 ## Runs
 
 Each run below passed the checker, the validator and the audit, except that the runs on 913ed0b had no audit. In every run with misses, the first was an
