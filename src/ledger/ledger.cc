@@ -65,7 +65,7 @@ const ReferenceRecord* find_committed_record(const LedgerState& state, const Bat
       if (record.key == key && record.index <= commit_index) return &record;
     }
   }
-  return state.references.find_record_through(commit_index, lookup, key);
+  return state.references.find_record(lookup, state.references.hash_key(key), key, commit_index);
 }
 
 }  // namespace

@@ -10,17 +10,9 @@ ReferenceWindow::ReferenceWindow(uint64_t hash_seed, SharedStoredReferences stor
 }
 
 const ReferenceRecord* ReferenceWindow::find_record(const BatchLookup& lookup, uint64_t hash,
-                                                    const RecordKey& key) const {
+                                                    const RecordKey& key, LogIndex max_index) const {
   for (size_t count = tables_.size(); count > 0; --count) {
-    if (const ReferenceRecord* record = tables_[count - 1]->find_record(hash, key)) return record;
-  }
-  return lookup.find_record(key);
-}
-
-const ReferenceRecord* ReferenceWindow::find_record_through(LogIndex max_index, const BatchLookup& lookup,
-                                                            const RecordKey& key) const {
-  for (size_t count = tables_.size(); count > 0; --count) {
-    const ReferenceRecord* record = tables_[count - 1]->find_record(hash_key(key), key);
+    const ReferenceRecord* record = tables_[count - 1]->find_record(hash, key);
     if (record != nullptr && record->index <= max_index) return record;
   }
   return lookup.find_record(key);

@@ -18,10 +18,9 @@ class ReferenceWindow {
     for (const auto& table : tables_) table->prefetch_slot(hash);
   }
   // Searches the tables, newest first, and then `lookup`, whose source is get_stored_references().
-  const ReferenceRecord* find_record(const BatchLookup& lookup, uint64_t hash, const RecordKey& key) const;
-  // The same, but skips the records of entries after `max_index`.
-  const ReferenceRecord* find_record_through(LogIndex max_index, const BatchLookup& lookup,
-                                             const RecordKey& key) const;
+  // It skips the tables' records of entries after `max_index`.
+  const ReferenceRecord* find_record(const BatchLookup& lookup, uint64_t hash, const RecordKey& key,
+                                     LogIndex max_index = UINT64_MAX) const;
 
   ReferenceTable& get_newest_table() { return *tables_.back(); }
   void add_table();
