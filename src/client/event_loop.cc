@@ -25,13 +25,23 @@ void EventLoop::schedule_task(TimePoint time, Task task) { timers_.emplace(time,
 void* EventLoop::create_tag(Completion completion) { return new Completion(std::move(completion)); }
 
 void EventLoop::run_loop() {
+  TimePoint timer_resume_time;
   for (;;) {
+    // Ready completions get as much time as the timers took. Otherwise a backlog of timeouts would starve
+    // the responses that end it.
+    if (const TimePoint now = Clock::now(); now >= timer_resume_time) {
+      run_due_timers(now);
+      timer_resume_time = now + 2 * (Clock::now() - now);
+    }
     void* tag = nullptr;
     bool is_ok = false;
-    const auto status = queue_.AsyncNext(&tag, &is_ok, run_due_timers());
+    const auto status = queue_.AsyncNext(
+        &tag, &is_ok,
+        timers_.empty() ? gpr_inf_future(GPR_CLOCK_MONOTONIC) : to_grpc_deadline(timers_.begin()->first));
     if (status == grpc::CompletionQueue::SHUTDOWN) return;
-    if (status == grpc::CompletionQueue::TIMEOUT) continue;
-    if (tag == &alarm_) {
+    if (status == grpc::CompletionQueue::TIMEOUT) {
+      timer_resume_time = {};
+    } else if (tag == &alarm_) {
       run_posted_tasks();
     } else {
       const std::unique_ptr<Completion> completion(static_cast<Completion*>(tag));
@@ -49,10 +59,8 @@ void EventLoop::run_posted_tasks() {
   for (const Task& task : tasks) task();
 }
 
-gpr_timespec EventLoop::run_due_timers() {
-  const TimePoint now = Clock::now();
+void EventLoop::run_due_timers(TimePoint now) {
   while (!timers_.empty() && timers_.begin()->first <= now) timers_.extract(timers_.begin()).mapped()();
-  return timers_.empty() ? gpr_inf_future(GPR_CLOCK_MONOTONIC) : to_grpc_deadline(timers_.begin()->first);
 }
 
 void Executor::wait_until_idle() {

@@ -37,8 +37,7 @@ class EventLoop {
  private:
   void run_loop();
   void run_posted_tasks();
-  // Returns the time of the next timer.
-  gpr_timespec run_due_timers();
+  void run_due_timers(TimePoint now);
 
   grpc::CompletionQueue queue_;
   std::multimap<TimePoint, Task> timers_;

@@ -39,12 +39,14 @@ void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other
 bool ReadStream::expire_attempts(TimePoint now) {
   std::vector<decltype(OpenQuery::handle_answer)> handlers;
   bool has_attempt = false;
-  for (auto& [id, query] : open_queries_) {
+  for (auto entry = open_queries_.lower_bound(first_attempt_id_); entry != open_queries_.end(); ++entry) {
+    auto& [id, query] = *entry;
     const bool is_silent = query.max_silence && now - silence_start_time_ >= *query.max_silence;
     if (query.handle_answer && (now >= query.deadline || is_silent)) {
       handlers.push_back(std::exchange(query.handle_answer, {}));
     }
     has_attempt = has_attempt || query.handle_answer;
+    if (!has_attempt) first_attempt_id_ = id + 1;
   }
   for (const auto& handle_answer : handlers) {
     handle_answer(replica_, attribute_error(replica_, Error(ErrorCode::unavailable, "the read timed out")));
