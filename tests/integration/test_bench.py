@@ -90,12 +90,10 @@ def test_concurrent_runs_of_one_workload_settle_each_reference_once(shared_clust
     assert balance["sequence"] == 20
 
 
-def test_member_config_requires_consent_to_move_funds(shared_cluster):
+def test_bench_acts_as_the_member_of_a_config_file(shared_cluster):
     config_path = shared_cluster.directory / "bank01.toml"
     config_path.write_text('genesis = "genesis.toml"\nkey = "keys/bank01.pem"\nname = "bank01"\n')
-    command = ("bench", "--config", config_path, "--duration", 0.1, "--accounts", 2)
-    assert "add --move-real-funds" in run_lemark(*command, check=False).stderr
-    run_lemark(*command, "--move-real-funds")
+    run_lemark("bench", "--config", config_path, "--duration", 0.1, "--accounts", 2)
 
 
 def test_miss_fails_the_run(shared_cluster, tmp_path):

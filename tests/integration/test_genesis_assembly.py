@@ -57,3 +57,10 @@ def test_keygen_never_overwrites_a_key(tmp_path):
     arguments = ["--name", "alpha", "--key", key_path, "--output", tmp_path / "other.toml"]
     assert "already exists" in run_lemark("keygen", "member", *arguments, check=False).stderr
     assert key_path.read_text() == key_text and not (tmp_path / "other.toml").exists()
+
+
+def test_bench_requires_consent_to_move_funds_on_an_assembled_ledger(tmp_path):
+    assemble_genesis(tmp_path / "genesis.toml", generate_public_files(tmp_path, ["a", "b", "c"]))
+    command = ("bench", "--directory", tmp_path, "--members", "alpha")
+    assert "add --move-real-funds" in run_lemark(*command, check=False).stderr
+    assert "no key for 'alpha'" in run_lemark(*command, "--move-real-funds", check=False).stderr

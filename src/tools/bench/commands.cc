@@ -1,6 +1,7 @@
 #include "tools/bench/commands.h"
 
 #include "tools/bench/bench.h"
+#include "tools/common/local_origin.h"
 #include "tools/common/output_option.h"
 #include "tools/common/validator_address.h"
 
@@ -57,16 +58,18 @@ void register_bench_commands(CLI::App& app) {
   add_connection_options(command, options->connection);
   const CLI::Option* real_funds =
       command.add_flag("--move-real-funds")
-          ->description("Required with --config, since the load debits that member's settlement account");
+          ->description(
+              "Required unless `cluster up` created the ledger; the load debits settlement accounts");
   add_json_option(command, options->use_json);
   command.footer(
       "Fails after a miss, a wrong answer, or a violation or lost trace tail that the validator reports.");
   command.callback([options, real_funds] {
-    if (!options->connection.config_path.empty() && real_funds->count() == 0) {
+    const std::string origin = load_history(options->connection).get_genesis().origin;
+    if (!origin.starts_with(local_origin_prefix) && real_funds->count() == 0) {
       throw_error(ErrorCode::invalid_argument,
-                  "bench would move the funds of the member in {} and open accounts that cannot be closed; "
+                  "bench would move members' funds on {} and open accounts that cannot be closed; "
                   "on a test ledger, add --move-real-funds",
-                  options->connection.config_path.string());
+                  origin);
     }
     if (!run_bench(*options)) throw CLI::RuntimeError(1);
   });

@@ -10,6 +10,7 @@
 #include "crypto/random_text.h"
 #include "server/server_config.h"
 #include "signer/signer.h"
+#include "tools/common/local_origin.h"
 #include "tools/governance/configuration_editor.h"
 #include "transport/socket_address.h"
 
@@ -37,7 +38,7 @@ std::vector<std::string> assign_addresses(const ClusterLayout& layout) {
 }
 
 // Each cluster has its own origin, so that its signatures are valid in no other.
-std::string draw_origin() { return "lemark.example/local-" + generate_random_hex(4); }
+std::string generate_origin() { return std::string(local_origin_prefix) + generate_random_hex(4); }
 
 // Sites hold consecutive replicas, and the first sites hold the remainder: 3, 2 and 2 of 7.
 std::string get_site_name(const ClusterLayout& layout, ReplicaId id) {
@@ -116,7 +117,8 @@ void ClusterDirectory::write_files(const ClusterLayout& layout,
   }
   const std::vector<std::string> addresses = assign_addresses(layout);
   const std::string& validator_address = addresses[addresses.size() - validator_port_count];
-  Configuration genesis{.origin = draw_origin(), .duplicate_window_seconds = layout.duplicate_window_seconds};
+  Configuration genesis{.origin = generate_origin(),
+                        .duplicate_window_seconds = layout.duplicate_window_seconds};
   create_parties(layout, genesis);
   for (ReplicaId id = 0; id < layout.replica_count; ++id) {
     const std::string name = format_replica_name(id);
