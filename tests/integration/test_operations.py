@@ -60,7 +60,7 @@ def test_check_stop_needs_a_remaining_majority(cluster):
     assert not is_safe_to_stop(cluster, "r0", "r1")
     cluster.kill_replicas("r2")
     report = cluster.run_json("replica", "check-stop", "--replica", "r0", check=False)
-    assert not report["is_safe"] and "r2 does not answer" in report["obstacles"]
+    assert not report["is_safe"] and "r2 does not answer" in report["exclusion_reasons"]
 
 
 @pytest.mark.sanitizer
@@ -142,3 +142,12 @@ def test_incident_bundle_validates_and_holds_no_secret(cluster, tmp_path):
     )
     assert [path.name for path in (tmp_path / "r1/traces").iterdir()] == ["r1"]
     assert list(tmp_path.glob("r1/signers/*/*")) == [tmp_path / "r1/signers/r1/trace-anchor"]
+
+
+def test_incident_bundle_refuses_a_directory_with_a_key(tmp_path):
+    run_lemark(
+        "keygen", "validator", "--name", "v", "--key", tmp_path / "v.pem", "--output", tmp_path / "v.toml"
+    )
+    bundle = tmp_path / "bundle"
+    result = run_lemark("incident", "collect", "--validator-state", tmp_path, "--output", bundle, check=False)
+    assert "is a private key" in result.stderr and not list(bundle.rglob("*.pem"))

@@ -52,14 +52,19 @@ class IncidentBundle {
   // Skips a missing file, because a running process may prune its trace during the copy.
   void add_file(const fs::path& source, const fs::path& target) {
     if (!fs::is_regular_file(source) || digests_.contains(target)) return;
-    const auto content = capture_error([&] { return read_text_file(source, SIZE_MAX / 2); });
-    if (const auto* error = std::get_if<Error>(&content)) {
+    const auto result = capture_error([&] { return read_text_file(source, SIZE_MAX / 2); });
+    if (const auto* error = std::get_if<Error>(&result)) {
       if (error->get_code() == ErrorCode::not_found) return;
       throw Error(*error);
     }
+    const std::string& content = std::get<std::string>(result);
+    if (content.starts_with("-----BEGIN PRIVATE KEY-----")) {
+      throw_error(ErrorCode::invalid_argument, "{} is a private key, which a bundle must not hold",
+                  source.string());
+    }
     fs::create_directories((directory_ / target).parent_path());
-    create_new_file(directory_ / target, std::get<std::string>(content));
-    digests_[target] = compute_sha256({to_byte_view(std::get<std::string>(content))});
+    create_new_file(directory_ / target, content);
+    digests_[target] = compute_sha256({to_byte_view(content)});
   }
 
   // Writes SHA256SUMS, in the format of sha256sum, and returns the command's report.
