@@ -42,8 +42,8 @@ uint64_t parse_amount(std::string_view text, unsigned minor_digits) {
   return amount_minor;
 }
 
-std::string format_amount(int64_t amount_minor, unsigned minor_digits) {
-  const auto bits = static_cast<uint64_t>(amount_minor);
+std::string format_amount(__int128 amount_minor, unsigned minor_digits) {
+  const auto bits = static_cast<unsigned __int128>(amount_minor);
   std::string text = fmt::format("{:0{}}", amount_minor < 0 ? -bits : bits, minor_digits + 1);
   if (minor_digits > 0) text.insert(text.size() - minor_digits, 1, '.');
   return amount_minor < 0 ? "-" + text : text;

@@ -2,7 +2,6 @@
 
 #include <fstream>
 #include <future>
-#include <thread>
 
 #include "crypto/key_file.h"
 #include "server/server_config.h"
@@ -13,7 +12,6 @@
 namespace lemark {
 namespace {
 
-constexpr auto poll_interval = std::chrono::milliseconds(20);
 constexpr auto status_timeout = std::chrono::seconds(2);
 
 std::string read_last_line(const std::filesystem::path& path) {
@@ -72,23 +70,19 @@ void LocalCluster::stop_all_processes() const {
 }
 
 void LocalCluster::wait_for_process(const std::string& name, Duration timeout,
-                                    const std::function<std::string()>& find_obstacle) const {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
+                                    const ConditionCheck& check_condition) const {
   const std::filesystem::path log_path = directory_.get_log_path(name);
-  for (;; std::this_thread::sleep_for(poll_interval)) {
+  wait_until(timeout, [&] {
     if (!is_running(name)) {
       throw_error(ErrorCode::unavailable, "{} exited: {} (see {})", name, read_last_line(log_path),
                   log_path.string());
     }
-    const Result<std::string> result = capture_error(find_obstacle);
+    const Result<std::string> result = capture_error(check_condition);
     const auto* error = std::get_if<Error>(&result);
-    const std::string obstacle = error != nullptr ? error->what() : std::get<std::string>(result);
-    if (obstacle.empty()) return;
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw_error(ErrorCode::unavailable, "{} is not ready after {:g} s: {} (see {})", name,
-                  std::chrono::duration<double>(timeout).count(), obstacle, log_path.string());
-    }
-  }
+    const std::string failure = error != nullptr ? error->what() : std::get<std::string>(result);
+    return failure.empty() ? failure
+                           : fmt::format("{} is not ready: {} (see {})", name, failure, log_path.string());
+  });
 }
 
 void LocalCluster::wait_until_serving(ReplicaId id, Duration timeout) const {

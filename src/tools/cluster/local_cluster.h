@@ -3,6 +3,7 @@
 #include "client/client.h"
 #include "tools/cluster/cluster_directory.h"
 #include "tools/common/formats.h"
+#include "tools/common/wait_until.h"
 
 namespace lemark {
 
@@ -31,9 +32,9 @@ class LocalCluster {
   Json describe_cluster() const;
 
  private:
-  // `find_obstacle` returns why the wait is not over, or "" once it is. An Error from it is an obstacle.
+  // Fails at once if the process exits. An Error from `check_condition` is retried.
   void wait_for_process(const std::string& name, Duration timeout,
-                        const std::function<std::string()>& find_obstacle) const;
+                        const ConditionCheck& check_condition) const;
   Json describe_replica(const ReplicaRecord& record) const;
   Json fetch_validator_report() const;
   Json describe_validator() const;

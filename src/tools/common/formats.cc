@@ -19,7 +19,7 @@ void describe_transfer(const Configuration& configuration, const TransferBody& t
   output["debtor_account"] = fields.debtor_account;
   output["creditor_account"] = fields.creditor_account;
   if (const CurrencyRecord* currency = configuration.find_currency(fields.currency)) {
-    output["amount"] = format_amount(static_cast<int64_t>(fields.amount_minor), currency->minor_digits);
+    output["amount"] = format_amount(fields.amount_minor, currency->minor_digits);
   }
   output["amount_minor"] = fields.amount_minor;
   output["currency"] = fields.currency;
@@ -63,6 +63,16 @@ Json describe_leaf(const Configuration& configuration, const Leaf& leaf) {
     describe_transfer(configuration, *transfer, output);
   }
   return output;
+}
+
+Json describe_balance(const BalanceQuery& query, const BalanceAnswer& answer, uint8_t minor_digits) {
+  return {{"account", query.account},
+          {"currency", query.currency},
+          {"balance", format_amount(answer.balance_minor, minor_digits)},
+          {"balance_minor", answer.balance_minor},
+          {"debit_cap_minor", answer.debit_cap_minor},
+          {"sequence", answer.sequence},
+          {"commit_index", answer.commit_index}};
 }
 
 void print_json(const Json& value) {

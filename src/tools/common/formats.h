@@ -21,6 +21,7 @@ std::string_view format_operation(Operation operation);
 
 // The fields of a leaf. A transfer has `outcome` ("settled" or "rejected"), and `reason_code` if rejected.
 Json describe_leaf(const Configuration& configuration, const Leaf& leaf);
+Json describe_balance(const BalanceQuery& query, const BalanceAnswer& answer, uint8_t minor_digits);
 // Prints `value` and a newline to standard output.
 void print_json(const Json& value);
 

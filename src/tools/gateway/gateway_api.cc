@@ -282,13 +282,7 @@ void GatewayApi::get_balance(const Call& call) const {
   }
   const uint8_t minor_digits = get_minor_digits(*client_.get_context().get_configuration(), query.currency);
   const auto format_response = [query, minor_digits](const BalanceAnswer& answer) {
-    return make_json_response({{"account", query.account},
-                               {"currency", query.currency},
-                               {"balance", format_amount(answer.balance_minor, minor_digits)},
-                               {"balance_minor", answer.balance_minor},
-                               {"debit_cap_minor", answer.debit_cap_minor},
-                               {"sequence", answer.sequence},
-                               {"commit_index", answer.commit_index}});
+    return make_json_response(describe_balance(query, answer, minor_digits));
   };
   client_.get_balance_async(query, make_response_callback<BalanceAnswer>(call.respond, format_response));
 }

@@ -8,8 +8,7 @@ namespace {
 Json describe_member(const Configuration& configuration, const MemberRecord& member) {
   Json caps = Json::object();
   for (const DebitCap& cap : member.debit_caps) {
-    caps[cap.currency] =
-        format_amount(static_cast<int64_t>(cap.amount_minor), get_minor_digits(configuration, cap.currency));
+    caps[cap.currency] = format_amount(cap.amount_minor, get_minor_digits(configuration, cap.currency));
   }
   return {{"bic", member.bic},
           {"public_key", to_base64(member.public_key)},

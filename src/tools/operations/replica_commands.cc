@@ -1,13 +1,11 @@
-#include <thread>
 
 #include "tools/common/table.h"
+#include "tools/common/wait_until.h"
 #include "tools/operations/commands.h"
 #include "tools/operations/stop_check.h"
 
 namespace lemark {
 namespace {
-
-constexpr auto poll_interval = std::chrono::milliseconds(20);
 
 struct ReplicaCommandOptions {
   ConnectionOptions connection;
@@ -16,16 +14,6 @@ struct ReplicaCommandOptions {
   bool is_forced = false;
   bool use_json = false;
 };
-
-// Repeats `find_obstacle` until it returns "". Throws Error(unavailable) with the last one after `timeout`.
-void retry_until_clear(Duration timeout, const std::function<std::string()>& find_obstacle) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  for (std::string obstacle; !(obstacle = find_obstacle()).empty();
-       std::this_thread::sleep_for(poll_interval)) {
-    if (std::chrono::steady_clock::now() > deadline)
-      throw_error(ErrorCode::unavailable, "timeout: {}", obstacle);
-  }
-}
 
 void print_result(const ReplicaCommandOptions& options, const Json& report, std::string_view text) {
   if (options.use_json) return print_json(report);
@@ -44,7 +32,7 @@ void run_transfer_leadership(const ReplicaCommandOptions& options) {
   const ReplicaId target =
       options.replica_name.empty() ? no_replica : client.find_replica(options.replica_name);
   ReplicaId new_leader = no_replica;
-  retry_until_clear(options.connection.get_timeout(), [&]() -> std::string {
+  wait_until(options.connection.get_timeout(), [&]() -> std::string {
     const auto reports = client.fetch_reports();
     const ReplicaReport* leader = find_leader(reports);
     if (leader == nullptr) return "no reachable replica leads";
@@ -59,7 +47,7 @@ std::string format_stop_check(const StopCheck& check) {
   std::string text =
       fmt::format("{} to stop: {} healthy voters remain, and a majority is {}",
                   check.is_safe() ? "Safe" : "Not safe", check.remaining_count, check.majority_count);
-  for (const std::string& obstacle : check.obstacles) text += "\n  " + obstacle;
+  for (const std::string& reason : check.exclusion_reasons) text += "\n  " + reason;
   return text;
 }
 
@@ -72,7 +60,7 @@ void run_check_stop(const ReplicaCommandOptions& options) {
                {{"is_safe", check.is_safe()},
                 {"remaining_count", check.remaining_count},
                 {"majority_count", check.majority_count},
-                {"obstacles", check.obstacles}},
+                {"exclusion_reasons", check.exclusion_reasons}},
                format_stop_check(check));
   if (!check.is_safe()) throw CLI::RuntimeError(1);
 }
@@ -86,7 +74,7 @@ void run_drain(const ReplicaCommandOptions& options) {
       throw_error(ErrorCode::unavailable, "{}\n--force drains anyway", format_stop_check(check));
   }
   client.set_draining(id, true);
-  retry_until_clear(options.connection.get_timeout(), [&]() -> std::string {
+  wait_until(options.connection.get_timeout(), [&]() -> std::string {
     const auto statistics = client.fetch_statistics(id);
     if (statistics.status().role() == "leader") return "the replica still leads";
     return statistics.active_request_count() > 0 ? "the replica has unanswered requests" : "";

@@ -8,7 +8,7 @@ namespace {
 // A follower that needs longer than this to sync a committed entry is not caught up.
 constexpr auto max_follower_lag = std::chrono::milliseconds(200);
 
-std::string find_obstacle(const ReplicaReport& report, uint64_t commit_index) {
+std::string find_exclusion_reason(const ReplicaReport& report, uint64_t commit_index) {
   if (!report.statistics) return "does not answer";
   const v1::GetReplicaStatusResponse& status = report.statistics->status();
   if (report.statistics->is_draining()) return "is draining";
@@ -27,11 +27,11 @@ StopCheck evaluate_stop(const std::vector<ReplicaReport>& reports, uint64_t comm
     if (!report.record.is_voter) continue;
     ++voter_count;
     if (contains_replica(stopping, report.record.id)) continue;
-    const std::string obstacle = find_obstacle(report, commit_index);
-    if (obstacle.empty()) {
+    const std::string reason = find_exclusion_reason(report, commit_index);
+    if (reason.empty()) {
       ++check.remaining_count;
     } else {
-      check.obstacles.push_back(fmt::format("r{} {}", report.record.id, obstacle));
+      check.exclusion_reasons.push_back(fmt::format("r{} {}", report.record.id, reason));
     }
   }
   check.majority_count = voter_count / 2 + 1;

@@ -8,7 +8,7 @@ namespace lemark {
 struct StopCheck {
   size_t remaining_count = 0;  // The other voters that are healthy, caught up and not draining.
   size_t majority_count = 0;
-  std::vector<std::string> obstacles;  // Why each further voter does not count.
+  std::vector<std::string> exclusion_reasons;  // Why each further voter does not count.
 
   bool is_safe() const { return remaining_count >= majority_count; }
 };

@@ -74,8 +74,8 @@ void StatusReportWriter::append_status(std::string& output, const PaymentInstruc
                                        const std::optional<Leaf>& leaf) const {
   const TransferRequest& transfer = instruction.transfer;
   const StatusFields fields = leaf ? describe_status(*leaf) : StatusFields{};
-  const std::string amount = format_amount(static_cast<int64_t>(transfer.amount_minor),
-                                           configuration_.find_currency(transfer.currency)->minor_digits);
+  const std::string amount =
+      format_amount(transfer.amount_minor, configuration_.find_currency(transfer.currency)->minor_digits);
   if (format_ == PaymentFormat::iso20022) {
     append_transaction_status(output, instruction, fields, amount);
     return;

@@ -37,7 +37,7 @@ Json describe_match(const StatementEntry& entry, uint8_t minor_digits) {
   return {{"transaction_id", format_transaction_id(entry.id)},
           {"debtor_account", entry.fields.debtor_account},
           {"creditor_account", entry.fields.creditor_account},
-          {"amount", format_amount(static_cast<int64_t>(entry.fields.amount_minor), minor_digits)}};
+          {"amount", format_amount(entry.fields.amount_minor, minor_digits)}};
 }
 
 // Verifies the statement file, and writes the requested reports.

@@ -32,15 +32,9 @@ struct ExtractOptions {
 };
 
 // A total can exceed the range of format_amount.
-std::string format_total(unsigned __int128 total_minor, uint8_t minor_digits) {
-  std::string text = fmt::format("{:0{}}", total_minor, minor_digits + 1);
-  if (minor_digits > 0) text.insert(text.size() - minor_digits, ".");
-  return text;
-}
-
 Json summarize_file(const SubmissionOptions& options, const Configuration& configuration) {
   size_t transfer_count = 0;
-  std::map<std::string, unsigned __int128> totals;
+  std::map<std::string, __int128> totals;
   Json preview = Json::array();
   check_payment_file(options, configuration, [&](const PaymentInstruction& instruction) {
     const TransferRequest& transfer = instruction.transfer;
@@ -51,13 +45,13 @@ Json summarize_file(const SubmissionOptions& options, const Configuration& confi
          {"created_at", format_timestamp(transfer.created_at)},
          {"debtor_account", transfer.debtor_account},
          {"creditor_account", transfer.creditor_account},
-         {"amount", format_total(transfer.amount_minor, get_minor_digits(configuration, transfer.currency))},
+         {"amount", format_amount(transfer.amount_minor, get_minor_digits(configuration, transfer.currency))},
          {"currency", transfer.currency}});
   });
   Json summary = {
       {"transfer_count", transfer_count}, {"totals", Json::object()}, {"first_transfers", preview}};
   for (const auto& [currency, total] : totals) {
-    summary["totals"][currency] = format_total(total, get_minor_digits(configuration, currency));
+    summary["totals"][currency] = format_amount(total, get_minor_digits(configuration, currency));
   }
   return summary;
 }
@@ -161,7 +155,7 @@ void register_submit_command(CLI::App& app) {
 
 void register_extract_command(CLI::App& app) {
   const auto options = std::make_shared<ExtractOptions>();
-  CLI::App& command = *get_command_group(app, "receipt", "Get and verify receipts")
+  CLI::App& command = *get_command_group(app, "receipt", "Fetch and verify receipts")
                            .add_subcommand("extract", "Copy one receipt from a journal of `submit`, offline");
   command.add_option("JOURNAL", options->journal_path, "Receipt journal")
       ->required()

@@ -17,19 +17,10 @@ void run_balance_command(const BalanceOptions& options) {
   const auto client = connect_client(options.connection, get_account_owner(account));
   const uint8_t minor_digits = get_minor_digits(*client->get_context().get_configuration(), currency);
   const BalanceAnswer answer = client->get_balance(options.query, options.get_replica());
-  const std::string balance = format_amount(answer.balance_minor, minor_digits);
-  if (options.use_json) {
-    return print_json({{"account", account},
-                       {"currency", currency},
-                       {"balance", balance},
-                       {"balance_minor", answer.balance_minor},
-                       {"debit_cap_minor", answer.debit_cap_minor},
-                       {"sequence", answer.sequence},
-                       {"commit_index", answer.commit_index}});
-  }
-  fmt::print("{}: {} {} (debit cap {}, {} settled transfers, as of index {})\n", account, balance, currency,
-             format_amount(static_cast<int64_t>(answer.debit_cap_minor), minor_digits), answer.sequence,
-             answer.commit_index);
+  if (options.use_json) return print_json(describe_balance(options.query, answer, minor_digits));
+  fmt::print("{}: {} {} (debit cap {}, {} settled transfers, as of index {})\n", account,
+             format_amount(answer.balance_minor, minor_digits), currency,
+             format_amount(answer.debit_cap_minor, minor_digits), answer.sequence, answer.commit_index);
 }
 
 void run_status_command(const LookupOptions& options) {

@@ -45,8 +45,9 @@ TEST(StopCheckTest, CountsOnlyVotersThatCanCoSign) {
   const StopCheck check = evaluate_stop(reports, 100, to_replica_set(0));
   EXPECT_EQ(check.remaining_count, 1);
   EXPECT_EQ(check.majority_count, 4);
-  EXPECT_THAT(check.obstacles, testing::ElementsAre("r1 does not answer", "r2 is draining",
-                                                    "r3 is 40 entries behind", "r4 is not healthy: "));
+  EXPECT_THAT(check.exclusion_reasons,
+              testing::ElementsAre("r1 does not answer", "r2 is draining", "r3 is 40 entries behind",
+                                   "r4 is not healthy: "));
 }
 
 TEST(StatusSamplerTest, ReportsEachIntervalAndSurvivesRestart) {
