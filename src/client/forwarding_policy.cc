@@ -56,7 +56,7 @@ bool ForwardingPolicy::check_progress(TimePoint now) {
 
 void ForwardingPolicy::record_receipt() {
   wait_time_ = stall_time_ = {};
-  has_doubted_refusal_ = false;
+  has_retried_refusal_ = false;
   if (!is_forwarding()) forwarding_duration_ = min_forwarding_duration;
 }
 
@@ -65,8 +65,8 @@ void ForwardingPolicy::record_failure() {
     stall_time_ = stall_timeout - follower_retry_delay;
 }
 
-bool ForwardingPolicy::doubt_refusal(ReplicaId replica) {
-  if (std::exchange(has_doubted_refusal_, true) && is_forwarding()) return false;
+bool ForwardingPolicy::retry_refusal(ReplicaId replica) {
+  if (std::exchange(has_retried_refusal_, true) && is_forwarding()) return false;
   stalled_leader_ = replica;
   start_forwarding(replica, Clock::now());
   return true;

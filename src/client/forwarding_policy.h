@@ -19,8 +19,9 @@ class ForwardingPolicy {
   void record_receipt();
   // The stream has failed. If it was to a follower, another one is tried soon.
   void record_failure();
-  // `replica` has refused a request for good. Returns true if another replica is to be asked first.
-  bool doubt_refusal(ReplicaId replica);
+  // `replica` has refused a request with a permanent error. Returns true if another replica is to be asked
+  // first.
+  bool retry_refusal(ReplicaId replica);
 
  private:
   void start_forwarding(ReplicaId leader, TimePoint now);
@@ -32,7 +33,7 @@ class ForwardingPolicy {
   TimePoint last_check_time_;
   // Since the last receipt.
   Duration wait_time_{};
-  bool has_doubted_refusal_ = false;
+  bool has_retried_refusal_ = false;
   // The part of wait_time_ in which a majority named stalled_leader_.
   Duration stall_time_{};
   ReplicaId stalled_leader_ = no_replica;

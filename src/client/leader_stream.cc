@@ -96,7 +96,7 @@ void LeaderStream::open_stream(ReplicaId replica) {
       connections_, replica, forwarding_.is_forwarding(),
       SubmitStream::Handlers{[this](const v1::SubmitResponse& response) { handle_response(response); },
                              [this](const Error& error) {
-                               if (!doubt_refusal(error)) handle_failure(error);
+                               if (!retry_refusal(error)) handle_failure(error);
                              }});
   stream_->start_stream();
   send_batch(probe_request_id, nullptr);
@@ -109,7 +109,7 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
   try {
     SubmitUpdate update = from_proto(response);
     if (update.error) update.error = attribute_error(replica, *update.error);
-    if (update.error && doubt_refusal(*update.error)) return;
+    if (update.error && retry_refusal(*update.error)) return;
     if (response.request_id() == probe_request_id) return handle_probe_update(update);
     if (!is_ready_) throw_error(ErrorCode::invalid_argument, "response to a request that was not sent");
     const std::optional<Error> error = update.error;
@@ -144,8 +144,8 @@ void LeaderStream::handle_probe_update(const SubmitUpdate& update) {
   handlers_.on_ready();
 }
 
-bool LeaderStream::doubt_refusal(const Error& error) {
-  if (is_retryable(error) || !forwarding_.doubt_refusal(stream_->get_replica())) return false;
+bool LeaderStream::retry_refusal(const Error& error) {
+  if (is_retryable(error) || !forwarding_.retry_refusal(stream_->get_replica())) return false;
   failure_message_ = error.what();
   close_stream();
   return true;

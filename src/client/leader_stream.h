@@ -43,7 +43,7 @@ class LeaderStream {
   void handle_probe_update(const SubmitUpdate& update);
   void handle_failure(const Error& error);
   // Closes the stream and returns true if `error` is permanent, and no second replica has been asked yet.
-  bool doubt_refusal(const Error& error);
+  bool retry_refusal(const Error& error);
   void check_silence(TimePoint now);
 
   Connections& connections_;

@@ -8,7 +8,6 @@ namespace {
 
 constexpr uint8_t block_version = 1;
 constexpr size_t block_leaf_count = size_t{1} << block_level;
-constexpr size_t typical_leaf_bytes = 256;
 constexpr size_t max_transfer_string_bytes = UINT8_MAX;
 
 // Each write_difference appends nothing and returns false if the values are equal.

@@ -12,7 +12,6 @@ namespace {
 // Prefetches are issued back to back for this many transfers, so that their page walks overlap.
 constexpr size_t prefetch_group_size = 32;
 constexpr size_t field_prefetch_distance = 8;
-constexpr size_t typical_leaf_bytes = 256;
 
 Timestamp compute_window_start(Timestamp ledger_time, uint64_t window_seconds) {
   constexpr uint64_t microseconds_per_second = 1'000'000;

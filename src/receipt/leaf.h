@@ -88,6 +88,9 @@ Leaf parse_leaf(ByteView encoded);
 // Leaf 0 of the ledger whose configuration 0 has `genesis_digest`.
 Bytes encode_genesis_leaf(const Digest& genesis_digest);
 
+// For reserving and estimating memory.
+constexpr size_t typical_leaf_bytes = 256;
+
 // Encoded leaves with consecutive indexes, in one buffer.
 class LeafList {
  public:

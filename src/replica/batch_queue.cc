@@ -20,7 +20,8 @@ std::optional<Error> BatchQueue::find_overload_error(const Submission& submissio
 
 void BatchQueue::push_submission(Submission submission) {
   MemberQueue& queue = members_[get_sender_name(submission)];
-  if (queue.submissions.empty()) turns_.emplace(std::max(queue.next_turn, current_turn_), &queue);
+  if (queue.submissions.empty())
+    queues_by_start_tag_.emplace(std::max(queue.finish_tag, virtual_time_), &queue);
   queue.byte_count += submission.batch->encoded.size();
   byte_count_ += submission.batch->encoded.size();
   ++batch_count_;
@@ -28,17 +29,17 @@ void BatchQueue::push_submission(Submission submission) {
 }
 
 Submission BatchQueue::pop_submission() {
-  auto turn = turns_.extract(turns_.begin());
-  MemberQueue& queue = *turn.mapped();
+  auto node = queues_by_start_tag_.extract(queues_by_start_tag_.begin());
+  MemberQueue& queue = *node.mapped();
   Submission submission = std::move(queue.submissions.front());
   queue.submissions.pop_front();
   const size_t batch_bytes = submission.batch->encoded.size();
   queue.byte_count -= batch_bytes;
   byte_count_ -= batch_bytes;
   --batch_count_;
-  current_turn_ = turn.key();
-  turn.key() = queue.next_turn = current_turn_ + batch_bytes;
-  if (!queue.submissions.empty()) turns_.insert(std::move(turn));
+  virtual_time_ = node.key();
+  node.key() = queue.finish_tag = virtual_time_ + batch_bytes;
+  if (!queue.submissions.empty()) queues_by_start_tag_.insert(std::move(node));
   return submission;
 }
 

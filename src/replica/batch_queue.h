@@ -17,7 +17,7 @@ struct Submission {
 // does not delay the others. One member's batches stay in order. A forwarder counts as one more member.
 class BatchQueue {
  public:
-  bool empty() const { return turns_.empty(); }
+  bool empty() const { return queues_by_start_tag_.empty(); }
   size_t get_byte_count() const { return byte_count_; }
   size_t get_batch_count() const { return batch_count_; }
   // Returns Error(overloaded) if the sender of `submission` has `max_bytes` waiting.
@@ -25,20 +25,20 @@ class BatchQueue {
 
   void push_submission(Submission submission);
   // Both require !empty().
-  const Submission& get_next() const { return turns_.begin()->second->submissions.front(); }
+  const Submission& get_next() const { return queues_by_start_tag_.begin()->second->submissions.front(); }
   Submission pop_submission();
 
  private:
   struct MemberQueue {
     std::deque<Submission> submissions;
     size_t byte_count = 0;
-    uint64_t next_turn = 0;
+    uint64_t finish_tag = 0;
   };
 
-  // Start-time fair queueing: a turn is a position in a virtual byte stream.
+  // Start-time fair queueing: a start tag is an offset in a virtual byte stream.
   std::map<std::string, MemberQueue, std::less<>> members_;
-  std::multimap<uint64_t, MemberQueue*> turns_;
-  uint64_t current_turn_ = 0;
+  std::multimap<uint64_t, MemberQueue*> queues_by_start_tag_;
+  uint64_t virtual_time_ = 0;
   size_t batch_count_ = 0;
   size_t byte_count_ = 0;
 };

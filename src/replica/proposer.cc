@@ -22,9 +22,7 @@ constexpr size_t max_frame_batch_count = 16;
 }  // namespace
 
 std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch) {
-  const MemberRecord* member = configuration.find_member(batch.member);
-  if (member != nullptr && member->public_key == batch.public_key && !member->is_suspended)
-    return std::nullopt;
+  if (is_batch_authorized(configuration, batch)) return std::nullopt;
   return Error(
       ErrorCode::permission_denied,
       fmt::format("the batch is not signed by the current key of an active member {}", batch.member));

@@ -7,7 +7,7 @@
 namespace lemark {
 namespace {
 
-bool rests_on_record(const TransferResult& result) {
+bool depends_on_record(const TransferResult& result) {
   return result.disposition == Disposition::retry ||
          (result.disposition == Disposition::appended && result.result.outcome == Outcome::duplicate);
 }
@@ -21,7 +21,7 @@ std::vector<BatchLookup> ReplayCheck::look_up_frame(const Frame& frame,
   // Execution rejects a frame whose results are malformed or too few.
   const auto decoded = capture_error([&] { return decode_results(frame.results.get_view()); });
   const auto* results = std::get_if<std::vector<TransferResult>>(&decoded);
-  if (stored == nullptr || results == nullptr || std::ranges::any_of(*results, rests_on_record)) {
+  if (stored == nullptr || results == nullptr || std::ranges::any_of(*results, depends_on_record)) {
     return look_up_batches(stored, batches);
   }
   std::vector<BatchLookup> lookups = look_up_batches(nullptr, batches);

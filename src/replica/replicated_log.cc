@@ -29,7 +29,6 @@ const Checkpoint* find_frame_checkpoint(const Frame& frame) {
 
 size_t estimate_memory_bytes(const LogFrame& frame) {
   constexpr size_t frame_overhead_bytes = 512;
-  constexpr size_t typical_leaf_bytes = 256;
   return frame_overhead_bytes + frame.frame->encoded.size() + frame.leaves->size() * typical_leaf_bytes;
 }
 

@@ -33,8 +33,8 @@ RateLimiter::RateLimiter(uint64_t events_per_second)
 
 Duration RateLimiter::reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now) {
   const std::scoped_lock lock(mutex_);
-  const auto start_time = std::max(booked_until_, now - burst_duration);
-  booked_until_ = start_time + event_interval_ * static_cast<int64_t>(event_count);
+  const auto start_time = std::max(next_event_time_, now - burst_duration);
+  next_event_time_ = start_time + event_interval_ * static_cast<int64_t>(event_count);
   return std::max(Duration::zero(), std::chrono::duration_cast<Duration>(start_time - now));
 }
 

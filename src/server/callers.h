@@ -20,13 +20,13 @@ class RateLimiter {
  public:
   explicit RateLimiter(uint64_t events_per_second);
 
-  // Books `event_count` events, and returns how long the caller must wait before them.
+  // Reserves `event_count` events, and returns how long the caller must wait before them.
   Duration reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now);
 
  private:
   const std::chrono::nanoseconds event_interval_;
   std::mutex mutex_;
-  std::chrono::steady_clock::time_point booked_until_;
+  std::chrono::steady_clock::time_point next_event_time_;
 };
 
 // How many calls a request counts as, toward the limits on active calls and on the call rate.

@@ -1,5 +1,6 @@
 #include "server/replica_host.h"
 
+#include "common/clock.h"
 #include "common/named_thread.h"
 #include "server/process.h"
 
@@ -106,9 +107,7 @@ Duration ReplicaHost::get_monotonic_time() {
   return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
 }
 
-Timestamp ReplicaHost::get_wall_time() {
-  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
+Timestamp ReplicaHost::get_wall_time() { return get_current_timestamp(); }
 
 uint64_t ReplicaHost::draw_random_number() {
   uint64_t number = 0;

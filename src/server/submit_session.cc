@@ -67,13 +67,13 @@ bool SubmitSession::is_window_full() const {
 
 void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_formed) {
   const size_t uncompressed_bytes = std::min<size_t>(request.uncompressed_size(), max_batch_bytes);
-  const Ticket ticket{request.request_id(),
-                      request.batch().size() + uncompressed_bytes + request_overhead_bytes,
-                      std::chrono::steady_clock::now(),
-                      request.omit_pending(),
-                      uncompressed_bytes,
-                      request.forward()};
-  usage_->submit_bytes += ticket.charged_bytes;
+  const SubmitMetadata metadata{request.request_id(),
+                                request.batch().size() + uncompressed_bytes + request_overhead_bytes,
+                                std::chrono::steady_clock::now(),
+                                request.omit_pending(),
+                                uncompressed_bytes,
+                                request.forward()};
+  usage_->submit_bytes += metadata.charged_bytes;
   ++context_.active_request_count;
   {
     const std::scoped_lock lock(mutex_);
@@ -86,9 +86,9 @@ void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_form
                   "further_requests is nested or has more than {} requests; none was executed",
                   max_submit_group_count - 1);
     }
-    admit_request(ticket, SharedBytes(std::move(*request.mutable_batch())));
+    admit_request(metadata, SharedBytes(std::move(*request.mutable_batch())));
   } catch (const Error& error) {
-    refuse_request(ticket, error);
+    refuse_request(metadata, error);
   }
 }
 
@@ -110,17 +110,17 @@ void SubmitSession::accept_message(v1::SubmitRequest& message) {
   }
 }
 
-void SubmitSession::admit_request(const Ticket& ticket, SharedBytes encoded) {
+void SubmitSession::admit_request(const SubmitMetadata& metadata, SharedBytes encoded) {
   // Governance may have rotated the key or suspended the member since the stream opened.
   SharedCaller caller = context_.callers.get_caller(caller_key_);
   caller->require_active_member();
-  if (encoded.empty()) return answer_probe(ticket);
+  if (encoded.empty()) return answer_probe(metadata);
   Verification* verification = nullptr;
   {
     const std::scoped_lock lock(mutex_);
-    verification = &verifications_.emplace_back(Verification{ticket});
+    verification = &verifications_.emplace_back(Verification{metadata});
   }
-  const uint64_t cost = signature_cost_bytes + ticket.charged_bytes;
+  const uint64_t cost = signature_cost_bytes + metadata.charged_bytes;
   context_.workers.submit_fair_task(
       usage_->worker_share, cost,
       [self = shared_from_this(), verification, caller = std::move(caller), encoded = std::move(encoded)] {
@@ -128,14 +128,14 @@ void SubmitSession::admit_request(const Ticket& ticket, SharedBytes encoded) {
       });
 }
 
-void SubmitSession::answer_probe(const Ticket& ticket) {
-  context_.host.post_request([self = shared_from_this(), ticket](Replica& replica) {
+void SubmitSession::answer_probe(const SubmitMetadata& metadata) {
+  context_.host.post_request([self = shared_from_this(), metadata](Replica& replica) {
     const ReplicaStatus status = replica.get_status();
     SubmitUpdate update{.leader_hint = status.leader, .is_final = true};
-    if (!replica.accepts_batches() && (!ticket.may_forward || status.leader == no_replica)) {
+    if (!replica.accepts_batches() && (!metadata.may_forward || status.leader == no_replica)) {
       update.error = Error(ErrorCode::not_leader, fmt::format("r{} is not the leader", status.id));
     }
-    self->queue_response(ticket, std::move(update));
+    self->queue_response(metadata, std::move(update));
   });
 }
 
@@ -143,12 +143,12 @@ void SubmitSession::verify_batch(Verification& verification, const Caller& calle
                                  const SharedBytes& encoded) {
   SharedBatch batch;
   try {
-    const size_t uncompressed_bytes = verification.ticket.uncompressed_bytes;
+    const size_t uncompressed_bytes = verification.metadata.uncompressed_bytes;
     batch = parse_own_batch(
         context_.config.replica.genesis.origin, caller,
         uncompressed_bytes == 0 ? encoded : decompress_bytes(encoded.get_view(), uncompressed_bytes));
   } catch (const Error& error) {
-    refuse_request(verification.ticket, error);
+    refuse_request(verification.metadata, error);
   }
   const std::scoped_lock lock(mutex_);
   verification.batch = std::move(batch);
@@ -161,28 +161,28 @@ void SubmitSession::submit_verified_batches() {
   for (; !verifications_.empty() && verifications_.front().is_done; verifications_.pop_front()) {
     Verification& next = verifications_.front();
     if (!next.batch) continue;
-    SubmitCallback callback = [self = shared_from_this(), ticket = next.ticket](SubmitUpdate update) {
-      if (update.is_final || !ticket.omit_pending) self->queue_response(ticket, std::move(update));
+    SubmitCallback callback = [self = shared_from_this(), metadata = next.metadata](SubmitUpdate update) {
+      if (update.is_final || !metadata.omit_pending) self->queue_response(metadata, std::move(update));
     };
     context_.host.post_request([batch = std::move(next.batch), callback = std::move(callback),
-                                may_forward = next.ticket.may_forward](Replica& replica) mutable {
+                                may_forward = next.metadata.may_forward](Replica& replica) mutable {
       replica.submit_batch(std::move(batch), std::move(callback), may_forward);
     });
   }
 }
 
-void SubmitSession::refuse_request(const Ticket& ticket, const Error& error) {
+void SubmitSession::refuse_request(const SubmitMetadata& metadata, const Error& error) {
   if (is_invalid_request(error.get_code())) {
-    const Duration delay = usage_->rate_limiter.reserve_events(get_call_weight(ticket.charged_bytes),
+    const Duration delay = usage_->rate_limiter.reserve_events(get_call_weight(metadata.charged_bytes),
                                                                std::chrono::steady_clock::now());
     const std::scoped_lock lock(mutex_);
     read_delay_ = delay;
   }
-  queue_response(ticket, {.error = error, .is_final = true});
+  queue_response(metadata, {.error = error, .is_final = true});
 }
 
-void SubmitSession::queue_response(const Ticket& ticket, SubmitUpdate update) {
-  Response response{ticket, std::move(update)};
+void SubmitSession::queue_response(const SubmitMetadata& metadata, SubmitUpdate update) {
+  Response response{metadata, std::move(update)};
   queue_outputs({&response, 1});
 }
 
@@ -207,11 +207,11 @@ void SubmitSession::write_outputs() {
     record_response(response);
     if (response.update.is_final) {
       ++completed.count;
-      completed.charged_bytes += response.ticket.charged_bytes;
+      completed.charged_bytes += response.metadata.charged_bytes;
     }
     v1::SubmitResponse& target = std::exchange(is_first, false) ? message : *message.add_further_responses();
     target = to_proto(response.update);
-    target.set_request_id(response.ticket.request_id);
+    target.set_request_id(response.metadata.request_id);
   }
   write_message(serialize_response(message),
                 [self = shared_from_this(), completed](bool is_ok) { self->handle_write(completed, is_ok); });
@@ -229,9 +229,9 @@ void SubmitSession::record_response(const Response& response) {
   if (response.update.error) context_.metrics.count_request_error(response.update.error->get_code());
   const size_t receipt_count = count_receipts(response.update);
   if (receipt_count == 0) return;
-  context_.metrics.record_receipts(
-      receipt_count,
-      std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - response.ticket.arrival_time));
+  context_.metrics.record_receipts(receipt_count,
+                                   std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() -
+                                                                        response.metadata.arrival_time));
 }
 
 }  // namespace lemark

@@ -9,7 +9,7 @@ namespace lemark {
 using LedgerService = v1::Ledger::WithRawMethod_Submit<v1::Ledger::AsyncService>;
 
 // A request from its arrival until its final response is written.
-struct SubmitTicket {
+struct SubmitMetadata {
   uint64_t request_id = 0;
   size_t charged_bytes = 0;
   std::chrono::steady_clock::time_point arrival_time;
@@ -19,7 +19,7 @@ struct SubmitTicket {
 };
 
 struct QueuedSubmitUpdate {
-  SubmitTicket ticket;
+  SubmitMetadata metadata;
   SubmitUpdate update;
 };
 
@@ -32,10 +32,9 @@ class SubmitSession final
   ~SubmitSession() override;
 
  private:
-  using Ticket = SubmitTicket;
   using Response = QueuedSubmitUpdate;
   struct Verification {
-    Ticket ticket;
+    SubmitMetadata metadata;
     bool is_done = false;
     SharedBatch batch;  // Null if the batch was refused.
   };
@@ -51,12 +50,12 @@ class SubmitSession final
 
   void accept_message(v1::SubmitRequest& message);
   void accept_request(v1::SubmitRequest& request, bool is_well_formed);
-  void admit_request(const Ticket& ticket, SharedBytes encoded);
-  void answer_probe(const Ticket& ticket);
+  void admit_request(const SubmitMetadata& metadata, SharedBytes encoded);
+  void answer_probe(const SubmitMetadata& metadata);
   void verify_batch(Verification& verification, const Caller& caller, const SharedBytes& encoded);
   void submit_verified_batches();
-  void refuse_request(const Ticket& ticket, const Error& error);
-  void queue_response(const Ticket& ticket, SubmitUpdate update);
+  void refuse_request(const SubmitMetadata& metadata, const Error& error);
+  void queue_response(const SubmitMetadata& metadata, SubmitUpdate update);
   std::vector<Response> take_responses();
   void handle_write(CompletedRequests completed, bool is_ok);
   void record_response(const Response& response);

@@ -104,10 +104,10 @@ struct LogStore::State {
   }
 
   // Highest first, with a sync after each, so that a crash leaves a prefix of the log.
-  void drop_segments_from(LogIndex first_segment, bool should_set_aside) {
+  void drop_segments_from(LogIndex first_segment, bool should_quarantine) {
     while (!segments.empty() && *segments.rbegin() >= first_segment) {
       const LogIndex segment = *segments.rbegin();
-      if (should_set_aside) {
+      if (should_quarantine) {
         const auto target = make_damaged_path(segment, 0);
         spdlog::warn("{} does not continue the log; moving it to {}", get_segment_path(segment).string(),
                      target.string());
@@ -120,7 +120,7 @@ struct LogStore::State {
     }
   }
 
-  void set_aside_tail(LogIndex segment, File& file, uint64_t offset, uint64_t data_end) {
+  void quarantine_tail(LogIndex segment, File& file, uint64_t offset, uint64_t data_end) {
     file.truncate_to(data_end);  // Frees the preallocated space for the copy.
     const auto target = make_damaged_path(segment, offset);
     spdlog::warn("{} has a torn, damaged or rejected record at offset {}; moving {} bytes to {}",
@@ -170,7 +170,7 @@ struct LogStore::State {
     const auto successor = segments.upper_bound(segment);
     if (data_end == offset && successor != segments.end() && *successor == next_index) return true;
     drop_segments_from(segment + 1, true);
-    if (data_end > offset) set_aside_tail(segment, *file, offset, data_end);
+    if (data_end > offset) quarantine_tail(segment, *file, offset, data_end);
     activate_segment(segment, std::move(file), offset);
     return false;
   }
