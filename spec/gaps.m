@@ -191,6 +191,13 @@ begin
        & has_leader_gap(leader_term));
 end;
 
+function assume_denied(term: Term; index: Index; witnesses: ReplicaSet): boolean;
+begin
+  return forall witness: Replica do
+    !contains_replica(witnesses, witness) | was_denied(term, index, 1 << witness) | has_gap_in_term(witness, term)
+  end;
+end;
+
 function assume_nonce_appended(requester: Replica; nonce: Nonce; term: Term; index: Index): boolean;
 begin
   return has_leader_gap(term);

@@ -30,6 +30,7 @@ const
   ENABLE_SNAPSHOTS: false;
   ENABLE_READS: false;
   ENABLE_RECOVERY: false;
+  ENABLE_DENIALS: false;
   ENABLE_SYMMETRY_BREAKING: false;
 
   NO_REPLICA: REPLICA_COUNT;
@@ -88,7 +89,7 @@ type
     resume_index: Index;        -- The checkpoint from which the latest disaster recovery resumed, or 0.
     base_index: Index;          -- The log starts at this snapshot.
     runs: array [Term] of TermRun;
-    checkpoints: array [Index] of record term: Term; root: Root; quorum: Quorum; end;
+    checkpoints: array [Index] of record term: Term; root: Root; quorum: Quorum; previous_index: Index; end;
     last_term: Term;
     last_index: Index;
     checkpoint_term: Term;      -- The last checkpoint entry.
@@ -126,6 +127,7 @@ type
       root: Root;
       quorum: Quorum;
       signers: ReplicaSet;
+      witnesses: ReplicaSet;    -- The replicas that have denied it.
     end;
     nonce_entries: array [Term] of array [Index] of record
       requesters: ReplicaSet;
@@ -292,6 +294,7 @@ begin
   if is_checkpoint then
     replicas[self].checkpoints[last_index].term := term;
     replicas[self].checkpoints[last_index].root := root;
+    replicas[self].checkpoints[last_index].previous_index := replicas[self].checkpoint_index;
     replicas[self].checkpoint_term := term;
     replicas[self].checkpoint_index := last_index;
     replicas[self].checkpoints[last_index].quorum := replicas[self].staged_quorum;
@@ -303,7 +306,13 @@ end;
 procedure cut_log(self: Replica; term: Term; index: Index);
 var
   dropped_term: Term;
+  dropped_index: Index;
 begin
+  while replicas[self].checkpoint_index > index do
+    dropped_index := replicas[self].checkpoint_index;
+    replicas[self].checkpoint_index := replicas[self].checkpoints[dropped_index].previous_index;
+    clear replicas[self].checkpoints[dropped_index];
+  end;
   while replicas[self].last_term != term do
     dropped_term := replicas[self].last_term;
     replicas[self].last_term := replicas[self].runs[dropped_term].previous_term;
@@ -312,7 +321,6 @@ begin
   replicas[self].runs[term].last_index := index;
   replicas[self].last_index := index;
   replicas[self].checkpoint_term := term;
-  replicas[self].checkpoint_index := index;
   adopt_quorum(self, index);
   if replicas[self].durable_index > index then
     replicas[self].durable_term := term;
@@ -328,6 +336,7 @@ begin
   replicas[self].base_index := index;
   replicas[self].runs[term].first_index := index;
   replicas[self].last_term := term;
+  replicas[self].checkpoint_index := 0;
   extend_log(self, term, index, true, root);
   if index = 0 then
     adopt_genesis_quorum(self);
@@ -446,6 +455,11 @@ begin
     & !was_entry_in_log(term, index, history.terms[leader_term].base_term, history.terms[leader_term].base_index);
 end;
 
+function was_denied(term: Term; index: Index; witnesses: ReplicaSet): boolean;
+begin
+  return intersect_sets(history.proposals[term][index].witnesses, witnesses) = witnesses;
+end;
+
 function was_nonce_appended(requester: Replica; nonce: Nonce; term: Term; index: Index): boolean;
 begin
   return contains_replica(history.nonce_entries[term][index].requesters, requester)
@@ -557,6 +571,13 @@ begin
     else
       assert was_committed(term, index) "P2: a late certificate is a prefix of the latest one";
     end;
+  end;
+end;
+
+procedure record_denial(witness: Replica; term: Term; index: Index; root: Root);
+begin
+  if was_proposed(term, index, root) then
+    history.proposals[term][index].witnesses := add_replica(history.proposals[term][index].witnesses, witness);
   end;
 end;
 
@@ -1044,8 +1065,46 @@ ruleset self: Replica; term: Term; index: Index; next_term: Term; next_index: In
   end;
 end;
 
+-- The replica lacks a peer's checkpoint, and has left that term for good. So it has no part in a certificate of
+-- the checkpoint or of a successor in its term.
+ruleset self: Replica; term: Term; index: Index; root: Root do
+  rule "deny_checkpoint"
+    is_explored_feature(ENABLE_DENIALS & was_proposed(term, index, root))
+    & term < replicas[self].saved_signer.term
+    & index >= replicas[self].commit_index
+    & !is_recovering(self)
+    & !(holds_checkpoint(self, term, index) & root = replicas[self].checkpoints[index].root)
+  ==> begin
+    record_denial(self, term, index, root);
+  end;
+end;
+
+-- So many replicas have denied the checkpoint after (term, index) that the others are no quorum. That releases
+-- the replica from holding it and its successors. Only a leader that signs several logs makes this necessary.
+ruleset self: Replica; term: Term; index: Index; next_term: Term; next_index: Index; witnesses: ReplicaSet do
+  rule "abandon_checkpoints"
+    is_explored_feature(ENABLE_DENIALS)
+    & replicas[self].role = FOLLOWER
+    & !is_recovering(self)
+    & !reaches_mark(self, term, index)
+    & index >= replicas[self].commit_index
+    & holds_checkpoint(self, term, index)
+    & next_term = replicas[self].checkpoint_term
+    & next_term < replicas[self].signer.term
+    & next_index > index
+    & holds_checkpoint(self, next_term, next_index)
+    & index = replicas[self].checkpoints[next_index].previous_index
+    & is_same_quorum(replicas[self].checkpoints[next_index].quorum, replicas[self].quorum)
+    & !contains_quorum(ALL_REPLICAS - witnesses, replicas[self].quorum)
+    & was_denied(next_term, next_index, witnesses)
+  ==> begin
+    set_mark(self, term, index);
+  end;
+end;
+
 -- A follower drops the entries after the checkpoint (term, index), never a committed one. It goes below
--- its mark only if it is recovering anyway, or has a certificate of a later term to recover to.
+-- its mark only if it is recovering anyway, or has a certificate to recover to. That certificate has a later
+-- term, or the replica has left the mark's term for good.
 ruleset self: Replica; term: Term; index: Index; certified_term: Term; certified_index: Index do
   rule "truncate_log"
     replicas[self].role = FOLLOWER
@@ -1055,8 +1114,10 @@ ruleset self: Replica; term: Term; index: Index; certified_term: Term; certified
     & ((reaches_mark(self, term, index)
         & is_at_least(term, index, replicas[self].saved_signer.mark_term, replicas[self].saved_signer.mark_index))
        | is_recovering(self)
-       | (certified_term > replicas[self].signer.mark_term & certified_index > replicas[self].commit_index
-          & !holds_entry(self, certified_term, certified_index)))
+       | (reaches_mark(self, certified_term, certified_index) & certified_index > replicas[self].commit_index
+          & !holds_entry(self, certified_term, certified_index)
+          & (certified_term > replicas[self].signer.mark_term
+             | replicas[self].saved_signer.term > replicas[self].signer.mark_term)))
     & was_certified(certified_term, certified_index)
   ==> begin
     cut_log(self, term, index);

@@ -102,6 +102,14 @@ class Consensus {
   void sync_log(EntryId id, LogIndex stored_index);
   bool can_lower_mark(EntryId checkpoint) const;
   void lower_mark(EntryId checkpoint, const Cause& cause);
+  // False if the log holds `checkpoint`, or if that precedes the commit and so cannot be compared.
+  bool lacks_checkpoint(const Checkpoint& checkpoint) const;
+  bool can_deny_checkpoint(const Checkpoint& checkpoint) const;
+  void deny_checkpoint(const Checkpoint& checkpoint, const Cause& cause);
+  // `first` is an uncommitted checkpoint of the log, which `witnesses` have denied.
+  bool can_abandon_checkpoints(EntryId first, ReplicaSet witnesses) const;
+  // Lowers the mark to `kept`, the checkpoint before `first`.
+  void abandon_checkpoints(EntryId kept, EntryId first, ReplicaSet witnesses, const Cause& cause);
   // `certified` is the highest checkpoint for which the replica has verified a certificate.
   bool can_truncate_log(EntryId checkpoint, EntryId certified) const;
   void truncate_log(EntryId checkpoint, EntryId certified, const Cause& cause);

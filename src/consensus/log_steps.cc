@@ -77,14 +77,41 @@ void Consensus::lower_mark(EntryId checkpoint, const Cause& cause) {
               {checkpoint.term, checkpoint.index, next_id.term, next_id.index, signer_.term}, cause);
 }
 
+bool Consensus::lacks_checkpoint(const Checkpoint& checkpoint) const {
+  const Checkpoint* own_checkpoint = find_checkpoint(checkpoint.id);
+  // A trace holds only a prefix of each root.
+  return checkpoint.id.index >= get_commit_id().index &&
+         (own_checkpoint == nullptr || get_trace_root(own_checkpoint) != get_trace_root(&checkpoint));
+}
+
+bool Consensus::can_deny_checkpoint(const Checkpoint& checkpoint) const {
+  return can_answer() && checkpoint.id.term < saved_signer_.term && lacks_checkpoint(checkpoint);
+}
+
+void Consensus::deny_checkpoint(const Checkpoint& checkpoint, const Cause& cause) {
+  record_step(Step::deny_checkpoint, {checkpoint.id.term, checkpoint.id.index, get_trace_root(&checkpoint)},
+              cause);
+}
+
+bool Consensus::can_abandon_checkpoints(EntryId first, ReplicaSet witnesses) const {
+  return !is_recovering() && first.term == get_last_checkpoint().id.term && first.term < signer_.term &&
+         get_quorum_at(first.index) == get_quorum() && !has_quorum(~witnesses);
+}
+
+void Consensus::abandon_checkpoints(EntryId kept, EntryId first, ReplicaSet witnesses, const Cause& cause) {
+  set_mark(kept);
+  record_step(Step::abandon_checkpoints, {kept.term, kept.index, first.term, first.index, witnesses}, cause);
+}
+
 bool Consensus::can_truncate_log(EntryId checkpoint, EntryId certified) const {
   if (role_ != Role::follower || checkpoint.index >= get_last_id().index) return false;
   if (find_checkpoint(checkpoint) == nullptr) return false;
   const bool keeps_mark = checkpoint >= signer_.mark && checkpoint >= saved_signer_.mark;
   // A majority holds `certified`, so a replica that falls below its mark can always recover to it.
-  // Its term is later, so that an equivocating leader cannot make the replica co-sign both branches.
-  const bool can_recover = certified.term > signer_.mark.term && certified.index > get_commit_id().index &&
-                           !terms_.holds_entry(certified);
+  // The mark's term has ended, so that an equivocating leader cannot make the replica co-sign both branches.
+  const bool can_recover = certified >= signer_.mark && certified.index > get_commit_id().index &&
+                           !terms_.holds_entry(certified) &&
+                           std::max(certified.term, saved_signer_.term) > signer_.mark.term;
   return keeps_mark || is_recovering() || can_recover;
 }
 

@@ -4,6 +4,7 @@
 
 // IWYU pragma: begin_exports
 #include "replica/batch_forwarder.h"
+#include "replica/branch_resolver.h"
 #include "replica/certifier.h"
 #include "replica/configuration_keeper.h"
 #include "replica/election.h"

@@ -41,6 +41,7 @@ ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& repl
       certifier(std::make_unique<Certifier>(*this)),
       leader_monitor(std::make_unique<LeaderMonitor>(*this)),
       election(std::make_unique<Election>(*this)),
+      branch_resolver(std::make_unique<BranchResolver>(*this)),
       leadership(std::make_unique<Leadership>(*this)),
       governance(std::make_unique<Governance>(*this)),
       proposer(std::make_unique<Proposer>(*this)),
@@ -63,6 +64,7 @@ ReplicaContext::~ReplicaContext() = default;
 
 // Each component comes after those whose changes it reacts to.
 void ReplicaContext::make_progress() const {
+  branch_resolver->make_progress();
   election->make_progress();
   frame_receiver->make_progress();
   snapshot_keeper->make_progress();

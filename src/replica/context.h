@@ -12,6 +12,7 @@
 namespace lemark {
 
 class BatchForwarder;
+class BranchResolver;
 class Certifier;
 class ConfigurationKeeper;
 class Election;
@@ -94,6 +95,7 @@ struct ReplicaContext {
   std::unique_ptr<Certifier> certifier;
   std::unique_ptr<LeaderMonitor> leader_monitor;
   std::unique_ptr<Election> election;
+  std::unique_ptr<BranchResolver> branch_resolver;
   std::unique_ptr<Leadership> leadership;
   std::unique_ptr<Governance> governance;
   std::unique_ptr<Proposer> proposer;

@@ -19,6 +19,8 @@ class FrameReceiver {
   void handle_message(const Cause& cause, const Divergence& message);
   void handle_message(const Cause& cause, const SubscriptionEnd& message);
   void handle_disconnect(ReplicaId peer);
+  // The next subscription starts from the end of the log as it then is.
+  void cancel_subscription();
 
   void handle_tick();
   void make_progress();
@@ -51,7 +53,6 @@ class FrameReceiver {
   bool is_current(const Cause& cause, uint64_t subscription_id) const;
   ReplicaId select_source() const;
   void update_subscription();
-  void cancel_subscription();
   // Cancels the subscription, and prefers another source if there is one.
   void abandon_source();
   void acknowledge_frames();

@@ -22,7 +22,9 @@ template <typename Message>
 Duration estimate_cost(const Message& message, size_t encoded_bytes) {
   if constexpr (requires { message.tail; }) encoded_bytes -= message.tail.size();
   constexpr bool is_expensive = std::is_same_v<Message, VoteRequest> || std::is_same_v<Message, Subscribe> ||
-                                std::is_same_v<Message, SnapshotRequest>;
+                                std::is_same_v<Message, SnapshotRequest> ||
+                                std::is_same_v<Message, BranchRequest> ||
+                                std::is_same_v<Message, BranchReply>;
   return (is_expensive ? expensive_message_cost : message_cost) +
          Duration(encoded_bytes / decoded_bytes_per_microsecond);
 }

@@ -25,6 +25,7 @@ void schedule_tick(ReplicaContext& context) {
     context.leader_monitor->handle_tick();
     context.configuration_keeper->handle_tick();
     context.election->handle_tick();
+    context.branch_resolver->handle_tick();
     context.leadership->handle_tick();
     context.frame_receiver->handle_tick();
     context.frame_sender->handle_tick();
@@ -121,7 +122,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
                            *context.frame_sender, *context.frame_receiver, *context.certifier,
                            *context.read_barrier, *context.configuration_keeper, *context.proposer,
                            *context.snapshot_keeper, *context.snapshot_sender, *context.snapshot_fetcher,
-                           *context.history_exchange, *context.forwarding_inbox);
+                           *context.history_exchange, *context.forwarding_inbox, *context.branch_resolver);
         },
         envelope.message);
   } catch (const Error& error) {

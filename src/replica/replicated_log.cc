@@ -42,7 +42,11 @@ const LogFrame* ReplicatedLog::find_frame(LogIndex index) const {
 }
 
 ProposedCheckpoint ReplicatedLog::get_last_proposal() const {
-  const LogFrame* frame = find_frame(context_.consensus.get_last_checkpoint().id.index);
+  return get_proposal(context_.consensus.get_last_checkpoint().id.index);
+}
+
+ProposedCheckpoint ReplicatedLog::get_proposal(LogIndex index) const {
+  const LogFrame* frame = find_frame(index);
   return frame == nullptr ? committed_proposal_
                           : ProposedCheckpoint{*frame->frame->proposal, frame->election};
 }

@@ -62,6 +62,8 @@ class ReplicatedLog {
 
   // Returns nullptr if the frame that holds `index` is not in memory. Valid until the log changes.
   const LogFrame* find_frame(LogIndex index) const;
+  // `index` is that of a checkpoint in Consensus::get_checkpoints.
+  ProposedCheckpoint get_proposal(LogIndex index) const;
   ProposedCheckpoint get_last_proposal() const;
   // The certificate of the committed checkpoint, or nullptr if the replica has none.
   const SharedCertificate& get_certificate() const { return certificate_; }

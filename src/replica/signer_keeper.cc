@@ -97,7 +97,8 @@ void SignerKeeper::make_progress() {
   const SignerState& state = consensus.get_signer_state();
   const SignerState& saved_state = consensus.get_saved_signer_state();
   if (state.mark != saved_state.mark || state.highest_signed != saved_state.highest_signed ||
-      (state.vote != no_replica && state != saved_state)) {
+      (state.vote != no_replica && state != saved_state) ||
+      saved_state.term < std::min(required_term_, state.term)) {
     save_state();
   }
 }

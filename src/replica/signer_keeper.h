@@ -16,6 +16,8 @@ class SignerKeeper {
   const SigningKey& get_key() const { return signer_.get_key(); }
   bool is_saving() const { return is_saving_; }
 
+  // Saves the current term even without a vote, so that no restart returns to an earlier one.
+  void request_term_save() { required_term_ = context_.consensus.get_term(); }
   // Treats the state as lost if the verified `certificate` shows that it is stale.
   void check_freshness(const CommitCertificate& certificate, ReplicaSet signers, const Cause& cause);
   // For a removed replica, whose key must not outlive its membership.
@@ -34,6 +36,7 @@ class SignerKeeper {
   ReplicaContext& context_;
   Signer signer_;
   bool is_saving_ = false;
+  Term required_term_ = 0;
   Duration next_nonce_request_time_{};
 };
 

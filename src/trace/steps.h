@@ -40,6 +40,8 @@ enum class Step : uint8_t {
   load_recovery,
   confirm_absence,
   answer_expired,
+  deny_checkpoint,
+  abandon_checkpoints,
 };
 
 }  // namespace lemark

@@ -255,6 +255,35 @@ struct Complaint {
   static auto tie_fields(auto& self) { return std::tie(self.term); }
 };
 
+// A checkpoint of the sender's log, with the replica that proposed it.
+struct BranchPoint {
+  Checkpoint checkpoint;
+  ReplicaId leader = no_replica;
+
+  static auto tie_fields(auto& self) { return std::tie(self.checkpoint, self.leader); }
+};
+
+// Asks which checkpoints the peer lacks, because they stay uncommitted. See replica/branch_resolver.h.
+struct BranchRequest {
+  static constexpr std::string_view name = "branch_request";
+  std::vector<BranchPoint> points;
+
+  static auto tie_fields(auto& self) { return std::tie(self.points); }
+};
+
+struct BranchReply {
+  static constexpr std::string_view name = "branch_reply";
+  std::vector<Checkpoint> denied_checkpoints;
+  ReplicaId accused_leader =
+      no_replica;                   // It has proposed one of the requested points, and a conflicting one.
+  std::vector<BranchPoint> points;  // The sender's own.
+  std::optional<CommitCertificate> certificate;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.denied_checkpoints, self.accused_leader, self.points, self.certificate);
+  }
+};
+
 // The position of an alternative is its type tag on the wire, so new ones go last.
 using PeerMessage =
     std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
@@ -262,7 +291,7 @@ using PeerMessage =
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
                  HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
-                 Complaint>;
+                 Complaint, BranchRequest, BranchReply>;
 
 struct Envelope {
   Stamp stamp;

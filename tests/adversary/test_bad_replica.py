@@ -167,6 +167,16 @@ def test_a_replica_recovers_beside_a_source_that_forges_snapshots_and_history(st
     verify_traces(cluster)
 
 
+def test_the_ledger_resumes_after_a_leader_has_split_the_others_into_pairs(start_cluster):
+    cluster = start_cluster(replicas=7)
+    attacks = ["split_into_pairs"]
+    with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
+        provoke_refusals(cluster, attacks, lambda: hand_leadership_to(cluster, "r3"))
+        load.wait_for_batches()
+    load.verify_ledger(CORRECT_NAMES)
+    verify_traces(cluster)
+
+
 def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three(start_cluster):
     # A long timeout keeps the adversary in the lead on a busy machine.
     cluster = start_cluster(replicas=7, settings={"election_timeout_ms": 2000})
@@ -183,6 +193,7 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
         load.wait_for_batches()
         term = get_status(cluster, "r3").term
     wait_until(lambda: get_status(cluster, "r0").term > term, "the correct replicas hold an election")
+    assert count_events(cluster, CORRECT_NAMES, "branch_abandoned") == 0
     cluster.stop_all()
 
     data = cluster.directory / "data"

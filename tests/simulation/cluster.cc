@@ -156,6 +156,14 @@ void SimulatedCluster::handle_trace_event(ReplicaId replica, const TraceEvent& e
   if (event_observer_) event_observer_(replica, event);
 }
 
+bool SimulatedCluster::is_held_by_majority(LogIndex index) const {
+  ReplicaSet holders = 0;
+  for (const auto& [replica, host] : hosts_) {
+    if (host->is_running() && host->get_status().durable_index >= index) holders |= to_replica_set(replica);
+  }
+  return contains_majority(holders, history_.get_latest().get_voters());
+}
+
 // A restart replays the log, so after a power loss these checks compare receipts with the disk's content.
 void SimulatedCluster::handle_finished_task(ReplicaId replica) {
   const ReplicaStatus status = get_host(replica).get_status();
@@ -166,7 +174,9 @@ void SimulatedCluster::handle_finished_task(ReplicaId replica) {
   }
   const LogIndex certified_index = checker_.get_certified_index(replica);
   if (status.durable_index >= certified_index) return;
-  if (!get_host(replica).is_damaged()) {
+  // A replica with a log of an equivocating leader cannot tell where it differs, and fetches all of it again.
+  const bool is_refetching = options_.replica.interceptor && is_held_by_majority(certified_index);
+  if (!get_host(replica).is_damaged() && !is_refetching) {
     context_.report_failure("P1: r{} co-signed a receipt at index {}, but its durable index is {}", replica,
                             certified_index, status.durable_index);
   } else if (status.role != "recovering" && status.term > 0) {

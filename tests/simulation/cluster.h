@@ -79,6 +79,7 @@ class SimulatedCluster final : private HostObserver {
   void handle_process_end(ReplicaId replica, CrashKind kind) override;
   void handle_halt(ReplicaId replica, const Error& error) override;
 
+  bool is_held_by_majority(LogIndex index) const;
   void add_host(ReplicaId id);
   void adopt_history(const ConfigurationHistory& history);
   void deliver_packet(const Packet& packet);

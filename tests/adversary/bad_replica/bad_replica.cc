@@ -68,8 +68,8 @@ Signature Interception::sign_proposal(const Checkpoint& checkpoint) const {
 const std::vector<Attack>& get_attacks() {
   static const std::vector<Attack> all_attacks = [] {
     std::vector<Attack> attacks;
-    for (const auto& group :
-         {list_frame_attacks(), list_leader_attacks(), list_liveness_attacks(), list_message_attacks()}) {
+    for (const auto& group : {list_equivocation_attacks(), list_frame_attacks(), list_leader_attacks(),
+                              list_liveness_attacks(), list_message_attacks()}) {
       attacks.insert(attacks.end(), group.begin(), group.end());
     }
     return attacks;
@@ -81,6 +81,28 @@ const Attack& get_attack(std::string_view name) {
   const auto attack = std::ranges::find(get_attacks(), name, &Attack::name);
   if (attack == get_attacks().end()) throw_error(ErrorCode::invalid_argument, "no attack is named {}", name);
   return *attack;
+}
+
+bool withhold_certificates(Interception& interception) {
+  if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->certificate.reset();
+  if (auto* request = interception.find_outgoing<VoteRequest>()) request->evidence.certificate.reset();
+  if (auto* reply = interception.find_outgoing<BranchReply>()) reply->certificate.reset();
+  if (auto* delivery = interception.find_outgoing<FrameDelivery>()) {
+    FrameContent content = *parse_frame(delivery->tail);
+    content.certificate.reset();
+    delivery->tail = encode_frame(content)->encoded;
+  }
+  return interception.is_withheld = interception.find_outgoing<CertificateNotice>() != nullptr;
+}
+
+bool is_among_highest_peers(const Interception& interception, int count) {
+  const ReplicaContext& context = interception.context;
+  const ReplicaSet peers = context.get_configuration()->get_voters() & ~to_replica_set(context.get_self());
+  return std::popcount(peers >> interception.peer) <= count;
+}
+
+int count_half_of_peers(const Interception& interception) {
+  return std::popcount(interception.context.get_configuration()->get_voters()) / 2;
 }
 
 void repeat_election(Interception& interception, uint64_t heartbeat_count) {

@@ -18,12 +18,18 @@ struct AttackState {
     uint64_t subscription_id = 0;
     FrameHeader next_header;
   };
+  struct Branch {
+    std::optional<MerkleTree> tree;
+    std::map<LogIndex, SharedFrame> frames;  // From the first that differs from the replica's own log.
+  };
 
   // Checkpoints that the replica has proposed besides those of its log, with their co-signatures so far.
   std::map<EntryId, CommitCertificate> forged_certificates;
-  // The second log of an equivocating leader, from its first entry on.
-  std::optional<MerkleTree> branch_tree;
-  std::map<LogIndex, SharedFrame> branch_frames;
+  // The further logs of an equivocating leader in `branch_term`, by their number from 1.
+  Term branch_term = 0;
+  std::map<int, Branch> branches;
+  ReplicaSet starved_peers = 0;  // They get no more frames in that term.
+  bool is_abstaining = false;    // From votes and co-signatures after that term.
   std::map<ReplicaId, UnsignedTail> tails;
   std::optional<Checkpoint> first_elected_checkpoint;
   Bytes forged_manifest;
@@ -70,6 +76,7 @@ struct Attack {
   std::function<void(const SubmitCallback&)> answer_batch;
 };
 
+std::vector<Attack> list_equivocation_attacks();
 std::vector<Attack> list_frame_attacks();
 std::vector<Attack> list_leader_attacks();
 std::vector<Attack> list_liveness_attacks();
@@ -80,6 +87,12 @@ const Attack& get_attack(std::string_view name);
 
 // Appends the leaves of `content` to `tree`, and makes its header and its proposal agree with them.
 SharedFrame seal_forged_frame(Interception& interception, FrameContent content, MerkleTree& tree);
+// Removes the commit certificates from an outgoing message.
+bool withhold_certificates(Interception& interception);
+// Whether the message's peer is among the `count` other voters with the highest IDs.
+bool is_among_highest_peers(const Interception& interception, int count);
+// Half of the other voters.
+int count_half_of_peers(const Interception& interception);
 // Resigns and stands again after every `heartbeat_count` heartbeats to followers.
 void repeat_election(Interception& interception, uint64_t heartbeat_count);
 // Returns nothing if the replica's tree has been pruned beyond `tree_size`.

@@ -6,21 +6,9 @@ namespace lemark::adversary {
 namespace {
 
 constexpr size_t padding_bytes = 16 << 10;
-constexpr size_t max_branch_frame_count = 4096;
 
 bool withhold_frames(Interception& interception) {
   return interception.is_withheld = interception.find_outgoing<FrameDelivery>() != nullptr;
-}
-
-bool withhold_certificates(Interception& interception) {
-  if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->certificate.reset();
-  if (auto* request = interception.find_outgoing<VoteRequest>()) request->evidence.certificate.reset();
-  if (auto* delivery = interception.find_outgoing<FrameDelivery>()) {
-    FrameContent content = *parse_frame(delivery->tail);
-    content.certificate.reset();
-    delivery->tail = encode_frame(content)->encoded;
-  }
-  return interception.is_withheld = interception.find_outgoing<CertificateNotice>() != nullptr;
 }
 
 // A valid frame: a nonce entry, and a large batch that execution skips because the key is not a member's.
@@ -127,57 +115,11 @@ bool roll_back_receipts(Interception& interception, bool forges_leaf) {
   return true;
 }
 
-// Returns the frame of the second log, which differs only in its ledger time, or null before that log starts.
-SharedFrame find_branch_frame(Interception& interception, const Frame& frame) {
-  AttackState& state = interception.state;
-  const LogIndex first_index = frame.header.first_index;
-  const bool is_own_frame = interception.context.consensus.is_leader() &&
-                            frame.header.previous_term == interception.context.consensus.get_term();
-  if (!state.branch_tree && is_own_frame &&
-      first_index > interception.context.consensus.get_commit_id().index) {
-    state.branch_tree = copy_tree_prefix(interception.context, first_index);
-  }
-  if (is_own_frame && state.branch_tree && state.branch_tree->get_size() == first_index) {
-    FrameContent content = frame;
-    ++content.header.ledger_time;
-    content.certificate.reset();
-    if (state.branch_frames.size() == max_branch_frame_count)
-      state.branch_frames.erase(state.branch_frames.begin());
-    state.branch_frames[first_index] =
-        seal_forged_frame(interception, std::move(content), *state.branch_tree);
-  }
-  const auto branch_frame = state.branch_frames.find(first_index);
-  return branch_frame == state.branch_frames.end() ? nullptr : branch_frame->second;
-}
-
-// Sends a second valid log to the `victim_count` peers with the highest IDs.
-bool send_second_log(Interception& interception, int victim_count) {
-  const ReplicaContext& context = interception.context;
-  if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
-  const ReplicaSet peers = context.get_configuration()->get_voters() & ~to_replica_set(context.get_self());
-  if (!context.consensus.is_leader() || std::popcount(peers >> interception.peer) > victim_count)
-    return false;
-
-  auto* delivery = interception.find_outgoing<FrameDelivery>();
-  if (delivery == nullptr) {
-    if (interception.state.branch_tree) withhold_certificates(interception);
-    return false;
-  }
-  const SharedFrame frame = find_branch_frame(interception, *parse_frame(delivery->tail));
-  if (frame) delivery->tail = frame->encoded;
-  return frame != nullptr;
-}
-
-int count_voters(const Interception& interception) {
-  return std::popcount(interception.context.get_configuration()->get_voters());
-}
-
 // Commits with one half of the peers, while the other half lags and gets barrier replies that deny it.
 bool understate_cosignatures(Interception& interception) {
   const ReplicaContext& context = interception.context;
-  const ReplicaSet peers = context.get_configuration()->get_voters() & ~to_replica_set(context.get_self());
   if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
-  if (std::popcount(peers >> interception.peer) > count_voters(interception) / 2) return false;
+  if (!is_among_highest_peers(interception, count_half_of_peers(interception))) return false;
   if (context.get_time() / context.options.election_timeout % 2 == 0) {
     withhold_certificates(interception);
     interception.is_withheld |= interception.find_outgoing<FrameDelivery>() != nullptr;
@@ -203,12 +145,7 @@ std::vector<Attack> list_leader_attacks() {
       {"truncate_committed_entries", leader, truncate_committed_entries},
       {"roll_back_receipts", leader,
        [](Interception& message) { return roll_back_receipts(message, false); }},
-      {"forge_divergence", leader, [](Interception& message) { return roll_back_receipts(message, true); }},
-      {"split_off_minority", leader,
-       [](Interception& message) { return send_second_log(message, count_voters(message) / 2 - 1); }},
-      // Both halves form a majority with the bad replica, so both logs commit.
-      {"split_in_half", leader,
-       [](Interception& message) { return send_second_log(message, count_voters(message) / 2); }}};
+      {"forge_divergence", leader, [](Interception& message) { return roll_back_receipts(message, true); }}};
 }
 
 }  // namespace lemark::adversary

@@ -139,4 +139,27 @@ LEMARK_SCENARIO(truncation_below_mark_needs_proof, 3) {
                  script.get_step_count(1, Step::lower_mark) == 0);
 }
 
+// Of the four signers of a receipt only r2 is left, without the certificate. The three others deny its
+// checkpoint truthfully. r1 denies it although it has co-signed, and accuses the correct leader.
+LEMARK_SCENARIO(one_accusation_abandons_no_checkpoint, 3) {
+  script.start_cluster(7);
+  script.get_network().isolate_group(make_set({0, 1, 2, 3}));
+  script.drop_messages<CertificateNotice>(all_replicas);
+  script.drop_messages<Heartbeat>(all_replicas, make_set({2}));
+  const EntryId id = script.commit_transfer();
+  script.crash_replicas(make_set({0, 1, 3}));
+  script.run_for(20ms);
+  script.heal_network();
+  script.drop_messages<VoteReply>(all_replicas);
+  script.hold_messages<BranchRequest>(make_set({2}), make_set({1}));
+  script.run_for(3s);
+  for (const ReplicaId witness : {4, 5, 6})
+    LEMARK_REQUIRE(script.get_step_count(witness, Step::deny_checkpoint) > 0);
+  const auto request =
+      std::get<BranchRequest>(decode_envelope(script.wait_for_held_packets().back().bytes).message);
+  script.forge_message(1, 2, BranchReply{{request.points.at(0).checkpoint}, 0});
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_status(2).durable_index > id.index);
+}
+
 }  // namespace lemark::simulation

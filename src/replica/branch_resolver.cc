@@ -1,0 +1,171 @@
+#include "replica/branch_resolver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "replica/certifier.h"
+#include "replica/election.h"
+#include "replica/frame_receiver.h"
+#include "replica/leader_monitor.h"
+#include "replica/replicated_log.h"
+#include "replica/signer_keeper.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_point_count = 64;
+constexpr int min_accuser_count = 2;
+// In election timeouts. A correct leader commits or replaces the earlier terms' checkpoints sooner.
+constexpr int first_request_delay = 2;
+
+void check_point_count(size_t point_count) {
+  if (point_count <= max_point_count) return;
+  throw_error(ErrorCode::invalid_argument, "{} checkpoints exceed the limit of {}", point_count,
+              max_point_count);
+}
+
+}  // namespace
+
+bool BranchResolver::has_stale_checkpoints() const {
+  const Consensus& consensus = context_.consensus;
+  const EntryId last_id = consensus.get_last_checkpoint().id;
+  return !consensus.is_recovering() && last_id != consensus.get_commit_id() &&
+         last_id.term < consensus.get_term();
+}
+
+BranchPoint BranchResolver::get_point(const Checkpoint& checkpoint) const {
+  const SharedElection election = context_.log->get_proposal(checkpoint.id.index).election;
+  return {checkpoint, election ? election->ballot.candidate : no_replica};
+}
+
+std::vector<BranchPoint> BranchResolver::list_points() const {
+  const std::deque<Checkpoint>& checkpoints = context_.consensus.get_checkpoints();
+  std::vector<BranchPoint> points;
+  for (auto end = checkpoints.end(); end != checkpoints.begin() && points.size() < max_point_count;) {
+    const EntryId term_start{std::prev(end)->id.term, 0};
+    const auto begin = std::ranges::lower_bound(checkpoints.begin(), end, term_start, {}, &Checkpoint::id);
+    const ptrdiff_t max_distance = end == checkpoints.end() ? end - begin : 1;
+    for (ptrdiff_t distance = 1; distance <= max_distance; distance *= 2) {
+      points.push_back(get_point(*(end - distance)));
+    }
+    end = begin;
+  }
+  return points;
+}
+
+// Two leaders of one term show a bad voter instead, whom this replica cannot name.
+ReplicaId BranchResolver::find_conflict(const std::vector<BranchPoint>& points) const {
+  const std::deque<Checkpoint>& checkpoints = context_.consensus.get_checkpoints();
+  for (const auto& [checkpoint, leader] : points) {
+    const auto next = std::ranges::lower_bound(checkpoints, checkpoint.id, {}, &Checkpoint::id);
+    if (next != checkpoints.end() && next->id.term == checkpoint.id.term &&
+        context_.consensus.lacks_checkpoint(checkpoint) && get_point(*next).leader == leader) {
+      return leader;
+    }
+  }
+  return no_replica;
+}
+
+void BranchResolver::handle_message(const Cause& cause, const BranchRequest& message) {
+  check_point_count(message.points.size());
+  Consensus& consensus = context_.consensus;
+  if (!consensus.can_answer()) return;
+  // The vote requests that would end this term fail their consistency proofs.
+  if (context_.leader_monitor->get_leader() == no_replica &&
+      consensus.get_term() == consensus.get_last_checkpoint().id.term) {
+    context_.election->observe_claimed_term(consensus.get_term() + 1, cause);
+  }
+  context_.signer->request_term_save();
+  BranchReply reply{{}, find_conflict(message.points), list_points(), context_.log->copy_certificate()};
+  for (const BranchPoint& point : message.points) {
+    if (!consensus.can_deny_checkpoint(point.checkpoint)) continue;
+    consensus.deny_checkpoint(point.checkpoint, cause);
+    reply.denied_checkpoints.push_back(point.checkpoint);
+  }
+  context_.send_message(cause.sender, std::move(reply));
+}
+
+void BranchResolver::handle_message(const Cause& cause, const BranchReply& message) {
+  check_point_count(std::max(message.points.size(), message.denied_checkpoints.size()));
+  // A peer cannot compare the checkpoints below its commit. Its certificate covers those.
+  if (message.certificate) context_.certifier->learn_certificate(*message.certificate, cause);
+  if (!has_stale_checkpoints()) return;
+  testimonies_[cause.sender].denied_checkpoints = message.denied_checkpoints;
+  record_accusation(cause.sender, message.accused_leader);
+  record_accusation(cause.sender, find_conflict(message.points));
+  if (bad_leader_ != no_replica && !truncation_) abandon_denied_checkpoints(cause);
+}
+
+void BranchResolver::record_accusation(ReplicaId peer, ReplicaId leader) {
+  if (leader >= max_replica_count || bad_leader_ != no_replica) return;
+  testimonies_[peer].accused_leader = leader;
+  const auto accuser_count = std::ranges::count_if(
+      testimonies_, [leader](const auto& entry) { return entry.second.accused_leader == leader; });
+  if (accuser_count < min_accuser_count) return;
+  bad_leader_ = leader;
+  spdlog::error("{} has proposed conflicting checkpoints in one term", format_replica_name(leader));
+  context_.environment.increment_counter("leader_equivocated");
+  context_.leader_monitor->distrust_replica(leader);
+}
+
+ReplicaSet BranchResolver::collect_witnesses(const Checkpoint& checkpoint) const {
+  ReplicaSet witnesses = 0;
+  for (const auto& [peer, testimony] : testimonies_) {
+    if (peer != bad_leader_ && std::ranges::count(testimony.denied_checkpoints, checkpoint) > 0) {
+      witnesses |= to_replica_set(peer);
+    }
+  }
+  return witnesses;
+}
+
+// Each round at least halves the checkpoints that remain to be abandoned.
+void BranchResolver::abandon_denied_checkpoints(const Cause& cause) {
+  Consensus& consensus = context_.consensus;
+  const std::deque<Checkpoint>& checkpoints = consensus.get_checkpoints();
+  const std::vector<BranchPoint> points = list_points();
+  const auto point = std::find_if(points.rbegin(), points.rend(), [&](const BranchPoint& candidate) {
+    return candidate.checkpoint.id > consensus.get_commit_id() &&
+           consensus.can_abandon_checkpoints(candidate.checkpoint.id,
+                                             collect_witnesses(candidate.checkpoint));
+  });
+  if (point == points.rend()) return;
+  const Checkpoint& first = point->checkpoint;
+  const EntryId kept = std::prev(std::ranges::lower_bound(checkpoints, first.id, {}, &Checkpoint::id))->id;
+  if (consensus.get_role() != Role::follower) consensus.step_down();
+  if (kept < consensus.get_signer_state().mark) {
+    consensus.abandon_checkpoints(kept, first.id, collect_witnesses(first), cause);
+  }
+  truncation_ = kept;
+}
+
+void BranchResolver::handle_tick() {
+  const Duration now = context_.get_time();
+  const Duration election_timeout = context_.options.election_timeout;
+  if (!has_stale_checkpoints()) {
+    next_request_time_ = now + election_timeout * first_request_delay;
+  } else if (now >= next_request_time_) {
+    next_request_time_ = now + election_timeout / 2;
+    context_.broadcast_message(BranchRequest{list_points()});
+  }
+}
+
+void BranchResolver::make_progress() {
+  const Consensus& consensus = context_.consensus;
+  if (std::exchange(commit_id_, consensus.get_commit_id()) != consensus.get_commit_id()) {
+    testimonies_.clear();
+    bad_leader_ = no_replica;
+    truncation_.reset();
+  }
+  if (!truncation_ || consensus.get_signer_state().mark != consensus.get_saved_signer_state().mark) return;
+  const EntryId kept = *std::exchange(truncation_, std::nullopt);
+  if (!consensus.can_truncate_log(kept, {})) return;
+  spdlog::warn("dropping the entries after {}, which no majority can have certified",
+               format_transaction_id(kept));
+  context_.environment.increment_counter("branch_abandoned");
+  context_.frame_receiver->cancel_subscription();
+  context_.log->truncate_log(kept, {});
+  next_request_time_ = {};
+}
+
+}  // namespace lemark
