@@ -10,6 +10,7 @@
 namespace lemark {
 
 class CertificateCache;
+class CompletionPoller;
 class EventLoop;
 class ReplicaTracker;
 
@@ -17,7 +18,7 @@ class ReplicaTracker;
 // receipted index and the location of the leader. Thread-safe.
 class ClientContext {
  public:
-  // Each client runs on one of `thread_count` threads, assigned in turn.
+  // Each client runs on one of `thread_count` threads, assigned in turn. One more receives for all.
   // `commit_index` stores the value of get_commit_index. It may be in memory that processes share.
   explicit ClientContext(
       ConfigurationHistory history, size_t thread_count = 1,
@@ -51,7 +52,8 @@ class ClientContext {
   std::atomic<size_t> client_count_ = 0;
   std::unique_ptr<CertificateCache> certificates_;
   std::unique_ptr<ReplicaTracker> tracker_;
-  std::vector<std::unique_ptr<EventLoop>> event_loops_;  // Last, so that the threads stop first.
+  std::vector<std::unique_ptr<EventLoop>> event_loops_;
+  std::unique_ptr<CompletionPoller> poller_;  // Last, so that it stops first, and then the loops.
 };
 
 }  // namespace lemark
