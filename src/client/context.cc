@@ -16,9 +16,7 @@ ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count,
       tracker_(std::make_unique<ReplicaTracker>(history_->get_latest().get_voters())) {
   if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
   configure_grpc_runtime();
-  poller_ = std::make_unique<CompletionPoller>();
-  while (event_loops_.size() < thread_count)
-    event_loops_.push_back(std::make_unique<EventLoop>(poller_->get_queue()));
+  while (event_loops_.size() < thread_count) event_loops_.push_back(std::make_unique<EventLoop>());
 }
 
 ClientContext::~ClientContext() = default;

@@ -10,7 +10,6 @@
 namespace lemark {
 
 class CertificateCache;
-class CompletionPoller;
 class EventLoop;
 class ReplicaTracker;
 
@@ -18,7 +17,7 @@ class ReplicaTracker;
 // receipted index and the location of the leader. Thread-safe.
 class ClientContext {
  public:
-  // Each client runs on one of `thread_count` threads, assigned in turn. One more receives for all.
+  // Each client runs on one of `thread_count` threads, assigned in turn.
   // `commit_index` stores the value of get_commit_index. It may be in memory that processes share.
   explicit ClientContext(
       ConfigurationHistory history, size_t thread_count = 1,
@@ -52,8 +51,7 @@ class ClientContext {
   std::atomic<size_t> client_count_ = 0;
   std::unique_ptr<CertificateCache> certificates_;
   std::unique_ptr<ReplicaTracker> tracker_;
-  std::vector<std::unique_ptr<EventLoop>> event_loops_;
-  std::unique_ptr<CompletionPoller> poller_;  // Last, so that it stops first, and then the loops.
+  std::vector<std::unique_ptr<EventLoop>> event_loops_;  // Last, so that the threads stop first.
 };
 
 }  // namespace lemark

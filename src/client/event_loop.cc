@@ -1,22 +1,66 @@
 #include "client/event_loop.h"
 
+#include <memory>
+
 #include "common/named_thread.h"
-#include "rpc/completion_queue.h"
 
 namespace lemark {
 
-CompletionPoller::CompletionPoller()
-    : thread_(start_named_thread("lemark-poller", ThreadClass::relay,
-                                 [this] { run_completion_queue(queue_); })) {}
+EventLoop::EventLoop()
+    : thread_(start_named_thread("lemark-client", ThreadClass::relay, [this] { run_loop(); })) {}
 
-EventLoop::EventLoop(grpc::CompletionQueue& queue)
-    : queue_(queue),
-      thread_(start_named_thread("lemark-client", ThreadClass::relay, [this] { tasks_.run_loop(); })) {}
+EventLoop::~EventLoop() {
+  post_task([this] { queue_.Shutdown(); });
+  thread_.join();
+}
 
-void* EventLoop::create_tag(Completion completion) {
-  return create_completion_tag([this, completion = std::move(completion)](bool is_ok) mutable {
-    post_task([completion = std::exchange(completion, nullptr), is_ok] { completion(is_ok); });
-  });
+void EventLoop::post_task(Task task) {
+  const std::lock_guard lock(mutex_);
+  posted_tasks_.push_back(std::move(task));
+  if (posted_tasks_.size() == 1) alarm_.Set(&queue_, gpr_inf_past(GPR_CLOCK_MONOTONIC), &alarm_);
+}
+
+void EventLoop::schedule_task(TimePoint time, Task task) { timers_.emplace(time, std::move(task)); }
+
+void* EventLoop::create_tag(Completion completion) { return new Completion(std::move(completion)); }
+
+void EventLoop::run_loop() {
+  TimePoint timer_resume_time;
+  for (;;) {
+    // Ready completions get as much time as the timers took. Otherwise a backlog of timeouts would starve
+    // the responses that end it.
+    if (const TimePoint now = Clock::now(); now >= timer_resume_time) {
+      run_due_timers(now);
+      timer_resume_time = now + 2 * (Clock::now() - now);
+    }
+    void* tag = nullptr;
+    bool is_ok = false;
+    const auto status = queue_.AsyncNext(
+        &tag, &is_ok,
+        timers_.empty() ? gpr_inf_future(GPR_CLOCK_MONOTONIC) : to_grpc_deadline(timers_.begin()->first));
+    if (status == grpc::CompletionQueue::SHUTDOWN) return;
+    if (status == grpc::CompletionQueue::TIMEOUT) {
+      timer_resume_time = {};
+    } else if (tag == &alarm_) {
+      run_posted_tasks();
+    } else {
+      const std::unique_ptr<Completion> completion(static_cast<Completion*>(tag));
+      (*completion)(is_ok);
+    }
+  }
+}
+
+void EventLoop::run_posted_tasks() {
+  std::vector<Task> tasks;
+  {
+    const std::lock_guard lock(mutex_);
+    tasks.swap(posted_tasks_);
+  }
+  for (const Task& task : tasks) task();
+}
+
+void EventLoop::run_due_timers(TimePoint now) {
+  while (!timers_.empty() && timers_.begin()->first <= now) timers_.extract(timers_.begin()).mapped()();
 }
 
 void Executor::wait_until_idle() {

@@ -1,56 +1,49 @@
 #pragma once
 
+#include <grpcpp/alarm.h>
 #include <grpcpp/completion_queue.h>
 
 #include <condition_variable>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "client/backoff.h"
-#include "common/task_loop.h"
 
 namespace lemark {
 
 gpr_timespec to_grpc_deadline(TimePoint time);
 
-// The one thread of a context that waits inside gRPC. With several, gRPC would wake another after each
-// socket event to take over the polling, and a burst of responses would wait for those wakeups in turn.
-class CompletionPoller {
- public:
-  CompletionPoller();
-  // Requires that no gRPC operation is outstanding.
-  ~CompletionPoller() { queue_.Shutdown(); }
-
-  grpc::CompletionQueue& get_queue() { return queue_; }
-
- private:
-  grpc::CompletionQueue queue_;
-  std::jthread thread_;
-};
-
 // A thread that runs tasks, timers and the completions of gRPC operations.
 class EventLoop {
  public:
-  using Task = TaskLoop::Task;
+  using Task = std::function<void()>;
   using Completion = std::function<void(bool is_ok)>;
 
-  explicit EventLoop(grpc::CompletionQueue& queue);
-  ~EventLoop() { tasks_.stop_loop(); }
+  EventLoop();
+  // Requires that no gRPC operation is outstanding.
+  ~EventLoop();
 
   // Thread-safe. Tasks run in order.
-  void post_task(Task task) { tasks_.post_task(std::move(task)); }
+  void post_task(Task task);
   // Only on the loop's thread.
-  void schedule_task(TimePoint time, Task task) {
-    tasks_.schedule_task(time - Clock::now(), std::move(task));
-  }
-  // Returns a tag for one operation on get_queue().
-  void* create_tag(Completion completion);
+  void schedule_task(TimePoint time, Task task);
+  // Returns a tag for one operation on get_queue(). The loop runs and frees it.
+  static void* create_tag(Completion completion);
   grpc::CompletionQueue& get_queue() { return queue_; }
 
  private:
-  grpc::CompletionQueue& queue_;
-  TaskLoop tasks_{TimerPriority::between_rounds};
+  void run_loop();
+  void run_posted_tasks();
+  void run_due_timers(TimePoint now);
+
+  grpc::CompletionQueue queue_;
+  std::multimap<TimePoint, Task> timers_;
+  std::mutex mutex_;
+  std::vector<Task> posted_tasks_;  // Not empty exactly while alarm_ is set.
+  grpc::Alarm alarm_;
   std::jthread thread_;
 };
 
@@ -66,7 +59,7 @@ class Executor {
     loop_.schedule_task(time, track_work(std::move(task)));
   }
   void* create_tag(EventLoop::Completion completion) {
-    return loop_.create_tag(track_work(std::move(completion)));
+    return EventLoop::create_tag(track_work(std::move(completion)));
   }
   grpc::CompletionQueue* get_queue() { return &loop_.get_queue(); }
 

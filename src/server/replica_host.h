@@ -2,10 +2,10 @@
 
 #include <deque>
 
-#include "common/task_loop.h"
 #include "replica/replica.h"
 #include "server/callers.h"
 #include "server/metrics.h"
+#include "server/task_loop.h"
 
 namespace lemark {
 
@@ -50,7 +50,7 @@ class ReplicaHost : private Environment {
   Metrics& metrics_;
   mutable std::mutex configuration_mutex_;
   std::shared_ptr<const Configuration> configuration_;
-  TaskLoop loop_{TimerPriority::before_each_task};
+  TaskLoop loop_;
   std::deque<WorkerPool> lanes_;
   PeerTransport transport_;
   std::unique_ptr<Replica> replica_;

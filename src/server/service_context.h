@@ -1,8 +1,8 @@
 #pragma once
 
 #include <grpcpp/alarm.h>
+#include <grpcpp/completion_queue.h>
 
-#include "rpc/completion_queue.h"
 #include "server/replica_host.h"
 
 namespace lemark {
@@ -25,6 +25,10 @@ struct ServiceContext {
   void require_call_capacity(const Caller& caller, size_t call_count) const;
 };
 
+// Returns the tag of one gRPC operation. An RPC thread calls `handle_completion` with its result.
+void* create_completion_tag(std::function<void(bool is_ok)> handle_completion);
+// Runs the completions of `queue` until it shuts down.
+void run_completion_queue(grpc::CompletionQueue& queue);
 // Runs `task` on the thread of `queue` after `delay`.
 void schedule_on_queue(grpc::CompletionQueue& queue, Duration delay, std::function<void()> task);
 

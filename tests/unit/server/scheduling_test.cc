@@ -2,8 +2,8 @@
 
 #include <latch>
 
-#include "common/task_loop.h"
 #include "server/callers.h"
+#include "server/task_loop.h"
 #include "server/worker_pool.h"
 
 namespace lemark {
@@ -34,7 +34,7 @@ TEST(WorkerPoolTest, BackloggedSharesGetEqualCost) {
 }
 
 TEST(TaskLoopTest, UrgentTasksAndTimersOvertakeBacklog) {
-  TaskLoop loop(TimerPriority::before_each_task);
+  TaskLoop loop;
   std::vector<std::string> order;
   loop.post_task([&] {
     loop.schedule_task({}, [&] {
@@ -48,21 +48,6 @@ TEST(TaskLoopTest, UrgentTasksAndTimersOvertakeBacklog) {
   loop.post_task([&] { order.emplace_back("backlog"); });
   loop.run_loop();
   EXPECT_THAT(order, testing::ElementsAre("urgent", "timer", "backlog", "zero delay"));
-}
-
-TEST(TaskLoopTest, TimerThatIsAlwaysDueAlternatesWithAllQueuedTasks) {
-  TaskLoop loop(TimerPriority::between_rounds);
-  std::string order;
-  const TaskLoop::Task run_timer = [&] {
-    order += 'T';
-    loop.schedule_task(1us, run_timer);
-    std::this_thread::sleep_for(1ms);
-  };
-  run_timer();
-  for (int count = 0; count < 3; ++count) loop.post_task([&] { order += 'q'; });
-  loop.post_task([&] { loop.stop_loop(); });
-  loop.run_loop();
-  EXPECT_EQ(order, "TTqqq");
 }
 
 TEST(RateLimiterTest, AllowsBurstAndThenSpacesEvents) {

@@ -1,4 +1,4 @@
-#include "common/task_loop.h"
+#include "server/task_loop.h"
 
 #include <utility>
 
@@ -38,7 +38,7 @@ void TaskLoop::run_loop() {
     run_due_timers();
     for (Task& task : tasks) {
       std::exchange(task, nullptr)();
-      if (timer_priority_ == TimerPriority::before_each_task) run_due_timers();
+      run_due_timers();
     }
     tasks.clear();
   }

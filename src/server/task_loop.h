@@ -10,21 +10,13 @@
 
 namespace lemark {
 
-enum class TimerPriority : uint8_t {
-  // Urgent tasks, and then due timers, run before each ordinary task. So a backlog delays no heartbeat, and
-  // after a stall a heartbeat that has arrived is seen before the election timer.
-  before_each_task,
-  // They alternate with all the tasks that are queued, so a backlog of timeouts cannot starve responses.
-  between_rounds,
-};
-
-// The queue and timers of one thread.
+// The queue and timers of the replica thread. Before each ordinary task it runs the urgent tasks and
+// then the due timers, so a backlog delays no heartbeat, and after a stall a heartbeat that has arrived
+// is seen before the election timer.
 class TaskLoop {
  public:
   using Task = std::function<void()>;
   using Clock = std::chrono::steady_clock;
-
-  explicit TaskLoop(TimerPriority timer_priority) : timer_priority_(timer_priority) {}
 
   // Thread-safe. Tasks of one kind run in order.
   void post_task(Task task);
@@ -41,7 +33,6 @@ class TaskLoop {
   void run_urgent_tasks();
   void run_due_timers();
 
-  const TimerPriority timer_priority_;
   std::multimap<Clock::time_point, Task> timers_;
   std::mutex mutex_;
   std::condition_variable task_condition_;
