@@ -54,14 +54,19 @@ void LeaderStream::maintain_stream(TimePoint now) {
 }
 
 bool LeaderStream::is_responsive(TimePoint time) const {
-  return is_ready_ && !is_searching_ &&
-         (unanswered_count_ == 0 || time - silence_start_time_ < suspicion_timeout);
+  return is_ready_ && !is_searching_ && (unanswered_count_ == 0 || !is_suspect(time));
+}
+
+// Polls would add TLS handshakes to a backlog, and so prolong it.
+bool LeaderStream::is_suspect(TimePoint time) const {
+  return time - std::max(silence_start_time_, tracker_.get_receipt_time(stream_->get_replica())) >=
+         suspicion_timeout;
 }
 
 void LeaderStream::check_silence(TimePoint now) {
   const auto silence = now - silence_start_time_;
   if (is_ready_ && silence < suspicion_timeout) return;
-  if (silence >= suspicion_timeout) connections_.poll_replicas(now);
+  if (is_suspect(now)) connections_.poll_replicas(now);
   const ReplicaId replica = stream_->get_replica();
   const ReplicaId leader = tracker_.get_leader();
   if (forwarding_.is_forwarding()) {
@@ -114,7 +119,9 @@ void LeaderStream::handle_response(const v1::SubmitResponse& response) {
     if (!is_ready_) throw_error(ErrorCode::invalid_argument, "response to a request that was not sent");
     const std::optional<Error> error = update.error;
     const ReplicaId leader_hint = update.leader_hint;
+    const bool has_receipt = !update.receipts.empty();
     handlers_.on_update(response.request_id(), std::move(update));
+    if (has_receipt) tracker_.record_receipt(replica, silence_start_time_);
     if (!error) {
       reconnect_backoff_.reset_delay();
       record_answer();

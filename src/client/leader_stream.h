@@ -44,6 +44,7 @@ class LeaderStream {
   void handle_failure(const Error& error);
   // Closes the stream and returns true if `error` is permanent, and no second replica has been asked yet.
   bool retry_refusal(const Error& error);
+  bool is_suspect(TimePoint time) const;
   void check_silence(TimePoint now);
 
   Connections& connections_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -29,6 +30,10 @@ class ReplicaTracker {
   void record_leader(ReplicaId replica);
   // `replica` refused a write, and named `leader_hint`, which may be no_replica.
   void record_redirect(ReplicaId replica, ReplicaId leader_hint);
+
+  // Some client got a receipt from `replica`. Until that is long ago, the others' silence is only a backlog.
+  void record_receipt(ReplicaId replica, TimePoint now) { receipt_times_.at(replica) = now; }
+  TimePoint get_receipt_time(ReplicaId replica) const { return receipt_times_.at(replica); }
 
   // Returns the replicas whose status the caller must request now, and report to finish_poll.
   std::vector<ReplicaId> start_polls(TimePoint now);
@@ -67,7 +72,8 @@ class ReplicaTracker {
   ReplicaSet get_live_voters(TimePoint now) const;
   ReplicaId select_next_replica(ReplicaId excluded_replica, TimePoint now);
 
-  mutable std::mutex mutex_;
+  std::array<std::atomic<TimePoint>, max_replica_count> receipt_times_{};
+  mutable std::mutex mutex_;  // Guards the rest.
   ReplicaSet voters_;
   std::array<ReplicaState, max_replica_count> replicas_;
   ReplicaId leader_ = no_replica;

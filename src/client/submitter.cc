@@ -71,15 +71,15 @@ Submitter::Submitter(Connections& connections, Reader& reader)
                .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
 void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback) {
+  const Transfer transfer = request.get_view();
   try {
-    const Transfer transfer = request.get_view();
     validate_transfer(transfer);
-    if (queue_.push_transfer(transfer, callback, Clock::now() + options_.timeout)) {
-      connections_.get_executor().post_task([this] { advance_state(); });
-    }
   } catch (const Error& error) {
-    callback(error);
+    return callback(error);
   }
+  const Result<bool> needs_wakeup = queue_.push_transfer(transfer, callback, Clock::now() + options_.timeout);
+  if (const auto* error = std::get_if<Error>(&needs_wakeup)) return callback(*error);
+  if (std::get<bool>(needs_wakeup)) connections_.get_executor().post_task([this] { advance_state(); });
 }
 
 void Submitter::fail_transfers(const Error& error) {

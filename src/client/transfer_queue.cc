@@ -19,13 +19,15 @@ size_t estimate_transfer_bytes(const Transfer& transfer) {
          transfer.creditor_account.size() + transfer.payload.size();
 }
 
-bool TransferQueue::push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback,
-                                  TimePoint deadline) {
+Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback,
+                                          TimePoint deadline) {
   const size_t byte_count = estimate_transfer_bytes(transfer);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (unanswered_bytes_ > 0 && unanswered_bytes_ + byte_count > options_.max_queue_bytes) {
-    throw_error(ErrorCode::overloaded, "the client holds {} bytes of unanswered transfers; the limit is {}",
-                unanswered_bytes_, options_.max_queue_bytes);
+    lock.unlock();
+    return Error(ErrorCode::overloaded,
+                 fmt::format("the client holds too many bytes of unanswered transfers; the limit is {}",
+                             options_.max_queue_bytes));
   }
   const bool was_empty = batches_.empty();
   const bool was_ready = !was_empty && is_first_batch_ready();

@@ -29,8 +29,10 @@ class TransferQueue {
       : member_(std::move(member)), options_(options) {}
 
   // Moves from `callback`. Returns true if the consumer must be woken: the queue was empty, or its first
-  // batch has become ready. Throws Error(overloaded) at max_queue_bytes, and then changes nothing.
-  bool push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback, TimePoint deadline);
+  // batch has become ready. At max_queue_bytes it changes nothing and returns Error(overloaded), which is
+  // much quicker than throwing it.
+  Result<bool> push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback,
+                             TimePoint deadline);
   // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`.
   std::optional<QueuedBatch> take_batch(bool accept_partial);
   // Removes the first batch, if its deadline is at or before `time`.
