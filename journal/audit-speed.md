@@ -36,7 +36,29 @@ Later runs gave only 600,000 to 700,000/s, with the executing thread idle half t
 and gave them `SCHED_BATCH`: no change. A window of 512 records gave 740,000 to 790,000/s and 1.5 GB of memory. Then `/proc/stat` showed that another job
 was using 24 cores. Both changes were dropped.
 
-## Result
+## The first result
 
-Two idle machines gave medians of 1,056,000/s and 965,000/s, so the goal is reached without margin. A window of 256 records was
-tried once more, but other work disturbed that comparison too. The inner tree nodes are the next thing to move.
+Two idle machines gave medians of 1,056,000/s and 965,000/s, so the goal was reached without margin. A window of 256 records was
+tried once more, but other work disturbed that comparison too.
+
+## A margin
+
+On 10 million transfers the same code took 11.4 s (879,000/s). The executing thread took 8.8 s, with inner nodes and cache misses on the
+account names at the top of its profile. The snapshot builder took 5.3 s in bursts, and the checks of derived files 0.75 s at the end.
+
+I had begun to compact on eight threads when the snapshot format changed to one small compaction per snapshot, so that plan was dropped.
+The code below it, on a new ledger, already gave 1,544,000/s. I did not separate the format's share of that from the host's varying speed.
+
+Each row adds one change to the row above. The ledger has 10,020,000 `xml` transfers, 34 to a signature, and one replica, to fit the disk.
+The five builds ran alternately, three times each, on 32 idle cores with the files cached.
+
+| Change | Transfers/s, median (worst) | Its own gain | Why |
+|---|---|---|---|
+| None | 1,544,000 (1,520,000) | | |
+| The pool also hashes the complete subtrees of each frame (`hash_range`) | 1,810,000 (1,668,000) | 17% | Execution copies the nodes, and hashes at most one per level and frame |
+| The pool copies each batch without its payloads | 2,038,000 (1,966,000) | 13% | The names of two transfers lay 1 KB apart, in another core's cache. Now they are adjacent |
+| Derived files are hashed during the replay, on a quarter of the cores | 2,059,000 (2,047,000) | 1%, within the noise | I expected 10%. It stays, because peak memory fell from 886 to 390 MB |
+| Certificate checks go to the pool in groups of 16 | 2,404,000 (2,355,000) | 17% | Each wake-up of a pool thread cost the executing thread a system call and an interrupt |
+
+Execution has one implementation, as before. It is still the limit: the pool uses about 13 of the 32 cores. The next candidates
+are the hashes of account names and keys, and the growth of each new reference table.

@@ -15,9 +15,9 @@ Checkpoint compute_checkpoint(const Ledger& ledger, EntryId id);
 std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Checkpoint& last_checkpoint);
 
 // Executes `frame`, which follows the last entry of `ledger`, and returns its leaves. Throws an Error, and
-// changes nothing, if the frame states other results or another root. With the `leaf_hashes` of
+// changes nothing, if the frame states other results or another root. With the `stated_nodes` over
 // build_frame_leaves, which another thread can compute, it is faster and returns no leaves.
 LeafList reexecute_frame(Ledger& ledger, const Frame& frame, std::span<const SharedBatch> batches,
-                         std::span<const BatchLookup> lookups, std::span<const Digest> leaf_hashes = {});
+                         std::span<const BatchLookup> lookups, const HashedRange* stated_nodes = nullptr);
 
 }  // namespace lemark

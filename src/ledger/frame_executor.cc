@@ -84,7 +84,7 @@ void FrameExecutor::prepare_batch(size_t batch_offset) {
 
 FrameOutput FrameExecutor::execute_entries() {
   const size_t max_entry_count = input_.control_entries.size() + transfers_.size() + 1;
-  if (input_.leaf_hashes.empty())
+  if (input_.stated_nodes == nullptr)
     output_.leaves.reserve(max_entry_count, max_entry_count * typical_leaf_bytes);
   output_.results.reserve(transfers_.size());
   changes_.movements.reserve(transfers_.size());
@@ -101,6 +101,7 @@ FrameOutput FrameExecutor::execute_entries() {
 }
 
 void FrameExecutor::finish_frame() {
+  if (input_.stated_nodes != nullptr) state_.tree.append_range(*input_.stated_nodes);
   FrameBoundary& end = changes_.end;
   // A pending configuration change needs tree nodes that a snapshot lacks, so it defers the point.
   changes_.is_snapshot_point = input_.ends_with_checkpoint && !end.configuration_state->pending &&
@@ -187,9 +188,7 @@ void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {
 }
 
 void FrameExecutor::append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body) {
-  if (output_.entry_count < input_.leaf_hashes.size()) {
-    state_.tree.append_leaf_hash(input_.leaf_hashes[output_.entry_count]);
-  } else {
+  if (input_.stated_nodes == nullptr) {
     state_.tree.append_leaf_hash(
         hash_leaf(output_.leaves.append({kind, {input_.term, get_next_index()}, input_.ledger_time, body})));
   }

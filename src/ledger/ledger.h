@@ -22,15 +22,15 @@ struct FrameInput {
   bool ends_with_checkpoint = false;
   // Empty, or look_up_batch of each batch. Execution repeats a lookup that is missing or stale.
   std::span<const BatchLookup> lookups;
-  // If not empty, the tree gets these, and no leaf is encoded. They are the hashes of the leaves that a
-  // frame's stated results give, so the caller must roll back unless execution gives those results.
-  std::span<const Digest> leaf_hashes;
+  // If set, the tree gets these nodes, and no leaf is encoded. They are those of the leaves that a frame's
+  // stated results give, so the caller must roll back unless execution gives those results.
+  const HashedRange* stated_nodes = nullptr;
 };
 
 struct FrameOutput {
   LogIndex first_index = 0;
   size_t entry_count = 0;               // If it is 0, nothing changed.
-  LeafList leaves;                      // Empty with FrameInput::leaf_hashes.
+  LeafList leaves;                      // Empty with FrameInput::stated_nodes.
   std::vector<TransferResult> results;  // One per transfer of every batch.
 };
 

@@ -51,6 +51,13 @@ MerkleProof expand_inclusion_proof(std::span<const Digest> leaf_hashes, LogIndex
 std::vector<MerkleProof> expand_inclusion_proofs(std::span<const Digest> leaf_hashes, LogIndex first_index,
                                                  uint64_t tree_size, const MerkleProof& range_proof);
 
+// The complete subtrees within a range of leaves. They need no other leaf, so any thread can hash them.
+struct HashedRange {
+  LogIndex first_index = 0;
+  std::vector<std::vector<Digest>> levels;  // From the leaves up, each from left to right.
+};
+HashedRange hash_range(LogIndex first_index, std::vector<Digest> leaf_hashes);
+
 // An appendable tree that holds the frontier at its base size and every node completed after it.
 // That suffices for roots and proofs that involve only sizes and indexes from the base size on.
 class MerkleTree {
@@ -59,6 +66,8 @@ class MerkleTree {
   explicit MerkleTree(const MerkleFrontier& base);
 
   void append_leaf_hash(const Digest& leaf_hash);
+  // Requires range.first_index == get_size(). It hashes at most one node per level.
+  void append_range(const HashedRange& range);
   // Requires get_base_size() <= tree_size <= get_size().
   void truncate_to(uint64_t tree_size);
   // Raises the base size to `tree_size` and frees the older nodes.

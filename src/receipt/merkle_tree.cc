@@ -2,6 +2,7 @@
 // excluding, size >> level.
 
 #include <bit>
+#include <utility>
 
 #include "common/error.h"
 #include "receipt/merkle.h"
@@ -11,7 +12,25 @@ namespace {
 
 uint64_t get_first_position(uint64_t base_size, size_t level) { return (base_size >> level) & ~uint64_t{1}; }
 
+// Whether the subtree of `level` that holds leaf `index` also holds an earlier leaf.
+bool is_inside_subtree(LogIndex index, size_t level) { return (index >> level) << level != index; }
+
 }  // namespace
+
+HashedRange hash_range(LogIndex first_index, std::vector<Digest> leaf_hashes) {
+  HashedRange range{first_index};
+  uint64_t first_position = first_index;
+  for (std::vector<Digest> nodes = std::move(leaf_hashes); !nodes.empty();) {
+    std::vector<Digest> parents;
+    parents.reserve(nodes.size() / 2);
+    for (size_t offset = first_position % 2; offset + 1 < nodes.size(); offset += 2) {
+      parents.push_back(hash_node(nodes[offset], nodes[offset + 1]));
+    }
+    range.levels.push_back(std::exchange(nodes, std::move(parents)));
+    first_position = (first_position + 1) / 2;
+  }
+  return range;
+}
 
 MerkleTree::MerkleTree(const MerkleFrontier& base)
     : base_size_(base.tree_size), size_(base.tree_size), levels_(std::bit_width(base.tree_size)) {
@@ -39,6 +58,22 @@ void MerkleTree::append_leaf_hash(const Digest& leaf_hash) {
     const Digest parent = hash_node(nodes.back(), node);
     nodes.push_back(node);
     node = parent;
+  }
+}
+
+void MerkleTree::append_range(const HashedRange& range) {
+  LEMARK_CHECK(range.first_index == size_, "first_index {} differs from size {}", range.first_index, size_);
+  if (range.levels.empty()) return;
+  size_ += range.levels.front().size();
+  for (unsigned level = 0; (size_ >> level) > (range.first_index >> level); ++level) {
+    if (level == levels_.size()) levels_.emplace_back();
+    std::deque<Digest>& nodes = levels_[level].nodes;
+    if (is_inside_subtree(range.first_index, level)) {
+      const uint64_t left_position = 2 * (range.first_index >> level);
+      nodes.push_back(hash_node(get_node(level - 1, left_position), get_node(level - 1, left_position + 1)));
+    }
+    if (level < range.levels.size())
+      nodes.insert(nodes.end(), range.levels[level].begin(), range.levels[level].end());
   }
 }
 

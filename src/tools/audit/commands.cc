@@ -3,6 +3,7 @@
 #include "history/manifest.h"
 #include "tools/audit/comparison.h"
 #include "tools/audit/derived_files.h"
+#include "tools/audit/ledger_replay.h"
 #include "tools/audit/record_source.h"
 #include "tools/common/formats.h"
 #include "tools/common/options.h"
@@ -47,15 +48,18 @@ std::string format_progress(uint64_t audited_bytes, uint64_t total_bytes) {
 
 std::vector<AuditedLedger> audit_directories(const AuditOptions& options) {
   WorkerPool pool(std::thread::hardware_concurrency());
+  // In the queue of `pool`, these long tasks would stall the replay.
+  WorkerPool derived_file_pool((std::thread::hardware_concurrency() + 3) / 4);
   std::atomic<uint64_t> audited_bytes = 0;
   const AuditContext context{load_genesis(options.genesis_path), options.archives, pool, audited_bytes};
   uint64_t total_bytes = 1;
   std::vector<std::future<AuditedLedger>> audits;
   for (const std::filesystem::path& directory : expand_directories(options.directories)) {
     total_bytes += estimate_frame_bytes(directory, options.archives);
-    audits.push_back(std::async(std::launch::async, [&context, directory] {
+    audits.push_back(std::async(std::launch::async, [&, directory] {
+      DerivedFileAudit derived_files(derived_file_pool, directory);
       AuditedLedger ledger = replay_ledger(context, directory);
-      if (ledger.problems.empty()) audit_derived_files(context, ledger);
+      if (ledger.problems.empty()) derived_files.finish_audit(context.genesis, ledger);
       return ledger;
     }));
   }

@@ -55,14 +55,9 @@ void check_receipt(const std::filesystem::path& path, std::vector<AuditedLedger>
       verify_receipt(*longest.history, read_text_file(path, max_receipt_bytes)).certificate;
   const Checkpoint& checkpoint = certificate.checkpoint;
   const ReplicaSet signers = collect_replicas(certificate.signatures);
-  const auto holder =
-      std::ranges::find_if(ledgers, [&](const auto& ledger) { return ledger.holds_checkpoint(checkpoint); });
-  for (AuditedLedger& ledger : ledgers) {
-    if (!ledger.holds_checkpoint(checkpoint)) continue;
-    ledger.checkpoints[ledger.locate_checkpoint(checkpoint.id.index)].signers |= signers;
-    ledger.commit_index = std::max(ledger.commit_index, checkpoint.id.index);
-  }
-  if (holder != ledgers.end()) {
+  bool is_held = false;
+  for (AuditedLedger& ledger : ledgers) is_held |= ledger.try_add_certificate(checkpoint, signers);
+  if (is_held) {
     ++comparison.receipt_count;
     return;
   }

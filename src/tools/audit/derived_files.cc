@@ -53,9 +53,8 @@ void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_o
       checkpoint.root);
 }
 
-// Returns the segment's certificate with its signers, or nothing for a table of the reference tree.
-std::optional<AuditedCheckpoint> audit_segment(const ConfigurationHistory& history,
-                                               const std::filesystem::path& manifest_path) {
+// Returns the unverified certificate to whose root the segment's leaves hash.
+std::optional<CommitCertificate> verify_segment(const std::filesystem::path& manifest_path) {
   FileSystem& file_system = get_posix_file_system();
   const SegmentManifest manifest = parse_segment_manifest(read_file(file_system, manifest_path));
   if (!manifest_path.filename().string().starts_with(fmt::format("{:020}", manifest.range.first_index))) {
@@ -65,50 +64,29 @@ std::optional<AuditedCheckpoint> audit_segment(const ConfigurationHistory& histo
   const std::filesystem::path index_path = get_index_path(manifest_path, manifest);
   if (file_system.has_path(index_path)) verify_segment_leaves(manifest, read_file(file_system, index_path));
   if (manifest.chunks.empty()) return std::nullopt;
-  const CommitCertificate& certificate = manifest.certificate;
+  return manifest.certificate;
+}
+
+void add_certificate(AuditedLedger& ledger, const Checkpoint& checkpoint, ReplicaSet signers) {
+  if (checkpoint.id.index > ledger.last_index || ledger.try_add_certificate(checkpoint, signers)) return;
+  throw_error(ErrorCode::corrupt_data, "its certificate of {} is for another ledger",
+              format_transaction_id(checkpoint.id));
+}
+
+void add_segment_certificate(AuditedLedger& ledger, const CommitCertificate& certificate) {
+  const ConfigurationHistory& history = *ledger.history;
+  const Checkpoint& checkpoint = certificate.checkpoint;
   // The certificate may be beyond the directory's frames, and so beyond its configurations.
-  if (history.find_configuration(certificate.checkpoint.configuration_number) == nullptr)
-    return AuditedCheckpoint{certificate.checkpoint};
-  return AuditedCheckpoint{
-      certificate.checkpoint,
-      verify_commit_certificate(history.get_certifying_configuration(certificate.checkpoint), certificate)};
+  const bool is_verifiable = history.find_configuration(checkpoint.configuration_number) != nullptr;
+  add_certificate(
+      ledger, checkpoint,
+      is_verifiable ? verify_commit_certificate(history.get_certifying_configuration(checkpoint), certificate)
+                    : 0);
 }
 
-void add_certificate(AuditedLedger& ledger, const AuditedCheckpoint& certified) {
-  const LogIndex index = certified.checkpoint.id.index;
-  if (index > ledger.last_index) return;
-  if (!ledger.holds_checkpoint(certified.checkpoint)) {
-    throw_error(ErrorCode::corrupt_data, "its certificate of {} is for another ledger",
-                format_transaction_id(certified.checkpoint.id));
-  }
-  ledger.checkpoints[ledger.locate_checkpoint(index)].signers |= certified.signers;
-  ledger.commit_index = std::max(ledger.commit_index, index);
-}
-
-void audit_snapshot(const AuditContext& context, AuditedLedger& ledger,
-                    const std::filesystem::path& directory) {
-  FileSystem& file_system = get_posix_file_system();
-  std::vector<std::future<void>> piece_checks;
-  for (const std::filesystem::path& path : list_files(directory / "pieces", "")) {
-    piece_checks.push_back(run_on_pool(context.pool, [&file_system, path] {
-      if (to_hex(compute_piece_id(read_file(file_system, path)).digest) != path.filename()) {
-        throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
-      }
-    }));
-  }
-  for (std::future<void>& check : piece_checks) check.get();
-  SnapshotStore store(file_system, directory);
-  const std::optional<CertifiedSnapshot> certified = store.read_certified(context.genesis);
-  if (!certified) return;
-  if (const auto missing = store.list_missing_pieces(*certified->snapshot); !missing.empty()) {
-    throw_error(ErrorCode::corrupt_data, "piece {} is missing", to_hex(missing.front().digest));
-  }
-  add_certificate(ledger, {certified->proof.certificate.checkpoint});
-  const Checkpoint& checkpoint = certified->snapshot->manifest.log.checkpoint;
-  if (!ledger.holds_checkpoint(checkpoint)) {
-    ledger.problems.push_back({fmt::format("the frames end at index {}, before the snapshot at {}",
-                                           ledger.last_index, format_transaction_id(checkpoint.id)),
-                               ledger.last_index + 1});
+void verify_piece(const std::filesystem::path& path) {
+  if (to_hex(compute_piece_id(read_file(get_posix_file_system(), path)).digest) != path.filename()) {
+    throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
   }
 }
 
@@ -123,23 +101,43 @@ void record_problem(AuditedLedger& ledger, const std::filesystem::path& path,
 
 }  // namespace
 
-void audit_derived_files(const AuditContext& context, AuditedLedger& ledger) {
-  const std::vector<std::filesystem::path> paths =
-      list_files(ledger.directory, get_object_extension(ObjectKind::manifest));
-  std::vector<std::future<std::optional<AuditedCheckpoint>>> segments;
-  segments.reserve(paths.size());
-  for (const std::filesystem::path& path : paths) {
-    segments.push_back(run_on_pool(
-        context.pool, [&history = *ledger.history, path] { return audit_segment(history, path); }));
+DerivedFileAudit::DerivedFileAudit(WorkerPool& pool, const std::filesystem::path& directory)
+    : snapshot_directory_(directory / "snapshots") {
+  for (const std::filesystem::path& path :
+       list_files(directory, get_object_extension(ObjectKind::manifest))) {
+    segment_certificates_[path] = run_on_pool(pool, [path] { return verify_segment(path); });
   }
-  const std::filesystem::path snapshot_directory = ledger.directory / "snapshots";
-  if (std::filesystem::exists(snapshot_directory / "pieces")) {
-    record_problem(ledger, snapshot_directory, [&] { audit_snapshot(context, ledger, snapshot_directory); });
+  if (!exists(snapshot_directory_ / "pieces")) return;
+  for (const std::filesystem::path& path : list_files(snapshot_directory_ / "pieces", "")) {
+    piece_checks_.push_back(run_on_pool(pool, [path] { verify_piece(path); }));
   }
-  for (size_t offset = 0; offset < paths.size(); ++offset) {
-    record_problem(ledger, paths[offset], [&] {
-      if (const auto certified = segments[offset].get()) add_certificate(ledger, *certified);
+}
+
+void DerivedFileAudit::finish_audit(const Configuration& genesis, AuditedLedger& ledger) {
+  if (exists(snapshot_directory_ / "pieces")) {
+    record_problem(ledger, snapshot_directory_, [&] { audit_snapshot(genesis, ledger); });
+  }
+  for (auto& entry : segment_certificates_) {
+    record_problem(ledger, entry.first, [&] {
+      if (const auto certificate = entry.second.get()) add_segment_certificate(ledger, *certificate);
     });
+  }
+}
+
+void DerivedFileAudit::audit_snapshot(const Configuration& genesis, AuditedLedger& ledger) {
+  for (std::future<void>& check : piece_checks_) check.get();
+  SnapshotStore store(get_posix_file_system(), snapshot_directory_);
+  const std::optional<CertifiedSnapshot> certified = store.read_certified(genesis);
+  if (!certified) return;
+  if (const auto missing = store.list_missing_pieces(*certified->snapshot); !missing.empty()) {
+    throw_error(ErrorCode::corrupt_data, "piece {} is missing", to_hex(missing.front().digest));
+  }
+  add_certificate(ledger, certified->proof.certificate.checkpoint, 0);
+  const Checkpoint& checkpoint = certified->snapshot->manifest.log.checkpoint;
+  if (!ledger.holds_checkpoint(checkpoint)) {
+    ledger.problems.push_back({fmt::format("the frames end at index {}, before the snapshot at {}",
+                                           ledger.last_index, format_transaction_id(checkpoint.id)),
+                               ledger.last_index + 1});
   }
 }
 

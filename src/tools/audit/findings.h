@@ -44,6 +44,13 @@ struct AuditedLedger {
     const size_t position = locate_checkpoint(checkpoint.id.index);
     return position < checkpoints.size() && checkpoints[position].checkpoint == checkpoint;
   }
+  // Records that `checkpoint` is committed, unless the ledger does not hold it.
+  bool try_add_certificate(const Checkpoint& checkpoint, ReplicaSet signers) {
+    if (!holds_checkpoint(checkpoint)) return false;
+    checkpoints[locate_checkpoint(checkpoint.id.index)].signers |= signers;
+    commit_index = std::max(commit_index, checkpoint.id.index);
+    return true;
+  }
 };
 
 }  // namespace lemark

@@ -12,6 +12,8 @@ namespace {
 
 // How far signature checks may trail execution.
 constexpr size_t max_running_check_count = 1024;
+constexpr size_t check_group_size = 16;
+static_assert(check_group_size <= max_running_check_count);
 
 struct SignatureCheck {
   LogIndex index = 0;
@@ -46,6 +48,7 @@ class LedgerReplay {
 
  private:
   void finish_replay() {
+    check_groups_.start_group();
     while (!checks_.empty()) collect_check();
     try {
       snapshots_.finish_builds();
@@ -98,7 +101,8 @@ class LedgerReplay {
     }
     auto election = parse_term_start(*frame, get_last_checkpoint());
     snapshots_.adopt_references(prepared.references);
-    reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups, prepared.leaf_hashes);
+    reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups,
+                    prepared.stated_nodes ? &*prepared.stated_nodes : nullptr);
     if (std::exchange(expects_recovery_, false) &&
         !ledger_.get_configuration_state()->history.is_resume_checkpoint(get_last_checkpoint())) {
       throw_error(ErrorCode::bad_signature,
@@ -195,11 +199,9 @@ class LedgerReplay {
 
   template <typename Check>
   void start_check(LogIndex index, std::optional<size_t> certified_position, Check check) {
-    checks_.push_back(
-        {index, certified_position,
-         run_on_pool(context_.pool, [state = ledger_.get_configuration_state(), check = std::move(check)] {
-           return check(state->history);
-         })});
+    checks_.push_back({index, certified_position,
+                       check_groups_.add_task([state = ledger_.get_configuration_state(),
+                                               check = std::move(check)] { return check(state->history); })});
   }
 
   bool collect_check() {
@@ -226,6 +228,7 @@ class LedgerReplay {
   bool expects_recovery_ = false;
   SnapshotRecomputation snapshots_;
   RecordPipeline records_;
+  TaskGroups<ReplicaSet> check_groups_{context_.pool, check_group_size};
   std::deque<SignatureCheck> checks_;
   bool has_forged_embedded_certificate_ = false;
 };

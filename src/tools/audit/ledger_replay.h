@@ -15,7 +15,7 @@ struct AuditContext {
 };
 
 // Re-executes the ledger in `directory` from genesis, and verifies every root, snapshot digest and
-// signature. Only execution and the inner tree nodes are serial.
+// signature. Only execution is serial.
 AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory);
 
 }  // namespace lemark

@@ -1,6 +1,6 @@
 #include "tools/audit/record_pipeline.h"
 
-#include "receipt/merkle.h"
+#include "common/codec.h"
 #include "tools/audit/record_source.h"
 
 namespace lemark {
@@ -11,15 +11,39 @@ constexpr size_t max_queued_record_count = 96;
 
 struct ReadingStop : std::exception {};
 
-std::vector<Digest> hash_stated_leaves(const Frame& frame, std::span<const SharedBatch> batches) {
+std::optional<HashedRange> hash_stated_leaves(const Frame& frame, std::span<const SharedBatch> batches) {
   const Result<LeafList> result = capture_error([&] { return build_frame_leaves(frame, batches); });
   // Execution names the entry whose result is wrong.
-  if (std::holds_alternative<Error>(result)) return {};
+  if (std::holds_alternative<Error>(result)) return std::nullopt;
   const auto& leaves = std::get<LeafList>(result);
   std::vector<Digest> hashes(leaves.size());
   for (size_t offset = 0; offset < hashes.size(); ++offset)
     hashes[offset] = hash_leaf(leaves.get_leaf(offset));
-  return hashes;
+  return hash_range(frame.header.first_index, std::move(hashes));
+}
+
+// Execution reads no payload. Without them the text fields are adjacent, so the executing core streams them
+// instead of missing its cache once for each transfer.
+SharedBatch remove_payloads(const SignedBatch& batch) {
+  const auto list_texts = [](TransferFields& fields) {
+    return std::array{&fields.debtor_account, &fields.creditor_account, &fields.currency, &fields.reference};
+  };
+  SignedBatch copy = batch;
+  Bytes texts = to_bytes(to_byte_view(copy.member));
+  for (BatchItem& item : copy.items) {
+    for (const std::string_view* text : list_texts(item.fields))
+      ByteWriter(texts).write_raw(to_byte_view(*text));
+  }
+  copy.encoded = SharedBytes(std::move(texts));
+  ByteReader reader(copy.encoded.get_view());
+  copy.member = to_string_view(reader.read_raw(copy.member.size()));
+  for (BatchItem& item : copy.items) {
+    item.payload = {};
+    item.fields.member = copy.member;
+    for (std::string_view* text : list_texts(item.fields))
+      *text = to_string_view(reader.read_raw(text->size()));
+  }
+  return std::make_shared<const SignedBatch>(std::move(copy));
 }
 
 PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
@@ -28,7 +52,8 @@ PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
   if (const auto* frame = std::get_if<SharedFrame>(&record)) {
     prepared.batches = verify_frame_batches(origin, **frame);
     prepared.lookups = look_up_batches(references, prepared.batches);
-    prepared.leaf_hashes = hash_stated_leaves(**frame, prepared.batches);
+    prepared.stated_nodes = hash_stated_leaves(**frame, prepared.batches);
+    for (SharedBatch& batch : prepared.batches) batch = remove_payloads(*batch);
   }
   return prepared;
 }

@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "ledger/stored_references.h"
+#include "receipt/merkle.h"
 #include "storage/log_store.h"
 #include "tools/audit/ledger_replay.h"
 
@@ -14,11 +15,11 @@ namespace lemark {
 // A record, with everything that can be computed without executing the records before it.
 struct PreparedRecord {
   LogRecord record;
-  std::vector<SharedBatch> batches;  // Their signatures are verified.
+  std::vector<SharedBatch> batches;  // Verified, and then stripped of their payloads and encodings.
   SharedStoredReferences references;
   std::vector<BatchLookup> lookups;  // In `references`.
-  // Of the leaves that the frame's stated results give. Empty if those results are malformed.
-  std::vector<Digest> leaf_hashes;
+  // Over the leaves that the frame's stated results give, unless those results are malformed.
+  std::optional<HashedRange> stated_nodes;
 };
 
 // Reads a directory's records on its own thread, and prepares them on the pool, ahead of execution.

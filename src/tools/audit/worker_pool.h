@@ -3,6 +3,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <future>
+#include <utility>
+#include <vector>
 
 namespace lemark {
 
@@ -16,5 +18,30 @@ auto run_on_pool(WorkerPool& pool, Task task) {
   boost::asio::post(pool, std::move(packaged_task));
   return future;
 }
+
+// Hands short tasks to a pool in groups, because waking a thread costs the caller more than queueing a task.
+template <typename Value>
+class TaskGroups {
+ public:
+  TaskGroups(WorkerPool& pool, size_t group_size) : pool_(pool), group_size_(group_size) {}
+
+  // The task starts once its group is full, or at start_group.
+  template <typename Task>
+  std::future<Value> add_task(Task task) {
+    std::future<Value> future = tasks_.emplace_back(std::move(task)).get_future();
+    if (tasks_.size() == group_size_) start_group();
+    return future;
+  }
+  void start_group() {
+    boost::asio::post(pool_, [tasks = std::exchange(tasks_, {})]() mutable {
+      for (auto& task : tasks) task();
+    });
+  }
+
+ private:
+  WorkerPool& pool_;
+  const size_t group_size_;
+  std::vector<std::packaged_task<Value()>> tasks_;
+};
 
 }  // namespace lemark

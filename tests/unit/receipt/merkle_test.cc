@@ -113,6 +113,20 @@ RC_GTEST_PROP(MerkleTest, ProofsMatchReferenceAcrossTruncationAndPruning, ()) {
   }
 }
 
+RC_GTEST_PROP(MerkleTest, AppendsHashedRangesLikeSingleLeaves, ()) {
+  TestTree test_tree;
+  MerkleTree tree;
+  for (int round = 0; round < 6; ++round) {
+    const LogIndex first_index = tree.get_size();
+    test_tree.append_leaves(draw_number(1, 70));
+    const Leaves leaves = Leaves(test_tree.leaves).subspan(first_index);
+    tree.append_range(hash_range(first_index, {leaves.begin(), leaves.end()}));
+    test_tree.tree = tree;
+    assert_proofs_match_reference(test_tree);
+    tree.prune_below(draw_number(tree.get_base_size(), tree.get_size()));
+  }
+}
+
 TEST(MerkleTest, RejectsEachCorruptionOfARangeProof) {
   TestTree test_tree;
   test_tree.append_leaves(21);
