@@ -40,7 +40,12 @@ class Daemon {
         workers_("worker", config.worker_thread_count),
         monitor_(context_),
         rpc_server_(context_, certificate_.get_identity()) {
-    if (config.validator_address.empty()) return;
+    if (!config.check_steps)
+      spdlog::warn("check_steps is false: the replica does not halt at an illegal step");
+    if (config.validator_address.empty()) {
+      spdlog::warn("validator_address is not set: no validator checks the trace, so it is never pruned");
+      return;
+    }
     trace_streamer_.emplace(
         TraceStreamerOptions{config.trace_directory, get_anchor_path(config_.replica.signer_directory),
                              config.validator_address, [this] { return get_latest_validator_key(); },
