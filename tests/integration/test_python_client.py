@@ -1,8 +1,9 @@
 """The Python package against a running cluster."""
 
+import asyncio
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, as_completed, wait
 from dataclasses import replace
 from datetime import timedelta
 from decimal import Decimal
@@ -13,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 import lemark
 from lemark import Operation, Outcome, Status, Transfer
+from lemark.answer_future import AnswerFuture
 from support.payments import create_transfers, get_current_time
 from support.programs import SOURCE_DIRECTORY, run_lemark_json
 
@@ -71,6 +73,7 @@ def test_old_transfer_expires_and_unfunded_account_is_rejected(client):
         {"amount_minor": -1},
         {"reference": "é"},
         {"currency": "eur"},
+        {"payload": "text"},
         {"created_at": get_current_time().replace(tzinfo=None)},
     ],
 )
@@ -125,6 +128,23 @@ def test_submissions_survive_a_paused_and_a_killed_leader(cluster):
     future = client.submit_transfer_async(create_transfers("e", 1)[0])
     client.close()
     assert isinstance(future.exception(), lemark.UnavailableError)
+
+
+def test_future_works_with_the_standard_library(client):
+    future = AnswerFuture()
+    assert future.running() and not future.cancel() and wait([future], 0.01).not_done == {future}
+    with pytest.raises(TimeoutError):
+        future.result(0.01)
+
+    async def submit_transfer(transfer):
+        return await asyncio.wrap_future(client.submit_transfer_async(transfer))
+
+    first, *others = create_transfers("future", 100)
+    assert asyncio.run(submit_transfer(first)).is_settled
+    futures = list(map(client.submit_transfer_async, others))
+    with ThreadPoolExecutor(4) as pool:
+        assert all(pool.map(lambda future: future.result().is_settled, [futures[-1]] * 4))
+    assert set(as_completed(futures)) == set(futures)
 
 
 def test_package_installs_with_its_types_and_its_command(client, shared_cluster, tmp_path):

@@ -11,6 +11,7 @@ from queue import SimpleQueue
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .answer_future import AnswerFuture
 from .answers import Answer, Balance, Status
 from .configuration import Configuration
 from .connections import Connections, RetrySchedule
@@ -28,13 +29,6 @@ from .verifier import Verifier
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
-
-
-def _complete_future(future: "Future[Answer]", result: Answer | Exception) -> None:
-    if isinstance(result, Exception):
-        future.set_exception(result)
-    else:
-        future.set_result(result)
 
 
 class Client:
@@ -62,7 +56,10 @@ class Client:
     @classmethod
     def from_config(cls, path: str | Path, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> "Client":
         """Reads a TOML file with `name`, and the relative paths `genesis`, `key` and optionally `history`."""
-        fields = tomllib.loads(Path(path).read_text("utf-8-sig"))
+        try:
+            fields = tomllib.loads(Path(path).read_text("utf-8-sig"))
+        except ValueError as error:
+            raise InvalidArgumentError(f"{path} is not valid TOML: {error}") from error
         if missing_names := {"genesis", "key", "name"} - fields.keys():
             raise InvalidArgumentError(f"{path} has no key {', '.join(sorted(missing_names))}")
         directory = Path(path).parent
@@ -106,10 +103,9 @@ class Client:
         """Requires created_at. Blocks only while the queue is full. The future's callbacks must not block."""
         if transfer.created_at is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
-        future: Future[Answer] = Future()
-        future.set_running_or_notify_cancel()
         validate_transfer(transfer)
-        self._submitter.add_submissions([self._create_submission(transfer, _complete_future, future)])
+        future = AnswerFuture()
+        self._submitter.add_submissions([self._create_submission(transfer, AnswerFuture.set_outcome, future)])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:

@@ -68,7 +68,7 @@ class Submission:
         )
 
 
-class _SendTurn:
+class _SendGuard:
     """Holds `lock` from the selection of a batch until the leader orders it, to keep batches in order."""
 
     def __init__(self, lock: threading.Lock) -> None:
@@ -93,7 +93,8 @@ class Submitter:
         self._forwarding_deadline = 0.0
         self._queue: deque[Submission] = deque()
         self._queue_bytes = 0
-        self._queue_changed = threading.Condition(threading.Lock())
+        self._queue_lock = threading.Lock()
+        self._queue_changed = threading.Condition(self._queue_lock)
         self._send_lock = threading.Lock()
         self._workers = [
             threading.Thread(target=self._run_worker, name="lemark-submitter", daemon=True)
@@ -104,7 +105,7 @@ class Submitter:
 
     def add_submissions(self, submissions: list[Submission]) -> None:
         """Blocks while the queue is full."""
-        with self._queue_changed:
+        with self._queue_lock:
             while self._queue_bytes >= _MAX_QUEUE_BYTES:
                 self._queue_changed.wait()
             if self._connections.is_closed.is_set():
@@ -119,7 +120,7 @@ class Submitter:
 
     def join_workers(self) -> None:
         """Requires that the connections are closed. The remaining submissions fail."""
-        with self._queue_changed:
+        with self._queue_lock:
             self._queue_changed.notify_all()
         for worker in self._workers:
             worker.join()
@@ -128,7 +129,7 @@ class Submitter:
         """The batch is empty once the client is closed."""
         batch: list[Submission] = []
         record_bytes = 0
-        with self._queue_changed:
+        with self._queue_lock:
             self._queue_changed.wait_for(lambda: self._queue or self._connections.is_closed.is_set())
             for _ in range(min(len(self._queue), MAX_BATCH_TRANSFER_COUNT)):
                 if record_bytes + len(self._queue[0].record) > MAX_BATCH_BYTES - _BATCH_HEADER_BYTES:
@@ -141,19 +142,19 @@ class Submitter:
 
     def _run_worker(self) -> None:
         while True:
-            turn = _SendTurn(self._send_lock)
+            send_guard = _SendGuard(self._send_lock)
             batch = self._take_batch()
             try:
                 if not batch:
                     return
-                self._submit_batch(batch, batch[-1].deadline, turn)
+                self._submit_batch(batch, batch[-1].deadline, send_guard)
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for submission in batch:
                     submission.set_result(error)
             finally:
-                turn.release_lock()
+                send_guard.release_lock()
 
-    def _submit_batch(self, batch: list[Submission], deadline: float, turn: _SendTurn) -> None:
+    def _submit_batch(self, batch: list[Submission], deadline: float, send_guard: _SendGuard) -> None:
         schedule = RetrySchedule(deadline, self._connections.is_closed)
         start_time = time.monotonic()
         followers = self._connections.rotate_replicas()
@@ -171,7 +172,7 @@ class Submitter:
             if should_forward and target in (leader, refusing_replica):
                 target = next(followers)
             try:
-                response = self._send_batch(target, batch, timeout, turn, should_forward)
+                response = self._send_batch(target, batch, timeout, send_guard, should_forward)
                 self._deliver_answers(target, batch, response, deadline)
             except (grpc.RpcError, LemarkError) as error:
                 self._leader = None
@@ -194,7 +195,12 @@ class Submitter:
                 return
 
     def _send_batch(
-        self, replica: Replica, batch: list[Submission], timeout: float, turn: _SendTurn, should_forward: bool
+        self,
+        replica: Replica,
+        batch: list[Submission],
+        timeout: float,
+        send_guard: _SendGuard,
+        should_forward: bool,
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final response."""
         origin = self._connections.verifier.configuration.origin
@@ -207,7 +213,7 @@ class Submitter:
         final_response: ledger_pb2.SubmitResponse | None = None
         for response in submit(iter([request]), timeout, self._connections.get_metadata()):
             if not response.HasField("error"):
-                turn.release_lock()
+                send_guard.release_lock()
             if response.is_final:
                 final_response = response
         if final_response is None:

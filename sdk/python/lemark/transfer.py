@@ -82,6 +82,8 @@ def validate_transfer(transfer: Transfer) -> None:
         )
     if transfer.created_at is not None:
         validate_time(transfer.created_at)
+    if not isinstance(transfer.payload, (bytes, bytearray)):
+        raise InvalidArgumentError(f"payload is a {type(transfer.payload).__name__}, expected bytes")
     if len(transfer.payload) > MAX_PAYLOAD_BYTES:
         raise InvalidArgumentError(
             f"payload has {len(transfer.payload)} bytes, the limit is {MAX_PAYLOAD_BYTES}"
