@@ -6,7 +6,12 @@
 namespace lemark::adversary {
 namespace {
 
-// Returns nothing unless the host of `address` is an IP address.
+bool is_single_host(const asio::ip::address& address) {
+  return !address.is_unspecified() && !address.is_multicast() && address != asio::ip::address_v4::broadcast();
+}
+
+}  // namespace
+
 std::optional<Tcp::endpoint> parse_endpoint(const std::string& address) {
   const SocketAddress parsed = parse_socket_address(address);
   SocketError error;
@@ -14,12 +19,6 @@ std::optional<Tcp::endpoint> parse_endpoint(const std::string& address) {
   if (error) return std::nullopt;
   return Tcp::endpoint(ip_address, parsed.port);
 }
-
-bool is_single_host(const asio::ip::address& address) {
-  return !address.is_unspecified() && !address.is_multicast() && address != asio::ip::address_v4::broadcast();
-}
-
-}  // namespace
 
 AddressPolicy::AddressPolicy(const std::vector<std::string>& allowed_addresses) {
   for (const std::string& address : allowed_addresses) {

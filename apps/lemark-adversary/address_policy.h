@@ -10,6 +10,9 @@
 
 namespace lemark::adversary {
 
+// Returns nothing unless the host of `address` is an IP address.
+std::optional<Tcp::endpoint> parse_endpoint(const std::string& address);
+
 class AddressPolicy {
  public:
   // Allows exactly `allowed_addresses`, or every loopback address if there are none. Throws

@@ -6,6 +6,7 @@
 #include "history/manifest.h"
 #include "positions.h"
 #include "receipt/receipt.h"
+#include "simulation/snapshot_forgery.h"
 #include "snapshot/snapshot_store.h"
 #include "storage/log_segment.h"
 
@@ -139,10 +140,8 @@ Path get_index_path(Path manifest_path) {
 }
 
 Extent append_extent(Bytes& object, ByteView content) {
-  const Extent extent{static_cast<uint32_t>(object.size()), static_cast<uint32_t>(content.size()),
-                      compute_sha256({content})};
   ByteWriter(object).write_raw(content);
-  return extent;
+  return make_extent(object, object.size() - content.size(), object.size());
 }
 
 // Changes the time of the segment's first leaves, and every digest from there up to the manifest.
@@ -151,11 +150,8 @@ Json edit_sealed_leaves(const ServerConfig& config, RandomSource& random) {
   const Path path = draw_manifest_paths(config, random).front();
   SegmentManifest manifest = parse_segment_manifest(read_file(file_system, path));
   Bytes index = read_file(file_system, get_index_path(path));
-  const auto slice_extent = [&](const Extent& extent) {
-    return ByteView(index).subspan(extent.offset, extent.size);
-  };
-  auto blocks = decode_value<std::vector<BlockRecord>>(slice_extent(manifest.pages.front()));
-  const LeafList leaves = decode_leaf_block(slice_extent(blocks.front().extent));
+  auto blocks = decode_value<std::vector<BlockRecord>>(slice_extent(index, manifest.pages.front()));
+  const LeafList leaves = decode_leaf_block(slice_extent(index, blocks.front().extent));
   LeafBlockWriter edited_leaves;
   for (size_t offset = 0; offset < leaves.size(); ++offset) {
     Leaf leaf = parse_leaf(leaves.get_leaf(offset));
@@ -164,7 +160,7 @@ Json edit_sealed_leaves(const ServerConfig& config, RandomSource& random) {
   }
   blocks.front().extent = append_extent(index, edited_leaves.copy_block().get_view());
   manifest.pages.front() = append_extent(index, encode_fields(blocks));
-  manifest.index_object = {0, static_cast<uint32_t>(index.size()), compute_sha256({index})};
+  manifest.index_object = make_extent(index, 0, index.size());
   replace_file(file_system, get_index_path(path), index);
   replace_file(file_system, path, encode_segment_manifest(manifest));
   return {{"path", path}};
@@ -226,14 +222,8 @@ Json forge_snapshot(const ServerConfig& config, RandomSource& /*random*/) {
   const PieceStore& pieces = snapshot.store.get_pieces();
   Manifest manifest = snapshot.certified.snapshot->manifest;
   manifest.account_groups.front().balances = pieces.write_piece(snapshot.read_edited_balances());
-  SnapshotProof& proof = snapshot.certified.proof;
-  SnapshotAttestation attestation = proof.parse_attestation();
-  attestation.snapshot.manifest = pieces.write_piece(encode_manifest(manifest));
-  const Bytes body = encode_fields(attestation);
-  Leaf leaf = parse_leaf(proof.leaf);
-  leaf.body = ByteView(body);
-  proof.leaf.clear();
-  append_leaf(leaf, proof.leaf);
+  simulation::replace_attested_manifest(snapshot.certified.proof,
+                                        pieces.write_piece(encode_manifest(manifest)));
   snapshot.store.save_certified(snapshot.certified);
   return {{"path", snapshot.directory}};
 }

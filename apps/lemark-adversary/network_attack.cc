@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "address_policy.h"
 #include "common/codec.h"
 #include "positions.h"
 #include "server/process.h"
@@ -12,7 +13,7 @@ namespace lemark::adversary {
 namespace {
 
 constexpr std::array<std::string_view, 5> fault_names = {"drop", "delay", "duplicate", "corrupt", "replay"};
-constexpr auto intrusion_interval = std::chrono::milliseconds(100);
+constexpr auto connection_attempt_interval = std::chrono::milliseconds(100);
 constexpr auto max_delay = std::chrono::milliseconds(500);
 
 // Blocking sockets, with one thread per direction. It lives until the process ends.
@@ -31,7 +32,7 @@ class NetworkAttack {
   }
 
   // Connects with a key that no configuration has, and replays the start of a genuine connection.
-  void intrude_on_replica() {
+  void attempt_unauthorized_connections() {
     const ReplicaRecord& target = genesis_.replicas[draw_number() % genesis_.replicas.size()];
     SocketError error;
     Tcp::socket socket = connect_socket(target, error);
@@ -82,9 +83,8 @@ class NetworkAttack {
   }
 
   Tcp::socket connect_socket(const ReplicaRecord& replica, SocketError& error) {
-    const SocketAddress address = parse_socket_address(replica.peer_address);
     Tcp::socket socket(context_);
-    socket.connect({asio::ip::make_address(address.host), address.port}, error);
+    socket.connect(parse_endpoint(replica.peer_address).value(), error);
     return socket;
   }
 
@@ -152,7 +152,7 @@ void run_network_attack(const Configuration& genesis, uint64_t seed, uint64_t fa
       addresses[format_replica_name(replica.id)] = attack.start_proxy(replica);
     }
     print_line(addresses);
-    while (!wait_for_stop_signal(intrusion_interval)) attack.intrude_on_replica();
+    while (!wait_for_stop_signal(connection_attempt_interval)) attack.attempt_unauthorized_connections();
     print_line(attack.get_counts());
   });
   exit_process(0);

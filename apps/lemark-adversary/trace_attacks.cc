@@ -34,7 +34,7 @@ TraceSegment read_last_segment(const ServerConfig& config) {
 }
 
 // Encodes the edited segment anew, and seals it with the host's own key.
-DiskAttack make_rewrite(void (*edit_segment)(TraceSegment&, ptrdiff_t position, const SigningKey&)) {
+DiskAttack make_rewrite_attack(void (*edit_segment)(TraceSegment&, ptrdiff_t position, const SigningKey&)) {
   return [edit_segment](const ServerConfig& config, RandomSource& random) -> Json {
     const SigningKey host_key(KeySeed{});
     TraceSegment segment = read_last_segment(config);
@@ -146,11 +146,11 @@ Json replay_trace_segment(const ServerConfig& config, RandomSource& /*random*/) 
 }  // namespace
 
 DiskAttacks list_trace_attacks() {
-  return {{"edit_trace_event", make_rewrite(edit_event)},
-          {"drop_trace_event", make_rewrite(drop_event)},
-          {"replace_trace_key", make_rewrite(replace_key)},
-          {"duplicate_trace_event", make_rewrite(duplicate_event)},
-          {"reorder_trace_events", make_rewrite(reorder_events)},
+  return {{"edit_trace_event", make_rewrite_attack(edit_event)},
+          {"drop_trace_event", make_rewrite_attack(drop_event)},
+          {"replace_trace_key", make_rewrite_attack(replace_key)},
+          {"duplicate_trace_event", make_rewrite_attack(duplicate_event)},
+          {"reorder_trace_events", make_rewrite_attack(reorder_events)},
           {"truncate_trace", truncate_trace},
           {"drop_trace_segment", drop_trace_segment},
           {"replay_trace_segment", replay_trace_segment},

@@ -43,6 +43,12 @@ Extent make_extent(ByteView object, size_t begin, size_t end) {
           compute_sha256({object.subspan(begin, end - begin)})};
 }
 
+ByteView slice_extent(ByteView object, const Extent& extent) {
+  ByteReader reader(object);
+  reader.read_raw(extent.offset);
+  return reader.read_raw(extent.size);
+}
+
 void verify_extent(ByteView content, const Extent& extent) {
   if (content.size() != extent.size || compute_sha256({content}) != extent.digest) {
     throw_error(ErrorCode::corrupt_data, "{} bytes at offset {} do not match their digest", extent.size,

@@ -107,6 +107,8 @@ struct EncodedSegment {
 
 // Describes the bytes [begin, end) of `object`.
 Extent make_extent(ByteView object, size_t begin, size_t end);
+// Returns the unverified bytes of `extent`. Throws an Error if `object` ends before them.
+ByteView slice_extent(ByteView object, const Extent& extent);
 // Throws Error(corrupt_data) unless `content` has the size and the digest of `extent`.
 void verify_extent(ByteView content, const Extent& extent);
 

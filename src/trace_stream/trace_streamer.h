@@ -18,7 +18,7 @@ struct TraceStreamerOptions {
   uint64_t retained_bytes = 0;
 };
 
-// Sends a replica's trace files to the live validator from its own thread, reconnects for ever, and
+// Sends a replica's trace files to the live validator from its own thread, reconnects without a limit, and
 // removes validated segments. It reads only the files, so a slow or dead validator delays nothing. It
 // compares them with the anchor, so the validator gets exactly what the process recorded.
 class TraceStreamer {

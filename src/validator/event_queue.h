@@ -20,8 +20,8 @@ struct QueuedEvent {
 class EventQueue {
  public:
   QueuedEvent& push_event() {
-    const uint64_t needed_count = get_pending_count() + std::min(replayed_count_, min_replayed_count) + 1;
-    if (needed_count > slots_.size()) {
+    const uint64_t required_count = get_pending_count() + std::min(replayed_count_, min_replayed_count) + 1;
+    if (required_count > slots_.size()) {
       resize_slots(slots_.size() * 2);
     } else if (slots_.size() > max_idle_slot_count && get_pending_count() == 0) {
       resize_slots(slots_.size() / 2);

@@ -73,7 +73,7 @@ void Validator::add_silent_voters() {
 }
 
 bool Validator::try_rebuild(ReplicaTrace& trace) {
-  if (!try_excuse_cause(trace)) return false;
+  if (!try_accept_cause(trace)) return false;
   const TraceRecord& record = get_next_record(trace);
   const uint64_t lamport_time = record.event.stamp.lamport_time;
   if (!is_history_guard_true(trace, record.event)) {
@@ -92,7 +92,7 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
   return true;
 }
 
-bool Validator::try_excuse_cause(ReplicaTrace& trace) {
+bool Validator::try_accept_cause(ReplicaTrace& trace) {
   const TraceEvent& event = get_next_record(trace).event;
   const CitationStatus status = match_cause(event);
   if (status != CitationStatus::missing)

@@ -13,7 +13,7 @@ void Validator::report_lost_tail(ReplicaId replica) {
   trace.checker.forget_state();
 }
 
-void Validator::finish() {
+void Validator::finish_validation() {
   // Replay can discover a cited replica that has no trace.
   size_t complete_count = 0;
   while (complete_count < traces_.size()) {

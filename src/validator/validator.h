@@ -39,13 +39,13 @@ class Validator {
   // edited its unsealed events or removed uncited ones.
   void report_unconfirmed_tail(ReplicaId replica) { get_trace(replica).has_unconfirmed_tail = true; }
   // Declares that every event so far has arrived, and judges those that wait. More may be added later.
-  void finish();
+  void finish_validation();
 
   bool has_violation() const { return !violations_.empty(); }
   const std::vector<Violation>& get_violations() const { return violations_; }
   ValidationReport get_report() const;
 
-  // The parts of add_event and finish, for callers that read traces in chunks.
+  // The parts of add_event and finish_validation, for callers that read traces in chunks.
   void add_record(ReplicaId replica, const TraceRecord& record);
   void replay_history();
   // Returns the number of a new poll. Call it before reading a trace.
@@ -91,7 +91,7 @@ class Validator {
   bool resolve_stall();
   void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
-  bool try_excuse_cause(ReplicaTrace& trace);
+  bool try_accept_cause(ReplicaTrace& trace);
   void reject_next_event(ReplicaTrace& trace);
   ReplicaId find_sender_to_charge(const ReplicaTrace& trace) const;
   ReplicaSet get_open_gaps() const;

@@ -33,6 +33,10 @@ def run_audit(cluster, *arguments):
     return json.loads(result.stdout)
 
 
+def transfer_leadership(cluster, name):
+    cluster.run_command("replica", "transfer-leadership", "--to", name, "--timeout", 3, check=False)
+
+
 def count_events(cluster, names, event):
     return sum(cluster.get_metric(name, "lemark_events_total", event=event) for name in names)
 

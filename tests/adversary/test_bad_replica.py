@@ -10,7 +10,14 @@ from uuid import uuid4
 
 import grpc
 import pytest
-from attack_support import Load, check_client_history, count_events, run_audit, start_adversary
+from attack_support import (
+    Load,
+    check_client_history,
+    count_events,
+    run_audit,
+    start_adversary,
+    transfer_leadership,
+)
 
 from support.history import SMALL_HISTORY
 from support.payments import create_transfers
@@ -29,12 +36,8 @@ def get_status(cluster, name):
         return client.start_call("GetReplicaStatus").result()
 
 
-def hand_leadership_to(cluster, name):
-    cluster.run_command("replica", "transfer-leadership", "--to", name, "--timeout", 3, check=False)
-
-
 def alternate_leader(cluster):
-    hand_leadership_to(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0")
+    transfer_leadership(cluster, "r1" if get_status(cluster, "r0").role == "leader" else "r0")
 
 
 @contextmanager
@@ -46,7 +49,7 @@ def replace_by_adversary(cluster, attacks):
         yield
 
 
-def provoke_refusals(cluster, attacks, assign_role):
+def trigger_refusals(cluster, attacks, assign_role):
     def is_refused(attack):
         return count_events(cluster, ["r3"], f"attempted_{attack}") and count_events(
             cluster, [*CORRECT_NAMES, "r3"], REFUSALS[attack]["counter"]
@@ -73,7 +76,7 @@ def verify_traces(cluster):
 def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, attack):
     cluster = start_cluster(replicas=7)
     with replace_by_adversary(cluster, [attack]), check_client_history(cluster), Load(cluster) as load:
-        provoke_refusals(cluster, [attack], lambda: hand_leadership_to(cluster, "r3"))
+        trigger_refusals(cluster, [attack], lambda: transfer_leadership(cluster, "r3"))
         cluster.wait_for_leader()
         load.wait_for_batches()
         event = "peer_throttled" if attack == "flood_with_forgeries" else "leader_distrusted"
@@ -89,7 +92,7 @@ def test_a_client_settles_although_the_leader_does_not_serve_it(start_cluster, a
     with replace_by_adversary(cluster, [attack]):
 
         def has_settled_under_attack():
-            hand_leadership_to(cluster, "r3")
+            transfer_leadership(cluster, "r3")
             if client == "python":
                 (transfer,) = create_transfers(uuid4().hex, 1)
                 answer = cluster.connect_client("bank01").submit_transfer(transfer)
@@ -108,7 +111,7 @@ def test_a_peer_that_floods_the_leader_is_throttled(start_cluster):
     cluster = start_cluster(replicas=7)
     attacks = ["flood_with_requests"]
     with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
-        provoke_refusals(cluster, attacks, lambda: hand_leadership_to(cluster, "r0"))
+        trigger_refusals(cluster, attacks, lambda: transfer_leadership(cluster, "r0"))
         load.wait_for_batches()
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
@@ -124,7 +127,7 @@ def test_every_attack_of_a_follower_at_once(start_cluster):
             # A new leader ignores claims of a higher term for two election timeouts.
             time.sleep(1)
 
-        provoke_refusals(cluster, attacks, start_new_term)
+        trigger_refusals(cluster, attacks, start_new_term)
         load.wait_for_batches()
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
@@ -139,7 +142,7 @@ def test_a_site_leaves_a_relay_that_forges_frames(start_cluster, attack):
             alternate_leader(cluster)
             load.wait_for_batches()
 
-        provoke_refusals(cluster, [attack], start_new_term)
+        trigger_refusals(cluster, [attack], start_new_term)
         last_index = load.receipts[-1].leaf.transaction_id.log_index
         wait_until(
             lambda: get_status(cluster, "r4").commit_index > last_index, "r4 commits without its relay"
@@ -156,13 +159,13 @@ def test_a_replica_recovers_beside_a_source_that_forges_snapshots_and_history(st
             load.wait_for_batches(30)
 
         def recover_from_empty_disk():
-            hand_leadership_to(cluster, "r0")
+            transfer_leadership(cluster, "r0")
             cluster.stop_replica("r4")
             shutil.rmtree(cluster.directory / "data/r4")
             cluster.start_replica("r4")
             cluster.wait_until_healthy("r4")
 
-        provoke_refusals(cluster, attacks, recover_from_empty_disk)
+        trigger_refusals(cluster, attacks, recover_from_empty_disk)
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
 
@@ -171,7 +174,7 @@ def test_the_ledger_resumes_after_a_leader_has_split_the_others_into_pairs(start
     cluster = start_cluster(replicas=7)
     attacks = ["split_into_pairs"]
     with replace_by_adversary(cluster, attacks), check_client_history(cluster), Load(cluster) as load:
-        provoke_refusals(cluster, attacks, lambda: hand_leadership_to(cluster, "r3"))
+        trigger_refusals(cluster, attacks, lambda: transfer_leadership(cluster, "r3"))
         load.wait_for_batches()
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
@@ -186,7 +189,7 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
     ) as load:
 
         def has_forked():
-            hand_leadership_to(cluster, "r3")
+            transfer_leadership(cluster, "r3")
             return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 10
 
         wait_until(has_forked, "both halves have committed")

@@ -7,7 +7,7 @@ import tomllib
 from contextlib import ExitStack
 
 import pytest
-from attack_support import Load, count_events, start_adversary
+from attack_support import Load, count_events, start_adversary, transfer_leadership
 
 from support.programs import TIMEOUT_SECONDS, run_program, wait_until
 
@@ -71,7 +71,7 @@ def test_a_bad_replica_runs_from_its_config_and_contacts_no_later_peer_outside_t
     with start_adversary(cluster, "replica", *options, "--attack", "alter_transfer"), Load(cluster) as load:
 
         def has_lost_leadership():
-            cluster.run_command("replica", "transfer-leadership", "--to", "r3", "--timeout", 3, check=False)
+            transfer_leadership(cluster, "r3")
             return count_events(cluster, ["r0", "r1", "r2", "r4"], "leader_distrusted")
 
         wait_until(has_lost_leadership, "the followers refuse the adversary's entries")

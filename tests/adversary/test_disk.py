@@ -140,7 +140,7 @@ def test_a_replica_never_serves_or_cosigns_edited_data(start_cluster, attack):
 
 
 def test_no_receipt_can_be_assembled_for_a_rolled_back_entry(start_cluster, tmp_path):
-    # The leader must outlast its followers long enough to write the entry.
+    # The leader must keep its role without followers until it has written the entry.
     cluster = start_cluster(settings={"election_timeout_ms": 3000})
     leader = cluster.wait_for_leader()
     followers = [name for name in cluster.get_replica_names() if name != leader]

@@ -20,7 +20,7 @@ def test_the_cluster_settles_through_a_hostile_network(cluster):
         cluster.start_all(settings={f"peer_addresses.{name}": address for name, address in addresses.items()})
         with check_client_history(cluster), Load(cluster) as load:
             wait_until(lambda: count_connections(cluster, "lost") > 80, "TLS has detected 80 faults")
-            wait_until(lambda: count_connections(cluster, "refused") > 20, "intruders are refused")
+            wait_until(lambda: count_connections(cluster, "refused") > 20, "unknown keys are refused")
             load.wait_for_batches()
         # No altered byte and no message of an unknown key has passed the transport.
         assert not any("rejected_" in cluster.fetch_page(name, "/metrics")[1] for name in NAMES)

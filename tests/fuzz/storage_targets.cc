@@ -2,6 +2,7 @@
 
 #include "fuzz/fuzz_target.h"
 #include "history/rebuild.h"
+#include "simulation/snapshot_forgery.h"
 #include "snapshot/snapshot_store.h"
 #include "storage/log_segment.h"
 #include "testing/test_genesis.h"
@@ -67,12 +68,6 @@ std::vector<Bytes> create_sealed_segment_seeds() {
   return seeds;
 }
 
-ByteView slice_extent(const Bytes& object, const Extent& extent) {
-  ByteReader reader(object);
-  reader.read_raw(extent.offset);
-  return reader.read_raw(extent.size);
-}
-
 void repair_digests(SegmentManifest& manifest, Bytes& index) {
   const auto repair_digest = [&](Extent& extent) {
     extent.digest = compute_sha256({slice_extent(index, extent)});
@@ -93,7 +88,7 @@ void parse_sealed_segment(const SharedBytes& input) {
   repair_digests(manifest, objects.index);
   const Bytes encoded = encode_segment_manifest(manifest);
   const IndexRange range = manifest.range;
-  const Extent manifest_extent{0, static_cast<uint32_t>(encoded.size()), compute_sha256({encoded})};
+  const Extent manifest_extent = make_extent(encoded, 0, encoded.size());
 
   SimulatedFileSystem disk(1);
   disk.create_directories("/archive");
@@ -135,13 +130,7 @@ std::vector<Bytes> create_snapshot_seeds() {
 // The other pieces are parsed only after a certified manifest has confirmed their digests.
 void parse_snapshot(const SharedBytes& input) {
   auto [proof, manifest] = decode_value<SnapshotObjects>(input);
-  SnapshotAttestation attestation = proof.parse_attestation();
-  attestation.snapshot.manifest = compute_piece_id(manifest);
-  const Bytes body = encode_fields(attestation);
-  Leaf leaf = parse_leaf(proof.leaf);
-  leaf.body = ByteView(body);
-  proof.leaf.clear();
-  append_leaf(leaf, proof.leaf);
+  simulation::replace_attested_manifest(proof, compute_piece_id(manifest));
   verify_manifest(get_samples().genesis, proof, manifest);
 }
 
@@ -171,7 +160,7 @@ void parse_trace(const SharedBytes& input) {
   } consumer;
   const ByteView records = input.get_view().first(measure_whole_records(input.get_view()));
   TraceDecoder().decode_chunk({{1, 0}, to_bytes(records)}, consumer);
-  consumer.validator.finish();
+  consumer.validator.finish_validation();
   format_report(consumer.validator.get_report());
 }
 

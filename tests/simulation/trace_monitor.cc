@@ -17,7 +17,7 @@ void TraceMonitor::record_event(ReplicaId replica, const TraceEvent& event) {
   }
   validator_.add_event(replica, event);
   // Every cause has arrived already, so an event that waits can be judged at once.
-  if (validator_.get_pending_count(replica) > 0) validator_.finish();
+  if (validator_.get_pending_count(replica) > 0) validator_.finish_validation();
   report_violations();
 }
 
@@ -45,7 +45,7 @@ void TraceMonitor::discard_trace(ReplicaId replica) {
 
 void TraceMonitor::finish_validation() {
   for (const auto& [replica, events] : unsynced_events_) flush_events(replica);
-  validator_.finish();
+  validator_.finish_validation();
   report_violations();
   context_.throw_if_failed();
   if (validator_.has_violation() && excused_replica_ != no_replica) return;

@@ -55,9 +55,10 @@ void check_receipt(const std::filesystem::path& path, std::vector<AuditedLedger>
       verify_receipt(*longest.history, read_text_file(path, max_receipt_bytes)).certificate;
   const Checkpoint& checkpoint = certificate.checkpoint;
   const ReplicaSet signers = collect_replicas(certificate.signatures);
-  bool is_held = false;
-  for (AuditedLedger& ledger : ledgers) is_held |= ledger.try_add_certificate(checkpoint, signers);
-  if (is_held) {
+  size_t holder_count = 0;
+  for (AuditedLedger& ledger : ledgers)
+    holder_count += ledger.try_add_certificate(checkpoint, signers) ? 1 : 0;
+  if (holder_count > 0) {
     ++comparison.receipt_count;
     return;
   }

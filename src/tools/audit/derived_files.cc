@@ -10,10 +10,8 @@
 namespace lemark {
 namespace {
 
-ByteView slice_extent(const Bytes& object, const Extent& extent) {
-  ByteReader reader(object);
-  reader.read_raw(extent.offset);
-  const ByteView content = reader.read_raw(extent.size);
+ByteView read_verified_extent(const Bytes& object, const Extent& extent) {
+  const ByteView content = slice_extent(object, extent);
   verify_extent(content, extent);
   return content;
 }
@@ -33,8 +31,8 @@ void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_o
   std::vector<Digest> leaf_hashes;
   for (const Extent& page : manifest.pages) {
     for (const BlockRecord& block :
-         decode_value<std::vector<BlockRecord>>(slice_extent(index_object, page))) {
-      const LeafList leaves = decode_leaf_block(slice_extent(index_object, block.extent));
+         decode_value<std::vector<BlockRecord>>(read_verified_extent(index_object, page))) {
+      const LeafList leaves = decode_leaf_block(read_verified_extent(index_object, block.extent));
       for (size_t offset = 0; offset < leaves.size(); ++offset)
         leaf_hashes.push_back(hash_leaf(leaves.get_leaf(offset)));
     }
@@ -57,7 +55,7 @@ void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_o
 std::optional<CommitCertificate> verify_segment(const std::filesystem::path& manifest_path) {
   FileSystem& file_system = get_posix_file_system();
   const SegmentManifest manifest = parse_segment_manifest(read_file(file_system, manifest_path));
-  if (!manifest_path.filename().string().starts_with(fmt::format("{:020}", manifest.range.first_index))) {
+  if (parse_first_index(manifest_path) != manifest.range.first_index) {
     throw_error(ErrorCode::corrupt_data, "it describes the segment that starts at index {}",
                 manifest.range.first_index);
   }
@@ -85,7 +83,8 @@ void add_segment_certificate(AuditedLedger& ledger, const CommitCertificate& cer
 }
 
 void verify_piece(const std::filesystem::path& path) {
-  if (to_hex(compute_piece_id(read_file(get_posix_file_system(), path)).digest) != path.filename()) {
+  const Digest digest = compute_piece_id(read_file(get_posix_file_system(), path)).digest;
+  if (to_hex(digest) != path.filename()) {
     throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
   }
 }

@@ -35,6 +35,7 @@ struct AuditedLedger {
   std::vector<Finding> problems;
   std::vector<Finding> warnings;
 
+  const Checkpoint& get_last_checkpoint() const { return checkpoints.back().checkpoint; }
   // Returns the position in `checkpoints` of the first one at or after `index`.
   size_t locate_checkpoint(LogIndex index) const {
     const auto get_index = [](const AuditedCheckpoint& entry) { return entry.checkpoint.id.index; };

@@ -8,9 +8,6 @@
 namespace lemark {
 namespace {
 
-// The name of a segment's object starts with its first index, in this many digits.
-constexpr size_t index_digit_count = 20;
-
 // Reads the frames objects of sealed segments. Replicas may have cut their segments at different indexes.
 class SegmentFrames {
  public:
@@ -18,11 +15,8 @@ class SegmentFrames {
                 const std::function<void(const LogRecord&)>& visit_record)
       : visit_record_(visit_record) {
     for (const auto& directory : directories) {
-      for (auto& path : list_files(directory, get_object_extension(ObjectKind::frames))) {
-        std::string digits = path.filename().string().substr(0, index_digit_count);
-        const LogIndex first_index =
-            parse_decimal(path.string(), digits.erase(0, digits.find_first_not_of('0')));
-        unread_paths_.emplace(first_index, std::move(path));
+      for (const auto& path : list_files(directory, get_object_extension(ObjectKind::frames))) {
+        unread_paths_.emplace(parse_first_index(path), path);
       }
     }
   }
@@ -58,6 +52,12 @@ std::vector<std::filesystem::path> list_files(const std::filesystem::path& direc
   }
   std::sort(paths.begin(), paths.end());
   return paths;
+}
+
+LogIndex parse_first_index(const std::filesystem::path& path) {
+  constexpr size_t index_digit_count = 20;
+  std::string digits = path.filename().string().substr(0, index_digit_count);
+  return parse_decimal(path.string(), digits.erase(0, digits.find_first_not_of('0')));
 }
 
 std::vector<std::filesystem::path> expand_directories(const std::vector<std::filesystem::path>& arguments) {

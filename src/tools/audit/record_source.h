@@ -8,6 +8,9 @@ namespace lemark {
 std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory,
                                               std::string_view extension);
 
+// Returns the index with which the file name of a sealed segment's object starts.
+LogIndex parse_first_index(const std::filesystem::path& path);
+
 // A directory of data directories, such as D/data, stands for its children. Throws unless each of the
 // results is a data directory or an archive.
 std::vector<std::filesystem::path> expand_directories(const std::vector<std::filesystem::path>& arguments);

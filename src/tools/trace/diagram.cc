@@ -27,6 +27,11 @@ svg .replica { font-weight: bold; font-size: 15px; text-anchor: middle; }
 markerHeight="8" orient="auto"><path d="M0 0L8 4L0 8z" fill="#5b87b8"/></marker></svg>
 )";
 
+constexpr std::string_view legend = R"(<p>Time runs downward, and an arrow is a message. Each step shows the
+term and the last index after it; point at it for the whole event. Followers are grey, candidates amber,
+leaders green, and the illegal step is red.</p>
+)";
+
 struct Point {
   size_t x = 0;
   size_t y = 0;
@@ -119,12 +124,7 @@ std::string format_diagram(const std::vector<Violation>& violations) {
     page += fmt::format("<h1>Violation charged to r{}</h1>\n<pre>{}</pre>\n", violation.charged_replica,
                         escape_html(format_violation(violation)));
     if (!violation.record) continue;
-    page +=
-        "<p>Time runs downward, and an arrow is a message. Each step shows the term and the last index after "
-        "it; "
-        "point at it for the whole event. Followers are grey, candidates amber, leaders green, and the "
-        "illegal "
-        "step is red.</p>\n";
+    page += legend;
     page += format_svg(violation);
   }
   return page + "</body></html>\n";

@@ -29,7 +29,7 @@ Json describe_record(ReplicaId replica, const TraceRecord& record) {
             {"state",
              {{"role", format_role(state.role)},
               {"term", state.term},
-              {"vote", state.vote == no_replica ? Json() : Json(fmt::format("r{}", state.vote))},
+              {"vote", state.vote == no_replica ? Json() : Json(format_replica_name(state.vote))},
               {"last_index", state.last_index},
               {"durable_index", state.durable_index},
               {"commit_index", state.commit_index}}}};

@@ -2,6 +2,7 @@
 
 #include "adversary/bad_replica/bad_replica.h"
 #include "receipt/receipt.h"
+#include "simulation/snapshot_forgery.h"
 #include "snapshot/manifest.h"
 
 namespace lemark::adversary {
@@ -238,13 +239,7 @@ bool forge_snapshot(Interception& interception) {
   Manifest manifest = interception.context.snapshot_keeper->get_certified()->snapshot->manifest;
   manifest.references.runs.clear();
   forged_manifest = encode_manifest(manifest);
-  SnapshotAttestation attestation = offer->proof.parse_attestation();
-  attestation.snapshot.manifest = compute_piece_id(forged_manifest);
-  const Bytes body = encode_fields(attestation);
-  Leaf leaf = parse_leaf(offer->proof.leaf);
-  leaf.body = ByteView(body);
-  offer->proof.leaf.clear();
-  append_leaf(leaf, offer->proof.leaf);
+  simulation::replace_attested_manifest(offer->proof, compute_piece_id(forged_manifest));
   return true;
 }
 

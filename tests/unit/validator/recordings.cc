@@ -37,7 +37,7 @@ void add_recorded_event(Validator& validator, const RecordedEvent& recorded) {
 ValidationReport validate_recording(const Recording& recording) {
   Validator validator;
   for (const RecordedEvent& recorded : recording) add_recorded_event(validator, recorded);
-  validator.finish();
+  validator.finish_validation();
   return validator.get_report();
 }
 

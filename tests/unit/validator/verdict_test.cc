@@ -125,7 +125,7 @@ TEST_F(VerdictTest, IsIncompleteWhileASilentReplicaIsCitedAndInvalidIfItReturnsW
   EXPECT_EQ(validator.get_report().get_verdict(), "incomplete");
   EXPECT_FALSE(validator.get_oldest_pending_time());
   validator.set_silent(leader_, false);
-  validator.finish();
+  validator.finish_validation();
   expect_only_invalid_replica(validator.get_report(), leader_);
 }
 
