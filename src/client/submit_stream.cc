@@ -7,7 +7,8 @@ namespace {
 
 // A smaller batch compresses poorly, and costs little to send.
 constexpr size_t min_compressed_batch_bytes = size_t{16} << 10;
-constexpr int compression_level = 1;
+// Without entropy coding, which costs time on both sides.
+constexpr int compression_level = -1;
 
 void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
   const SharedBytes compressed = may_compress && batch.size() >= min_compressed_batch_bytes

@@ -31,17 +31,11 @@ SharedBytes compress_bytes(ByteView content, int level) {
 }
 
 SharedBytes decompress_bytes(ByteView compressed, size_t max_bytes) {
-  uint64_t size = 0;
-  for (ByteView rest = compressed; !rest.empty();) {
-    // The values that report an error or an unknown size also exceed the limits.
-    const uint64_t content_size = ZSTD_getFrameContentSize(rest.data(), rest.size());
-    const size_t frame_size = ZSTD_findFrameCompressedSize(rest.data(), rest.size());
-    if (content_size > max_bytes - size || frame_size > rest.size()) {
-      throw_error(ErrorCode::invalid_argument, "input is not a zstd frame of at most {} content bytes",
-                  max_bytes);
-    }
-    size += content_size;
-    rest = rest.subspan(frame_size);
+  // The values that report an error or an unknown size also exceed the limit.
+  const uint64_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
+  if (size > max_bytes) {
+    throw_error(ErrorCode::invalid_argument, "input is not a zstd frame of at most {} content bytes",
+                max_bytes);
   }
   const auto buffer = std::make_shared_for_overwrite<uint8_t[]>(size);  // NOLINT(*-avoid-c-arrays)
   const size_t status = ZSTD_decompressDCtx(get_decompression_context(), buffer.get(), size,

@@ -170,9 +170,8 @@ SharedBatch sign_batch(std::string_view origin, std::string_view member, const S
   return std::move(builder).sign_batch(origin, key);
 }
 
-SharedBatch parse_batch(SharedBytes encoded, SharedBytes compressed) {
+SharedBatch parse_batch(SharedBytes encoded) {
   const auto batch = decode_batch(std::move(encoded));
-  batch->compressed = std::move(compressed);
   batch->signature_commitment = compute_signature_commitment(batch->public_key, get_transfer_count(*batch),
                                                              batch->root, batch->signature);
   return batch;

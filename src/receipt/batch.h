@@ -78,7 +78,6 @@ struct BatchItem {
 // A parsed batch. Every view points into `encoded`.
 struct SignedBatch {
   SharedBytes encoded;
-  SharedBytes compressed;  // As the client sent it, or empty.
   std::string_view member;
   PublicKey public_key{};  // Execution checks that it is the member's current key.
   Signature signature{};
@@ -118,7 +117,7 @@ class BatchBuilder {
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
                        std::span<const Transfer> transfers);
 // Validates every transfer and computes the digests, without checking the signature.
-SharedBatch parse_batch(SharedBytes encoded, SharedBytes compressed = {});
+SharedBatch parse_batch(SharedBytes encoded);
 // Throws Error(bad_signature) unless batch.public_key signed the batch for `origin`.
 void verify_batch_signature(std::string_view origin, const SignedBatch& batch);
 

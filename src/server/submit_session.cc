@@ -27,9 +27,8 @@ bool is_invalid_request(ErrorCode code) {
          code == ErrorCode::permission_denied;
 }
 
-SharedBatch parse_own_batch(std::string_view origin, const Caller& caller, const SharedBytes& encoded,
-                            const SharedBytes& compressed) {
-  SharedBatch batch = parse_batch(encoded, compressed);
+SharedBatch parse_own_batch(std::string_view origin, const Caller& caller, const SharedBytes& encoded) {
+  SharedBatch batch = parse_batch(encoded);
   if (batch->member != caller.name || batch->public_key != caller.public_key) {
     throw_error(ErrorCode::permission_denied, "member {} may not submit a batch of member {} with key {}",
                 quote_text(caller.name), quote_text(batch->member), to_hex(batch->public_key));
@@ -147,8 +146,7 @@ void SubmitSession::verify_batch(Verification& verification, const Caller& calle
     const size_t uncompressed_bytes = verification.metadata.uncompressed_bytes;
     batch = parse_own_batch(
         context_.config.replica.genesis.origin, caller,
-        uncompressed_bytes == 0 ? encoded : decompress_bytes(encoded.get_view(), uncompressed_bytes),
-        uncompressed_bytes == 0 ? SharedBytes() : encoded);
+        uncompressed_bytes == 0 ? encoded : decompress_bytes(encoded.get_view(), uncompressed_bytes));
   } catch (const Error& error) {
     refuse_request(verification.metadata, error);
   }

@@ -107,24 +107,8 @@ SharedBytes compress_batches(std::span<const SharedBatch> batches) {
   if (batches.empty()) return {};
   thread_local Bytes input;
   input.clear();
-  Bytes output;
-  const auto flush_input = [&] {
-    if (!input.empty()) ByteWriter(output).write_raw(compress_bytes(input, compression_level).get_view());
-    input.clear();
-  };
-  constexpr size_t min_reused_bytes = size_t{64} << 10;
-  for (const SharedBatch& batch : batches) {
-    const size_t size = batch->encoded.size();
-    if (size < min_reused_bytes || batch->compressed.empty() || batch->compressed.size() > size / 4) {
-      ByteWriter(input).write_fields(batch->encoded);
-      continue;
-    }
-    ByteWriter(input).write_fields(static_cast<uint32_t>(size));
-    flush_input();
-    ByteWriter(output).write_raw(batch->compressed.get_view());
-  }
-  flush_input();
-  return SharedBytes(std::move(output));
+  for (const SharedBatch& batch : batches) ByteWriter(input).write_fields(batch->encoded);
+  return compress_bytes(input, compression_level);
 }
 
 std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
