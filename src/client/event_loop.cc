@@ -5,6 +5,11 @@
 #include "common/named_thread.h"
 
 namespace lemark {
+namespace {
+
+constexpr Duration max_poll_interval = std::chrono::milliseconds(5);
+
+}  // namespace
 
 EventLoop::EventLoop()
     : thread_(start_named_thread("lemark-client", ThreadClass::relay, [this] { run_loop(); })) {}
@@ -33,6 +38,7 @@ void EventLoop::run_loop() {
       run_due_timers(now);
       timer_resume_time = now + 2 * (Clock::now() - now);
     }
+    poll_sockets();
     void* tag = nullptr;
     bool is_ok = false;
     const auto status = queue_.AsyncNext(
@@ -48,6 +54,17 @@ void EventLoop::run_loop() {
       (*completion)(is_ok);
     }
   }
+}
+
+// gRPC polls the process's sockets only for a queue that is empty. Calls that fail at once can keep queue_
+// from ever being empty, and then no connection would be established again.
+void EventLoop::poll_sockets() {
+  const TimePoint now = Clock::now();
+  if (now < next_poll_time_) return;
+  next_poll_time_ = now + max_poll_interval;
+  void* tag = nullptr;
+  bool is_ok = false;
+  empty_queue_.AsyncNext(&tag, &is_ok, gpr_inf_past(GPR_CLOCK_MONOTONIC));
 }
 
 void EventLoop::run_posted_tasks() {

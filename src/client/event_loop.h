@@ -36,10 +36,13 @@ class EventLoop {
 
  private:
   void run_loop();
+  void poll_sockets();
   void run_posted_tasks();
   void run_due_timers(TimePoint now);
 
   grpc::CompletionQueue queue_;
+  grpc::CompletionQueue empty_queue_;
+  TimePoint next_poll_time_;
   std::multimap<TimePoint, Task> timers_;
   std::mutex mutex_;
   std::vector<Task> posted_tasks_;  // Not empty exactly while alarm_ is set.

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration tick_interval = std::chrono::milliseconds(10);
 // After this silence, status polls find the replicas that are up, so that a retry goes to one of them.
 constexpr Duration suspicion_timeout = std::chrono::milliseconds(200);
+constexpr Duration probe_interval = std::chrono::milliseconds(100);
 
 std::vector<ReadAttempt> take_attempts(std::deque<ReadAttempt>& queue, size_t max_count) {
   const auto end = queue.begin() + static_cast<ptrdiff_t>(std::min(queue.size(), max_count));
@@ -36,27 +37,37 @@ void ReadBatcher::send_queued_attempts(Route route, Queue& queue) {
   }
   while (queue.attempts.size() >= (queue.awaited_replica == no_replica ? 1 : max_read_query_count)) {
     schedule_tick();
-    const ReplicaId replica = select_replica(route, std::min(queue.attempts.size(), max_read_query_count));
+    const size_t query_count = std::min(queue.attempts.size(), max_read_query_count);
+    const ReplicaId replica = select_replica(route, query_count);
     if (replica == no_replica) return;
+    const size_t capacity = get_capacity(replica, query_count);
     const auto stream = capture_error([&] { return &open_stream(replica); });
     if (const auto* error = std::get_if<Error>(&stream)) {
       return fail_attempts(queue.attempts, SIZE_MAX, no_replica, *error);
     }
     ReadStream& open = *std::get<ReadStream*>(stream);
-    open.send_attempts(
-        take_attempts(queue.attempts, std::min(max_read_query_count, open.get_free_query_count())),
-        route.first == no_replica &&
-            std::popcount(connections_.get_context().get_tracker().get_voters()) > 1);
+    open.send_attempts(take_attempts(queue.attempts, capacity),
+                       route.first == no_replica &&
+                           std::popcount(connections_.get_context().get_tracker().get_voters()) > 1);
     queue.awaited_replica = replica;
   }
 }
 
+// A call without a connection fails at once. So one query probes such a replica, and a backlog stays queued
+// instead of circulating through failures and retries.
+size_t ReadBatcher::get_capacity(ReplicaId replica, size_t query_count) const {
+  const auto entry = streams_.find(replica);
+  if (entry == streams_.end()) return query_count;
+  const ReadStream& stream = *entry->second;
+  const auto probe_time = next_probe_times_.find(replica);
+  if (probe_time != next_probe_times_.end() && !stream.has_started()) {
+    return stream.has_ended() && (query_count == 1 || Clock::now() >= probe_time->second) ? 1 : 0;
+  }
+  return stream.has_ended() ? query_count : std::min(query_count, stream.get_free_query_count());
+}
+
 ReplicaId ReadBatcher::select_replica(Route route, size_t query_count) {
-  const auto has_capacity = [&](ReplicaId replica) {
-    const auto stream = streams_.find(replica);
-    return stream == streams_.end() || stream->second->has_ended() ||
-           stream->second->get_free_query_count() > 0;
-  };
+  const auto has_capacity = [&](ReplicaId replica) { return get_capacity(replica, query_count) > 0; };
   if (route.first != no_replica) return has_capacity(route.first) ? route.first : no_replica;
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
   if (route.second == no_replica) {
@@ -83,6 +94,11 @@ ReadStream& ReadBatcher::open_stream(ReplicaId replica) {
 }
 
 void ReadBatcher::handle_progress(ReplicaId replica) {
+  if (streams_.at(replica)->has_started()) {
+    next_probe_times_.erase(replica);
+  } else {
+    next_probe_times_[replica] = Clock::now() + probe_interval;
+  }
   for (auto& [route, queue] : queues_) {
     if (queue.awaited_replica == replica) queue.awaited_replica = no_replica;
     send_queued_attempts(route, queue);

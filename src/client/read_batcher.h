@@ -24,6 +24,8 @@ class ReadBatcher {
   };
 
   void send_queued_attempts(Route route, Queue& queue);
+  // How many of `query_count` queries `replica` can take now.
+  size_t get_capacity(ReplicaId replica, size_t query_count) const;
   // Returns no_replica if the windows of all candidates are full.
   ReplicaId select_replica(Route route, size_t query_count);
   ReadStream& open_stream(ReplicaId replica);
@@ -34,6 +36,8 @@ class ReadBatcher {
   Connections& connections_;
   std::map<Route, Queue> queues_;
   std::map<ReplicaId, std::shared_ptr<ReadStream>> streams_;
+  // For the replicas whose last finished stream never had a connection.
+  std::map<ReplicaId, TimePoint> next_probe_times_;
   bool is_tick_scheduled_ = false;
 };
 

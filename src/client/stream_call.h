@@ -12,6 +12,8 @@ class StreamCall : public std::enable_shared_from_this<StreamCall<Request, Respo
   virtual ~StreamCall() = default;
 
   ReplicaId get_replica() const { return replica_; }
+  // True once the call has had a connection.
+  bool has_started() const { return has_started_; }
   bool has_ended() const { return has_ended_; }
 
  protected:
@@ -56,6 +58,7 @@ class StreamCall : public std::enable_shared_from_this<StreamCall<Request, Respo
 
   void handle_start(bool is_ok) {
     if (!is_ok) return handle_read(false);
+    has_started_ = true;
     call_->Read(&response_, create_tag(&StreamCall::handle_read));
     handle_write(true);
   }
@@ -89,6 +92,7 @@ class StreamCall : public std::enable_shared_from_this<StreamCall<Request, Respo
   Response response_;
   grpc::Status status_;
   bool is_writable_ = false;
+  bool has_started_ = false;
   bool has_ended_ = false;
 };
 
