@@ -39,11 +39,19 @@ def test_repeated_transfer_pays_once_and_every_replica_shows_it(shared_cluster):
         assert get_balance(shared_cluster, "bank02/once", "--replica", replica) == 1250
 
 
-def test_reference_with_other_content_is_rejected_and_names_the_original(shared_cluster):
-    original = read_report(run_transfer(shared_cluster, "--reference", "reused", "--json"))
-    duplicate = read_report(run_transfer(shared_cluster, "--reference", "reused", "--json", amount="99"),
-                            REJECTED_EXIT_STATUS)
+def test_reference_with_other_content_is_rejected_and_names_the_original(shared_cluster, tmp_path):
+    receipt_path = tmp_path / "receipt"
+    options = ("--reference", "reused", "--receipt", receipt_path, "--json")
+    original = read_report(run_transfer(shared_cluster, *options))
+    original_text = receipt_path.read_text()
+    duplicate = read_report(run_transfer(shared_cluster, *options, amount="99"), REJECTED_EXIT_STATUS)
     assert (duplicate["reason_code"], duplicate["original_index"]) == ("AM05", original["index"])
+    assert receipt_path.read_text() == original_text != (tmp_path / "receipt.duplicate").read_text()
+
+
+@pytest.mark.parametrize("amount, currency", [("1.250", "EUR"), ("1.000", "JPY")])
+def test_thousands_separator_is_not_read_as_a_decimal_point(shared_cluster, amount, currency):
+    assert "thousands separator" in run_transfer(shared_cluster, amount=amount, currency=currency).stderr
 
 
 def test_rejection_has_a_receipt_that_says_so(shared_cluster, tmp_path):

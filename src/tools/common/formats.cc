@@ -42,6 +42,18 @@ uint8_t get_minor_digits(const Configuration& configuration, std::string_view co
               fmt::join(codes, ", "));
 }
 
+uint64_t parse_amount_option(std::string_view text, uint8_t minor_digits) {
+  const uint64_t amount_minor = parse_amount(text, minor_digits);
+  if (const size_t point_offset = text.find('.');
+      point_offset != std::string_view::npos && text.size() - point_offset - 1 > minor_digits) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "amount {} has more than the currency's {} decimal places; a thousands separator is not accepted",
+        quote_text(text), minor_digits);
+  }
+  return amount_minor;
+}
+
 std::string_view format_status(TransferStatus status) {
   constexpr std::array names = {"unknown", "pending", "committed", "invalid", "expired"};
   return names.at(static_cast<size_t>(status));

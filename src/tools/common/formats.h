@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 
 // Throws unless `code` is a currency of the ledger.
 uint8_t get_minor_digits(const Configuration& configuration, std::string_view code);
+// parse_amount that also refuses zeros beyond the currency's decimal places, since "1.250" may mean 1250.
+uint64_t parse_amount_option(std::string_view text, uint8_t minor_digits);
 
 std::string_view format_status(TransferStatus status);
 std::string_view format_operation(Operation operation);

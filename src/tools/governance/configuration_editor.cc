@@ -145,7 +145,7 @@ void set_debit_cap(Configuration& configuration, std::string_view text) {
   const bool has_member = colon_offset != std::string_view::npos;
   const std::string_view currency = has_member ? account.substr(colon_offset + 1) : account;
   const uint64_t amount_minor =
-      parse_amount(text.substr(equals_offset + 1), get_minor_digits(configuration, currency));
+      parse_amount_option(text.substr(equals_offset + 1), get_minor_digits(configuration, currency));
   const auto members = has_member
                            ? std::span(&get_member_record(configuration, account.substr(0, colon_offset)), 1)
                            : std::span(configuration.members);

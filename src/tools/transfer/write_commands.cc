@@ -24,7 +24,7 @@ TransferRequest build_request(const WriteOptions& options, Client& client) {
   TransferRequest request = options.request;
   const uint8_t minor_digits = get_minor_digits(*client.get_context().get_configuration(), request.currency);
   if (request.operation == Operation::transfer)
-    request.amount_minor = parse_amount(options.amount, minor_digits);
+    request.amount_minor = parse_amount_option(options.amount, minor_digits);
   if (!options.payload_path.empty())
     request.payload = read_text_file(options.payload_path, max_payload_bytes);
   if (request.reference.empty()) request.reference = generate_random_hex(16);
@@ -66,10 +66,13 @@ void run_write_command(const WriteOptions& options) {
     }
     throw CLI::RuntimeError(rejected_exit_status);
   }
-  print_receipt_report(save_and_describe_receipt(*answer.receipt, options.receipt_path), options.use_json);
-  if (answer.receipt->get_transfer().result.outcome != Outcome::settled) {
-    throw CLI::RuntimeError(rejected_exit_status);
-  }
+  const Outcome outcome = answer.receipt->get_transfer().result.outcome;
+  std::filesystem::path receipt_path = options.receipt_path;
+  // The receipt of a duplicate must not replace that of the original.
+  if (outcome == Outcome::duplicate && std::filesystem::is_regular_file(receipt_path))
+    receipt_path += ".duplicate";
+  print_receipt_report(save_and_describe_receipt(*answer.receipt, receipt_path), options.use_json);
+  if (outcome != Outcome::settled) throw CLI::RuntimeError(rejected_exit_status);
 }
 
 void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& options) {
