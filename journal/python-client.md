@@ -15,12 +15,12 @@ CPU per transfer of 1 KB, in us, for 100,000 transfers, in two alternating runs 
 | One slotted object per transfer, cached account encodings | 27.6, 24.8 | 76.1, 56.6 |
 | The same with the garbage collector off | 24.4, 22.4 | 34.3, 36.4 |
 
-About half the cost of futures is the collector traversing their locks and conditions. A library must not turn it off, so lists
-are the fast path.
+About half the cost of futures is the collector traversing their locks and conditions. A library must not turn it off.
 
 One shared callback instead of a closure per future, and waking the workers only when the queue was empty, left the rate where it was:
 15,800 per second on an idle host, against one earlier run of 16,300. Sharing one condition among futures was not tried, because
-`Future.result` treats a wake-up without a result as a timeout. A subclass with a lazy condition would depend on private attributes.
+`Future.result` treats a wake-up without a result as a timeout. A subclass that allocates its condition at the first wait reaches 25,700 per
+second, against 33,500 for a list. It sets the private attributes of `Future`, so a test runs it through `wait`, `as_completed` and asyncio.
 
 A bug: after all replicas restarted, the client did not find a leader again. A fail-fast call on a failed channel returns without
 driving gRPC's reconnection. The leader search now uses `wait_for_ready`.

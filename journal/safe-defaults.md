@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each command was run with ordinary mistakes, and the scripts in a new Debian 12 root. No amount was misread, but some mistakes
+Each command was run with ordinary mistakes, and the scripts in a new Debian 12 root. Some mistakes
 destroyed a file or moved money.
 
 | Found | Options | Chosen |
@@ -10,7 +10,10 @@ destroyed a file or moved money.
 | `--receipt keys/bank03.pem` replaced the private key, as did every `--output` | Refuse any existing file; add `--force`; look at the file | Look at its first bytes. A retry must be able to write its receipt again, so existing files cannot all be refused |
 | `receipt verify` ignored `history.txt` beside genesis, unlike every other command, so it could not know what a recovery had revoked | Require `--history`; read the file by default | The default. The file verifies against genesis, so reading it needs no trust |
 | `transfer` without `--reference` showed the generated one only after a timeout. After Ctrl-C, a second run paid again | Require a reference; print it first | Print it to standard error |
-| `bench --config` spent a real member's funds | Refuse remote addresses; require a flag | The flag. Test ledgers on separate machines have remote addresses too |
+| An empty option value counted as an absent option: `cluster stop --replica "$UNSET"` stopped every replica, and `receipt verify --payload-file ""` passed | `std::optional` in each command; one check on every option | One check, added in `main`, which also covers later commands |
+| `--amount 1.250` paid 1.25 EUR, though a CSV file with that amount is refused | Refuse in `parse_amount`; refuse in options only | Options only. XML and JSON come from programs, which pad with zeros |
+| An AM05 rejection replaced the original's receipt file, and `incident collect` copied a key from a mistyped directory | | A `.duplicate` suffix, and a refusal |
+| `bench --config` spent a real member's funds | Refuse remote addresses; require a flag | The flag. Test ledgers on separate machines have remote addresses too. It first covered only `--config`; now the origin decides, since a directory can hold real keys too |
 | A gateway token that every user can read | Warn; refuse | Refuse. Key files are not checked, since Lemark creates them with mode 0600 and users write only tokens by hand |
 | `--interval nan` passed CLI11's range check, and `status-page` then ignored SIGTERM | | One helper for bounded options |
 | Debian's prometheus started a server, though the tests need only promtool | conda-forge; `policy-rc.d`; unpack the package | Unpack it under `build/`, so the test runs without micromamba |
