@@ -40,10 +40,7 @@ where one now covers the bug.
 Seeds 8291, 17935 and 25945 at d845aeb all pass with the change of 8ee3ae4 applied, but the log of 17935 shows another cause ([duplicate-window.md](duplicate-window.md#repair)). Stopping the
 replica after 20 election timeouts also made two of them pass (0239872), and was reverted, since a replica should repair a run without a restart.
 
-## Open
-
-A follower that overload had put a million entries behind distrusted its correct leader once, on seven machines at 200,000/s with a fault
-every 15 s. That run fell to 119,000/s and did not recover within 60 s. No promise was broken.
+The distrust of a correct leader under overload is in [overload-elections.md](overload-elections.md).
 
 ## Mistakes in the simulator
 

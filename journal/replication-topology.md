@@ -19,10 +19,24 @@ a site and 6 and 12 ms from the leader's to the others. The leader was the same,
 
 On one host at 250,000/s, `site_relays` and `remote_relays` had the same p99, 105 to 113 ms in two runs each.
 
-## Decision: `remote_relays`
+## First decision: `remote_relays`
 
 The guess was wrong for these machines, which were newer than those of the 175,000/s: every option receipted all 200,000/s, and none won beyond the noise.
 The leader's cores limit p99. Its intake and compression come in bursts, and wait for a core as long as they run.
 
 `direct` saves 2 ms but sends a third more, all of it between sites, where bandwidth costs most. `site_relays` and `chain` cost 2 ms more, and suit a leader
 whose uplink is below about 2 Gbit/s at that rate.
+
+## Second decision: `site_relays`
+
+On a set of machines whose uplink stopped at 250 to 265 MB/s, 200,000/s collapsed: 2.3 of 12 million transfers got no receipt. On a faster set, single runs of
+30 s at that rate gave:
+
+| `topology` | p50 / p99 / maximum, ms | Leader's MB/s |
+|---|---|---|
+| `remote_relays` | 61 / 151 / 311 | 234 |
+| `site_relays` | 50 / 115 / 159 | 188 |
+| `chain` | 49 / 105 / 181 | 145 |
+
+`site_relays` is now the default. `chain` makes one remote site depend on the other for little more gain. The collapse itself was a feedback loop, see
+[overload-elections.md](overload-elections.md).

@@ -153,9 +153,7 @@ void BatchForwarder::resend_batches() {
 void BatchForwarder::handle_tick() {
   const ReplicaOptions& options = context_.options;
   const Duration now = context_.get_time();
-  // The limit keeps a pause of this process from counting against the leader.
-  const Duration elapsed_time =
-      std::min(now - std::exchange(last_tick_time_, now), options.heartbeat_interval);
+  const Duration elapsed_time = now - std::exchange(last_tick_time_, now);
   const LogIndex commit_index = context_.consensus.get_commit_id().index;
   if (std::exchange(observed_commit_index_, commit_index) != commit_index ||
       context_.log->count_uncommitted_entries() > 0) {

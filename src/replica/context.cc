@@ -28,6 +28,7 @@ Channel select_channel(const PeerMessage& message) {
 ReplicaContext::ReplicaContext(ReplicaOptions replica_options, Environment& replica_environment)
     : options(std::move(replica_options)),
       environment(replica_environment),
+      clock(environment.get_monotonic_time(), options.heartbeat_interval),
       ledger(options.genesis, environment.draw_random_number()),
       consensus(options.id, get_genesis_checkpoint(ledger), environment.draw_random_number(),
                 environment.get_trace_sink()),

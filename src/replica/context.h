@@ -7,6 +7,7 @@
 #include "ledger/ledger.h"
 #include "replica/environment.h"
 #include "replica/options.h"
+#include "replica/running_clock.h"
 #include "wire/messages.h"
 
 namespace lemark {
@@ -73,7 +74,8 @@ struct ReplicaContext {
   std::string_view get_origin() const { return options.genesis.origin; }
   // The latest known configuration, which names the peers. The ledger's can be older.
   std::shared_ptr<const Configuration> get_configuration() const;
-  Duration get_time() const { return environment.get_monotonic_time(); }
+  // The time of every timeout. See RunningClock.
+  Duration get_time() const { return clock.get_time(environment.get_monotonic_time()); }
   // Returns a uniform random duration in [0, limit].
   Duration draw_duration(Duration limit) const;
   // Returns a delay for background work that recurs every `interval` at the same entries on all replicas.
@@ -82,6 +84,7 @@ struct ReplicaContext {
 
   const ReplicaOptions options;
   Environment& environment;
+  RunningClock clock;
   Ledger ledger;
   Consensus consensus;
 

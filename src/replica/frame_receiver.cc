@@ -2,6 +2,7 @@
 
 #include "replica/frame_receiver.h"
 
+#include "replica/certifier.h"
 #include "replica/leader_monitor.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
@@ -11,9 +12,11 @@ namespace lemark {
 namespace {
 
 // The stall timeout doubles this many times before a leader that sends nothing is distrusted.
-constexpr int max_stall_count = 3;
+constexpr int max_stall_count = 2;
 // In election timeouts.
 constexpr int relay_retry_delay = 10;
+constexpr int max_stale_frame_duration = 10;
+constexpr int max_certificate_age = 4;
 // Longer than a correct leader waits for a commit before it steps down.
 constexpr int commit_timeout = 25;
 
@@ -55,7 +58,9 @@ void FrameReceiver::update_subscription() {
   subscription_ = {.source = source,
                    .id = context_.environment.draw_random_number(),
                    .last_acknowledgement_time = now,
-                   .last_progress_time = now};
+                   .start_time = now,
+                   .last_progress_time = now,
+                   .last_idle_time = now};
   const ReplicaId leader = context_.leader_monitor->get_leader();
   context_.environment.increment_counter(source == leader       ? "subscribed_to_leader"
                                          : leader == no_replica ? "subscribed_without_leader"
@@ -112,12 +117,40 @@ bool FrameReceiver::is_waiting_for_source() const {
          monitor.get_leader_last_id() > context_.consensus.get_last_id();
 }
 
+bool FrameReceiver::is_backlogged() const {
+  return subscription_.source != no_replica && context_.get_time() - subscription_.last_idle_time >
+                                                   context_.options.heartbeat_interval * min_significant_lag;
+}
+
+// This subscription's frames queue behind it. The limit stops a source that only ever sends such frames.
+void FrameReceiver::observe_stale_frame(ReplicaId sender) {
+  const Duration now = context_.get_time();
+  if (sender == subscription_.source &&
+      now - subscription_.start_time < context_.options.election_timeout * max_stale_frame_duration) {
+    subscription_.last_progress_time = now;
+  }
+}
+
+// A frame beyond a gap shows a loss. Silence more often means a full link, which subscribing again would fill
+// further.
+Duration FrameReceiver::get_stall_timeout() const {
+  const Duration timeout = context_.options.election_timeout * (subscription_.frames.empty() ? 3 : 1) / 2;
+  return timeout * (1 << stall_count_);
+}
+
+// A leader that commits serves a majority, which would not replace it. The fault is then probably here.
+void FrameReceiver::distrust_stalled_leader() {
+  if (context_.get_time() - certified_time_ > context_.options.election_timeout * max_certificate_age) {
+    context_.leader_monitor->distrust_replica(context_.leader_monitor->get_leader());
+  }
+}
+
 // A source can keep sending valid frames, or win one term after another, and never let anything commit.
 void FrameReceiver::check_commit_progress() {
   const Duration now = context_.get_time();
-  const Duration elapsed_time =
-      std::min(now - std::exchange(commit_check_time_, now), context_.options.heartbeat_interval);
+  const Duration elapsed_time = now - std::exchange(commit_check_time_, now);
   const ReplicaId source = subscription_.source;
+  if (source == no_replica) return;
   const std::pair position(source, context_.consensus.get_commit_id().index);
   const bool is_waiting = std::exchange(commit_wait_position_, position) == position &&
                           context_.log->count_uncommitted_entries() > 0 &&
@@ -127,18 +160,20 @@ void FrameReceiver::check_commit_progress() {
     commit_wait_time_ = {};
     context_.environment.increment_counter("commit_stalled");
     abandon_source();
-    if (source == context_.leader_monitor->get_leader()) context_.leader_monitor->distrust_replica(source);
+    if (source == context_.leader_monitor->get_leader()) distrust_stalled_leader();
   }
 }
 
 void FrameReceiver::handle_tick() {
-  if (subscription_.source != no_replica) check_commit_progress();
-  if (subscription_.source == no_replica) return;
   const Duration now = context_.get_time();
+  const EntryId certified_id = context_.certifier->get_highest_certified_id();
+  if (std::exchange(certified_id_, certified_id) != certified_id) certified_time_ = now;
+  check_commit_progress();
+  if (subscription_.source == no_replica) return;
   const ReplicaOptions& options = context_.options;
   if (now - subscription_.last_acknowledgement_time >= options.heartbeat_interval) acknowledge_frames();
   if (!is_waiting_for_source()) subscription_.last_progress_time = now;
-  if (now - subscription_.last_progress_time <= options.election_timeout / 2 * (1 << stall_count_)) return;
+  if (now - subscription_.last_progress_time <= get_stall_timeout()) return;
 
   context_.environment.increment_counter("subscription_stalled");
   if (const IncomingFrame* next = find_next_frame();
@@ -148,17 +183,19 @@ void FrameReceiver::handle_tick() {
   abandon_source();
   if (source == context_.leader_monitor->get_leader() && ++stall_count_ > max_stall_count) {
     stall_count_ = 0;
-    context_.leader_monitor->distrust_replica(source);
+    distrust_stalled_leader();
   }
 }
 
 void FrameReceiver::make_progress() {
   update_subscription();
   if (subscription_.truncation) apply_truncation();
-  if (subscription_.frames.empty()) return;
-  start_verifications();
-  append_frames();
-  start_verifications();
+  if (!subscription_.frames.empty()) {
+    start_verifications();
+    append_frames();
+    start_verifications();
+  }
+  if (find_next_frame() == nullptr) subscription_.last_idle_time = context_.get_time();
 }
 
 }  // namespace lemark

@@ -21,6 +21,8 @@ class FrameReceiver {
   void handle_disconnect(ReplicaId peer);
   // The next subscription starts from the end of the log as it then is.
   void cancel_subscription();
+  // True if received frames have waited to be appended for a while, without a break.
+  bool is_backlogged() const;
 
   void handle_tick();
   void make_progress();
@@ -47,7 +49,9 @@ class FrameReceiver {
     size_t unacknowledged_bytes = 0;
     size_t unacknowledged_frame_count = 0;
     Duration last_acknowledgement_time{};
+    Duration start_time{};
     Duration last_progress_time{};
+    Duration last_idle_time{};  // When no received frame was waiting.
   };
 
   bool is_current(const Cause& cause, uint64_t subscription_id) const;
@@ -57,7 +61,11 @@ class FrameReceiver {
   void abandon_source();
   void acknowledge_frames();
   bool is_waiting_for_source() const;
+  // Notes that a frame of an earlier subscription has arrived from `sender`.
+  void observe_stale_frame(ReplicaId sender);
+  Duration get_stall_timeout() const;
   void check_commit_progress();
+  void distrust_stalled_leader();
 
   void verify_divergence(const Divergence& message) const;
   void apply_truncation();
@@ -81,6 +89,9 @@ class FrameReceiver {
   std::pair<ReplicaId, LogIndex> commit_wait_position_;
   Duration commit_wait_time_{};
   Duration commit_check_time_{};
+  // The highest certified checkpoint, and when it last changed.
+  EntryId certified_id_;
+  Duration certified_time_{};
 };
 
 }  // namespace lemark

@@ -28,7 +28,7 @@ Error make_branch_error(EntryId id) {
 }  // namespace
 
 void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& message) {
-  if (!is_current(cause, message.subscription_id)) return;
+  if (!is_current(cause, message.subscription_id)) return observe_stale_frame(cause.sender);
   SharedFrame frame = parse_frame(message.tail);
   if (frame->header.first_index <= subscription_.appended_index) return;
   const EntryId last_id = context_.consensus.get_last_id();

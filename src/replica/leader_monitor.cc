@@ -4,6 +4,7 @@
 
 #include "replica/certifier.h"
 #include "replica/election.h"
+#include "replica/frame_receiver.h"
 #include "replica/history_keeper.h"
 #include "replica/log_writer.h"
 #include "replica/signature_checks.h"
@@ -67,7 +68,9 @@ void LeaderMonitor::handle_message(const Cause& cause, const Heartbeat& message)
                                    .is_recovering = consensus.is_recovering(),
                                    .has_disk_space = context_.log_writer->has_space_for_writes(),
                                    .is_backfilling = !consensus.is_voter(context_.get_self()) &&
-                                                     context_.history->get_status().missing_entry_count > 0});
+                                                     context_.history->get_status().missing_entry_count > 0,
+                                   .is_backlogged = context_.frame_receiver->is_backlogged(),
+                                   .has_leader = get_leader() != no_replica});
 }
 
 void LeaderMonitor::handle_message(const Cause& cause, const Handover& message) {

@@ -20,10 +20,11 @@ constexpr int commit_timeout = 20;
 constexpr int transfer_timeout = 6;
 constexpr int reelection_interval = 20;
 constexpr int min_term_duration = 2;
+constexpr int min_relay_duration = 10;
 
 // In multiples of max_uncommitted_entry_count. A follower catches up on this many within a handover.
 constexpr uint64_t max_successor_lag_factor = 4;
-constexpr size_t relay_lag_heartbeat_count = 3;
+constexpr size_t max_announced_index_count = 256;
 constexpr Timestamp max_wall_time = Timestamp{1} << 62;
 
 }  // namespace
@@ -32,7 +33,7 @@ void Leadership::start_term(const ElectionCertificate& election, const Cause& ca
   spdlog::info("leading term {}", election.ballot.term);
   election_ = election;
   term_start_time_ = last_commit_time_ = context_.get_time();
-  relay_plan_ = RelayPlan(context_.options.topology);
+  relay_plan_ = RelayPlan(context_.options.topology, context_.options.election_timeout * min_relay_duration);
   announced_indexes_.clear();
   successor_ = no_replica;
   context_.log->start_term(election, get_supported_time(), cause);
@@ -42,13 +43,13 @@ void Leadership::start_term(const ElectionCertificate& election, const Cause& ca
 void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
   Follower& follower = followers_.at(peer);
   follower.wall_time = std::min(wall_time, max_wall_time);
-  follower.wall_time_arrival = context_.get_time();
+  follower.wall_time_arrival = context_.environment.get_monotonic_time();
 }
 
 Timestamp Leadership::get_supported_time() const {
   std::vector<std::pair<Timestamp, ReplicaId>> clocks = {
       {context_.environment.get_wall_time(), context_.get_self()}};
-  const Duration now = context_.get_time();
+  const Duration now = context_.environment.get_monotonic_time();
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
     // Extrapolating an old report would let this replica's monotonic clock speak for the majority.
     const Follower& follower = followers_[peer];
@@ -76,6 +77,8 @@ void Leadership::handle_message(const Cause& cause, const HeartbeatReply& messag
     observe_clock(cause.sender, message.wall_time);
     return;
   }
+  // This leader's own successor will announce itself.
+  if (message.has_leader) return;
   // The follower stood in a failed election and cannot co-sign in this term. Its claim has no proof,
   // so the leader moves the cluster to a later term itself, and at a limited rate.
   const Duration first_time = term_start_time_ + context_.options.election_timeout * min_term_duration;
@@ -100,12 +103,22 @@ ReplicaSet Leadership::get_responsive_followers(Duration max_silence) const {
   return followers;
 }
 
-ReplicaSet Leadership::get_caught_up_followers() const {
-  ReplicaSet followers =
-      get_responsive_followers(context_.options.heartbeat_interval * relay_lag_heartbeat_count);
-  const EntryId required_id{election_.ballot.term, announced_indexes_.front()};
+FollowerLags Leadership::measure_lags(Duration max_silence) const {
+  FollowerLags lags;
+  const ReplicaSet followers = get_responsive_followers(max_silence);
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
-    if (followers_[peer].reply.last_id < required_id) followers &= ~to_replica_set(peer);
+    const HeartbeatReply& reply = followers_[peer].reply;
+    if (!contains_replica(followers, peer) || reply.last_id.term < election_.ballot.term) continue;
+    const auto first_missing = std::ranges::upper_bound(announced_indexes_, reply.last_id.index);
+    lags[peer] = {static_cast<size_t>(announced_indexes_.end() - first_missing), reply.is_backlogged};
+  }
+  return lags;
+}
+
+ReplicaSet Leadership::get_caught_up_followers() const {
+  ReplicaSet followers = 0;
+  for (const auto& [peer, lag] : measure_lags(context_.options.heartbeat_interval * min_significant_lag)) {
+    if (lag.heartbeat_count < min_significant_lag) followers |= to_replica_set(peer);
   }
   return followers;
 }
@@ -126,9 +139,10 @@ void Leadership::send_heartbeats() {
   if (context_.get_time() >= next_heartbeat_time_ || announced_indexes_.empty()) {
     next_heartbeat_time_ = context_.get_time() + options.heartbeat_interval;
     announced_indexes_.push_back(last_index);
-    if (announced_indexes_.size() > relay_lag_heartbeat_count) announced_indexes_.pop_front();
+    if (announced_indexes_.size() > max_announced_index_count) announced_indexes_.pop_front();
   }
-  relay_plan_.update_relays(*configuration, context_.get_self(), get_caught_up_followers());
+  relay_plan_.update_relays(*configuration, context_.get_self(), measure_lags(options.election_timeout),
+                            context_.get_time());
   Heartbeat heartbeat{election_, context_.log->copy_certificate(), last_index};
   for (const ReplicaRecord& replica : configuration->replicas) {
     if (replica.id == context_.get_self()) continue;

@@ -47,6 +47,8 @@ class Leadership {
 
   // The followers that replied in this term within `max_silence`, and are not recovering.
   ReplicaSet get_responsive_followers(Duration max_silence) const;
+  // Of those among them whose logs have reached this term.
+  FollowerLags measure_lags(Duration max_silence) const;
   ReplicaId select_successor() const;
   void send_heartbeats();
   void check_health();
@@ -61,7 +63,7 @@ class Leadership {
   RelayPlan relay_plan_;
   Duration term_start_time_{};
   Duration next_heartbeat_time_{};
-  // The last index of recent heartbeats, oldest first. A relay must have reached the oldest.
+  // The last index of recent heartbeats, oldest first.
   std::deque<LogIndex> announced_indexes_;
   LogIndex last_commit_index_ = 0;
   Duration last_commit_time_{};

@@ -44,7 +44,7 @@ struct ReplicaOptions {
   size_t max_member_queue_bytes = size_t{16} << 20;
   // Writes are refused while the data directory's file system has less space than this.
   uint64_t min_available_disk_bytes = uint64_t{512} << 20;
-  Topology topology = Topology::remote_relays;
+  Topology topology = Topology::site_relays;
 
   std::shared_ptr<MessageInterceptor> interceptor;
 };

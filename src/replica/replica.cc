@@ -22,6 +22,7 @@ void dispatch_message(const Cause& cause, const Message& message, Component& com
 
 void schedule_tick(ReplicaContext& context) {
   context.schedule_callback(context.options.heartbeat_interval / ticks_per_heartbeat, [&context] {
+    context.clock.record_tick(context.environment.get_monotonic_time());
     context.leader_monitor->handle_tick();
     context.configuration_keeper->handle_tick();
     context.election->handle_tick();

@@ -1,16 +1,34 @@
 #include "replication/relay_plan.h"
 
 namespace lemark {
+namespace {
 
-void RelayPlan::update_relays(const Configuration& configuration, ReplicaId leader, ReplicaSet eligible) {
+bool is_far_ahead(const FollowerLag& lag, const FollowerLag& other_lag) {
+  return lag.heartbeat_count + min_significant_lag <= other_lag.heartbeat_count;
+}
+
+bool is_faster(const FollowerLag& lag, const FollowerLag& other_lag) {
+  return other_lag.is_backlogged && other_lag.heartbeat_count >= min_significant_lag && !lag.is_backlogged &&
+         !is_far_ahead(other_lag, lag);
+}
+
+}  // namespace
+
+void RelayPlan::update_relays(const Configuration& configuration, ReplicaId leader, const FollowerLags& lags,
+                              Duration now) {
   if (topology_ == Topology::direct) return;
-  std::erase_if(relay_by_site_, [&](const auto& entry) { return !contains_replica(eligible, entry.second); });
+  std::erase_if(relay_by_site_, [&](const auto& entry) { return !lags.contains(entry.second.id); });
   const ReplicaRecord* leader_record = configuration.find_replica(leader);
   leader_site_ = leader_record != nullptr ? leader_record->site : "";
   for (const ReplicaRecord& replica : configuration.replicas) {
     const bool has_relay = replica.site != leader_site_ || topology_ != Topology::remote_relays;
-    if (has_relay && replica.id != leader && contains_replica(eligible, replica.id)) {
-      relay_by_site_.try_emplace(replica.site, replica.id);
+    if (!has_relay || !lags.contains(replica.id)) continue;
+    Relay& relay = relay_by_site_.try_emplace(replica.site, Relay{replica.id, now}).first->second;
+    const FollowerLag& lag = lags.at(replica.id);
+    const FollowerLag& relay_lag = lags.at(relay.id);
+    if (is_far_ahead(lag, relay_lag) ||
+        (is_faster(lag, relay_lag) && now - relay.start_time >= min_relay_duration_)) {
+      relay = {replica.id, now};
     }
   }
 }
@@ -18,10 +36,10 @@ void RelayPlan::update_relays(const Configuration& configuration, ReplicaId lead
 ReplicaId RelayPlan::get_relay(const ReplicaRecord& follower) const {
   auto relay = relay_by_site_.find(follower.site);
   if (relay == relay_by_site_.end()) return no_replica;
-  if (relay->second != follower.id) return relay->second;
+  if (relay->second.id != follower.id) return relay->second.id;
   if (topology_ != Topology::chain || follower.site == leader_site_) return no_replica;
   while (relay != relay_by_site_.begin()) {
-    if ((--relay)->first != leader_site_) return relay->second;
+    if ((--relay)->first != leader_site_) return relay->second.id;
   }
   return no_replica;
 }

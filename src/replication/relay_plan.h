@@ -17,21 +17,40 @@ enum class Topology : uint8_t {
   chain,          // Each remote relay also sends to the next one, in the order of the sites' names.
 };
 
-// The leader's choice of relays.
+// In heartbeats. A smaller lag, or difference of lags, is normal under load.
+constexpr size_t min_significant_lag = 3;
+
+struct FollowerLag {
+  size_t heartbeat_count = 0;  // The heartbeats whose last index the follower has not reached.
+  bool is_backlogged = false;  // The follower itself is the cause, and not its link or its source.
+};
+using FollowerLags = std::map<ReplicaId, FollowerLag>;
+
+// The leader's choice of relays. A site has a relay however far it lags, because its followers would
+// otherwise each take a copy from an uplink that may be the cause.
 class RelayPlan {
  public:
-  explicit RelayPlan(Topology topology = Topology::direct) : topology_(topology) {}
+  // A relay serves at least `min_relay_duration` before a follower that is no further replaces it.
+  explicit RelayPlan(Topology topology = Topology::direct, Duration min_relay_duration = {})
+      : topology_(topology), min_relay_duration_(min_relay_duration) {}
 
-  // `eligible` are the followers that respond and keep up. A site keeps its relay while that is
-  // eligible, because a change makes its followers subscribe again.
-  void update_relays(const Configuration& configuration, ReplicaId leader, ReplicaSet eligible);
+  // `lags` has the followers that respond. A site keeps its relay unless another replica there would do
+  // better, because a change makes its followers subscribe again.
+  void update_relays(const Configuration& configuration, ReplicaId leader, const FollowerLags& lags,
+                     Duration now);
   // Returns the relay that `follower` should subscribe to, or no_replica for the leader.
   ReplicaId get_relay(const ReplicaRecord& follower) const;
 
  private:
+  struct Relay {
+    ReplicaId id = no_replica;
+    Duration start_time{};
+  };
+
   Topology topology_;
+  Duration min_relay_duration_;
   std::string leader_site_;
-  std::map<std::string, ReplicaId> relay_by_site_;
+  std::map<std::string, Relay> relay_by_site_;
 };
 
 }  // namespace lemark

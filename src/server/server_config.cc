@@ -105,7 +105,7 @@ void read_replica_options(TomlReader& file, ReplicaOptions& options) {
                                                       {"site_relays", Topology::site_relays},
                                                       {"chain", Topology::chain}};
   options.topology =
-      topologies.at(read_choice(file, "topology", {"remote_relays", "direct", "site_relays", "chain"}));
+      topologies.at(read_choice(file, "topology", {"site_relays", "direct", "remote_relays", "chain"}));
 }
 
 void read_snapshot_options(TomlReader& file, SnapshotOptions& options) {

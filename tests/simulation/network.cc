@@ -8,7 +8,8 @@ void SimulatedNetwork::send_packet(const Packet& packet) {
   sent_packets_.push_back(packet);
   if (random.draw_percent(conditions_.loss_percent)) return context_.increment_counter("fault.packet_lost");
 
-  const Duration latency = random.draw_duration(conditions_.min_latency, conditions_.max_latency);
+  const Duration latency =
+      enqueue_on_uplink(packet) + random.draw_duration(conditions_.min_latency, conditions_.max_latency);
   const auto draw_late_delay = [&] {
     return latency + random.draw_log_duration(100us, conditions_.max_reorder_delay);
   };
@@ -23,6 +24,15 @@ void SimulatedNetwork::send_packet(const Packet& packet) {
   Duration& arrival_time = last_arrival_times_[{packet.sender, packet.receiver, packet.channel}];
   arrival_time = std::max(arrival_time, context_.get_time() + latency);
   schedule_arrival(packet, arrival_time - context_.get_time());
+}
+
+Duration SimulatedNetwork::enqueue_on_uplink(const Packet& packet) {
+  const auto uplink = uplinks_.find(packet.sender);
+  if (uplink == uplinks_.end() || packet.channel == Channel::control) return {};
+  auto& [bytes_per_second, idle_time] = uplink->second;
+  idle_time =
+      std::max(idle_time, context_.get_time()) + Duration(1s) * packet.bytes.size() / bytes_per_second;
+  return idle_time - context_.get_time();
 }
 
 void SimulatedNetwork::inject_packet(const Packet& packet) {

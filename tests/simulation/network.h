@@ -38,6 +38,8 @@ class SimulatedNetwork {
 
   const NetworkConditions& get_conditions() const { return conditions_; }
   void set_conditions(NetworkConditions conditions) { conditions_ = conditions; }
+  // The frames and bulk data of `sender` then share one queue, which drains at this rate.
+  void limit_uplink(ReplicaId sender, uint64_t bytes_per_second) { uplinks_[sender] = {bytes_per_second}; }
   // Drops the packets from `senders` to `receivers`.
   void block_links(ReplicaSet senders, ReplicaSet receivers);
   // Drops the packets between `group` and all other replicas, in both directions.
@@ -56,6 +58,13 @@ class SimulatedNetwork {
   void heal_network();
 
  private:
+  struct Uplink {
+    uint64_t bytes_per_second = 0;
+    Duration idle_time{};  // When its queue will be empty.
+  };
+
+  // Returns how long `packet` takes to leave its sender.
+  Duration enqueue_on_uplink(const Packet& packet);
   void schedule_arrival(const Packet& packet, Duration delay);
 
   SimulationContext& context_;
@@ -63,6 +72,7 @@ class SimulatedNetwork {
   std::function<void(const Packet&)> deliver_packet_;
   std::array<ReplicaSet, max_replica_count> blocked_receivers_{};
   std::map<std::tuple<ReplicaId, ReplicaId, Channel>, Duration> last_arrival_times_;
+  std::map<ReplicaId, Uplink> uplinks_;
   PacketFilter filter_;
   std::vector<Packet> held_packets_;
   std::vector<Packet> sent_packets_;

@@ -98,8 +98,10 @@ bool claim_absurd_term(Interception& interception) {
     *reply = {reply->requested_term, false, UINT64_MAX};
   if (auto* reply = interception.find_outgoing<VoteReply>()) *reply = {UINT64_MAX};
   auto* reply = interception.find_outgoing<HeartbeatReply>();
-  if (reply != nullptr) reply->term = UINT64_MAX;
-  return reply != nullptr;
+  if (reply == nullptr) return false;
+  reply->term = UINT64_MAX;
+  reply->has_leader = false;
+  return true;
 }
 
 // Answers every election with a higher term, before the votes of the others are durable.

@@ -19,24 +19,46 @@ TEST(SendWindow, ClosesAtTheByteLimitAndOpensOnAcknowledgement) {
   EXPECT_TRUE(window.has_capacity());
 }
 
-TEST(RelayPlan, KeepsOneRelayPerRemoteSiteWhileItIsEligible) {
+FollowerLags make_lags(ReplicaSet followers) {
+  FollowerLags lags;
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (contains_replica(followers, replica)) lags[replica] = {};
+  }
+  return lags;
+}
+
+TEST(RelayPlan, ReplacesALaggingRelayOnlyByABetterReplicaOfItsSite) {
+  const Configuration configuration{.replicas = {{0, "a"}, {1, "b"}, {2, "b"}}};
+  RelayPlan plan(Topology::site_relays, Duration(10));
+  const auto select_relay = [&](FollowerLag first_lag, FollowerLag second_lag, int now) {
+    plan.update_relays(configuration, 0, {{1, first_lag}, {2, second_lag}}, Duration(now));
+    return plan.get_relay(configuration.replicas[2]) == 1 ? 1 : 2;
+  };
+  EXPECT_EQ(select_relay({50}, {49}, 0), 1);
+  EXPECT_EQ(select_relay({50, true}, {50}, 9), 1);
+  EXPECT_EQ(select_relay({50, true}, {60}, 10), 1);
+  EXPECT_EQ(select_relay({50, true}, {50}, 10), 2);
+  EXPECT_EQ(select_relay({40}, {50}, 11), 1);
+}
+
+TEST(RelayPlan, KeepsOneRelayPerRemoteSiteWhileItResponds) {
   const Configuration configuration{.replicas = {{0, "a"}, {1, "a"}, {2, "b"}, {3, "b"}}};
   RelayPlan plan(Topology::remote_relays);
-  plan.update_relays(configuration, 0, 0b1010);
-  plan.update_relays(configuration, 0, 0b1110);
+  plan.update_relays(configuration, 0, make_lags(0b1010), {});
+  plan.update_relays(configuration, 0, make_lags(0b1110), {});
   EXPECT_EQ(plan.get_relay(configuration.replicas[1]), no_replica);
   EXPECT_EQ(plan.get_relay(configuration.replicas[2]), 3);
   EXPECT_EQ(plan.get_relay(configuration.replicas[3]), no_replica);
-  plan.update_relays(configuration, 0, 0b0110);
+  plan.update_relays(configuration, 0, make_lags(0b0110), {});
   EXPECT_EQ(plan.get_relay(configuration.replicas[3]), 2);
 }
 
 TEST(RelayPlan, EachTopologyGivesEveryFollowerItsSource) {
   const Configuration configuration{
       .replicas = {{0, "b"}, {1, "b"}, {2, "b"}, {3, "a"}, {4, "a"}, {5, "c"}, {6, "c"}}};
-  const auto list_sources = [&](Topology topology, ReplicaSet eligible) {
+  const auto list_sources = [&](Topology topology, ReplicaSet followers) {
     RelayPlan plan(topology);
-    plan.update_relays(configuration, 0, eligible);
+    plan.update_relays(configuration, 0, make_lags(followers), {});
     std::string sources;
     for (const ReplicaRecord& follower : std::span(configuration.replicas).subspan(1)) {
       const ReplicaId relay = plan.get_relay(follower);
