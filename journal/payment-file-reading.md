@@ -19,7 +19,8 @@ writes the checked instructions to an unlinked spool file, and the second reads 
 
 The check cannot overlap the sending, by requirement, so pacs.008 is limited by one thread: see docs/performance.md. The next
 step would be to parse byte ranges of the file in parallel. That needs a scan for element boundaries outside the XML parser,
-which comments and CDATA sections can mislead, so it was left out.
+which comments and CDATA sections can mislead, so it was left out. So was a second thread for the handlers: of 2.5 s for 500,000
+transactions, libxml2 and its callbacks take over half, which bounds the gain at about 1 s of the run's 7.5 s.
 
 Sending is limited by the same thread, which reads the spool and writes the report. For 400,000 transactions, in one run each,
 stdio buffers of 256 KiB instead of 4 KiB halved its kernel time (1.36 to 0.68 s). With a table for XML escapes, the whole run fell
