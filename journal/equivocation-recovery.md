@@ -34,10 +34,10 @@ A log can have thousands of uncommitted checkpoints. A request names those at di
 - The spec kept the records of truncated checkpoints. They were harmless while one term had one log, but would have halted a replica that denies
   a checkpoint which it once held. A truncation now clears them, along a chain of predecessors.
 - With `deny_certified_branch`, seed 54, the simulator's rule that a co-signer always holds its receipts failed. A replica that cannot tell where its log differs
-  drops everything above its commit, and recovers to a certificate that a majority holds. That path is older than this change. In runs with a bad replica the
-  checker now accepts it while the replica is recovering and a majority holds the index.
+  drops everything above its commit, and recovers to a certificate that a majority holds. That path is older than this change. The checker now accepts
+  it from a recovering replica that has refused a message, while a majority of correct replicas has committed the index.
 
-The attacks `split_into_pairs`, `split_unevenly`, `split_completely` and `deny_certified_branch` end each peer's log at a random frame, and pass with 150 seeds each.
+The attacks `split_into_pairs`, `split_unevenly`, `split_completely` and `deny_certified_branch` end each peer's log at a random frame, and pass with 300 seeds each.
 
 ## Limits
 

@@ -91,7 +91,7 @@ void BranchResolver::handle_message(const Cause& cause, const BranchReply& messa
   // A peer cannot compare the checkpoints below its commit. Its certificate covers those.
   if (message.certificate) context_.certifier->learn_certificate(*message.certificate, cause);
   if (!has_stale_checkpoints()) return;
-  testimonies_[cause.sender].denied_checkpoints = message.denied_checkpoints;
+  reports_[cause.sender].denied_checkpoints = message.denied_checkpoints;
   record_accusation(cause.sender, message.accused_leader);
   record_accusation(cause.sender, find_conflict(message.points));
   if (bad_leader_ != no_replica && !truncation_) abandon_denied_checkpoints(cause);
@@ -99,9 +99,9 @@ void BranchResolver::handle_message(const Cause& cause, const BranchReply& messa
 
 void BranchResolver::record_accusation(ReplicaId peer, ReplicaId leader) {
   if (leader >= max_replica_count || bad_leader_ != no_replica) return;
-  testimonies_[peer].accused_leader = leader;
+  reports_[peer].accused_leader = leader;
   const auto accuser_count = std::ranges::count_if(
-      testimonies_, [leader](const auto& entry) { return entry.second.accused_leader == leader; });
+      reports_, [leader](const auto& entry) { return entry.second.accused_leader == leader; });
   if (accuser_count < min_accuser_count) return;
   bad_leader_ = leader;
   spdlog::error("{} has proposed conflicting checkpoints in one term", format_replica_name(leader));
@@ -111,8 +111,8 @@ void BranchResolver::record_accusation(ReplicaId peer, ReplicaId leader) {
 
 ReplicaSet BranchResolver::collect_witnesses(const Checkpoint& checkpoint) const {
   ReplicaSet witnesses = 0;
-  for (const auto& [peer, testimony] : testimonies_) {
-    if (peer != bad_leader_ && std::ranges::count(testimony.denied_checkpoints, checkpoint) > 0) {
+  for (const auto& [peer, report] : reports_) {
+    if (peer != bad_leader_ && std::ranges::count(report.denied_checkpoints, checkpoint) > 0) {
       witnesses |= to_replica_set(peer);
     }
   }
@@ -153,7 +153,7 @@ void BranchResolver::handle_tick() {
 void BranchResolver::make_progress() {
   const Consensus& consensus = context_.consensus;
   if (std::exchange(commit_id_, consensus.get_commit_id()) != consensus.get_commit_id()) {
-    testimonies_.clear();
+    reports_.clear();
     bad_leader_ = no_replica;
     truncation_.reset();
   }

@@ -24,7 +24,7 @@ class BranchResolver {
   void make_progress();
 
  private:
-  struct Testimony {
+  struct PeerReport {
     std::vector<Checkpoint> denied_checkpoints;
     ReplicaId accused_leader = no_replica;
   };
@@ -44,7 +44,7 @@ class BranchResolver {
   Duration next_request_time_{};
   // These are forgotten when the commit advances.
   EntryId commit_id_;
-  std::map<ReplicaId, Testimony> testimonies_;
+  std::map<ReplicaId, PeerReport> reports_;
   ReplicaId bad_leader_ = no_replica;
   std::optional<EntryId> truncation_;  // Waits for the lowered mark to become durable.
 };

@@ -93,11 +93,8 @@ void ConfigurationKeeper::notify_removed_replicas() {
     removed_replicas_.clear();
     return announce_configuration();
   }
-  if (!context_.consensus.is_leader() ||
-      context_.get_time() < next_request_times_.at(removed_replicas_.front().id))
-    return;
-  next_request_times_.at(removed_replicas_.front().id) =
-      context_.get_time() + context_.options.election_timeout / 4;
+  if (!context_.consensus.is_leader() || context_.get_time() < next_notice_time_) return;
+  next_notice_time_ = context_.get_time() + context_.options.election_timeout / 4;
   // The link before the removal is the one that demoted the replica, which it may lack too.
   const uint64_t first_number = std::max<uint64_t>(history_->get_latest().number - 1, 1);
   for (const ReplicaRecord& replica : removed_replicas_) {

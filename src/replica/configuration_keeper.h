@@ -40,6 +40,7 @@ class ConfigurationKeeper {
   // Replicas that the latest change removed. They stay connected until notice_deadline_, only to learn of it.
   std::vector<ReplicaRecord> removed_replicas_;
   Duration notice_deadline_{};
+  Duration next_notice_time_{};
   Duration next_poll_time_{};
   std::array<Duration, max_replica_count> next_request_times_{};
 };

@@ -60,17 +60,21 @@ void LeaderMonitor::handle_message(const Cause& cause, const Heartbeat& message)
     adopt_relay(message.relay);
     context_.election->acknowledge_leader();
   }
-  context_.send_message(
-      cause.sender, HeartbeatReply{.term = consensus.get_term(),
-                                   .wall_time = context_.environment.get_wall_time(),
-                                   .last_id = consensus.get_last_id(),
-                                   .durable_index = consensus.get_durable_id().index,
-                                   .is_recovering = consensus.is_recovering(),
-                                   .has_disk_space = context_.log_writer->has_space_for_writes(),
-                                   .is_backfilling = !consensus.is_voter(context_.get_self()) &&
-                                                     context_.history->get_status().missing_entry_count > 0,
-                                   .is_backlogged = context_.frame_receiver->is_backlogged(),
-                                   .has_leader = get_leader() != no_replica});
+  context_.send_message(cause.sender, build_heartbeat_reply());
+}
+
+HeartbeatReply LeaderMonitor::build_heartbeat_reply() const {
+  const Consensus& consensus = context_.consensus;
+  return {.term = consensus.get_term(),
+          .wall_time = context_.environment.get_wall_time(),
+          .last_id = consensus.get_last_id(),
+          .durable_index = consensus.get_durable_id().index,
+          .is_recovering = consensus.is_recovering(),
+          .has_disk_space = context_.log_writer->has_space_for_writes(),
+          .is_backfilling = !consensus.is_voter(context_.get_self()) &&
+                            context_.history->get_status().missing_entry_count > 0,
+          .is_backlogged = context_.frame_receiver->is_backlogged(),
+          .has_leader = get_leader() != no_replica};
 }
 
 void LeaderMonitor::handle_message(const Cause& cause, const Handover& message) {

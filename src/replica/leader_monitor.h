@@ -38,6 +38,7 @@ class LeaderMonitor {
   bool is_distrusted_candidate(ReplicaId replica) const;
 
  private:
+  HeartbeatReply build_heartbeat_reply() const;
   bool was_distrusted_within(ReplicaId replica, int election_timeout_count) const;
   ReplicaSet get_complainants() const;
   void adopt_relay(ReplicaId relay);

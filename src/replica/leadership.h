@@ -54,7 +54,7 @@ class Leadership {
   void check_health();
   void start_handover(ReplicaId successor);
   void advance_handover();
-  void resign(ReplicaId successor);
+  void resign_leadership(ReplicaId successor);
   void answer_transfer_requests();
 
   ReplicaContext& context_;

@@ -49,6 +49,11 @@ void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
       });
 }
 
+bool Queries::can_answer_final_status(const StatusQuery& query) const {
+  const Consensus& consensus = context_.consensus;
+  return consensus.can_answer() && consensus.get_commit_id().index >= query.min_commit_index;
+}
+
 bool Queries::precedes_window(const ReferenceKey& key) const {
   return get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon();
 }
@@ -95,8 +100,7 @@ void Queries::read_recent_status(StatusQuery query, Callback<StatusAnswer> callb
 
 // A transfer that history holds is committed, so only its absence needs a barrier.
 void Queries::read_old_status(StatusQuery query, Callback<StatusAnswer> callback) {
-  const Consensus& consensus = context_.consensus;
-  if (!consensus.can_answer() || consensus.get_commit_id().index < query.min_commit_index) {
+  if (!can_answer_final_status(query)) {
     return read_recent_status(std::move(query), std::move(callback));
   }
   search_history(query, callback, [this, query, callback] { read_recent_status(query, callback); });
@@ -105,12 +109,13 @@ void Queries::read_old_status(StatusQuery query, Callback<StatusAnswer> callback
 void Queries::resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback) {
   const Consensus& consensus = context_.consensus;
   const LogIndex min_commit_index = query.min_commit_index;
-  if (consensus.can_answer() && consensus.get_commit_id().index >= min_commit_index) {
+  if (can_answer_final_status(query)) {
     const auto entry = find_entry(query, lookup);
     if (const auto* error = std::get_if<Error>(&entry)) return callback(*error);
     const std::optional<EntryId> id = std::get<0>(entry);
     const EntryStatus status = id ? consensus.get_entry_status(*id) : EntryStatus::unknown;
-    if (status == EntryStatus::committed || (status == EntryStatus::invalid && query.key.index() == 0)) {
+    if (status == EntryStatus::committed ||
+        (status == EntryStatus::invalid && std::holds_alternative<EntryId>(query.key))) {
       return answer_entry_status(*id, query.include_receipt, callback);
     }
   }

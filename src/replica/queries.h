@@ -13,6 +13,8 @@ class Queries {
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
 
  private:
+  // True if a status that never changes may be answered without a barrier.
+  bool can_answer_final_status(const StatusQuery& query) const;
   // True if the time that `key` gives is before the duplicate window.
   bool precedes_window(const ReferenceKey& key) const;
   // Returns the ID that the query names or that its retained reference has.

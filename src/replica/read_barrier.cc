@@ -107,8 +107,8 @@ bool ReadBarrier::tolerates_false_reply() const {
   });
 }
 
-// One voter that is ahead may be the liar, so it delays a read only as long as a silent one. Of two, one is
-// correct.
+// One voter that is ahead may be the bad one, so it delays a read only as long as a silent one. Of two, one
+// is correct.
 bool ReadBarrier::should_wait_for_further_voter() const {
   const Duration oldest_time = context_.get_time() - context_.options.election_timeout / 2;
   int advanced_voter_count = 0;

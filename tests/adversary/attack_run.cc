@@ -154,9 +154,7 @@ void AttackRun::verify_outcome() {
   // The final checks ask every replica for receipts, so the bad one returns as a correct one.
   bad_replica_->set_attacks({});
   cluster_.get_host(bad_id).start_process();
-  const auto is_resolved = [](const SimulatedClient& client) { return client.get_unresolved_count() == 0; };
-  wait_until(
-      cluster_, [&] { return std::ranges::all_of(clients_, is_resolved); }, "an answer to every transfer");
+  finish_workload(cluster_, clients_);
   audit_ledger(cluster_);
   cluster_.get_trace_monitor().finish_validation();
 }

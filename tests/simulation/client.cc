@@ -1,5 +1,6 @@
 #include "simulation/client.h"
 
+#include "simulation/cluster_operations.h"
 #include "testing/test_genesis.h"
 
 namespace lemark::simulation {
@@ -161,6 +162,13 @@ StatusQuery SimulatedClient::draw_status_query() {
   query.key = ReferenceKey{member_, transfer.reference,
                            random_.draw_percent(70) ? std::optional(transfer.created_at) : std::nullopt};
   return query;
+}
+
+void finish_workload(SimulatedCluster& cluster, std::deque<SimulatedClient>& clients) {
+  for (SimulatedClient& client : clients) client.stop_new_requests();
+  const auto is_resolved = [](const SimulatedClient& client) { return client.get_unresolved_count() == 0; };
+  wait_until(
+      cluster, [&] { return std::ranges::all_of(clients, is_resolved); }, "a final answer to every transfer");
 }
 
 }  // namespace lemark::simulation

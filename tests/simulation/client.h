@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "simulation/cluster.h"
 #include "testing/test_batch.h"
 
@@ -47,5 +49,8 @@ class SimulatedClient {
   ReplicaId leader_hint_ = no_replica;
   bool is_stopped_ = false;
 };
+
+// Stops the new requests of `clients`, and waits until each of their transfers has a final answer.
+void finish_workload(SimulatedCluster& cluster, std::deque<SimulatedClient>& clients);
 
 }  // namespace lemark::simulation

@@ -156,10 +156,17 @@ void SimulatedCluster::handle_trace_event(ReplicaId replica, const TraceEvent& e
   if (event_observer_) event_observer_(replica, event);
 }
 
-bool SimulatedCluster::is_held_by_majority(LogIndex index) const {
+// A replica with a log of an equivocating leader cannot tell where it differs, and fetches all of it again.
+bool SimulatedCluster::is_refetching(ReplicaId replica, LogIndex index) {
+  if (context_.get_counter("uncommitted_log_discarded") == 0 ||
+      get_host(replica).get_step_count(Step::reject_message) == 0) {
+    return false;
+  }
   ReplicaSet holders = 0;
-  for (const auto& [replica, host] : hosts_) {
-    if (host->is_running() && host->get_status().durable_index >= index) holders |= to_replica_set(replica);
+  for (const auto& [peer, host] : hosts_) {
+    if (peer == trace_monitor_.get_excused_replica() || !host->is_running()) continue;
+    const ReplicaStatus status = host->get_status();
+    if (std::min(status.commit_index, status.durable_index) >= index) holders |= to_replica_set(peer);
   }
   return contains_majority(holders, history_.get_latest().get_voters());
 }
@@ -174,9 +181,7 @@ void SimulatedCluster::handle_finished_task(ReplicaId replica) {
   }
   const LogIndex certified_index = checker_.get_certified_index(replica);
   if (status.durable_index >= certified_index) return;
-  // A replica with a log of an equivocating leader cannot tell where it differs, and fetches all of it again.
-  const bool is_refetching = options_.replica.interceptor && is_held_by_majority(certified_index);
-  if (!get_host(replica).is_damaged() && !is_refetching) {
+  if (!get_host(replica).is_damaged() && !is_refetching(replica, certified_index)) {
     context_.report_failure("P1: r{} co-signed a receipt at index {}, but its durable index is {}", replica,
                             certified_index, status.durable_index);
   } else if (status.role != "recovering" && status.term > 0) {

@@ -79,7 +79,8 @@ class SimulatedCluster final : private HostObserver {
   void handle_process_end(ReplicaId replica, CrashKind kind) override;
   void handle_halt(ReplicaId replica, const Error& error) override;
 
-  bool is_held_by_majority(LogIndex index) const;
+  // Whether `replica` has dropped its log after a refusal, while a correct majority has committed `index`.
+  bool is_refetching(ReplicaId replica, LogIndex index);
   void add_host(ReplicaId id);
   void adopt_history(const ConfigurationHistory& history);
   void deliver_packet(const Packet& packet);

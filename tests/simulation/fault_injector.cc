@@ -146,6 +146,11 @@ CrashKind FaultInjector::draw_crash_kind() {
   return random_.draw_percent(70) ? CrashKind::power_loss : CrashKind::kill;
 }
 
+ReplicaSet FaultInjector::draw_small_group(ReplicaId member) {
+  const ReplicaSet half = random_.draw_number();
+  return (half & random_.draw_number()) | to_replica_set(member);
+}
+
 void FaultInjector::block_links(ReplicaSet senders, ReplicaSet receivers, bool is_symmetric) {
   SimulatedNetwork& network = cluster_.get_network();
   network.block_links(senders, receivers);
@@ -187,12 +192,12 @@ void FaultInjector::pause_process(ReplicaId replica) {
 }
 
 void FaultInjector::partition_network(ReplicaId replica) {
-  const ReplicaSet group = (random_.draw_number() & random_.draw_number()) | to_replica_set(replica);
+  const ReplicaSet group = draw_small_group(replica);
   block_links(group, ~group, true);
 }
 
 void FaultInjector::partition_one_way(ReplicaId replica) {
-  ReplicaSet group = (random_.draw_number() & random_.draw_number()) | to_replica_set(replica);
+  ReplicaSet group = draw_small_group(replica);
   if (random_.draw_percent(50)) group = ~group;
   block_links(group, ~group, false);
 }

@@ -32,6 +32,8 @@ class FaultInjector {
   // Runs `action` after a random fault duration.
   void schedule_repair(std::function<void()> action);
   void schedule_host_repair(ReplicaId replica);
+  // `member`, and each other replica with a probability of 1/4.
+  ReplicaSet draw_small_group(ReplicaId member);
   CrashKind draw_crash_kind();
   bool can_damage(ReplicaId replica);
   // Returns can_damage, and stops the process if that is true.

@@ -118,10 +118,7 @@ void run_random_simulation(SimulatedCluster& cluster) {
   supply_missing_histories(cluster, cluster.get_replicas());
   wait_until(
       cluster, [&] { return reconfiguration.is_idle(); }, "the end of the last configuration change");
-  for (SimulatedClient& client : clients) client.stop_new_requests();
-  const auto is_resolved = [](const SimulatedClient& client) { return client.get_unresolved_count() == 0; };
-  wait_until(
-      cluster, [&] { return std::ranges::all_of(clients, is_resolved); }, "a final answer to every transfer");
+  finish_workload(cluster, clients);
   audit_ledger(cluster);
   cluster.get_trace_monitor().finish_validation();
   // Operators are alerted to these, so a cluster of correct replicas must have none.

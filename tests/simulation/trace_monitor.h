@@ -23,6 +23,7 @@ class TraceMonitor {
   void discard_trace(ReplicaId replica);
   // A violation that the validator charges to `replica` is then no failure.
   void excuse_replica(ReplicaId replica) { excused_replica_ = replica; }
+  ReplicaId get_excused_replica() const { return excused_replica_; }
   // Throws SimulationFailure unless all traces are valid.
   void finish_validation();
 
