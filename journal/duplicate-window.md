@@ -111,9 +111,28 @@ fills the cache of manifests. The growth is now 2.7 bytes.
 Keys are hashes, so a counting sort on their top bits replaced `stable_sort`. `reference_benchmark --tables 32`, three alternating runs on tmpfs:
 0.43 to 0.49 us of CPU per inserted reference before, and 0.30 to 0.32 after.
 
+## Compaction without bursts, and a sharper filter
+
+Runs of 60 s at 250,000/s degraded although runs of 8 s did not, and a history of 100 million cost 37% of the throughput. The disk's counters showed
+both causes. Every eighth snapshot, seven replicas each read and wrote 128 MB at once, on a disk that sustained 760 MB/s under fio; from the 64th,
+eight such compactions followed each other. And one key in 370 was a false positive, which a pool job read from that busy disk: up to 5,000 reads/s.
+
+| Change | Its own effect |
+|---|---|
+| Each snapshot compacts one child range per level, in turn | At 250,000/s the disk reads 60 to 220 MB/s and a write takes 0.2 to 1.1 ms. Before, it took up to 4.6 ms during compactions |
+| 4-bit counts for 16 slots per bucket of 48 records, and blocks of 256 | A false positive per 22,000 probes instead of 4,096, in 2.375 bytes instead of 2.5. A present key takes 16.5 us instead of 11.4 |
+| The probes of 16 keys are prefetched together | With the previous row, 40 ns per probe instead of 79 |
+| A piece's digest is that of its block digests, hashed 16 at a time; the sort first partitions by 256 KiB | Records were hashed twice. With both, an insert takes 0.25 and 0.28 us against 0.37 and 0.50 (`--tables 100`, alternating) |
+| After a snapshot, a follower repeats only the lookups of its queued frames | It had decompressed and verified up to 32 frames again. Not measured alone |
+
+My first schedule froze a node's 8 runs and moved one child per snapshot while new runs piled up behind them. That was as smooth, but a key
+probed 20 runs at 48 million references instead of 8, and an absent key took 0.78 us against 0.63. In the chosen schedule a new run joins at the next child, and
+a level starts at 4 runs. The price is dead records: a run stays until its last child has moved, which adds about 12 runs at 100 million.
+
+Together, on one contended host at 200,000/s, p50 fell from 108 to 58 ms. On another machine, 60 s at 200,000/s went from 405,000 refused transfers to 65,000;
+both runs met a period in which the disk itself slowed ([write-path-cost.md](write-path-cost.md)).
+
 ## Known limits
 
-- Peak throughput at 100 million is 37% below an empty cluster's, and 27% below that at 10 million. It was not profiled. The suspects are the probes
-  (about 11 runs per key), the false positives (one block read per 370 keys, from the disk since runs bypass the page cache), and a third level of compaction.
 - Record keys are unkeyed hashes, because all replicas must agree on them. A member that grinds references can crowd one bucket,
   which makes the scan of that bucket linear, or one subtree, which makes its runs larger.

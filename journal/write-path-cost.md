@@ -60,7 +60,10 @@ That explained the reads: 5% of the requests cost four cores, in about 13 wakeup
 | Huge pages for the heap, fewer arenas, no eager purging | 19.6 to 19.7 cores against 19.8 to 20.0. Huge pages alone stalled once for 1 s |
 | gRPC without bandwidth probes | 22.1 cores against 22.3 |
 | Fewer uncommitted entries, for fairness under overload | The others' p99 was 99, 95 and 106 ms with 16,000, 10,000 and 7,000, and goodput fell by a fifth at 7,000 |
-| A faster Ed25519 | Debian 12 has no C library with batch verification or precomputed keys. libsodium takes 53 us on an idle core and about 75 under load |
+| A faster Ed25519 | Debian 12 has no C library with batch verification or precomputed keys. libsodium takes 53 us on an idle core and about 75 under load. Side by side it took 68 us, Crypto++ 57 and libdecaf 71; a sixth is not worth other rules of validity |
+| One thread polls gRPC for a client process (commit `622a301`) | On a contended host a response took 4.9 ms from the leader's write to the client, against 0.5 ms for a request, since gRPC hands the polling to another thread after each event. But the one thread spent 0.7 to 0.8 cores, mostly on wakeups: at 330,000/s p50 was 30, 49 and 45 ms against 29, 38 and 45, and the reads' p99 was up to twice as high. With 2,000 connections p50 rose from 213 to 631 ms |
+| Frames reuse the client's compressed bytes for batches of 64 KiB or more (commit `0d074fb`) | At 200,000/s the leader's pool fell from 0.65 to 0.34 cores and the followers' rose by 0.1; p99 was 44, 38 and 43 ms against 57, 42 and 39. Every replica and auditor would have to decode, for ten years, zstd frames that a member crafted |
+| Two RPC threads | No difference beyond the noise at 300,000/s. Three took 2,000 connections from 336 to 299 ms, for 2 more cores |
 
 ## What remains
 
