@@ -120,7 +120,7 @@ eight such compactions followed each other. And one key in 370 was a false posit
 | Change | Its own effect |
 |---|---|
 | Each snapshot compacts one child range per level, in turn | At 250,000/s the disk reads 60 to 220 MB/s and a write takes 0.2 to 1.1 ms. Before, it took up to 4.6 ms during compactions |
-| 4-bit counts for 16 slots per bucket of 48 records, and blocks of 256 | A false positive per 22,000 probes instead of 4,096, in 2.375 bytes instead of 2.5. A present key takes 16.5 us instead of 11.4 |
+| 4-bit counts for 16 slots per bucket of 64 records, and blocks of 256 | A false positive per 16,000 probes instead of 4,096, in 2.31 bytes instead of 2.5. A present key takes 16.5 us instead of 11.4 |
 | The probes of 16 keys are prefetched together | With the previous row, 40 ns per probe instead of 79 |
 | A piece's digest is that of its block digests, hashed 16 at a time; the sort first partitions by 256 KiB | Records were hashed twice. With both, an insert takes 0.25 and 0.28 us against 0.37 and 0.50 (`--tables 100`, alternating) |
 | After a snapshot, a follower repeats only the lookups of its queued frames | It had decompressed and verified up to 32 frames again. Not measured alone |
@@ -128,6 +128,10 @@ eight such compactions followed each other. And one key in 370 was a false posit
 My first schedule froze a node's 8 runs and moved one child per snapshot while new runs piled up behind them. That was as smooth, but a key
 probed 20 runs at 48 million references instead of 8, and an absent key took 0.78 us against 0.63. In the chosen schedule a new run joins at the next child, and
 a level starts at 4 runs. The price is dead records: a run stays until its last child has moved, which adds about 12 runs at 100 million.
+With 48 records per bucket and chunks of 32 KiB, memory grew by 3.0 bytes per reference, so buckets became larger and chunks smaller.
+
+I guessed that a probe is bound by TLB misses, and interleaved buckets and fingerprints so that it touches one page. An absent key took 0.41, 0.64 and 0.41 us
+against 0.37, 0.39 and 0.42, so that was dropped. The samples are on the loads that follow the prefetches: about 20 ns per cache miss.
 
 Together, on one contended host at 200,000/s, p50 fell from 108 to 58 ms. On another machine, 60 s at 200,000/s went from 405,000 refused transfers to 65,000;
 both runs met a period in which the disk itself slowed ([write-path-cost.md](write-path-cost.md)).

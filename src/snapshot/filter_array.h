@@ -9,7 +9,7 @@
 
 namespace lemark {
 
-constexpr size_t filter_chunk_bytes = size_t{32} << 10;
+constexpr size_t filter_chunk_bytes = size_t{16} << 10;
 
 struct FilterChunkDeleter {
   void operator()(void* chunk) const;

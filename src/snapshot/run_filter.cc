@@ -5,7 +5,7 @@
 namespace lemark {
 namespace {
 
-constexpr size_t mean_bucket_record_count = 48;
+constexpr size_t mean_bucket_record_count = 64;
 constexpr unsigned count_bits = 4;
 constexpr uint64_t max_slot_record_count = (1U << count_bits) - 1;
 // The counts of a bucket in which one slot reaches max_slot_record_count. Probes scan the whole bucket.

@@ -1,11 +1,11 @@
 #pragma once
 
-// The part of a run that stays in memory, 2.4 bytes per record. It is stored as:
-//   for each bucket, of 48 records on average: u32 position of its first record, and the 4-bit record
+// The part of a run that stays in memory, 2.3 bytes per record. It is stored as:
+//   for each bucket, of 64 records on average: u32 position of its first record, and the 4-bit record
 //     counts of its 16 slots; then one such entry for the end
 //   u16 fingerprint of each record
 //   SHA-256 of each block of the records
-// A key is compared with the fingerprints of one slot, so an absent key matches once in 22,000 probes.
+// A key is compared with the fingerprints of one slot, so an absent key matches once in 16,000 probes.
 
 #include "ledger/prefetch.h"
 #include "ledger/reference_record.h"
