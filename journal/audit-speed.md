@@ -62,3 +62,7 @@ The five builds ran alternately, three times each, on 32 idle cores with the fil
 
 Execution has one implementation, as before. It is still the limit: the pool uses about 13 of the 32 cores. The next candidates
 are the hashes of account names and keys, and the growth of each new reference table.
+
+On 5 million transfers of three replicas, 60 to a signature, the four changes together gave 2,055,000/s (2,023,000) against 1,306,000/s (1,274,000).
+One run with a cold page cache gave 1,362,000/s; I did not profile it. With seven replicas and only 2 million transfers, a run
+takes 1.4 s and gave 1,430,000/s (1,242,000, the first and cold run).

@@ -31,7 +31,7 @@ authenticates: otherwise the next seal would sign the host's edit.
 A host that removes the unsynced last second and restarts does exactly what a power cut does, and it can also really cut the power.
 I looked for a trusted sign of a power loss and found none: the boot ID misses a remounted volume, and the kernel can write the anchor's
 page back before the trace's, so "the anchor is ahead" would raise false alarms. The verdict therefore got a third value. `partial` means
-that every event is legal but some tail is lost or unconfirmed. It keeps `valid: true` and exit status 0.
+that every event is legal but some tail is lost or unconfirmed. At first it kept `valid: true` and exit status 0; lost-trace-verdict.md says why that changed.
 
 ## Found on the way
 
