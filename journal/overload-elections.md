@@ -20,6 +20,17 @@ for a failed election, and deposed its successor. Heartbeat replies therefore sa
 Ledger time still uses the plain monotonic clock, since it extrapolates the peers' wall clocks. The election timeout is unchanged, and a replica that runs
 measures it as before.
 
+## Results
+
+Single runs, with all changes together.
+
+| Run | Result |
+|---|---|
+| Seven machines at ff50630, 200,000/s offered, the leader's uplink capped at 162 MB/s | A steady 172,000/s on three streams, with no stall and no distrust |
+| The same machines, five leader faults 15 s apart | The rate recovered after each, with no distrust. The 20 s before the first fault ran at only 110,000/s with three stalls, which is not explained |
+| Seven replicas, the load generator at 40,000/s and eight busy loops, all on two cores, for 20 s | No election, nor after three pauses of all replicas for 1.5 s |
+| The same cluster when idle, its leader paused four times | A successor after 284 to 345 ms, and no second election at the resume |
+
 ## Not reproduced
 
 The three elections on two cores did not recur before the change, in one run with the load generator on the same cores (40,000/s for 20 s) and one with it

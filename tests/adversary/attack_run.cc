@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/cluster_operations.h"
+#include "simulation/messages.h"
 
 namespace lemark::adversary {
 namespace {
@@ -64,10 +65,22 @@ void AttackRun::hand_leadership_to(ReplicaId target) {
       [target](Replica& replica) { replica.transfer_leadership(target, [](const auto&) {}); });
 }
 
+bool AttackRun::is_relay() {
+  const std::vector<Packet>& packets = cluster_.get_network().get_sent_packets();
+  const auto packet = std::find_if(packets.rbegin(), packets.rend(), [](const Packet& candidate) {
+    return candidate.receiver == neighbor_id && candidate.sender != bad_id &&
+           is_message<Heartbeat>(candidate);
+  });
+  return packet != packets.rend() &&
+         std::get<Heartbeat>(decode_envelope(packet->bytes).message).relay == bad_id;
+}
+
 void AttackRun::assign_role(AttackRole role) {
   const ReplicaId leader = cluster_.find_leader();
   if (role == AttackRole::leader) return hand_leadership_to(bad_id);
-  if (role == AttackRole::follower) return hand_leadership_to(leader == 0 ? 3 : 0);
+  // A term's relay is the first replica of its site to reach that term, so it can take several terms.
+  const bool needs_new_term = role == AttackRole::follower || (role == AttackRole::relay && !is_relay());
+  if (needs_new_term) return hand_leadership_to(leader == 0 ? 3 : 0);
   hand_leadership_to(0);
   SimulatedHost& neighbor = cluster_.get_host(neighbor_id);
   if (role != AttackRole::source || !neighbor.get_status().is_healthy ||

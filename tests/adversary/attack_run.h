@@ -35,6 +35,8 @@ class AttackRun {
   void verify_outcome();
 
  private:
+  // Whether the latest heartbeat names the bad replica as the relay of its site.
+  bool is_relay();
   void assign_role(AttackRole role);
   void hand_leadership_to(ReplicaId target);
   void reject_forged_commit(ReplicaId replica, const TraceEvent& event);
