@@ -124,7 +124,8 @@ TEST(EditFuzzTest, RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun) {
       // A send that nobody used.
       "answer_barrier.nonce", "answer_barrier.requester", "append_nonce.nonce", "append_nonce.requester",
       "append_nonce.index", "send_vote.checkpoint_index", "send_vote.checkpoint_term", "start_barrier.nonce",
-      "lose_signer.nonce", "append_frame.is_checkpoint", "append_frame.root",
+      "lose_signer.nonce", "append_frame.is_checkpoint", "append_frame.root", "deny_checkpoint.term",
+      "deny_checkpoint.index", "deny_checkpoint.root",
       // Another answer that is also true.
       "answer_status.index", "answer_status.term", "issue_receipts.last_index", "confirm_barrier.index",
       "confirm_barrier.term", "confirm_barrier.responder",
