@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: The validator found a step that the specification does not allow.
           runbook: operations.md#lemarkviolation
+      - alert: LemarkLeaderEquivocated
+        expr: sum(lemark_events_total{event="leader_equivocated"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: A leader has signed conflicting checkpoints in one term.
+          runbook: operations.md#lemarkleaderequivocated
       - alert: LemarkTraceLost
         expr: delta(lemark_validator_lost_windows[1h]) > 0
         labels: {severity: warning}

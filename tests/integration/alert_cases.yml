@@ -27,6 +27,7 @@ tests:
       - {series: 'up{job="lemark-validator"}', values: 0+0x60}
       - {series: 'up{job="lemarkd"}', values: 0+0x60}
       - {series: lemark_validator_violations, values: 1+0x60}
+      - {series: 'lemark_events_total{event="leader_equivocated"}', values: 1+0x60}
       - {series: lemark_validator_lost_windows, values: 0+0x30 1+0x30}
       - {series: lemark_validator_lag_seconds, values: 6+0x60}
       - {series: 'lemark_validator_replica_silent{replica="r0"}', values: 1+0x60}
@@ -44,4 +45,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 12}]
+        exp_samples: [{labels: "{}", value: 13}]
