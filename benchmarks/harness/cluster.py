@@ -29,6 +29,19 @@ class Load:
         return self.rate * self.duration * (STORED_OVERHEAD_BYTES + self.payload_bytes / compression_ratio)
 
 
+def check_report(report: Report) -> None:
+    """A miss is a result. A wrong answer, or a run without the live validator's approval, raises."""
+    is_trace_legal = report["validator_verdict"] in ("valid", "partial", "incomplete")
+    if not report["balances_correct"] or not is_trace_legal:
+        raise RuntimeError(f"lemark bench found an error: {report}")
+
+
+def validate_traces(cluster_directory: Path) -> None:
+    verdict = run_json_command(LEMARK, "trace", "validate", cluster_directory / "traces", "--json")
+    if not verdict["valid"] or verdict["lost_event_count"] != 0:
+        raise RuntimeError(f"the traces do not validate: {verdict}")
+
+
 class BenchRun:
     """A running `lemark bench`."""
 
@@ -48,14 +61,11 @@ class BenchRun:
         raise RuntimeError(f"lemark bench ended before its first progress line: {line}")
 
     def wait_for_report(self) -> Report:
-        """A miss is a result. A wrong answer, or a run without the live validator's approval, raises."""
         output, errors = self.process.communicate()
         if not output:
             raise RuntimeError(f"lemark bench failed: {errors}")
         report: Report = json.loads(output)
-        is_trace_legal = report["validator_verdict"] in ("valid", "partial", "incomplete")
-        if not report["balances_correct"] or not is_trace_legal:
-            raise RuntimeError(f"lemark bench found an error: {output}")
+        check_report(report)
         return report
 
 
@@ -108,6 +118,4 @@ def start_cluster(replica_count: int = 7, settings: tuple[str, ...] = ()) -> Ite
             for run in cluster.bench_runs:
                 run.process.kill()
             cluster.run_command("cluster", "down")
-        verdict = run_json_command(LEMARK, "trace", "validate", cluster.directory / "traces", "--json")
-        if not verdict["valid"] or verdict["lost_event_count"] != 0:
-            raise RuntimeError(f"the traces do not validate: {verdict}")
+        validate_traces(cluster.directory)

@@ -1,6 +1,5 @@
 """The resources that processes use, from /proc."""
 
-import os
 import time
 from pathlib import Path
 
@@ -21,11 +20,10 @@ def read_thread_seconds(pid: int) -> dict[tuple[str, str], float]:
     seconds = {}
     for task in Path(f"/proc/{pid}/task").iterdir():
         try:
-            name, _, remainder = (task / "stat").read_text().partition("(")[2].rpartition(")")
+            name = (task / "comm").read_text().strip()
+            seconds[task.name, name] = int((task / "schedstat").read_text().split()[0]) / 1e9
         except (FileNotFoundError, ProcessLookupError):
             continue  # The thread has exited.
-        user_ticks, system_ticks = map(int, remainder.split()[11:13])
-        seconds[task.name, name] = (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
     return seconds
 
 

@@ -18,7 +18,8 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from local_cluster import (
+from harness.common import BIN_DIRECTORY
+from harness.history_cluster import (
     SMALL_TRANSFER_OPTIONS,
     LocalCluster,
     create_parser,
@@ -48,7 +49,7 @@ def parse_case(text: str) -> Case:
 @contextmanager
 def start_s3_archive(directory: Path) -> Iterator[dict[str, str]]:
     """Runs SeaweedFS on loopback, as the tests do, and yields the archive's configuration."""
-    sys.path.insert(0, str(Path(__file__).parents[2] / "tests"))
+    sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
     s3_server = importlib.import_module("support.s3_server")
 
     credentials_path = directory / "credentials.toml"
@@ -84,7 +85,7 @@ def select_source(cluster: LocalCluster, archive: Path, source: str) -> Iterator
 def measure_lookups(
     cluster: LocalCluster, arguments: argparse.Namespace, case: Case, max_index: int
 ) -> dict[str, float]:
-    command = [arguments.program.with_name("receipt_benchmark"), "--directory", cluster.directory]
+    command = [BIN_DIRECTORY / "receipt_benchmark", "--directory", cluster.directory]
     command += ["--replica", REPLICA, "--key", case.key, "--rate", case.rate, "--max-index", max_index]
     command += ["--duration", arguments.duration]
     pipe = subprocess.PIPE

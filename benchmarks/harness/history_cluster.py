@@ -1,17 +1,19 @@
-"""A three-replica cluster on this host, for the benchmarks of this directory."""
+"""A three-replica cluster on this host, for the benchmarks of a long history."""
 
 import argparse
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
+
+from harness.cluster import LEMARK, check_report, validate_traces
+from harness.usage import read_proc_field, read_thread_seconds
 
 REPLICAS = ("r0", "r1", "r2")
 TIMEOUT_SECONDS = 1800
@@ -24,9 +26,6 @@ LOCAL_RETENTION_BYTES = 64 << 20
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--directory", type=Path, required=True, help="new directory, removed afterwards")
-    parser.add_argument(
-        "--program", type=Path, default=Path(__file__).parents[2] / "build/release/bin/lemark", help="lemark"
-    )
     parser.add_argument("--fill-rate", type=int, default=250_000, help="transfers per second while filling")
     parser.add_argument("--repeats", type=int, default=3, help="repetitions of each measurement")
     parser.add_argument(
@@ -62,13 +61,12 @@ def measure_disk_bytes(directory: Path) -> int:
 
 
 class LocalCluster:
-    def __init__(self, program: Path, directory: Path) -> None:
-        self.program = program
+    def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.transfer_count = 0
 
     def run_command(self, *arguments: object, check: bool = True) -> Any:
-        command = [str(part) for part in (self.program, *arguments, "--directory", self.directory, "--json")]
+        command = [str(part) for part in (LEMARK, *arguments, "--directory", self.directory, "--json")]
         result = subprocess.run(command, capture_output=True, text=True)
         if not result.stdout or (check and result.returncode != 0):
             raise RuntimeError(f"{' '.join(command)}\n{result.stdout}{result.stderr[-2000:]}")
@@ -87,8 +85,7 @@ class LocalCluster:
         report: dict[str, Any] = self.run_command(
             "bench", "--rate", rate, "--duration", seconds, *options, check=False
         )
-        if not report["balances_correct"] or report["validator_verdict"] != "valid":
-            raise RuntimeError(f"lemark bench found an error: {report}")
+        check_report(report)
         self.transfer_count += report["receipted_count"]
         return report
 
@@ -113,25 +110,16 @@ class LocalCluster:
 
     def read_memory_bytes(self, replica: str, field: str) -> int:
         """`field` is a line of /proc/PID/status, such as VmRSS."""
-        status = Path(f"/proc/{self.get_replicas()[replica]['pid']}/status").read_text()
-        return 1024 * int(re.findall(rf"{field}:\s+(\d+) kB", status)[0])
+        return 1024 * read_proc_field(self.get_replicas()[replica]["pid"], "status", field)
 
     def read_cpu_seconds(self) -> float:
         """The user and system time of all replicas."""
-        tick_count = 0
-        for replica in self.get_replicas().values():
-            fields = Path(f"/proc/{replica['pid']}/stat").read_text().rpartition(")")[2].split()
-            tick_count += int(fields[11]) + int(fields[12])
-        return tick_count / os.sysconf("SC_CLK_TCK")
+        pids = [replica["pid"] for replica in self.get_replicas().values()]
+        return sum(sum(read_thread_seconds(pid).values()) for pid in pids)
 
     def read_thread_cpu_seconds(self, replica: str, thread_name: str) -> float:
-        threads = Path(f"/proc/{self.get_replicas()[replica]['pid']}/task").iterdir()
-        nanoseconds = 0
-        for thread in threads:
-            with suppress(FileNotFoundError, ProcessLookupError):  # gRPC's own threads come and go.
-                if (thread / "comm").read_text().strip() == thread_name:
-                    nanoseconds += int((thread / "schedstat").read_text().split()[0])
-        return nanoseconds / 1e9
+        threads = read_thread_seconds(self.get_replicas()[replica]["pid"])
+        return sum(seconds for (_, name), seconds in threads.items() if name == thread_name)
 
     def kill_replica(self, replica: str) -> None:
         os.kill(self.get_replicas()[replica]["pid"], signal.SIGKILL)
@@ -145,12 +133,6 @@ class LocalCluster:
         measure_wait_seconds(lambda: self.is_healthy(replica))
         return time.monotonic() - start
 
-    def validate_traces(self) -> None:
-        command = [str(self.program), "trace", "validate", str(self.directory / "traces"), "--json"]
-        report = json.loads(subprocess.run(command, capture_output=True).stdout)
-        if not report["valid"] or report["lost_event_count"] > 0:
-            raise RuntimeError(f"the traces do not validate: {report}")
-
 
 @contextmanager
 def start_cluster(
@@ -159,13 +141,13 @@ def start_cluster(
     """Validates the traces and removes `directory` afterwards. After a failure, the files stay."""
     if directory.exists():
         raise FileExistsError(directory)
-    cluster = LocalCluster(arguments.program, directory)
+    cluster = LocalCluster(directory)
     try:
         settings = (f"--set={setting}" for setting in arguments.set)
         cluster.run_command("cluster", "up", "--replicas", 3, *settings, *options)
         yield cluster
     finally:
         cluster.run_command("cluster", "down")
-    cluster.validate_traces()
+    validate_traces(directory)
     if not keep_files:
         shutil.rmtree(directory)

@@ -9,7 +9,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from local_cluster import LocalCluster, create_parser, measure_disk_bytes, measure_wait_seconds, start_cluster
+from harness.history_cluster import (
+    LocalCluster,
+    create_parser,
+    measure_disk_bytes,
+    measure_wait_seconds,
+    start_cluster,
+)
 
 LAGGING_REPLICA = "r2"
 LOAD_OPTIONS = ("--accounts", 1000)

@@ -11,7 +11,7 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-from local_cluster import (
+from harness.history_cluster import (
     REPLICAS,
     SMALL_TRANSFER_OPTIONS,
     LocalCluster,
