@@ -44,8 +44,8 @@ selects the default allocator. A replica's log timestamps confirmed the jump.
 
 ## The adversary
 
-`lemark-adversary` refuses a cluster with an address that is not a loopback address, so it never ran against separate machines. It
-joined the one-host suite instead, as `edited_data` and `bad_replica`. The second is optional: after the first violation the validator
+`lemark-adversary` at first refused every address but loopback ones. It now takes a list of the test cluster's own, and runs on separate machines too. It
+joined the one-host suite as `edited_data` and `bad_replica`. The second is optional: after the first violation the validator
 checks only local steps, which would weaken the rest of a run. With one leadership transfer per fault, the leader's attack ran in 1 of 6
 faults, because a follower that claims absurd terms is often refused as a successor. With two it ran in 4 of 6.
 
@@ -53,12 +53,12 @@ faults, because a follower that claims absurd terms is often refused as a succes
 
 The same clients and checker ran on a machine of their own, against seven replicas in three sites. The faults came from a fixed
 schedule outside the suite. A power loss there drops unsynced writes, which SIGKILL on one host does not. Each replica had two directory
-archives on its own host. Afterwards every replica's directory was audited against one final receipt, and the traces were validated offline.
+archives on its own host. Afterwards every replica's directory was audited against receipts, one at first and 520 in the last runs, and the traces were validated offline.
 
 | Promise, and where it is made | Checked by |
 |---|---|
 | P1 to P4, P7, P8 (README, promises.md) | The checker; the bench's own reads and balances for the unrecorded load |
-| P5, and the attacks that trust-model.md lists as stopped | `no_forgery` and the audit; with an attacker only on one host |
+| P5, and the attacks that trust-model.md lists as stopped | `no_forgery` and the audit, with the adversary on one replica's machine |
 | P6; a killed process loses no event, and a power loss raises no alarm (traces.md) | Offline validation after each run |
 | Any majority resumes after a power loss everywhere, and three commit nothing | `majority`, with three replicas started first |
 | Crashes, pauses and partitions cost only time (promises.md) | Every transfer of the raw clients resolves, and all replicas become healthy. A miss of the bench is no violation, so its rate over time was read too |
@@ -71,7 +71,7 @@ Not checked from outside under faults: the gateway, payment files, statements, S
 
 ## Findings
 
-No run broke a safety promise. These were found:
+No run broke a promise to clients. These were found:
 
 | Finding | Found by | Outcome |
 |---|---|---|
@@ -81,6 +81,10 @@ No run broke a safety promise. These were found:
 | A read waited 1,071 ms for a silent leader, while transfers waited at most 661 ms | Seven machines, 25,000/s | Reads leave a silent replica sooner. With a whole site lost one still took 1,079 ms, and 732 ms once retries preferred replicas that answer polls |
 | The live verdict stayed `incomplete` after a killed replica had been replaced | Seven machines | Fixed: its missing events count as a lost window, and the verdict is `partial` |
 | Five leader faults 15 s apart at 200,000/s lowered the rate to 119,000/s for the rest of the run. Followers fell behind, one distrusted an honest leader, and each handover to a lagging replica paused writes for 2 s | Seven machines | A handover to a lagging replica is now refused at once. That schedule was not repeated, and the distrust is not explained. The final mixed run at that rate recovered after every fault |
+| With the leader's uplink at its limit, followers left their relays and subscribed to the leader: six streams instead of four, and 19% and 48% of 200,000/s missed | Seven machines, e17acf3; `ss` on the leader | Fixed. With the uplink capped at 162 MB/s, 172,000/s complete. Five leader faults 15 s apart then caused no distrust, and the rate recovered after each |
+| After a power loss everywhere at 200,000/s, the C++ client got no receipt for 220 s from a healthy cluster | Seven machines, 4e5803e | The profile blamed the scan of timed-out reads. That guess was wrong: with the scan fixed (38364f6) the run failed again. `perf stat` then counted no `epoll_wait` at all, because calls that fail at once kept gRPC's queue from emptying. Fixed in 56ddf9f; `test_client_recovery.py` hangs on its parent |
+| Offline validation charged five correct replicas besides the adversary's two. The events that it called missing are in the traces, and the live validator charged only those two | Seed 52, 5,000/s for 30 minutes | **Open** at fe7d1da. From the code: a real violation stalls the replay until all queues are full, and the trace with the lowest order time is rejected. That is one of a replica that joined later, whose citations have not been read yet |
+| The adversary raised the Lamport times of correct replicas to 2^62, above which they ignore each other's | The same run | Open; no effect on a verdict was shown |
 
 Two failures were the tester's own. The first run on seven machines reported 93,846 forged entries, which were exactly the entries of
 an unrecorded trial bench on the same ledger. The first run of 30 minutes ended after 11, when a replacement replica found its port taken:
@@ -123,8 +127,8 @@ interval. The suite also accepts any number of misses, so a client that never re
 
 ## Runs
 
-Each run below passed the checker, the validator and the audit, except that the runs on 913ed0b had no audit. In every run with misses, the first was an
-overflow of one member's 256 MiB client queue. With the adversary, only its own trace was refused.
+Each run below passed the checker, the validator and the audit, except that the runs on 913ed0b had no audit, and seed 52 failed offline validation. In every run with misses, the first was an
+overflow of one member's 256 MiB client queue. In the other runs with the adversary, no trace but its own was refused.
 
 | Where | Commit | Offered per second | Seconds | Seed | Faults | Offered | Missed | Entries in the records |
 |---|---|---|---|---|---|---|---|---|
@@ -136,14 +140,31 @@ overflow of one member's 256 MiB client queue. With the adversary, only its own 
 | | bd463a9 | 25,000 | 70 | 38 | 9, with the adversary | 1,750,000 | 0 | 159,953 |
 | | b8c89ec | 25,000 | 120 | 39 | 23 | 3,000,000 | 0 | 215,146 |
 | | b8c89ec | 200,000 | 30 | 40 | 6 | 6,000,000 | 741,594 | 105,159 |
+| | fe7d1da | 25,000 | 100 | 53 | 22, with the adversary | 2,500,000 | 0 | 164,447 |
+| | fe7d1da | 200,000 | 30 | 54 | 6 | 6,000,000 | 1,029,629 | 105,193 |
 | 8 cores | 1cf5430 | 5,000 | 1,800 | 31 | 151 | 9,000,000 | 0 | 1,436,640 |
 | | 326bd55 | 5,000 | 420 | 34 | 70, with the adversary, without `corrupt_data` | 2,100,000 | 0 | 236,159 |
 | | 528fe27 | 5,000 | 1,800 | 33 | 209 | 9,000,000 | 0 | 1,009,471 |
+| | 38364f6 | 5,000 | 300 | 41 | 82 | 1,500,000 | 0 | 541,533 |
+| | fe7d1da | 5,000 | 1,800 | 51 | 256 | 9,000,000 | 0 | 643,635 |
+| | fe7d1da | 5,000 | 1,800 | 52 | 191, with the adversary. **Failed** | 9,000,000 | Not reported | Not reported |
 | Seven machines | 521c892 | 200,000 | 110 | | The short schedule | 22,000,000 | 14,989,237 | 326,303 |
 | | bd463a9 | 25,000 | 250 | | The long schedule | 6,250,000 | 0 | 535,507 |
 | | bd463a9 | 200,000 | 110 | | The short schedule | 22,000,000 | 1,800,154 | 314,677 |
+| | 4e5803e | 200,000 | 190 | | The full schedule; the client stopped | 38,000,000 | 28,640,382 | 533,223 |
+| | 38364f6 | 200,000 | 190 | | The same | 38,000,000 | 27,668,122 | 528,992 |
+| | 56ddf9f | 200,000 | 190 | | The full schedule | 38,000,000 | 11,940,463 | 523,366 |
+| | fe7d1da | 25,000 | 190 | | The full schedule | 4,750,000 | 0 | 529,544 |
+| | fe7d1da | 200,000 | 190 | | The full schedule | 38,000,000 | 13,152,957 | 524,091 |
 
 The short schedule kills and pauses the leader, kills four, cuts off a site, flaps a one-way partition, cuts the power of all seven, moves
 clocks, restarts one replica empty and two from copies, hides the archives and replaces a replica. The long one adds a power loss of one
 site and a second of all seven, a three-way partition, and the wipe of one of exactly four signers. Its traces had 18 lost windows, one per
 replica and power loss, and one for the replaced replica.
+
+The full schedule has the faults of the long one, with one power loss of all seven. It ends with the adversary on one replica's machine: an edited log, and then two
+processes with seven or eight attacks each. The adversary comes last because the validator checks less after a violation; just before, the live verdict had none. On fe7d1da
+it attempted a leader's attack 17 times at 25,000/s and once at 200,000/s. At the lower rate the validator charged it; at the higher one it charged nobody.
+Offline, the traces had nine lost windows, one per replica and power loss, and at 25,000/s one more that the adversary's messages cite.
+
+Late in the runs of 30 minutes, on 8 cores, a replacement took up to 90 s.
