@@ -56,8 +56,25 @@ bool Validator::resolve_stall() {
   for (ReplicaTrace* trace : stalled_traces) {
     if (try_rebuild(*trace)) return true;
   }
-  if (can_reject) reject_next_event(*stalled_traces.front());
+  if (can_reject) reject_next_event(select_rejected_trace(stalled_traces));
   return can_reject;
+}
+
+// Lamport times restart with each process, so the first event of a replica that joined much later can sort
+// first. It then cites a part of a trace that is not read yet, and wall times give the better order.
+ReplicaTrace& Validator::select_rejected_trace(const std::vector<ReplicaTrace*>& stalled_traces) {
+  const auto get_status = [this](const ReplicaTrace* trace) {
+    return match_cause(get_next_record(*trace).event);
+  };
+  ReplicaTrace& first = *stalled_traces.front();
+  if (get_status(&first) != CitationStatus::missing ||
+      get_trace(get_next_record(first).event.cause.sender).queue.get_pending_count() <
+          max_pending_event_count) {
+    return first;
+  }
+  return *std::ranges::min(stalled_traces, {}, [&](const ReplicaTrace* trace) {
+    return std::pair(get_status(trace) == CitationStatus::pending, get_next_record(*trace).wall_time);
+  });
 }
 
 // A new voter's signature can be in a certificate before its stream connects.

@@ -89,6 +89,7 @@ class Validator {
 
   // These are in stalls.cc. A result of true means that the replay can go on.
   bool resolve_stall();
+  ReplicaTrace& select_rejected_trace(const std::vector<ReplicaTrace*>& stalled_traces);
   void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
   bool try_accept_cause(ReplicaTrace& trace);

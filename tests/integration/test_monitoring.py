@@ -22,7 +22,8 @@ def test_promtool_accepts_metrics_and_alerts_use_only_those(shared_cluster):
     client.submit_transfers([Transfer(f"m{index}", "bank01", "bank02", 1, "EUR") for index in range(5)])
     assert shared_cluster.get_metric(leader, "lemark_receipted_transfers_total") == 5
     wait_until(lambda: shared_cluster.get_metric(leader, "lemark_commit_index") > 5, "the commit is sampled")
-    pages = [shared_cluster.fetch_page(name, "/metrics")[1] for name in (leader, "validator")]
+    # lemark_events_total is exported from the first event on, and a follower has counted its subscription.
+    pages = [shared_cluster.fetch_page(name, "/metrics")[1] for name in ("r0", "r1", "r2", "validator")]
     for page in pages:
         subprocess.run([PROMTOOL_PATH, "check", "metrics"], input=page, text=True, check=True)
     exported_names = set(re.findall(r"(?m)^lemark_\w+", "".join(pages)))

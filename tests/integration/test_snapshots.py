@@ -11,7 +11,7 @@ from datetime import datetime, timezone
 import pytest
 
 from lemark import Transfer
-from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, wait_until
+from support.programs import SOURCE_DIRECTORY, wait_until
 
 SETTINGS = {
     "snapshot_interval_entry_count": 100,
@@ -129,8 +129,8 @@ def test_edited_run_is_repaired_from_a_peer_without_a_restart(start_cluster):
 
 def run_benchmark(script, directory, *options):
     """Returns the JSON lines. The script itself checks the receipts, the balances and the traces."""
-    command = [sys.executable, SOURCE_DIRECTORY / "benchmarks/snapshots" / script, "--directory", directory]
-    command += ["--program", BIN_DIRECTORY / "lemark", "--repeats", 1, "--fill-rate", 5000, *options]
+    command = [sys.executable, SOURCE_DIRECTORY / "benchmarks" / script, "--directory", directory]
+    command += ["--repeats", 1, "--fill-rate", 5000, *options]
     result = subprocess.run([str(part) for part in command], capture_output=True, text=True)
     assert result.returncode == 0, result.stderr
     return [json.loads(line) for line in result.stdout.splitlines()]

@@ -77,6 +77,42 @@ TEST_F(VerdictTest, ChargesTheSenderOfAFrameThatItsTraceLacks) {
   EXPECT_THAT(report.violations.at(0).condition, HasSubstr("was_appended"));
 }
 
+TEST_F(VerdictTest, DoesNotChargeASenderWhoseCitedEventIsNotReadYet) {
+  const size_t index = find_received_checkpoint();
+  recording_.resize(index + 1);
+  recording_[index].event->arguments[5] ^= 1;
+  const ReplicaId stalled_replica = recording_[index].replica;
+  Validator validator;
+  std::map<ReplicaId, TraceEvent> last_events;
+  for (const RecordedEvent& recorded : recording_) {
+    validator.add_record(recorded.replica, {*recorded.event, 1});
+    last_events[recorded.replica] = *recorded.event;
+  }
+  const auto add_later_event = [&](ReplicaId replica, const Cause& cause) {
+    TraceEvent& event = last_events.at(replica);
+    event = {.step = Step::reject_message, .state = event.state, .stamp = event.stamp, .cause = cause};
+    ++event.stamp.sequence;
+    ++event.stamp.lamport_time;
+    validator.add_record(replica, {event, 2});
+  };
+  for (uint64_t count = 0; count < Validator::max_pending_event_count; ++count)
+    add_later_event(stalled_replica, {});
+  const ReplicaId late_replica = std::ranges::min_element(last_events, {}, [](const auto& entry) {
+                                   return entry.second.stamp.lamport_time;
+                                 })->first;
+  Stamp unread_stamp = last_events.at(stalled_replica).stamp;
+  ++unread_stamp.sequence;
+  unread_stamp.lamport_time = 1;
+  add_later_event(late_replica, {stalled_replica, unread_stamp});
+  const uint64_t poll = validator.start_poll();
+  for (const auto& [replica, event] : last_events) {
+    if (replica != stalled_replica) validator.mark_complete(replica, poll);
+  }
+  validator.replay_history();
+  ASSERT_EQ(validator.get_violations().size(), 1) << format_report(validator.get_report());
+  EXPECT_EQ(validator.get_violations().front().charged_replica, leader_);
+}
+
 TEST_F(VerdictTest, ChargesASenderWhoseFalseCitationFormsACycle) {
   const size_t index = find_received_checkpoint();
   const ReplicaId receiver = recording_[index].replica;
