@@ -83,7 +83,7 @@ No run broke a promise to clients. These were found:
 | Five leader faults 15 s apart at 200,000/s lowered the rate to 119,000/s for the rest of the run. Followers fell behind, one distrusted an honest leader, and each handover to a lagging replica paused writes for 2 s | Seven machines | A handover to a lagging replica is now refused at once. That schedule was not repeated, and the distrust is not explained. The final mixed run at that rate recovered after every fault |
 | With the leader's uplink at its limit, followers left their relays and subscribed to the leader: six streams instead of four, and 19% and 48% of 200,000/s missed | Seven machines, e17acf3; `ss` on the leader | Fixed. With the uplink capped at 162 MB/s, 172,000/s complete. Five leader faults 15 s apart then caused no distrust, and the rate recovered after each |
 | After a power loss everywhere at 200,000/s, the C++ client got no receipt for 220 s from a healthy cluster | Seven machines, 4e5803e | The profile blamed the scan of timed-out reads. That guess was wrong: with the scan fixed (38364f6) the run failed again. `perf stat` then counted no `epoll_wait` at all, because calls that fail at once kept gRPC's queue from emptying. Fixed in 56ddf9f; `test_client_recovery.py` hangs on its parent |
-| Offline validation charged five correct replicas besides the adversary's two. The events that it called missing are in the traces, and the live validator charged only those two | Seed 52, 5,000/s for 30 minutes | **Open** at fe7d1da. From the code: a real violation stalls the replay until all queues are full, and the trace with the lowest order time is rejected. That is one of a replica that joined later, whose citations have not been read yet |
+| Offline validation charged five correct replicas besides the adversary's two. The events that it called missing are in the traces, and the live validator charged only those two | Seed 52, 5,000/s for 30 minutes | A real violation stalled the replay until all queues were full, and the trace with the lowest order time was rejected: that of a replica that joined later, whose citations had not been read yet. 8b4a67b then orders by wall time, and on the same traces charges only the adversary's two. A wrong clock can still mislead that choice |
 | The adversary raised the Lamport times of correct replicas to 2^62, above which they ignore each other's | The same run | Open; no effect on a verdict was shown |
 
 Two failures were the tester's own. The first run on seven machines reported 93,846 forged entries, which were exactly the entries of
@@ -142,6 +142,7 @@ overflow of one member's 256 MiB client queue. In the other runs with the advers
 | | b8c89ec | 200,000 | 30 | 40 | 6 | 6,000,000 | 741,594 | 105,159 |
 | | fe7d1da | 25,000 | 100 | 53 | 22, with the adversary | 2,500,000 | 0 | 164,447 |
 | | fe7d1da | 200,000 | 30 | 54 | 6 | 6,000,000 | 1,029,629 | 105,193 |
+| | 8b4a67b | 25,000 | 40 | 55 | 8 of five kinds, with the adversary | 1,000,000 | 0 | 57,423 |
 | 8 cores | 1cf5430 | 5,000 | 1,800 | 31 | 151 | 9,000,000 | 0 | 1,436,640 |
 | | 326bd55 | 5,000 | 420 | 34 | 70, with the adversary, without `corrupt_data` | 2,100,000 | 0 | 236,159 |
 | | 528fe27 | 5,000 | 1,800 | 33 | 209 | 9,000,000 | 0 | 1,009,471 |
@@ -156,6 +157,7 @@ overflow of one member's 256 MiB client queue. In the other runs with the advers
 | | 56ddf9f | 200,000 | 190 | | The full schedule | 38,000,000 | 11,940,463 | 523,366 |
 | | fe7d1da | 25,000 | 190 | | The full schedule | 4,750,000 | 0 | 529,544 |
 | | fe7d1da | 200,000 | 190 | | The full schedule | 38,000,000 | 13,152,957 | 524,091 |
+| | 8b4a67b | 25,000 | 190 | | The full schedule | 4,750,000 | 0 | 531,876 |
 
 The short schedule kills and pauses the leader, kills four, cuts off a site, flaps a one-way partition, cuts the power of all seven, moves
 clocks, restarts one replica empty and two from copies, hides the archives and replaces a replica. The long one adds a power loss of one
@@ -164,7 +166,8 @@ replica and power loss, and one for the replaced replica.
 
 The full schedule has the faults of the long one, with one power loss of all seven. It ends with the adversary on one replica's machine: an edited log, and then two
 processes with seven or eight attacks each. The adversary comes last because the validator checks less after a violation; just before, the live verdict had none. On fe7d1da
-it attempted a leader's attack 17 times at 25,000/s and once at 200,000/s. At the lower rate the validator charged it; at the higher one it charged nobody.
+it attempted a leader's attack 17 times at 25,000/s and once at 200,000/s. At the lower rate the validator charged it; at the higher one, and on 8b4a67b, it charged nobody,
+so a verdict without a violation does not show that no replica sent forgeries.
 Offline, the traces had nine lost windows, one per replica and power loss, and at 25,000/s one more that the adversary's messages cite.
 
 Late in the runs of 30 minutes, on 8 cores, a replacement took up to 90 s.
