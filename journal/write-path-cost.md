@@ -83,23 +83,44 @@ No row is more than twice its idle-core minimum, and a busy core is 1.5 times sl
 client protocol without gRPC, or batch verification of signatures, which is also the limit with one signature per transfer: 175,000
 verifications a second take 14 of the cores.
 
-## Runs of 60 s are still slow
+## Runs of 60 s
 
-All of the above rests on runs of under 10 s, which was a mistake: 200,000/s has a p99 of 42 ms for 8 s, but over 60 s, 250,000/s completed only
-224,000/s, and 175,000/s had a p99 of 71 ms in the first round and seconds in the later ones. The busiest member's client fills its queue and refuses transfers.
+All of the above rests on runs of under 10 s, which was a mistake: 200,000/s had a p99 of 42 ms for 8 s, but over 60 s, 250,000/s completed only
+224,000/s. Syncs took three times as long, and pool jobs twice as long for less CPU. I first guessed that the pool waited for the filters' false positives,
+wrote the reference runs through the page cache, and dropped the guess after one noisy run. It was half of the cause; bursts of compaction were the other
+([duplicate-window.md](duplicate-window.md#compaction-without-bursts-and-a-sharper-filter)). With both fixed, 250,000/s completes for 60 s.
 
-One such run at 250,000/s on a second machine, against a run of 8 s there:
+| Further change | Its own effect |
+|---|---|
+| The client refuses a transfer without throwing | Not measured alone. With it, the goodput under one member's overload was 315,000/s beside a peak of 338,000/s, 93%, in one run; it had been 86% |
+| A client polls for the leader only if no client of its process gets receipts | 2,000 connections: p99 336 ms against 346, which is noise. I had taken the polls' handshakes for the cause |
 
-| | 8 s | 60 s |
-|---|---|---|
-| Cores | 23.3 | 21.9, and 1.0 taken by other tenants |
-| Log sync, signer sync | 2.2 ms, 1.0 ms | 6.1 ms, 3.6 ms |
-| Pool job | 1.4 ms | 2.7 ms, for less CPU in all |
-| Snapshot lane | 0.4 cores | 0.8 cores, with compaction |
+## The limits at 250,000/s
 
-The seven replicas wrote 600 MB/s to the one disk, and the share of time with a task stalled on I/O rose from 4% to over 20% after 15 s. So the limit is
-waiting for that disk, not CPU. Seven machines with a disk each receipt all of 200,000/s for 60 s.
+Two remain, and both belong to the shared host. The same code, for 60 s unless stated:
 
-I guessed that the pool waits for the filters' false positives, since `O_DIRECT` keeps reference runs out of the page cache. Writing the runs through
-the cache gave 200,000/s instead of 237,000/s in one run each, with slower syncs, so it was not kept; the load generator was also starved in that run.
-Whether the host throttles the disk or compaction's bursts delay the syncs is not known. The next steps are fio for 60 s, and separate disks for the logs.
+| Host | Our cores | Log sync | p50 ms | p99 ms |
+|---|---|---|---|---|
+| Nothing else runs; threads rarely wait for a core (one run, at 38364f6) | 19.0 | 1.6 ms | 18 | 36 |
+| Threads wait half as long as they run, or longer (40 s) | 23.2 | 3.3 ms | 47 | 111 |
+| The same on tmpfs (20 s, another machine) | 24.3 | 1.1 ms | 45 | 123 |
+| The disk slows for 10 s (50 s, that machine) | 22.3 | 3.5 ms | 54 | 5,636, with 0.9% refused |
+
+**CPU.** The work is 76 us per transfer on an idle host, against a roofline of 44. When the host's other threads are busy the same work takes 93 us, and no
+more than 24 or 25 cores are ever granted. Every hop then waits for a core. Timestamps at each stage, in ms, weighted by transfers, in a run with a p99 of 62 after signing:
+
+| Stage | p50 | p99 | Mean in the slowest 3% |
+|---|---|---|---|
+| To the leader, its checks, its queue and compression | 6.5 | 18 | 13 |
+| Executed on a majority | 4.8 | 12 | 8 |
+| Next checkpoint and log sync | 5.3 | 22 | 15 |
+| Signer sync | 1.5 | 14 | 8 |
+| Co-signatures | 1.5 | 5 | 2 |
+| Response to the client | 4.8 | 20 | 13 |
+
+No stage dominates, and neither does any function. Of 20 cores at 200,000/s, zstd takes 2.2, SHA-256 and AES 3.9, Ed25519 1.9 and the kernel 4.2; our largest is the duplicate window's probes, 0.6.
+Five times etcd's best within 50 ms would need about 340,000/s, so a quarter less work per transfer than now.
+
+**Disk.** A transfer stores 410 bytes per replica: 228 of log, 98 of index and 84 of references. So 250,000/s writes 720 MB/s. Over 40 s, fio sustained 760 MB/s on one machine,
+although its runs of 5 s reach 1,300 to 1,800. On the other, all three runs of 50 s or more met 10 to 25 s in which a write took 3 to 9 ms instead of 0.3, and the disk took
+360 to 510 MB/s, after 13 to 24 GB. That is about what the log alone needs, so holding back the background writes would avoid refusals but not the latency; it was not built.
