@@ -119,7 +119,7 @@ more than 24 or 25 cores are ever granted. Every hop then waits for a core. Time
 | Response to the client | 4.8 | 20 | 13 |
 
 No stage dominates, and neither does any function. Of 20 cores at 200,000/s, zstd takes 2.2, SHA-256 and AES 3.9, Ed25519 1.9 and the kernel 4.2; our largest is the duplicate window's probes, 0.6.
-Five times etcd's best within 50 ms would need about 340,000/s, so a quarter less work per transfer than now.
+Five times etcd's best within 50 ms would need 300,000 to 340,000/s, so about a quarter less work per transfer than now.
 
 **Disk.** A transfer stores 410 bytes per replica: 228 of log, 98 of index and 84 of references. So 250,000/s writes 720 MB/s. Over 40 s, fio sustained 760 MB/s on one machine,
 although its runs of 5 s reach 1,300 to 1,800. On the other, all three runs of 50 s or more met 10 to 25 s in which a write took 3 to 9 ms instead of 0.3, and the disk took
