@@ -37,7 +37,9 @@ where one now covers the bug.
 | A handover to a follower a million entries behind paused writes until it timed out | 0.6 s without writes per attempt | Seven machines at 200,000/s | It is refused at once. Scenario `leadership_transfer_to_lagging_follower_is_refused_at_once` |
 | Entries below the snapshot that were not yet sealed were in no archive, and the log lacked the frontier at their start | A replica that had lost its history directory could rebuild nothing until a peer ran | The S3 test, when a snapshot happened to follow its last batch | The last archived segment gives the frontier. Test `test_history_is_rebuilt_from_archives_and_the_log_without_a_peer` |
 | With all replicas down, Read calls failed at once and were retried, so the client's completion queue was never empty, and gRPC polls sockets only for an empty queue | A loaded client got no receipt until its reads timed out, although the cluster was back | Power loss on seven machines at 200,000/s. The first fix, fairness between timers and completions, was needed but not the cause | The loop polls every 5 ms, and one query probes an unreachable replica |
-| After a real violation, offline validation rejected the first events of a replica that joined later, before it had read the events that they cite | Five correct replicas were charged besides the adversary's two | A fault run of 30 minutes with the adversary and replacements, seed 52 at fe7d1da | Wall times order that choice (8b4a67b). Checked on the same traces; see [fault-suite.md](fault-suite.md#findings) |
+| After a real violation, offline validation rejected the first events of a replica that joined later, before it had read the events that they cite | Five correct replicas were charged besides the adversary's two | A fault run of 30 minutes with the adversary and replacements, seed 52 at fe7d1da | Wall times ordered that choice (8b4a67b), which a wrong clock could mislead. Now [citations decide](violation-attribution.md) |
+| Lamport times decided which events of a silent replica were late, although a restart resets them and a bad replica can raise them to 2^62 | The live validator charged correct replicas, or excused a violation | Reading the code after seed 52; `attribution_test.cc` and `delivery_test.cc` | Polls decide it |
+| A citation of a wholly lost process was judged when its sender's queue was full | A correct sender was charged in a long offline run | Reading the code; `attribution_test.cc` | It counts as lost |
 
 Seeds 8291, 17935 and 25945 at d845aeb all pass with the change of 8ee3ae4 applied, but the log of 17935 shows another cause ([duplicate-window.md](duplicate-window.md#repair)). Stopping the
 replica after 20 election timeouts also made two of them pass (0239872), and was reverted, since a replica should repair a run without a restart.

@@ -23,7 +23,7 @@ constexpr uint8_t seal_record_type = 129;
 
 struct TraceRecord {
   TraceEvent event;
-  Timestamp wall_time = 0;  // For lag and display, and to order events that nothing else orders.
+  Timestamp wall_time = 0;  // Only for lag and display.
 
   static auto tie_fields(auto& self) { return std::tie(self.event, self.wall_time); }
 };

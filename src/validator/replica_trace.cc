@@ -33,6 +33,12 @@ void ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_po
   event.record = record;
   event.order_time = last_order_time;
   event.arrival_poll = arrival_poll;
+  if (complete_poll < late_end_poll) late_end_number = queue.get_received_count();
+}
+
+void ReplicaTrace::mark_events_late(uint64_t arrival_poll) {
+  late_end_number = queue.get_received_count();
+  late_end_poll = std::max(late_end_poll, arrival_poll + 1);
 }
 
 Incarnation* ReplicaTrace::find_incarnation(uint64_t incarnation_id) {

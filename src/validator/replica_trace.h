@@ -20,7 +20,8 @@ struct Incarnation {
   }
 };
 
-// An event of another replica that cites an event which had not arrived, because its sender was silent.
+// An event of another replica that cites an event which had not arrived, because its sender was silent
+// or its sender's queue was full.
 struct OpenCitation {
   ReplicaId receiver = 0;
   QueuedEvent event;
@@ -51,10 +52,10 @@ enum class CitationStatus : uint8_t {
 
 // What the validator knows of one replica.
 struct ReplicaTrace {
-  bool is_next_event_late() const {
-    return late_lamport_time > 0 &&
-           queue.get_next_event().record.event.stamp.lamport_time <= late_lamport_time;
-  }
+  bool is_next_event_late() const { return queue.get_replayed_count() < late_end_number; }
+  // Declares that an event which arrived during `arrival_poll` was replayed without this replica's events.
+  // Those that can precede it are then late.
+  void mark_events_late(uint64_t arrival_poll);
   void add_lost_tail();
   // Whether, at the position of the replay, the replica may have sent anything without a trace of it.
   bool has_open_gap() const;
@@ -79,8 +80,10 @@ struct ReplicaTrace {
   std::vector<LostTail> lost_tails;  // Those that the history does not have yet.
   uint64_t event_count = 0;          // Includes those after a violation.
   uint64_t last_order_time = 0;
-  // Events up to this Lamport time may be replayed after their effects.
-  uint64_t late_lamport_time = 0;
+  // Events below this number may be replayed after their effects. It covers every event that arrives
+  // before complete_poll reaches late_end_poll.
+  uint64_t late_end_number = 0;
+  uint64_t late_end_poll = 0;
   // Every event that preceded the start of this poll has arrived.
   uint64_t complete_poll = 0;
   bool has_lost_tail = false;
@@ -91,9 +94,9 @@ struct ReplicaTrace {
 
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
-                    self.event_count, self.last_order_time, self.late_lamport_time, self.complete_poll,
-                    self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails, self.is_charged,
-                    self.is_rejected);
+                    self.event_count, self.last_order_time, self.late_end_number, self.late_end_poll,
+                    self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
+                    self.is_charged, self.is_rejected);
   }
 };
 

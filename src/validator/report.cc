@@ -22,8 +22,11 @@ std::vector<std::string> format_own_steps(const Violation& violation) {
 }
 
 Json describe_violation(const Violation& violation) {
-  Json json{{"replica", format_replica_name(violation.replica)},
-            {"charged_replica", format_replica_name(violation.charged_replica)}};
+  const auto describe_replica = [](ReplicaId id) {
+    return id == no_replica ? Json() : Json(format_replica_name(id));
+  };
+  Json json{{"replica", describe_replica(violation.replica)},
+            {"charged_replica", describe_replica(violation.charged_replica)}};
   if (violation.record) {
     json["rule"] = format_step_name(violation.record->event.step);
     json["event"] = format_event(violation.record->event);
@@ -60,6 +63,10 @@ std::string_view ValidationReport::get_verdict() const {
 }
 
 std::string format_violation(const Violation& violation) {
+  if (violation.is_unattributed()) {
+    return "unattributed violation: the traces do not show which replica caused it\n  failed condition: " +
+           format_failure({violation.condition, "", violation.values});
+  }
   if (!violation.record)
     return fmt::format("r{}: unusable trace: {}", violation.replica, violation.condition);
   const TraceEvent& event = violation.record->event;

@@ -17,6 +17,9 @@ struct ReplicaStep {
 };
 
 struct Violation {
+  // Then both replicas are no_replica, and `values` lists the events that could not be replayed.
+  bool is_unattributed() const { return charged_replica == no_replica; }
+
   ReplicaId replica = 0;              // Whose trace shows the violation.
   ReplicaId charged_replica = 0;      // The sender, if its trace does not explain a consumed message.
   std::optional<TraceRecord> record;  // Empty if the trace itself is damaged.
@@ -39,7 +42,9 @@ struct LostWindow {
 
 struct ReplicaVerdict {
   // "invalid", "partial" or "valid", as for the whole report.
-  std::string_view get_verdict() const { return is_charged ? "invalid" : is_complete ? "valid" : "partial"; }
+  std::string_view get_verdict() const {
+    return is_charged ? "invalid" : is_complete && !is_suspected ? "valid" : "partial";
+  }
   bool is_valid() const { return get_verdict() == "valid"; }
 
   ReplicaId replica = 0;
@@ -48,6 +53,7 @@ struct ReplicaVerdict {
   bool is_complete = true;  // False after a lost tail, or one that no anchor confirms.
   uint64_t event_count = 0;
   uint64_t pending_event_count = 0;  // Checked locally, but not yet against the history.
+  bool is_suspected = false;         // A violation is unattributed, so any replica may have caused it.
 };
 
 struct ValidationReport {

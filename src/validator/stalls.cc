@@ -49,32 +49,93 @@ bool Validator::resolve_stall() {
   std::vector<ReplicaTrace*> stalled_traces = traces_;
   std::erase_if(stalled_traces,
                 [](const ReplicaTrace* trace) { return trace->queue.get_pending_count() == 0; });
+  // Lamport times only order the attempts. They are no evidence: they restart with each process, and a bad
+  // replica can raise them until the others ignore them.
   std::ranges::sort(stalled_traces, {}, [this](const ReplicaTrace* trace) {
-    const bool is_waiting = match_cause(get_next_record(*trace).event) == CitationStatus::pending;
-    return std::tuple(is_waiting, trace->queue.get_next_event().order_time, trace->id);
+    return std::tuple(is_waiting_for_cause(*trace), trace->queue.get_next_event().order_time, trace->id);
   });
   for (ReplicaTrace* trace : stalled_traces) {
     if (try_rebuild(*trace)) return true;
   }
-  if (can_reject) reject_next_event(select_rejected_trace(stalled_traces));
+  if (can_reject) judge_stalled_traces(stalled_traces);
   return can_reject;
 }
 
-// Lamport times restart with each process, so the first event of a replica that joined much later can sort
-// first. It then cites a part of a trace that is not read yet, and wall times give the better order.
-ReplicaTrace& Validator::select_rejected_trace(const std::vector<ReplicaTrace*>& stalled_traces) {
-  const auto get_status = [this](const ReplicaTrace* trace) {
-    return match_cause(get_next_record(*trace).event);
-  };
-  ReplicaTrace& first = *stalled_traces.front();
-  if (get_status(&first) != CitationStatus::missing ||
-      get_trace(get_next_record(first).event.cause.sender).queue.get_pending_count() <
-          max_pending_event_count) {
-    return first;
+void Validator::judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces) {
+  for (ReplicaTrace* trace : stalled_traces) {
+    if (can_judge_next_event(*trace)) return reject_next_event(*trace);
   }
-  return *std::ranges::min(stalled_traces, {}, [&](const ReplicaTrace* trace) {
-    return std::pair(get_status(trace) == CitationStatus::pending, get_next_record(*trace).wall_time);
-  });
+  if (!has_violation()) {
+    ReplicaSet unread_senders = 0;
+    for (const ReplicaTrace* trace : stalled_traces) {
+      if (!is_cause_unread(*trace)) continue;
+      const Cause& cause = get_next_record(*trace).event.cause;
+      if (get_trace(cause.sender).try_add_lost_incarnation(cause.stamp.incarnation)) return;
+      unread_senders |= to_replica_set(cause.sender);
+    }
+    unread_senders_ = unread_senders;
+    add_unattributed_violation(stalled_traces);
+  }
+  reject_next_event(*stalled_traces.front());
+}
+
+bool Validator::is_cause_unread(const ReplicaTrace& trace) {
+  const QueuedEvent& next = trace.queue.get_next_event();
+  if (match_cause(next.record.event) != CitationStatus::missing) return false;
+  const ReplicaTrace& sender = get_trace(next.record.event.cause.sender);
+  return !sender.is_silent && sender.complete_poll <= next.arrival_poll;
+}
+
+bool Validator::is_waiting_for_cause(const ReplicaTrace& trace) {
+  return match_cause(get_next_record(trace).event) == CitationStatus::pending || is_cause_unread(trace);
+}
+
+bool Validator::is_citation_false(const ReplicaTrace& trace) {
+  const TraceEvent& event = get_next_record(trace).event;
+  const CitationStatus status = match_cause(event);
+  return status == CitationStatus::altered || (status == CitationStatus::missing && !is_cause_unread(trace) &&
+                                               !get_trace(event.cause.sender).is_silent);
+}
+
+bool Validator::can_judge_next_event(const ReplicaTrace& trace) {
+  if (is_waiting_for_cause(trace)) return false;
+  // In these cases the history guard is charged to nobody.
+  if (is_citation_false(trace) || has_violation() || trace.is_next_event_late() ||
+      is_history_guard_true(trace, get_next_record(trace).event)) {
+    return true;
+  }
+  const ReplicaSet predecessors = find_possible_predecessors(trace);
+  return predecessors == 0 || !can_gaps_explain(trace, predecessors).value_or(false);
+}
+
+ReplicaSet Validator::find_possible_predecessors(const ReplicaTrace& trace) {
+  ReplicaSet successors = to_replica_set(trace.id);
+  ReplicaSet stalled_replicas = 0;
+  for (ReplicaSet previous = 0; std::exchange(previous, successors) != successors;) {
+    for (const ReplicaTrace* other : traces_) {
+      if (other->queue.get_pending_count() == 0) continue;
+      stalled_replicas |= to_replica_set(other->id);
+      if (is_waiting_for_cause(*other) &&
+          contains_replica(successors, get_next_record(*other).event.cause.sender)) {
+        successors |= to_replica_set(other->id);
+      }
+    }
+  }
+  // A message cites its sender's latest event, so the sender's later events do not explain it.
+  const TraceEvent& event = get_next_record(trace).event;
+  if (event.cause.sender != no_replica && match_cause(event) == CitationStatus::replayed)
+    successors |= to_replica_set(event.cause.sender);
+  return stalled_replicas & ~successors;
+}
+
+std::optional<bool> Validator::can_gaps_explain(const ReplicaTrace& trace, ReplicaSet replicas) const {
+  model::HistoryState history = history_;
+  history.is_ignoring_assertions = true;
+  try {
+    return assume_messages(history, get_open_gaps() | replicas, trace);
+  } catch (const model::ConditionFailure&) {
+    return std::nullopt;
+  }
 }
 
 // A new voter's signature can be in a certificate before its stream connects.
@@ -92,7 +153,6 @@ void Validator::add_silent_voters() {
 bool Validator::try_rebuild(ReplicaTrace& trace) {
   if (!try_accept_cause(trace)) return false;
   const TraceRecord& record = get_next_record(trace);
-  const uint64_t lamport_time = record.event.stamp.lamport_time;
   if (!is_history_guard_true(trace, record.event)) {
     history_.is_ignoring_assertions = trace.is_next_event_late() || has_violation();
     try {
@@ -103,7 +163,7 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
     ++rebuilt_step_count_;
   }
   for (ReplicaTrace* other : traces_) {
-    if (other->is_silent) other->late_lamport_time = std::max(other->late_lamport_time, lamport_time);
+    if (other->is_silent) other->mark_events_late(trace.queue.get_next_event().arrival_poll);
   }
   replay_next_event(trace);
   return true;
@@ -126,13 +186,9 @@ bool Validator::try_accept_cause(ReplicaTrace& trace) {
 
 void Validator::reject_next_event(ReplicaTrace& trace) {
   const TraceRecord& record = get_next_record(trace);
-  const CitationStatus status = match_cause(record.event);
-  const bool is_cause_unexplained =
-      status == CitationStatus::altered ||
-      (status == CitationStatus::missing && !get_trace(record.event.cause.sender).is_silent);
-  if (is_cause_unexplained) return charge_citation(trace.id, record);
-  if (status == CitationStatus::pending) {
-    add_violation(trace.id, trace.id, record, {"the cited event precedes the step that cites it", "", {}});
+  if (is_citation_false(trace)) return charge_citation(trace.id, record);
+  if (is_cause_unread(trace)) {
+    get_trace(record.event.cause.sender).add_open_citation(trace.id, trace.queue.get_next_event());
   } else if (!has_violation() && !trace.is_next_event_late()) {
     history_.is_ignoring_assertions = false;
     try {
@@ -151,15 +207,9 @@ ReplicaId Validator::find_sender_to_charge(const ReplicaTrace& trace) const {
   if (sender == no_replica) return trace.id;
   ReplicaSet suspects = 0;
   for (const ReplicaTrace* other : traces_) {
-    model::HistoryState history = history_;
-    history.is_ignoring_assertions = true;
-    try {
-      const ReplicaSet member = to_replica_set(other->id);
-      if (assume_messages(history, get_open_gaps() | member, trace)) suspects |= member;
-    } catch (const model::ConditionFailure&) {
-      // A value is out of range, which no sender's trace explains.
-      return sender;
-    }
+    const std::optional<bool> can_explain = can_gaps_explain(trace, to_replica_set(other->id));
+    if (!can_explain) return sender;
+    if (*can_explain) suspects |= to_replica_set(other->id);
   }
   return std::has_single_bit(suspects) ? static_cast<ReplicaId>(std::countr_zero(suspects)) : sender;
 }
@@ -188,6 +238,17 @@ void Validator::add_violation(ReplicaId replica, ReplicaId charged_replica, std:
   if (std::exchange(get_trace(charged_replica).is_charged, true)) return;
   violations_.push_back({replica, charged_replica, record, failure.what(), failure.observations});
   collect_preceding_steps(violations_.back());
+}
+
+void Validator::add_unattributed_violation(const std::vector<ReplicaTrace*>& stalled_traces) {
+  Violation violation{.replica = no_replica,
+                      .charged_replica = no_replica,
+                      .condition = "one of the waiting events can be replayed"};
+  for (const ReplicaTrace* trace : stalled_traces) {
+    violation.values.push_back(
+        fmt::format("next event of r{} = {}", trace->id, format_event(get_next_record(*trace).event)));
+  }
+  violations_.push_back(std::move(violation));
 }
 
 void Validator::collect_preceding_steps(Violation& violation) {

@@ -181,12 +181,18 @@ ValidationReport Validator::get_report() const {
                           .certified_term = history_.history.certified_term,
                           .certified_index = history_.history.certified_index,
                           .violations = violations_};
+  if (std::ranges::any_of(traces_, [this](const ReplicaTrace* trace) {
+        return trace->is_charged && contains_replica(unread_senders_, trace->id);
+      })) {
+    std::erase_if(report.violations, std::mem_fn(&Violation::is_unattributed));
+  }
+  const bool is_suspected = std::ranges::any_of(report.violations, &Violation::is_unattributed);
   for (const auto& trace : traces_by_id_) {
     if (!trace) continue;
     report.event_count += trace->event_count;
     ReplicaVerdict& verdict = report.replicas.emplace_back(ReplicaVerdict{
         trace->id, trace->is_charged, trace->is_silent, !trace->has_lost_tail && !trace->has_unconfirmed_tail,
-        trace->event_count, trace->queue.get_pending_count()});
+        trace->event_count, trace->queue.get_pending_count(), is_suspected});
     for (const LostWindow& window : trace->list_awaited_windows()) {
       verdict.is_complete = false;
       if (!is_replaced(trace->id)) {
@@ -211,8 +217,8 @@ ValidationReport Validator::get_report() const {
 Bytes Validator::encode_state() const {
   std::vector<Bytes> violations;
   for (const Violation& violation : violations_) violations.push_back(violation.encode_violation());
-  Bytes state =
-      encode_fields(history_, pruning_, violations, latest_poll_, rebuilt_step_count_, late_event_count_);
+  Bytes state = encode_fields(history_, pruning_, violations, unread_senders_, latest_poll_,
+                              rebuilt_step_count_, late_event_count_);
   for (const ReplicaTrace* trace : traces_) ByteWriter(state).write_fields(*trace);
   return state;
 }
@@ -220,7 +226,8 @@ Bytes Validator::encode_state() const {
 void Validator::restore_state(ByteView state) {
   ByteReader reader(state);
   std::vector<Bytes> violations;
-  reader.read_fields(history_, pruning_, violations, latest_poll_, rebuilt_step_count_, late_event_count_);
+  reader.read_fields(history_, pruning_, violations, unread_senders_, latest_poll_, rebuilt_step_count_,
+                     late_event_count_);
   for (const Bytes& violation : violations) violations_.push_back(Violation::decode_violation(violation));
   while (!reader.get_remaining().empty()) {
     auto trace = reader.read_value<ReplicaTrace>();

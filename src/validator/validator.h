@@ -5,7 +5,7 @@
 // An event is checked in two parts. Its local part is checked on arrival. Its history part is replayed once
 // the event that it cites has been replayed and its was_* guards hold; each such order is a behaviour of the
 // specification. An event that still waits when all its causes must have arrived is either explained by a
-// gap in a trace (spec/gaps.m) or a violation.
+// gap in a trace (spec/gaps.m) or a violation. No clock decides to whom a violation is charged.
 
 #include <functional>
 #include <memory>
@@ -89,7 +89,18 @@ class Validator {
 
   // These are in stalls.cc. A result of true means that the replay can go on.
   bool resolve_stall();
-  ReplicaTrace& select_rejected_trace(const std::vector<ReplicaTrace*>& stalled_traces);
+  void judge_stalled_traces(const std::vector<ReplicaTrace*>& stalled_traces);
+  // Whether the next event cites one that may be in the part of its sender's trace that is not read yet.
+  bool is_cause_unread(const ReplicaTrace& trace);
+  bool is_waiting_for_cause(const ReplicaTrace& trace);
+  bool is_citation_false(const ReplicaTrace& trace);
+  // False if the next event may be legal, and only waits for the events of another stalled trace.
+  bool can_judge_next_event(const ReplicaTrace& trace);
+  // The stalled replicas whose next event the citations do not order after the next event of `trace`.
+  ReplicaSet find_possible_predecessors(const ReplicaTrace& trace);
+  // Whether unknown events of `replicas` could make the next event's history guard true. Empty if a value is
+  // out of range, which no events explain.
+  std::optional<bool> can_gaps_explain(const ReplicaTrace& trace, ReplicaSet replicas) const;
   void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
   bool try_accept_cause(ReplicaTrace& trace);
@@ -100,6 +111,7 @@ class Validator {
   void charge_citation(ReplicaId receiver, const TraceRecord& record);
   void add_violation(ReplicaId replica, ReplicaId charged_replica, std::optional<TraceRecord> record,
                      const model::ConditionFailure& failure);
+  void add_unattributed_violation(const std::vector<ReplicaTrace*>& stalled_traces);
   void collect_preceding_steps(Violation& violation);
 
   ValidatorOptions options_;
@@ -108,6 +120,8 @@ class Validator {
   model::HistoryState history_;
   model::PruningSchedule pruning_;
   std::vector<Violation> violations_;
+  // The replicas whose unread events were cited at an unattributed violation. A charge of one explains it.
+  ReplicaSet unread_senders_ = 0;
   uint64_t latest_poll_ = 0;
   uint64_t rebuilt_step_count_ = 0;
   uint64_t late_event_count_ = 0;

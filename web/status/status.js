@@ -44,7 +44,7 @@ function renderValidator({ verdict, event_count, lag_ms, violations = [] }) {
     .getElementById("violations")
     .replaceChildren(
       ...violations.map(({ charged_replica, condition }) =>
-        createElement("p", { class: "card bad" }, `Violation by ${charged_replica}: ${condition}`),
+        createElement("p", { class: "card bad" }, `Violation by ${charged_replica ?? "an unknown replica"}: ${condition}`),
       ),
     );
 }

@@ -121,7 +121,9 @@ std::string format_svg(const Violation& violation) {
 std::string format_diagram(const std::vector<Violation>& violations) {
   std::string page(page_head);
   for (const Violation& violation : violations) {
-    page += fmt::format("<h1>Violation charged to r{}</h1>\n<pre>{}</pre>\n", violation.charged_replica,
+    const std::string replica_name =
+        violation.is_unattributed() ? "no replica" : fmt::format("r{}", violation.charged_replica);
+    page += fmt::format("<h1>Violation charged to {}</h1>\n<pre>{}</pre>\n", replica_name,
                         escape_html(format_violation(violation)));
     if (!violation.record) continue;
     page += legend;

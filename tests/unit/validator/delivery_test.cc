@@ -90,11 +90,12 @@ TEST(DeliveryTest, AcceptsOneWholeTraceAfterAnother) {
   }
 }
 
-TEST(DeliveryTest, RaisesNoFalseAlarmWithSilentStreamsPruningAndRestarts) {
+void expect_no_false_alarm(bool has_decoupled_lamport_times) {
   uint64_t rebuilt_step_count = 0;
   uint64_t late_event_count = 0;
   for (uint64_t seed = 0; seed < get_seed_count(30); ++seed) {
-    const Recording recording = record_simulation(seed);
+    Recording recording = record_simulation(seed);
+    if (has_decoupled_lamport_times) decouple_lamport_times(recording, seed);
     for (uint64_t schedule = 0; schedule < 4; ++schedule) {
       const ValidationReport report = StreamSchedule(4 * seed + schedule).deliver_recording(recording);
       EXPECT_TRUE(report.is_valid_or_partial()) << "seed " << seed << ": " << format_report(report);
@@ -107,6 +108,10 @@ TEST(DeliveryTest, RaisesNoFalseAlarmWithSilentStreamsPruningAndRestarts) {
   EXPECT_GT(rebuilt_step_count, 0);
   EXPECT_GT(late_event_count, 0);
 }
+
+TEST(DeliveryTest, RaisesNoFalseAlarmWithSilentStreamsPruningAndRestarts) { expect_no_false_alarm(false); }
+
+TEST(DeliveryTest, RaisesNoFalseAlarmIfReplicasIgnoreEachOthersLamportTimes) { expect_no_false_alarm(true); }
 
 }  // namespace
 }  // namespace lemark

@@ -48,4 +48,28 @@ size_t find_step(const Recording& recording, Step step, size_t skipped_count) {
   throw_error(ErrorCode::not_found, "the recording has too few {} steps", format_step_name(step));
 }
 
+size_t find_received_checkpoint(const Recording& recording, ReplicaId sender) {
+  for (size_t skipped_count = 0;; ++skipped_count) {
+    const size_t index = find_step(recording, Step::accept_frame, skipped_count);
+    const TraceEvent& event = *recording[index].event;
+    if (event.arguments[4] != 0 && event.cause.sender == sender) return index;
+  }
+}
+
+void decouple_lamport_times(Recording& recording, uint64_t seed) {
+  simulation::RandomSource random(seed);
+  std::map<uint64_t, uint64_t> offsets_by_incarnation;
+  const auto replace_time = [&](Stamp& stamp) {
+    const auto [entry, is_new] = offsets_by_incarnation.try_emplace(stamp.incarnation);
+    if (is_new && random.draw_percent(70))
+      entry->second = (uint64_t{1} << 62) + random.draw_in_range(0, 10'000);
+    stamp.lamport_time = entry->second + stamp.sequence;
+  };
+  for (RecordedEvent& recorded : recording) {
+    if (!recorded.event) continue;
+    replace_time(recorded.event->stamp);
+    if (recorded.event->cause.sender != no_replica) replace_time(recorded.event->cause.stamp);
+  }
+}
+
 }  // namespace lemark

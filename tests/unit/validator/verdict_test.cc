@@ -11,15 +11,6 @@ using ::testing::HasSubstr;
 
 class VerdictTest : public ::testing::Test {
  protected:
-  // The index of the first accept_frame with a checkpoint, from the leader that appended it.
-  size_t find_received_checkpoint() const {
-    for (size_t skipped_count = 0;; ++skipped_count) {
-      const size_t index = find_step(recording_, Step::accept_frame, skipped_count);
-      if (recording_[index].event->arguments[4] != 0 && recording_[index].event->cause.sender == leader_)
-        return index;
-    }
-  }
-
   // Removes the events of `replica` from `first_index` on.
   void remove_tail(ReplicaId replica, size_t first_index) {
     recording_.erase(
@@ -68,7 +59,7 @@ TEST_F(VerdictTest, RejectsAStepThatTheCodeOmitted) {
 }
 
 TEST_F(VerdictTest, ChargesTheSenderOfAFrameThatItsTraceLacks) {
-  const size_t index = find_received_checkpoint();
+  const size_t index = find_received_checkpoint(recording_, leader_);
   recording_.resize(index + 1);
   recording_[index].event->arguments[5] ^= 1;
   const ValidationReport report = validate_recording(recording_);
@@ -77,44 +68,8 @@ TEST_F(VerdictTest, ChargesTheSenderOfAFrameThatItsTraceLacks) {
   EXPECT_THAT(report.violations.at(0).condition, HasSubstr("was_appended"));
 }
 
-TEST_F(VerdictTest, DoesNotChargeASenderWhoseCitedEventIsNotReadYet) {
-  const size_t index = find_received_checkpoint();
-  recording_.resize(index + 1);
-  recording_[index].event->arguments[5] ^= 1;
-  const ReplicaId stalled_replica = recording_[index].replica;
-  Validator validator;
-  std::map<ReplicaId, TraceEvent> last_events;
-  for (const RecordedEvent& recorded : recording_) {
-    validator.add_record(recorded.replica, {*recorded.event, 1});
-    last_events[recorded.replica] = *recorded.event;
-  }
-  const auto add_later_event = [&](ReplicaId replica, const Cause& cause) {
-    TraceEvent& event = last_events.at(replica);
-    event = {.step = Step::reject_message, .state = event.state, .stamp = event.stamp, .cause = cause};
-    ++event.stamp.sequence;
-    ++event.stamp.lamport_time;
-    validator.add_record(replica, {event, 2});
-  };
-  for (uint64_t count = 0; count < Validator::max_pending_event_count; ++count)
-    add_later_event(stalled_replica, {});
-  const ReplicaId late_replica = std::ranges::min_element(last_events, {}, [](const auto& entry) {
-                                   return entry.second.stamp.lamport_time;
-                                 })->first;
-  Stamp unread_stamp = last_events.at(stalled_replica).stamp;
-  ++unread_stamp.sequence;
-  unread_stamp.lamport_time = 1;
-  add_later_event(late_replica, {stalled_replica, unread_stamp});
-  const uint64_t poll = validator.start_poll();
-  for (const auto& [replica, event] : last_events) {
-    if (replica != stalled_replica) validator.mark_complete(replica, poll);
-  }
-  validator.replay_history();
-  ASSERT_EQ(validator.get_violations().size(), 1) << format_report(validator.get_report());
-  EXPECT_EQ(validator.get_violations().front().charged_replica, leader_);
-}
-
 TEST_F(VerdictTest, ChargesASenderWhoseFalseCitationFormsACycle) {
-  const size_t index = find_received_checkpoint();
+  const size_t index = find_received_checkpoint(recording_, leader_);
   const ReplicaId receiver = recording_[index].replica;
   TraceEvent& received = *recording_[index].event;
   const auto reply = std::ranges::find_if(recording_, [&](const RecordedEvent& recorded) {

@@ -1,0 +1,35 @@
+# Whom a violation is charged to
+
+## Problem
+
+A violation stalls one trace, and soon all of them. The validator must pick the event that is wrong among those that only wait.
+It picked by Lamport time, and with full queues by wall time. Neither is evidence: the host sets the wall clock, Lamport times restart
+with each process, and one forged stamp raises them to 2^62, above which replicas ignore each other's.
+
+The Lamport times also decided which events of a silent replica were excused as late. With unrelated times per process, on correct traces,
+55 of 120 simulated live deliveries raised a false alarm. The reverse happened too: after one rebuilt step with a high time, every later event
+with a lower time was excused, so a forged frame passed as `valid`. A restart of all replicas, which resets the times, needs no adversary for that.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Bound how far one message advances the Lamport time | Not built. A bad replica can push one peer by the bound with every message, faster than the others hear from that peer, and a restarted replica needs a large jump. It also leaves the restarts |
+| Read on without a limit until every citation is decided | Not built. Memory would grow with the rest of the trace |
+| Replay the other queues on a copy of the history, to see whether the message appears | Not built. It says nothing about events that are not read yet, and applies effects out of order |
+| Ask `spec/gaps.m` whether any events of the traces that may precede it could explain the event (chosen) | One copy of the history per waiting trace, and only before the first violation. Otherwise the violation is unattributed |
+| Late events are those up to the next complete poll (chosen) | It needs no clock. It can excuse one poll more than before, or the backlog of a replica that nobody cited; the offline run excuses nothing |
+
+A citation of an unread event is kept, as for a silent sender, and judged at the end of the sender's trace.
+
+## Results
+
+With random argument edits and unrelated Lamport times, 25 of 17,008 violations were unattributed (`LEMARK_SEED_COUNT=100`,
+`AttributionFuzzTest`). 4,000 live deliveries with such times raised no false alarm. Lamport times still order the attempts to rebuild a
+lost message. A build whose replicas start at random times and ignore their peers' passed 3,000 simulator seeds, lost tails included.
+
+## What remains
+
+- A citation of a wholly lost process used to be charged to the sender if its queue filled up first. It now counts as lost if the sender has
+  a lost tail and no other event can be judged. That is a guess: if the process is only unread, the receiver's event is replayed too early.
+- When two steps conflict in an assertion of the history, the one that is replayed second is charged.
