@@ -17,6 +17,7 @@ destroyed a file or moved money.
 | A gateway token that every user can read | Warn; refuse | Refuse. Key files are not checked, since Lemark creates them with mode 0600 and users write only tokens by hand |
 | `--interval nan` passed CLI11's range check, and `status-page` then ignored SIGTERM | | One helper for bounded options |
 | Debian's prometheus started a server, though the tests need only promtool | conda-forge; `policy-rc.d`; unpack the package | Unpack it under `build/`, so the test runs without micromamba |
+| One member could open accounts until every replica ran out of memory | A limit for the whole ledger, which one member could use up; a governed setting; a constant per member | The constant 2^20, rejected with AG03, since the ISO codes for limits are about amounts. The counts follow from the account names, so no stored format changes. Another value needs a new `rules_version` |
 
 ## The default test command on 2 cores
 

@@ -20,13 +20,20 @@ AccountId AccountTable::add_account(std::string_view name, std::string_view curr
   const auto id = static_cast<AccountId>(accounts_.size());
   accounts_.append_element(account);
   index_.insert_position(hash_account(name, currency), id);
+  ++account_counts_by_owner_[std::string(get_account_owner(name))];
   return id;
+}
+
+size_t AccountTable::get_owned_account_count(std::string_view member) const {
+  const auto found = account_counts_by_owner_.find(member);
+  return found == account_counts_by_owner_.end() ? 0 : found->second;
 }
 
 void AccountTable::truncate_to(size_t account_count) {
   while (accounts_.size() > account_count) {
     const auto id = static_cast<AccountId>(accounts_.size() - 1);
     index_.erase_position(hash_account(accounts_[id].get_name(), accounts_[id].get_currency()), id);
+    --account_counts_by_owner_.find(get_account_owner(accounts_[id].get_name()))->second;
     accounts_.remove_last_element();
   }
 }

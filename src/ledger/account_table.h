@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <string>
 #include <string_view>
 
 #include "ledger/chunked_array.h"
@@ -11,6 +13,10 @@ namespace lemark {
 // Accounts are numbered in the order of their creation.
 using AccountId = uint32_t;
 constexpr AccountId no_account = HashIndex::no_position;
+
+// A member that owns this many accounts, in all currencies, opens no more. It is an execution rule, so every
+// replica and auditor must use the same value.
+constexpr size_t max_accounts_per_member = size_t{1} << 20;
 
 struct AccountBalance {
   int64_t balance_minor = 0;
@@ -79,11 +85,13 @@ class AccountTable {
   Account& get_account(AccountId id) { return accounts_[id]; }
   const Account& get_account(AccountId id) const { return accounts_[id]; }
   size_t get_account_count() const { return accounts_.size(); }
+  size_t get_owned_account_count(std::string_view member) const;
 
  private:
   uint64_t hash_seed_;
   HashIndex index_;
   ChunkedArray<Account> accounts_;
+  std::map<std::string, size_t, std::less<>> account_counts_by_owner_;
 };
 
 }  // namespace lemark

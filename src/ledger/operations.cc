@@ -39,7 +39,10 @@ ExecutionResult settle_transfer(const TransferFields& fields, AccountId debtor_i
 // Opening an existing account succeeds and changes nothing, so that provisioning can be repeated.
 ExecutionResult open_account(const TransferFields& fields, AccountId id, AccountTable& accounts) {
   if (id != no_account) return {Outcome::settled};
-  if (accounts.get_account_count() == no_account) return {Outcome::forbidden};
+  if (accounts.get_owned_account_count(fields.member) >= max_accounts_per_member ||
+      accounts.get_account_count() == no_account) {
+    return {Outcome::account_limit_reached};
+  }
   accounts.add_account(fields.debtor_account, fields.currency);
   return {Outcome::settled};
 }

@@ -16,7 +16,7 @@ struct OutcomeText {
 };
 
 // Indexed by Outcome.
-constexpr std::array<OutcomeText, 9> outcome_texts = {{
+constexpr std::array<OutcomeText, 10> outcome_texts = {{
     {"", "settled"},
     {"AM01", "zero amount"},
     {"AM03", "currency not allowed"},
@@ -26,6 +26,7 @@ constexpr std::array<OutcomeText, 9> outcome_texts = {{
     {"AC01", "unknown account"},
     {"AC06", "blocked account"},
     {"AG01", "transaction forbidden"},
+    {"AG03", "account limit reached"},
 }};
 
 const OutcomeText& get_outcome_text(Outcome outcome) {

@@ -24,14 +24,15 @@ enum class EntryKind : uint8_t {
 // `settled`, or a rejection with its ISO 20022 reason code.
 enum class Outcome : uint8_t {
   settled = 0,
-  zero_amount = 1,         // AM01
-  invalid_currency = 2,    // AM03
-  insufficient_funds = 3,  // AM04
-  duplicate = 4,           // AM05
-  invalid_amount = 5,      // AM12
-  unknown_account = 6,     // AC01
-  blocked_account = 7,     // AC06
-  forbidden = 8,           // AG01
+  zero_amount = 1,            // AM01
+  invalid_currency = 2,       // AM03
+  insufficient_funds = 3,     // AM04
+  duplicate = 4,              // AM05
+  invalid_amount = 5,         // AM12
+  unknown_account = 6,        // AC01
+  blocked_account = 7,        // AC06
+  forbidden = 8,              // AG01
+  account_limit_reached = 9,  // AG03
 };
 
 // Returns "" for `settled`.

@@ -185,7 +185,10 @@ def list_proof_vectors():
             "maximum_amount": format_receipt(encode_transfer_leaf(amount_minor=10**18 - 1)),
             "markup_reference": format_receipt(encode_transfer_leaf(reference=MARKUP_REFERENCE)),
         },
-        "rejected": {"insufficient_funds": format_receipt(encode_transfer_leaf(Outcome.INSUFFICIENT_FUNDS))},
+        "rejected": {
+            "insufficient_funds": format_receipt(encode_transfer_leaf(Outcome.INSUFFICIENT_FUNDS)),
+            "account_limit_reached": format_receipt(encode_transfer_leaf(Outcome.ACCOUNT_LIMIT_REACHED)),
+        },
         "committed": {"checkpoint_entry": format_receipt(encode_leaf(EntryKind.CHECKPOINT, bytes(4)))},
         "invalid": {
             "minority": three_signers,
@@ -233,7 +236,7 @@ def list_format_vectors():
         "leaf_names_later_term": encode_transfer_leaf(term=TERM + 1),
         "leaf_has_other_tag": leaf.replace(b"/v1", b"/v2"),
         "leaf_has_unknown_kind": encode_leaf(8, bytes(4)),
-        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=9),
+        "leaf_has_unknown_outcome": encode_transfer_leaf(outcome=10),
         "leaf_has_trailing_byte": leaf + b"\x00",
         "leaf_is_truncated": leaf[:-1],
     }

@@ -40,11 +40,12 @@ class Outcome(IntEnum):
     UNKNOWN_ACCOUNT = 6
     BLOCKED_ACCOUNT = 7
     FORBIDDEN = 8
+    ACCOUNT_LIMIT_REACHED = 9
 
     @property
     def reason_code(self) -> str:
         """The ISO 20022 reason code, or "" for SETTLED."""
-        return ("", "AM01", "AM03", "AM04", "AM05", "AM12", "AC01", "AC06", "AG01")[self]
+        return ("", "AM01", "AM03", "AM04", "AM05", "AM12", "AC01", "AC06", "AG01", "AG03")[self]
 
 
 class TransactionId(NamedTuple):

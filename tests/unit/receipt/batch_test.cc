@@ -79,8 +79,8 @@ TEST(LeafTest, ParsesWhatWasAppended) {
   EXPECT_EQ(encode_fields(std::get<TransferBody>(leaf.body)), encode_fields(body));
   EXPECT_EQ(get_reason_code(body.result.outcome), "AM05");
 
-  encoded[encoded.size() - 25] = 9;
-  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 9");
+  encoded[encoded.size() - 25] = 10;
+  EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown outcome 10");
   encoded[15] = 8;
   EXPECT_ERROR(parse_leaf(encoded), invalid_argument, "unknown entry kind 8");
   encoded[14] = '2';

@@ -82,6 +82,37 @@ TEST_F(SnapshotStoreTest, DigestDependsNeitherOnTheHashSeedNorOnARestore) {
   }
 }
 
+TEST_F(SnapshotStoreTest, AccountLimitHoldsAfterARollbackAndARestore) {
+  const auto make_opening = [](const std::string& reference, const std::string& account) {
+    return make_account_operation(Operation::open_account, reference, account);
+  };
+  const auto open_account = [&](const std::string& reference, const std::string& account) {
+    const std::vector batches{
+        make_test_batch(get_account_owner(account), {make_opening(reference, account)})};
+    return ledger.execute_frame({1, test_time, {}, batches}).results.at(0).result.outcome;
+  };
+  static_assert(max_accounts_per_member > 1'000'000);
+  for (size_t count = get_genesis().members[0].debit_caps.size(); count < max_accounts_per_member - 1;) {
+    std::vector<TestTransfer> openings;
+    for (; openings.size() < 1024 && count < max_accounts_per_member - 1; ++count)
+      openings.push_back(make_opening(std::to_string(count), fmt::format("bank01/{}", count)));
+    commit_frame({}, {make_test_batch("bank01", openings)});
+  }
+
+  const LogIndex commit_index = ledger.get_tree().get_size() - 1;
+  EXPECT_EQ(open_account("a", "bank01/rolled-back"), Outcome::settled);
+  EXPECT_EQ(open_account("b", "bank01/last"), Outcome::account_limit_reached);
+  ledger.roll_back_to(commit_index);
+  EXPECT_EQ(open_account("b", "bank01/last"), Outcome::settled);
+
+  ledger = store.load_snapshot(take_snapshot("transfer").snapshot, 2).ledger;
+  EXPECT_EQ(open_account("c", "bank01/excess"), Outcome::account_limit_reached);
+  EXPECT_EQ(open_account("d", "bank01/last"), Outcome::settled);
+  EXPECT_EQ(open_account("e", "bank02/first"), Outcome::settled);
+  ledger.commit_through(ledger.get_tree().get_size() - 1);
+  EXPECT_FALSE(ledger.find_committed_account("bank01/excess", "EUR"));
+}
+
 TEST_F(SnapshotStoreTest, AttestationOfAMinorityIsAnInvalidEntry) {
   const SnapshotId id = take_snapshot("a").snapshot->id;
   EXPECT_ERROR(commit_frame({make_attestation_entry(id, 1)}, {}), invalid_argument, "fewer than a majority");

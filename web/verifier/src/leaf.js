@@ -25,6 +25,7 @@ export const rejectionReasons = [
   "AC01, unknown account",
   "AC06, blocked account",
   "AG01, transaction forbidden",
+  "AG03, account limit reached",
 ];
 
 const headerCodec = defineRecord({ kind: u8, term: u64, index: u64, ledgerTime: u64 });
