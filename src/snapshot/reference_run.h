@@ -32,11 +32,9 @@ struct RunDescriptor {
   Timestamp max_created_at = 0;
   PieceId records;
   PieceId filter;
-  // Bit i is set once the records of child i have been copied to the next level.
-  uint8_t compacted_children = 0;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.range, self.max_created_at, self.records, self.filter, self.compacted_children);
+    return std::tie(self.range, self.max_created_at, self.records, self.filter);
   }
 };
 
@@ -49,7 +47,6 @@ class ReferenceRun {
   // Writes both pieces. `records` is not empty, and has distinct, sorted keys within `range`.
   ReferenceRun(const PieceStore& pieces, KeyRange range, std::span<const ReferenceRecord> records);
 
-  // RunTree keeps the current compacted_children.
   const RunDescriptor& get_descriptor() const { return descriptor_; }
   size_t get_record_count() const { return descriptor_.records.size / sizeof(ReferenceRecord); }
 

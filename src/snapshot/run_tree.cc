@@ -45,7 +45,7 @@ struct RunTree::Probe {
 
 RunTree::RunTree(const PieceStore& pieces, const RunTreeDescriptor& descriptor)
     : table_count_(descriptor.table_count) {
-  for (const RunDescriptor& run : descriptor.runs) {
+  for (const RunTreeDescriptor::Run& run : descriptor.runs) {
     nodes_[run.range].push_back({std::make_shared<const ReferenceRun>(pieces, run), run.compacted_children});
   }
 }
@@ -113,7 +113,7 @@ RunTreeDescriptor RunTree::get_descriptor() const {
   RunTreeDescriptor descriptor{table_count_};
   for (const auto& [range, node] : nodes_) {
     for (const NodeRun& entry : node) {
-      descriptor.runs.emplace_back(entry.run->get_descriptor()).compacted_children = entry.compacted_children;
+      descriptor.runs.push_back({entry.run->get_descriptor(), entry.compacted_children});
     }
   }
   return descriptor;

@@ -15,8 +15,17 @@
 namespace lemark {
 
 struct RunTreeDescriptor {
+  // The stored form of a RunTree::NodeRun.
+  struct Run : RunDescriptor {
+    uint8_t compacted_children = 0;
+
+    static auto tie_fields(auto& self) {
+      return std::tuple_cat(RunDescriptor::tie_fields(self), std::tie(self.compacted_children));
+    }
+  };
+
   uint64_t table_count = 0;
-  std::vector<RunDescriptor> runs;  // Upper levels first.
+  std::vector<Run> runs;  // Upper levels first.
 
   static auto tie_fields(auto& self) { return std::tie(self.table_count, self.runs); }
 };
@@ -42,6 +51,7 @@ class RunTree final : public StoredReferences {
  private:
   struct NodeRun {
     std::shared_ptr<const ReferenceRun> run;
+    // Bit i is set once the records of child i have been copied to the next level.
     uint8_t compacted_children = 0;
 
     bool holds_child(uint32_t child) const { return (compacted_children >> child & 1) == 0; }
