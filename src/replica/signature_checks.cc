@@ -39,14 +39,8 @@ void verify_election(const ReplicaContext& context, const ElectionCertificate& e
   const Ballot& ballot = election.ballot;
   if (ballot.term > context.consensus.get_commit_id().term)
     reject_retired_configuration(context, ballot.checkpoint);
-  const ReplicaSet voters =
-      verify_replica_signatures(get_signing_configuration(context, ballot.checkpoint),
-                                encode_vote_statement(context.get_origin(), ballot), election.votes);
-  if (!is_quorum_for(context, ballot.checkpoint, voters) || !contains_replica(voters, ballot.candidate)) {
-    throw_error(ErrorCode::bad_signature,
-                "the {} votes of term {} are not a majority that includes the candidate",
-                election.votes.size(), ballot.term);
-  }
+  verify_votes(get_signing_configuration(context, ballot.checkpoint), election,
+               [&](ReplicaSet voters) { return is_quorum_for(context, ballot.checkpoint, voters); });
 }
 
 void verify_proposal(const ReplicaContext& context, const ElectionCertificate& election,

@@ -2,6 +2,8 @@
 
 // The signed statements of elections and proposals.
 
+#include <functional>
+
 #include "wire/frame.h"
 
 namespace lemark {
@@ -26,5 +28,10 @@ struct ElectionCertificate {
 
 Bytes encode_vote_statement(std::string_view origin, const Ballot& ballot);
 Bytes encode_proposal_statement(std::string_view origin, const Checkpoint& checkpoint);
+
+// Returns the voters. Throws Error(bad_signature) unless every vote is signed with a key of `configuration`,
+// and the voters include the candidate and satisfy `is_quorum`.
+ReplicaSet verify_votes(const Configuration& configuration, const ElectionCertificate& election,
+                        const std::function<bool(ReplicaSet)>& is_quorum);
 
 }  // namespace lemark

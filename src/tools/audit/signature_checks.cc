@@ -10,18 +10,6 @@ constexpr size_t max_running_check_count = 1024;
 constexpr size_t check_group_size = 16;
 static_assert(check_group_size <= max_running_check_count);
 
-ReplicaSet verify_votes(const ConfigurationHistory& history, const ElectionCertificate& election) {
-  const Ballot& ballot = election.ballot;
-  const Configuration& configuration = history.get_electing_configuration(ballot.checkpoint);
-  const ReplicaSet voters = verify_replica_signatures(
-      configuration, encode_vote_statement(configuration.origin, ballot), election.votes);
-  if (!contains_majority(voters, configuration.get_voters()) || !contains_replica(voters, ballot.candidate)) {
-    throw_error(ErrorCode::bad_signature, "term {} starts without a majority that includes its leader",
-                ballot.term);
-  }
-  return voters;
-}
-
 }  // namespace
 
 ReplicaSignatureChecks::ReplicaSignatureChecks(WorkerPool& pool, AuditedLedger& ledger)
@@ -29,8 +17,14 @@ ReplicaSignatureChecks::ReplicaSignatureChecks(WorkerPool& pool, AuditedLedger& 
 
 void ReplicaSignatureChecks::check_election(const SharedConfigurationState& state,
                                             const ElectionCertificate& election) {
-  checks_.push_back({ledger_.last_index + 1,
-                     groups_.add_task([state, election] { return verify_votes(state->history, election); })});
+  const auto verify_signatures = [state, election] {
+    const Configuration& configuration =
+        state->history.get_electing_configuration(election.ballot.checkpoint);
+    return verify_votes(configuration, election, [&](ReplicaSet voters) {
+      return contains_majority(voters, configuration.get_voters());
+    });
+  };
+  checks_.push_back({ledger_.last_index + 1, groups_.add_task(verify_signatures)});
 }
 
 void ReplicaSignatureChecks::check_proposal(const SharedConfigurationState& state,
