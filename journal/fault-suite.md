@@ -83,8 +83,8 @@ No run broke a promise to clients. These were found:
 | Five leader faults 15 s apart at 200,000/s lowered the rate to 119,000/s for the rest of the run. Followers fell behind, one distrusted an honest leader, and each handover to a lagging replica paused writes for 2 s | Seven machines | A handover to a lagging replica is now refused at once. That schedule was not repeated, and the distrust is not explained. The final mixed run at that rate recovered after every fault |
 | With the leader's uplink at its limit, followers left their relays and subscribed to the leader: six streams instead of four, and 19% and 48% of 200,000/s missed | Seven machines, e17acf3; `ss` on the leader | Fixed. With the uplink capped at 162 MB/s, 172,000/s complete. Five leader faults 15 s apart then caused no distrust, and the rate recovered after each |
 | After a power loss everywhere at 200,000/s, the C++ client got no receipt for 220 s from a healthy cluster | Seven machines, 4e5803e | The profile blamed the scan of timed-out reads. That guess was wrong: with the scan fixed (38364f6) the run failed again. `perf stat` then counted no `epoll_wait` at all, because calls that fail at once kept gRPC's queue from emptying. Fixed in 56ddf9f; `test_client_recovery.py` hangs on its parent |
-| Offline validation charged five correct replicas besides the adversary's two. The events that it called missing are in the traces, and the live validator charged only those two | Seed 52, 5,000/s for 30 minutes | A real violation stalled the replay until all queues were full, and the trace with the lowest order time was rejected: that of a replica that joined later, whose citations had not been read yet. 8b4a67b then orders by wall time, and on the same traces charges only the adversary's two. A wrong clock can still mislead that choice |
-| The adversary raised the Lamport times of correct replicas to 2^62, above which they ignore each other's | The same run | Open; no effect on a verdict was shown |
+| Offline validation charged five correct replicas besides the adversary's two. The events that it called missing are in the traces, and the live validator charged only those two | Seed 52, 5,000/s for 30 minutes | A real violation stalled the replay until all queues were full, and the trace with the lowest order time was rejected: that of a replica that joined later, whose citations had not been read yet. 8b4a67b then orders by wall time, and on the same traces charges only the adversary's two. A wrong clock could still mislead that choice, so [citations now decide](violation-attribution.md). The traces of seed 52 were not validated again |
+| The adversary raised the Lamport times of correct replicas to 2^62, above which they ignore each other's | The same run | It could change a verdict both ways. Fixed: [no verdict reads them as an order](violation-attribution.md) |
 
 Two failures were the tester's own. The first run on seven machines reported 93,846 forged entries, which were exactly the entries of
 an unrecorded trial bench on the same ledger. The first run of 30 minutes ended after 11, when a replacement replica found its port taken:
@@ -124,6 +124,18 @@ and the separate machines use the default.
 them. The audit re-executes every entry, which finds a forgery or a second execution. What the sample does hide is a wrong status or
 a stale read that only an unrecorded member gets, beyond the bench's own checks. After a miss, the bench compares that account's balance only with an
 interval. The suite also accepts any number of misses, so a client that never recovers passes it; the receipts per second must be read.
+
+## Review of later test edits
+
+By a model that had written none of them.
+
+| Edit | Result |
+|---|---|
+| 8b4a67b: the alert test scrapes all replicas | Less strict: any metric of an alert could be missing on the leader. Now only `lemark_events_total` may be |
+| 8b4a67b: three benchmark tests follow the moved scripts | As strict. `--program` gave way to `LEMARK_BIN_DIRECTORY`, which has the same default |
+| 8483a5e: the scripts that those tests run | Less strict: an overload run had needed a live `valid`, and the shared check also took `partial` and `incomplete`. It needs `valid` again |
+| 33ff9bd: the runner tests `verdict == "invalid"` instead of `not valid` | As strict, since a replica's `valid` had meant only "not charged" |
+| 33ff9bd: a restored signer directory allows `partial` | As strict as before, but wider than needed: it excused every replica, as did a run with the adversary. Now only the restored replicas and the adversary's may be `partial`, and an unattributed violation fails the run |
 
 ## Runs
 

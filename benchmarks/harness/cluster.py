@@ -29,10 +29,10 @@ class Load:
         return self.rate * self.duration * (STORED_OVERHEAD_BYTES + self.payload_bytes / compression_ratio)
 
 
-def check_report(report: Report) -> None:
+def check_report(report: Report, *, allow_silent_replicas: bool) -> None:
     """A miss is a result. A wrong answer, or a run without the live validator's approval, raises."""
-    is_trace_legal = report["validator_verdict"] in ("valid", "partial", "incomplete")
-    if not report["balances_correct"] or not is_trace_legal:
+    accepted_verdicts = ("valid", "partial", "incomplete") if allow_silent_replicas else ("valid",)
+    if not report["balances_correct"] or report["validator_verdict"] not in accepted_verdicts:
         raise RuntimeError(f"lemark bench found an error: {report}")
 
 
@@ -65,7 +65,8 @@ class BenchRun:
         if not output:
             raise RuntimeError(f"lemark bench failed: {errors}")
         report: Report = json.loads(output)
-        check_report(report)
+        # A benchmark may have killed or paused replicas. start_cluster validates their whole traces later.
+        check_report(report, allow_silent_replicas=True)
         return report
 
 

@@ -85,7 +85,7 @@ class LocalCluster:
         report: dict[str, Any] = self.run_command(
             "bench", "--rate", rate, "--duration", seconds, *options, check=False
         )
-        check_report(report)
+        check_report(report, allow_silent_replicas=False)
         self.transfer_count += report["receipted_count"]
         return report
 

@@ -43,6 +43,7 @@ class FaultInjector:
         self.workload = None
         self.edited_names = set()  # Replicas whose data directory the audit may refuse.
         self.adversary_names = []  # Replicas whose trace the validator may refuse.
+        self.restored_signer_names = set()  # Replicas with an old anchor, which confirms no trace tail.
         self.attempted_attacks = set()
         self._cluster = cluster
         self._network = network
@@ -387,6 +388,7 @@ class FaultInjector:
     def _restore_data_and_signer(self, name):
         self._restore_data(name)
         self._cluster.allow_unconfirmed_tails = True
+        self.restored_signer_names.add(name)
         signer_directory = self._cluster.directory / "signers" / name
         shutil.rmtree(signer_directory)
         shutil.copytree(self._copies_directory / f"{name}.signer", signer_directory)

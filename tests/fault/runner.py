@@ -96,8 +96,11 @@ def check_stored_files(cluster, injector, seed):
 def check_traces(cluster, injector):
     """No fault cuts the power, so no trace may have a lost window."""
     report = cluster.validate_traces()
-    charged_names = {replica["id"] for replica in report["replicas"] if replica["verdict"] == "invalid"}
-    assert charged_names <= set(injector.adversary_names) and not report["lost_windows"], report
+    assert not report["lost_windows"], report
+    for violation in report["violations"]:
+        assert violation["charged_replica"] in injector.adversary_names, report
+    unconfirmed_names = {replica["id"] for replica in report["replicas"] if replica["verdict"] == "partial"}
+    assert unconfirmed_names <= injector.restored_signer_names | set(injector.adversary_names), report
     assert injector.attempted_attacks or not injector.adversary_names, "the adversary attempted no attack"
 
 

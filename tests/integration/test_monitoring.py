@@ -22,12 +22,15 @@ def test_promtool_accepts_metrics_and_alerts_use_only_those(shared_cluster):
     client.submit_transfers([Transfer(f"m{index}", "bank01", "bank02", 1, "EUR") for index in range(5)])
     assert shared_cluster.get_metric(leader, "lemark_receipted_transfers_total") == 5
     wait_until(lambda: shared_cluster.get_metric(leader, "lemark_commit_index") > 5, "the commit is sampled")
-    # lemark_events_total is exported from the first event on, and a follower has counted its subscription.
-    pages = [shared_cluster.fetch_page(name, "/metrics")[1] for name in ("r0", "r1", "r2", "validator")]
-    for page in pages:
+    exported_names = {}
+    for name in ("r0", "r1", "r2", "validator"):
+        page = shared_cluster.fetch_page(name, "/metrics")[1]
         subprocess.run([PROMTOOL_PATH, "check", "metrics"], input=page, text=True, check=True)
-    exported_names = set(re.findall(r"(?m)^lemark_\w+", "".join(pages)))
-    assert set(re.findall(r"lemark_\w+", ALERTS_PATH.read_text())) <= exported_names
+        exported_names[name] = set(re.findall(r"(?m)^lemark_\w+", page))
+    # lemark_events_total is exported from the first event on, and only a follower is sure to have one.
+    assert any("lemark_events_total" in names for names in exported_names.values())
+    expected_names = set(re.findall(r"lemark_\w+", ALERTS_PATH.read_text())) - {"lemark_events_total"}
+    assert expected_names <= exported_names[leader] | exported_names["validator"]
 
 
 def test_alert_rules_fire_and_have_runbook_entries():
