@@ -4,8 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/temporary_directory.h"
 #include "model/event_text.h"
+#include "testing/test_genesis.h"
+#include "trace/trace_writer.h"
 #include "unit/validator/recordings.h"
+#include "validator/directory_validation.h"
 
 namespace lemark {
 namespace {
@@ -163,6 +167,35 @@ TEST_F(AttributionTest, ChecksTheEventsOfAFormerlySilentReplicaWhateverTheirLamp
   forged.event->stamp = get_future_stamp(follower_);
   validator_.add_event(follower_, *forged.event);
   EXPECT_THAT(list_charged_replicas(finish_validation()), ElementsAre(leader_));
+}
+
+TEST_F(AttributionTest, OfflineRunChargesOnlyTheSenderOfFalseCitationsInLongTraces) {
+  // Each added event cites the one before it, so that one false citation stalls all three traces.
+  std::map<ReplicaId, std::vector<TraceEvent>> traces;
+  for (const RecordedEvent& recorded : recording_) traces[recorded.replica].push_back(*recorded.event);
+  const std::array replicas{leader_, follower_, third_replica_};
+  for (uint64_t round = 0; round < Validator::max_pending_event_count + 20'000; ++round) {
+    for (size_t index = 0; index < replicas.size(); ++index) {
+      const ReplicaId sender = replicas[(index + replicas.size() - 1) % replicas.size()];
+      std::vector<TraceEvent>& trace = traces.at(replicas[index]);
+      TraceEvent event{.step = Step::reject_message,
+                       .state = trace.back().state,
+                       .stamp = trace.back().stamp,
+                       .cause = {sender, traces.at(sender).back().stamp}};
+      ++event.stamp.sequence;
+      ++event.stamp.lamport_time;
+      if (sender == leader_ && round % 100 == 0) event.cause.stamp.sequence = UINT64_MAX;
+      trace.push_back(event);
+    }
+  }
+  const TemporaryDirectory root;
+  for (const auto& [replica, events] : traces) {
+    const std::filesystem::path directory = root.get_path() / format_replica_name(replica);
+    TraceWriter writer({directory, directory.string() + ".anchor", replica}, make_replica_key(replica));
+    for (const TraceEvent& event : events) writer.record_event(event);
+  }
+  const ValidationReport report = validate_trace_directory({.directory = root.get_path()}).report;
+  EXPECT_THAT(list_charged_replicas(report), ElementsAre(leader_)) << format_report(report);
 }
 
 // Judges each event as it happens, so that at most one waits.
