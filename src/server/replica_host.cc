@@ -78,10 +78,14 @@ std::shared_ptr<const Configuration> ReplicaHost::get_configuration() const {
 
 void ReplicaHost::submit_job(Lane lane, Job job) {
   const auto lane_index = static_cast<size_t>(lane);
-  lanes_.at(lane_index).submit_task([this, lane_index, job = std::move(job)] {
+  lanes_.at(lane_index).submit_task([this, lane, lane_index, job = std::move(job)] {
     const Duration start_time = get_monotonic_time();
     run_or_exit([&] {
-      if (Completion completion = job()) loop_.post_task(std::move(completion));
+      Completion completion = job();
+      if (!completion) return;
+      // On a busy leader, the syncs that its co-signature needs would each wait behind several frames.
+      if (get_thread_class(lane) == ThreadClass::relay) return loop_.post_urgent_task(std::move(completion));
+      loop_.post_task(std::move(completion));
     });
     metrics_.record_job(lane_names[lane_index], get_monotonic_time() - start_time);
   });
