@@ -30,10 +30,22 @@ struct PendingRun {
   EntryId first_id;
 };
 
+// What consecutive leaves hold besides their indexes and the content of their batch.
+struct CompactLeaves {
+  Term term = 0;
+  Timestamp ledger_time = 0;
+  std::vector<ExecutionResult> results;
+};
+
 // The transfers from first_offset on have the receipts in `receipts`, in order.
 struct ReceiptRun {
   uint32_t first_offset = 0;
   ReceiptRange receipts;
+  std::optional<CompactLeaves> compact_leaves;  // Only between processes, instead of receipts.leaves.
+
+  size_t get_count() const {
+    return compact_leaves ? compact_leaves->results.size() : receipts.leaves.size();
+  }
 };
 
 // A batch gets at most one update with `pending`, and then one with is_final. After that, a transfer

@@ -53,6 +53,7 @@ bool SubmitStream::prepare_request(v1::SubmitRequest& message) {
     const auto& [request_id, batch] = write_queue_.front();
     v1::SubmitRequest& request = count == 0 ? message : *message.add_further_requests();
     request.set_request_id(request_id);
+    request.set_compact_receipts(true);
     request.set_forward(is_forwarding_);
     request.set_omit_pending(!connections_.get_options().on_pending);
     set_batch(request, batch ? batch->encoded.get_view() : ByteView(),

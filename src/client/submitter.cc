@@ -1,5 +1,7 @@
 #include "client/submitter.h"
 
+#include "rpc/compact_receipts.h"
+
 namespace lemark {
 namespace {
 
@@ -213,6 +215,7 @@ void Submitter::report_pending_runs(const Batch& batch, const std::vector<Pendin
 }
 
 void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
+  restore_leaves(*batch.signed_batch, run);
   const size_t count = run.receipts.leaves.size();
   check_offsets(run.first_offset, count, batch.callbacks.size());
   const auto range = connections_.get_context().verify_receipts(std::move(run.receipts));

@@ -32,6 +32,8 @@ std::optional<LeafList> ReceiptLookup::copy_recent_leaves(IndexRange range) cons
     return std::nullopt;
   }
   LeafList leaves;
+  const size_t leaf_count = range.last_index - range.first_index + 1;
+  leaves.reserve(leaf_count, leaf_count * typical_leaf_bytes);
   for (LogIndex index = range.first_index; index <= range.last_index;) {
     const LogFrame* frame = context_.log->find_frame(index);
     if (frame == nullptr) return std::nullopt;

@@ -56,6 +56,41 @@ MerkleProof parse_merkle_proof(std::string_view bytes) {
   return proof;
 }
 
+ReceiptRange parse_range_without_leaves(const v1::ReceiptRange& message) {
+  return {.first_index = message.first_index(),
+          .range_proof = parse_merkle_proof(message.range_proof()),
+          .certificate = std::make_shared<const CommitCertificate>(from_proto(message.certificate()))};
+}
+
+v1::SubmitResponse::CompactLeaves encode_compact_leaves(const CompactLeaves& leaves) {
+  v1::SubmitResponse::CompactLeaves message;
+  message.set_term(leaves.term);
+  message.set_ledger_time(leaves.ledger_time);
+  for (const ExecutionResult& result : leaves.results) {
+    message.add_outcomes(static_cast<uint32_t>(result.outcome));
+    message.add_debtor_sequences(result.debtor_sequence);
+    message.add_creditor_sequences(result.creditor_sequence);
+    message.add_details(result.detail);
+  }
+  return message;
+}
+
+CompactLeaves parse_compact_leaves(const v1::SubmitResponse::CompactLeaves& message) {
+  const int count = message.outcomes_size();
+  if (count == 0 || message.debtor_sequences_size() != count || message.creditor_sequences_size() != count ||
+      message.details_size() != count) {
+    throw_error(ErrorCode::invalid_argument, "the lists of compact_leaves are empty or differ in length");
+  }
+  CompactLeaves leaves{message.term(), message.ledger_time()};
+  leaves.results.reserve(count);
+  for (int offset = 0; offset < count; ++offset) {
+    leaves.results.push_back({static_cast<Outcome>(message.outcomes(offset)),
+                              message.debtor_sequences(offset), message.creditor_sequences(offset),
+                              message.details(offset)});
+  }
+  return leaves;
+}
+
 }  // namespace
 
 grpc::Status to_grpc_status(const Error& error) {
@@ -118,14 +153,11 @@ v1::ReceiptRange to_proto(const ReceiptRange& range) {
 
 ReceiptRange from_proto(const v1::ReceiptRange& message) {
   if (message.leaves().empty()) throw_error(ErrorCode::invalid_argument, "receipt range has no leaves");
-  ReceiptRange range;
-  range.first_index = message.first_index();
+  ReceiptRange range = parse_range_without_leaves(message);
   size_t byte_count = 0;
   for (const std::string& leaf : message.leaves()) byte_count += leaf.size();
   range.leaves.reserve(message.leaves_size(), byte_count);
   for (const std::string& leaf : message.leaves()) range.leaves.append_encoded(to_byte_view(leaf));
-  range.range_proof = parse_merkle_proof(message.range_proof());
-  range.certificate = std::make_shared<const CommitCertificate>(from_proto(message.certificate()));
   return range;
 }
 
@@ -141,6 +173,7 @@ v1::SubmitResponse to_proto(const SubmitUpdate& update) {
     auto* receipts = message.add_receipts();
     receipts->set_first_offset(run.first_offset);
     *receipts->mutable_receipts() = to_proto(run.receipts);
+    if (run.compact_leaves) *receipts->mutable_compact_leaves() = encode_compact_leaves(*run.compact_leaves);
   }
   message.mutable_expired_offsets()->Add(update.expired_offsets.begin(), update.expired_offsets.end());
   if (update.error) {
@@ -159,7 +192,12 @@ SubmitUpdate from_proto(const v1::SubmitResponse& message) {
     update.pending.push_back({run.first_offset(), run.count(), from_proto(run.first_id())});
   }
   for (const auto& run : message.receipts()) {
-    update.receipts.push_back({run.first_offset(), from_proto(run.receipts())});
+    if (run.has_compact_leaves()) {
+      update.receipts.push_back({run.first_offset(), parse_range_without_leaves(run.receipts()),
+                                 parse_compact_leaves(run.compact_leaves())});
+    } else {
+      update.receipts.push_back({run.first_offset(), from_proto(run.receipts())});
+    }
   }
   update.expired_offsets.assign(message.expired_offsets().begin(), message.expired_offsets().end());
   if (message.has_error()) {

@@ -2,6 +2,7 @@
 
 #include "common/compression.h"
 #include "common/text.h"
+#include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
 
 namespace lemark {
@@ -17,7 +18,7 @@ constexpr size_t receipt_response_bytes = 2048;
 
 size_t count_receipts(const SubmitUpdate& update) {
   size_t receipt_count = 0;
-  for (const ReceiptRun& run : update.receipts) receipt_count += run.receipts.leaves.size();
+  for (const ReceiptRun& run : update.receipts) receipt_count += run.get_count();
   return receipt_count;
 }
 
@@ -72,7 +73,8 @@ void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_form
                                 std::chrono::steady_clock::now(),
                                 request.omit_pending(),
                                 uncompressed_bytes,
-                                request.forward()};
+                                request.forward(),
+                                request.compact_receipts()};
   usage_->submit_bytes += metadata.charged_bytes;
   ++context_.active_request_count;
   {
@@ -161,8 +163,10 @@ void SubmitSession::submit_verified_batches() {
   for (; !verifications_.empty() && verifications_.front().is_done; verifications_.pop_front()) {
     Verification& next = verifications_.front();
     if (!next.batch) continue;
-    SubmitCallback callback = [self = shared_from_this(), metadata = next.metadata](SubmitUpdate update) {
-      if (update.is_final || !metadata.omit_pending) self->queue_response(metadata, std::move(update));
+    SubmitCallback callback = [self = shared_from_this(), metadata = next.metadata,
+                               batch = next.metadata.compact_receipts ? next.batch
+                                                                      : nullptr](SubmitUpdate update) {
+      if (update.is_final || !metadata.omit_pending) self->queue_response(metadata, std::move(update), batch);
     };
     context_.host.post_request([batch = std::move(next.batch), callback = std::move(callback),
                                 may_forward = next.metadata.may_forward](Replica& replica) mutable {
@@ -181,8 +185,8 @@ void SubmitSession::refuse_request(const SubmitMetadata& metadata, const Error& 
   queue_response(metadata, {.error = error, .is_final = true});
 }
 
-void SubmitSession::queue_response(const SubmitMetadata& metadata, SubmitUpdate update) {
-  Response response{metadata, std::move(update)};
+void SubmitSession::queue_response(const SubmitMetadata& metadata, SubmitUpdate update, SharedBatch batch) {
+  Response response{metadata, std::move(update), std::move(batch)};
   queue_outputs({&response, 1});
 }
 
@@ -203,8 +207,11 @@ void SubmitSession::write_outputs() {
   v1::SubmitResponse message;
   CompletedRequests completed;
   bool is_first = true;
-  for (const Response& response : take_responses()) {
+  for (Response& response : take_responses()) {
     record_response(response);
+    if (response.batch) {
+      for (ReceiptRun& run : response.update.receipts) compact_leaves(*response.batch, run);
+    }
     if (response.update.is_final) {
       ++completed.count;
       completed.charged_bytes += response.metadata.charged_bytes;

@@ -16,11 +16,13 @@ struct SubmitMetadata {
   bool omit_pending = false;
   size_t uncompressed_bytes = 0;  // 0 if the batch is not compressed.
   bool may_forward = false;
+  bool compact_receipts = false;
 };
 
 struct QueuedSubmitUpdate {
   SubmitMetadata metadata;
   SubmitUpdate update;
+  SharedBatch batch;  // If the receipts may be compact.
 };
 
 // One Submit stream. An RPC thread reads batches, workers verify them in parallel, the replica gets
@@ -55,7 +57,7 @@ class SubmitSession final
   void verify_batch(Verification& verification, const Caller& caller, const SharedBytes& encoded);
   void submit_verified_batches();
   void refuse_request(const SubmitMetadata& metadata, const Error& error);
-  void queue_response(const SubmitMetadata& metadata, SubmitUpdate update);
+  void queue_response(const SubmitMetadata& metadata, SubmitUpdate update, SharedBatch batch = nullptr);
   std::vector<Response> take_responses();
   void handle_write(CompletedRequests completed, bool is_ok);
   void record_response(const Response& response);

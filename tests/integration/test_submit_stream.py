@@ -1,9 +1,13 @@
 """Grouped and compressed requests on the Submit stream of a real replica."""
 
 import struct
+from datetime import datetime, timezone
 
 import pytest
 
+from lemark import Transfer
+from lemark.leaf import Outcome, parse_leaf
+from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitError, SubmitRequest
 from support.raw_client import RawClient
 
@@ -104,3 +108,32 @@ def test_invalid_compressed_batches_are_refused_and_stream_continues(client):
         error = responses[index].error
         assert error.code == SubmitError.INVALID_ARGUMENT and text in error.message, (index, error)
     assert responses[len(cases)].receipts and not is_executed(client, "refused")
+
+
+def test_only_leaves_of_the_submitted_batch_are_compact(client):
+    def submit_batch(*transfers, compact_receipts=True):
+        batch = sign_batch(client.configuration.origin, client.party, client.key, transfers)
+        request = SubmitRequest(batch=batch, compact_receipts=compact_receipts, omit_pending=True)
+        (response,) = client.send_requests([request])
+        return sorted(response.receipts, key=lambda run: run.first_offset)
+
+    settled, rejected, later = (
+        encode_transfer(
+            client.party,
+            Transfer(f"compact-{index}", client.party, creditor, 1, "EUR"),
+            datetime.now(timezone.utc),
+        )
+        for index, creditor in enumerate(["bank02", "bank02/unknown", "bank02"])
+    )
+    (compact_run,) = submit_batch(settled, rejected)
+    (full_run,) = submit_batch(settled, rejected, compact_receipts=False)
+    assert not compact_run.receipts.leaves and not full_run.HasField("compact_leaves")
+    compact = compact_run.compact_leaves
+    bodies = [parse_leaf(leaf).body for leaf in full_run.receipts.leaves]
+    assert compact.outcomes == [body.outcome for body in bodies] == [Outcome.SETTLED, Outcome.UNKNOWN_ACCOUNT]
+    assert compact.debtor_sequences == [body.debtor_sequence for body in bodies]
+    assert compact.creditor_sequences == [body.creditor_sequence for body in bodies]
+
+    retry_run, later_run = submit_batch(settled, later)
+    assert retry_run.receipts.leaves == full_run.receipts.leaves[:1]
+    assert later_run.HasField("compact_leaves")

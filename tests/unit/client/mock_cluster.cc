@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "common/compression.h"
+#include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
 #include "testing/test_genesis.h"
 #include "transport/socket_address.h"
@@ -124,6 +125,9 @@ class MockCluster::Service final : public v1::Ledger::Service {
     } else if (batch) {
       if (behavior.refuse_batch) update.error = behavior.refuse_batch();
       if (!update.error) update = cluster_.execute_batch(batch);
+    }
+    if (behavior.sends_compact_leaves) {
+      for (ReceiptRun& run : update.receipts) compact_leaves(*batch, run);
     }
     update.is_final = true;
     v1::SubmitResponse response = to_proto(update);

@@ -12,6 +12,7 @@ namespace lemark {
 // How one mock replica deviates from a correct one. The hooks run under the cluster's lock.
 struct MockBehavior {
   bool is_silent = false;  // Reads requests and answers none.
+  bool sends_compact_leaves = false;
   std::optional<ReplicaId> reported_leader;
   // Returns the error with which the batch is refused, if any.
   std::function<std::optional<Error>()> refuse_batch;

@@ -47,6 +47,20 @@ TEST_F(SubmitTest, ReceiptExpandsToAFileThatVerifiesOffline) {
   EXPECT_THAT(cluster_.get_log(1).batches, testing::IsEmpty());
 }
 
+TEST_F(SubmitTest, CompactReceiptEqualsTheFullReceiptOfARetry) {
+  std::vector<bool> compact_flags;
+  cluster_.set_behavior(
+      0, {.sends_compact_leaves = true, .edit_submit_response = [&](v1::SubmitResponse& response) {
+            compact_flags.push_back(response.receipts(0).has_compact_leaves());
+          }});
+  const TransferRequest transfer = make_transfer("a");
+  const Receipt receipt = client_->submit_transfer(transfer).receipt.value();
+  const auto results = client_->submit_transfers({transfer, make_transfer("b")});
+  EXPECT_EQ(to_bytes(std::get<TransferAnswer>(results[0]).receipt->get_leaf_bytes()),
+            to_bytes(receipt.get_leaf_bytes()));
+  EXPECT_TRUE(compact_flags.front());
+}
+
 TEST_F(SubmitTest, BulkSubmissionKeepsOrderAndRespectsEveryLimit) {
   const auto client = cluster_.create_client({.max_batch_size = 50, .max_queue_bytes = size_t{16} << 20});
   const auto results = client->submit_transfers(make_transfers(400, max_payload_bytes));
@@ -178,6 +192,7 @@ TEST_F(SubmitTest, FalseExpiryYieldsTheReceipt) {
 struct Forgery {
   const char* name;
   void (*edit_run)(v1::SubmitResponse::ReceiptRun& run, const v1::ReceiptRange& previous);
+  bool is_compact = false;
 };
 
 class ForgeryTest : public SubmitTest, public testing::WithParamInterface<Forgery> {};
@@ -188,10 +203,11 @@ TEST_P(ForgeryTest, ClientAcceptsOnlyTheHonestLeadersReceipt) {
                           previous = response.receipts(0).receipts();
                         }});
   client_->submit_transfer(make_transfer("a"));
-  cluster_.set_behavior(0, {.edit_submit_response = [&](v1::SubmitResponse& response) {
-                          if (!response.has_error())
-                            GetParam().edit_run(*response.mutable_receipts(0), previous);
-                        }});
+  cluster_.set_behavior(0, {.sends_compact_leaves = GetParam().is_compact,
+                            .edit_submit_response = [&](v1::SubmitResponse& response) {
+                              if (!response.has_error())
+                                GetParam().edit_run(*response.mutable_receipts(0), previous);
+                            }});
   const size_t batch_count = cluster_.get_log(0).batches.size();
   auto future = start_transfer(*client_, make_transfer("b"));
   cluster_.wait_for_batches(0, batch_count + 2);
@@ -225,7 +241,15 @@ INSTANTIATE_TEST_SUITE_P(
         Forgery{"UnknownConfiguration",
                 [](auto& run, const auto&) {
                   run.mutable_receipts()->mutable_certificate()->set_configuration_number(9);
-                }}),
+                }},
+        Forgery{"CompactOutcome",
+                [](auto& run, const auto&) { run.mutable_compact_leaves()->set_outcomes(0, 3); }, true},
+        Forgery{"CompactOffsetOutOfRange", [](auto& run, const auto&) { run.set_first_offset(UINT32_MAX); },
+                true},
+        Forgery{"CompactListMissing",
+                [](auto& run, const auto&) { run.mutable_compact_leaves()->clear_details(); }, true},
+        Forgery{"CompactOtherProof",
+                [](auto& run, const auto& previous) { *run.mutable_receipts() = previous; }, true}),
     [](const auto& parameter) { return parameter.param.name; });
 
 }  // namespace

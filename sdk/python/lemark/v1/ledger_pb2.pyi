@@ -269,8 +269,9 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "forward", "further_requests", "group_responses", "omit_pending", "request_id", "uncompressed_size"]
+    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "omit_pending", "request_id", "uncompressed_size"]
     BATCH_FIELD_NUMBER: _ClassVar[int]
+    COMPACT_RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     FORWARD_FIELD_NUMBER: _ClassVar[int]
     FURTHER_REQUESTS_FIELD_NUMBER: _ClassVar[int]
     GROUP_RESPONSES_FIELD_NUMBER: _ClassVar[int]
@@ -278,16 +279,32 @@ class SubmitRequest(_message.Message):
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
     batch: bytes
+    compact_receipts: bool
     forward: bool
     further_requests: _containers.RepeatedCompositeFieldContainer[SubmitRequest]
     group_responses: bool
     omit_pending: bool
     request_id: int
     uncompressed_size: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
     __slots__ = ["error", "expired_offsets", "further_responses", "is_final", "pending", "receipts", "request_id"]
+    class CompactLeaves(_message.Message):
+        __slots__ = ["creditor_sequences", "debtor_sequences", "details", "ledger_time", "outcomes", "term"]
+        CREDITOR_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
+        DEBTOR_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
+        DETAILS_FIELD_NUMBER: _ClassVar[int]
+        LEDGER_TIME_FIELD_NUMBER: _ClassVar[int]
+        OUTCOMES_FIELD_NUMBER: _ClassVar[int]
+        TERM_FIELD_NUMBER: _ClassVar[int]
+        creditor_sequences: _containers.RepeatedScalarFieldContainer[int]
+        debtor_sequences: _containers.RepeatedScalarFieldContainer[int]
+        details: _containers.RepeatedScalarFieldContainer[int]
+        ledger_time: int
+        outcomes: _containers.RepeatedScalarFieldContainer[int]
+        term: int
+        def __init__(self, term: _Optional[int] = ..., ledger_time: _Optional[int] = ..., outcomes: _Optional[_Iterable[int]] = ..., debtor_sequences: _Optional[_Iterable[int]] = ..., creditor_sequences: _Optional[_Iterable[int]] = ..., details: _Optional[_Iterable[int]] = ...) -> None: ...
     class PendingRun(_message.Message):
         __slots__ = ["count", "first_id", "first_offset"]
         COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -298,12 +315,14 @@ class SubmitResponse(_message.Message):
         first_offset: int
         def __init__(self, first_offset: _Optional[int] = ..., count: _Optional[int] = ..., first_id: _Optional[_Union[TransactionId, _Mapping]] = ...) -> None: ...
     class ReceiptRun(_message.Message):
-        __slots__ = ["first_offset", "receipts"]
+        __slots__ = ["compact_leaves", "first_offset", "receipts"]
+        COMPACT_LEAVES_FIELD_NUMBER: _ClassVar[int]
         FIRST_OFFSET_FIELD_NUMBER: _ClassVar[int]
         RECEIPTS_FIELD_NUMBER: _ClassVar[int]
+        compact_leaves: SubmitResponse.CompactLeaves
         first_offset: int
         receipts: ReceiptRange
-        def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ...) -> None: ...
+        def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ..., compact_leaves: _Optional[_Union[SubmitResponse.CompactLeaves, _Mapping]] = ...) -> None: ...
     ERROR_FIELD_NUMBER: _ClassVar[int]
     EXPIRED_OFFSETS_FIELD_NUMBER: _ClassVar[int]
     FURTHER_RESPONSES_FIELD_NUMBER: _ClassVar[int]
