@@ -155,7 +155,7 @@ void ReadSession::write_outputs() {
     answer.request->encode_answer(answer.offset, std::move(answer.value), *message.add_answers());
   }
   write_message(message, [self = shared_from_this(), answers = std::move(answers)](bool is_ok) {
-    if (self->finish_write(answers.size(), is_ok)) self->post_write();
+    self->finish_write(answers.size(), is_ok);
     self->advance_stream();
   });
 }

@@ -85,11 +85,6 @@ class StreamSession : public std::enable_shared_from_this<Session> {
     post_write();
   }
 
-  // Runs write_outputs on a worker.
-  void post_write() {
-    context_.workers.submit_task([self = get_base()] { self->write_outputs(); });
-  }
-
   // `handle_completion` must call finish_write. After a failed write, messages are dropped.
   template <typename Handler>
   void write_message(const OutputMessage& message, Handler handle_completion) {
@@ -97,12 +92,16 @@ class StreamSession : public std::enable_shared_from_this<Session> {
     stream_.Write(message, create_completion_tag(std::move(handle_completion)));
   }
 
-  // Closes `completed_count` requests. Returns true if outputs remain, which the caller must then write.
-  bool finish_write(size_t completed_count, bool is_ok) {
+  // Closes `completed_count` requests, and starts the next write if outputs remain.
+  void finish_write(size_t completed_count, bool is_ok) {
     has_write_failed_ = !is_ok;
-    const std::scoped_lock lock(mutex_);
-    open_request_count_ -= completed_count;
-    return is_writing_ = !outputs_.empty();
+    {
+      const std::scoped_lock lock(mutex_);
+      open_request_count_ -= completed_count;
+      is_writing_ = !outputs_.empty();
+      if (!is_writing_) return;
+    }
+    post_write();
   }
 
   ServiceContext& context_;
@@ -117,6 +116,11 @@ class StreamSession : public std::enable_shared_from_this<Session> {
 
  private:
   std::shared_ptr<StreamSession> get_base() { return this->shared_from_this(); }
+
+  // Always on a worker, since encoding and sending on an RPC thread would delay every stream's reads.
+  void post_write() {
+    context_.workers.submit_task([self = get_base()] { self->write_outputs(); });
+  }
 
   void start_session() {
     try {

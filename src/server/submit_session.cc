@@ -225,7 +225,7 @@ void SubmitSession::write_outputs() {
 }
 
 void SubmitSession::handle_write(CompletedRequests completed, bool is_ok) {
-  if (finish_write(completed.count, is_ok)) write_outputs();
+  finish_write(completed.count, is_ok);
   if (completed.count == 0) return;
   usage_->submit_bytes -= completed.charged_bytes;
   context_.active_request_count -= completed.count;
