@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "common/bytes.h"
+#include "common/parallel_loop.h"
 #include "common/types.h"
 #include "io/file_system.h"
 #include "receipt/configuration.h"
@@ -32,12 +33,15 @@ using Completion = std::function<void()>;
 using Job = std::function<Completion()>;
 
 // Everything outside the replica: threads, sockets, clocks and randomness. lemarkd and the simulator
-// implement it. Only the replica thread calls these methods, and none calls back synchronously.
+// implement it. Only the replica thread calls these methods, and none calls back synchronously, apart from
+// run_parallel_loop.
 class Environment {
  public:
   virtual ~Environment() = default;
 
   virtual void submit_job(Lane lane, Job job) = 0;
+  // For jobs of Lane::pool: a ParallelLoop on the calling thread and up to `helper_count` others of the lane.
+  virtual void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) = 0;
   virtual void schedule_callback(Duration delay, Completion callback) = 0;
   // The peer receives `head` and `tail` as one message. A message may be lost, duplicated or reordered.
   virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) = 0;

@@ -19,6 +19,16 @@ constexpr size_t checkpoints_per_commit = 32;
 // Multiples of max_uncommitted_bytes, which a correct leader exceeds by only a few frames.
 constexpr uint64_t tail_limit_factor = 2;
 constexpr uint64_t uncommitted_limit_factor = 4;
+// About 1 ms of work, which is worth a thread's wakeup.
+constexpr size_t signatures_per_thread = 16;
+
+Result<std::vector<SharedBatch>> verify_batches(Environment& environment, std::string_view origin,
+                                                const Frame& frame) {
+  const auto run_loop = [&](size_t count, const LoopBody& body) {
+    environment.run_parallel_loop(count, count / signatures_per_thread, body);
+  };
+  return capture_error([&] { return verify_frame_batches(origin, frame, run_loop); });
+}
 
 Error make_branch_error(EntryId id) {
   return {ErrorCode::invalid_argument,
@@ -121,9 +131,8 @@ void FrameReceiver::start_verifications() {
         [this, incoming = incoming, origin = context_.get_origin(),
          verified = std::exchange(incoming->batches, std::nullopt),
          stored = context_.ledger.get_stored_references()]() -> Completion {
-          auto batches = verified
-                             ? *verified
-                             : capture_error([&] { return verify_frame_batches(origin, *incoming->frame); });
+          auto batches =
+              verified ? *verified : verify_batches(context_.environment, origin, *incoming->frame);
           std::vector<BatchLookup> lookups;
           if (const auto* valid_batches = std::get_if<0>(&batches))
             lookups = try_look_up_batches(stored, *valid_batches);

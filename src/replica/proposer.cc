@@ -12,12 +12,13 @@ namespace {
 
 // The frames on the pool. Fair queueing no longer reorders them, so the limits are a few milliseconds of
 // work.
-constexpr size_t max_pending_frame_count = 64;
+constexpr size_t max_pending_frame_count = 24;
 constexpr size_t max_pending_bytes = size_t{6} << 20;
 // Nothing commits before the next checkpoint, so until then a smaller frame would only add overhead.
 constexpr size_t min_early_frame_bytes = size_t{128} << 10;
-// Followers verify one frame's signatures on one thread, so this bounds that delay to about 1 ms.
-constexpr size_t max_frame_batch_count = 16;
+// Each frame costs every replica several wakeups, but followers cannot verify a batch before its frame closes
+// (journal/single-signature.md).
+constexpr size_t max_frame_batch_count = 64;
 
 }  // namespace
 

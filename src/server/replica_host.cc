@@ -91,6 +91,10 @@ void ReplicaHost::submit_job(Lane lane, Job job) {
   });
 }
 
+void ReplicaHost::run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) {
+  lanes_.at(static_cast<size_t>(Lane::pool)).run_parallel_loop(count, helper_count, body);
+}
+
 void ReplicaHost::schedule_callback(Duration delay, Completion callback) {
   loop_.schedule_task(delay, std::move(callback));
 }

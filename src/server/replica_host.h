@@ -33,6 +33,7 @@ class ReplicaHost : private Environment {
 
  private:
   void submit_job(Lane lane, Job job) override;
+  void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   Duration get_monotonic_time() override;

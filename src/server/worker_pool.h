@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/named_thread.h"
+#include "common/parallel_loop.h"
 
 namespace lemark {
 
@@ -29,6 +30,9 @@ class WorkerPool {
   void submit_task(Task task);
   // Backlogged shares get equal totals of `cost`, however many tasks each has queued.
   void submit_fair_task(FairShare& share, uint64_t cost, Task task);
+  // A ParallelLoop on the calling thread and up to `helper_count` of the pool's. Each takes the next index
+  // when it is free, so the loop never waits for a helper that has not started, and a task may call this.
+  void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body);
 
  private:
   void run_tasks();

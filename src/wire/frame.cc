@@ -120,9 +120,10 @@ std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
   return batches;
 }
 
-std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame) {
+std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame,
+                                              const ParallelLoop& run_loop) {
   std::vector<SharedBatch> batches = decompress_batches(frame.batches);
-  for (const SharedBatch& batch : batches) verify_batch_signature(origin, *batch);
+  run_loop(batches.size(), [&](size_t index) { verify_batch_signature(origin, *batches[index]); });
   return batches;
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/parallel_loop.h"
 #include "receipt/checkpoint.h"
 #include "receipt/leaf.h"
 
@@ -92,7 +93,8 @@ SharedBytes compress_batches(std::span<const SharedBatch> batches);
 std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed);
 
 // Decompresses a frame's batches and verifies their members' signatures.
-std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame);
+std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame,
+                                              const ParallelLoop& run_loop = run_serial_loop);
 
 Bytes encode_results(std::span<const TransferResult> results);
 std::vector<TransferResult> decode_results(ByteView encoded);

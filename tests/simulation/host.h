@@ -82,6 +82,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   };
 
   void submit_job(Lane lane, Job job) override;
+  void run_parallel_loop(size_t count, size_t /*helper_count*/, const LoopBody& body) override {
+    run_serial_loop(count, body);
+  }
   void schedule_callback(Duration delay, Completion callback) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;

@@ -33,6 +33,40 @@ TEST(WorkerPoolTest, BackloggedSharesGetEqualCost) {
   EXPECT_EQ(order, "AbbAbbAAA");
 }
 
+TEST(WorkerPoolTest, ParallelLoopCallsEachIndexOnceOnSeveralThreads) {
+  constexpr size_t helper_count = 3;
+  WorkerPool pool("test", helper_count);
+  std::latch running_threads(helper_count + 1);
+  std::vector<int> call_counts(1000);
+  pool.run_parallel_loop(call_counts.size(), helper_count, [&](size_t index) {
+    if (index <= helper_count) running_threads.arrive_and_wait();
+    ++call_counts[index];
+  });
+  EXPECT_THAT(call_counts, testing::Each(1));
+}
+
+TEST(WorkerPoolTest, ParallelLoopFinishesWhileNoHelperIsFree) {
+  std::latch is_done(1);
+  size_t call_count = 0;
+  WorkerPool pool("test", 1);
+  pool.submit_task([&] {
+    for (const size_t count : {0, 10}) pool.run_parallel_loop(count, 4, [&](size_t) { ++call_count; });
+    is_done.count_down();
+  });
+  is_done.wait();
+  EXPECT_EQ(call_count, 10);
+}
+
+TEST(WorkerPoolTest, ParallelLoopRethrowsExceptionOfHelper) {
+  WorkerPool pool("test", 1);
+  std::latch running_threads(2);
+  const auto throw_on_helper = [&, caller_id = std::this_thread::get_id()](size_t) {
+    running_threads.arrive_and_wait();
+    if (std::this_thread::get_id() != caller_id) throw_error(ErrorCode::bad_signature, "on the helper");
+  };
+  EXPECT_THROW(pool.run_parallel_loop(2, 1, throw_on_helper), Error);
+}
+
 TEST(TaskLoopTest, UrgentTasksAndTimersOvertakeBacklog) {
   TaskLoop loop;
   std::vector<std::string> order;
