@@ -7,12 +7,19 @@ constexpr size_t max_unwritten_bytes = size_t{32} << 20;
 // Less than this waits for the next checkpoint, since the store would only buffer it.
 constexpr size_t min_unsynced_job_bytes = size_t{1} << 20;
 
+// Starting a segment holds up the log for several syncs. With equal sizes, every replica would start one at
+// the same frame, and no majority could commit meanwhile.
+LogStoreOptions stagger_segment_size(LogStoreOptions options, ReplicaId id) {
+  options.segment_bytes -= options.segment_bytes / 64 * (id % 16);
+  return options;
+}
+
 }  // namespace
 
 LogWriter::LogWriter(ReplicaContext& context)
     : context_(context),
       store_(context.environment.get_file_system(), context.options.data_directory / "log",
-             context.options.log),
+             stagger_segment_size(context.options.log, context.options.id)),
       available_bytes_(read_available_bytes()) {}
 
 uint64_t LogWriter::read_available_bytes() const {
