@@ -16,7 +16,7 @@ struct OutcomeText {
 };
 
 // Indexed by Outcome.
-constexpr std::array<OutcomeText, 10> outcome_texts = {{
+constexpr std::array<OutcomeText, static_cast<size_t>(max_outcome) + 1> outcome_texts = {{
     {"", "settled"},
     {"AM01", "zero amount"},
     {"AM03", "currency not allowed"},

@@ -34,6 +34,7 @@ enum class Outcome : uint8_t {
   forbidden = 8,              // AG01
   account_limit_reached = 9,  // AG03
 };
+constexpr Outcome max_outcome = Outcome::account_limit_reached;
 
 // Returns "" for `settled`.
 std::string_view get_reason_code(Outcome outcome);

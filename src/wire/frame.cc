@@ -23,6 +23,7 @@ constexpr LogIndex max_first_index = LogIndex{1} << 62;
 constexpr unsigned outcome_shift = 3;
 constexpr unsigned disposition_mask = 0x07;
 constexpr unsigned outcome_mask = 0x0f;
+static_assert(static_cast<unsigned>(max_outcome) <= outcome_mask);
 constexpr unsigned detail_flag = 0x80;
 
 void validate_header(const FrameHeader& header) {
@@ -72,7 +73,7 @@ TransferResult read_result(ByteReader& reader) {
   const auto tag = reader.read_value<uint8_t>();
   TransferResult transfer{static_cast<Disposition>(tag & disposition_mask),
                           {static_cast<Outcome>((tag >> outcome_shift) & outcome_mask)}};
-  if (transfer.disposition > Disposition::unauthorized || transfer.result.outcome > Outcome::forbidden) {
+  if (transfer.disposition > Disposition::unauthorized || transfer.result.outcome > max_outcome) {
     throw_error(ErrorCode::invalid_argument, "unknown result tag {:#04x}", tag);
   }
   transfer.result.debtor_sequence = read_varint(reader);
