@@ -40,6 +40,8 @@ where one now covers the bug.
 | After a real violation, offline validation rejected the first events of a replica that joined later, before it had read the events that they cite | Five correct replicas were charged besides the adversary's two | A fault run of 30 minutes with the adversary and replacements, seed 52 at fe7d1da | Wall times ordered that choice (8b4a67b), which a wrong clock could mislead. Now [citations decide](violation-attribution.md) |
 | Lamport times decided which events of a silent replica were late, although a restart resets them and a bad replica can raise them to 2^62 | The live validator charged correct replicas, or excused a violation | Reading the code after seed 52; `attribution_test.cc` and `delivery_test.cc` | Polls decide it |
 | A citation of a wholly lost process was judged when its sender's queue was full | A correct sender was charged in a long offline run | Reading the code; `attribution_test.cc` | It counts as lost |
+| A seal failed on a full disk, and a snapshot then dropped that segment, but not the error | The replica reported itself unhealthy until the next segment closed | Seed 479, once log segments were staggered; `snapshot_clears_a_sealing_error` | The error ends with the segment |
+| The decoder of a frame's results had its own copy of the highest outcome, and refused the new AG03 | History that held such a rejection could not have been rebuilt from its frames | Reading the diff, before any run met it; `ResultsRoundTripAtTheirLimits` | One constant, `max_outcome` |
 
 Seeds 8291, 17935 and 25945 at d845aeb all pass with the change of 8ee3ae4 applied, but the log of 17935 shows another cause ([duplicate-window.md](duplicate-window.md#repair)). Stopping the
 replica after 20 election timeouts also made two of them pass (0239872), and was reverted, since a replica should repair a run without a restart.

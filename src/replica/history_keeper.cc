@@ -77,7 +77,8 @@ void HistoryKeeper::handle_tick() {
 void HistoryKeeper::schedule_sealing() {
   const Duration now = context_.get_time();
   const size_t closed_count = history_.get_closed_segment_count();
-  if (closed_count == 0) return;
+  // A segment that could not be sealed is dropped when the history starts again, as after a snapshot.
+  if (closed_count == 0) return seal_error_.clear();
   if (!next_seal_time_) {
     const Duration interval = now - std::exchange(last_close_time_, now);
     next_seal_time_ = closed_count > 1 ? now : now + context_.draw_stagger_delay(interval);

@@ -80,6 +80,29 @@ LEMARK_SCENARIO(frames_do_not_race_with_snapshot_install, 3) {
                  script.read_settled_count(2) == 802);
 }
 
+// The snapshot drops the segment that could not be sealed, so no later attempt clears the error.
+LEMARK_SCENARIO(snapshot_clears_a_sealing_error, 5) {
+  start_cluster(script);
+  SimulatedHost& host = script.get_host(2);
+  host.get_lanes().set_stalled(Lane::history, true);
+  script.commit_batch(script.make_batch(200));
+  script.commit_transfer();
+  script.run_for(1s);
+  host.limit_available_bytes(0);
+  host.get_lanes().set_stalled(Lane::history, false);
+  script.drop_messages<FrameDelivery, SnapshotAnnouncement>(all_replicas, make_set({2}));
+  script.commit_batch(script.make_batch(700), make_set({0, 1}));
+  script.run_for(2s);
+  const auto failure_count = script.get_counter("segment_seal_failed");
+  script.heal_network();
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.wait_until([&] { return script.get_counter("segment_seal_failed") > failure_count; });
+  host.clear_faults();
+  script.wait_for_step(2, Step::install_snapshot);
+  script.heal_network();
+  script.wait_until_converged();
+}
+
 LEMARK_SCENARIO(power_loss_at_any_step_of_snapshot_transfer, 30) {
   start_cluster(script);
   start_lagging_replica(script);
