@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `40bfbef`, tagged `baseline`, is the first on which the main job ran whole: seven replicas, receipts verified by the client,
+Commit `40bfbef`, the baseline, is the first on which the main job ran whole: seven replicas, receipts verified by the client,
 and the live validator. No tuning precedes it. Later speed work is measured against it.
 
 One 32-core virtual machine (AMD EPYC) for everything, `xml` payloads of 1 KB, library batching, 5% reads.
