@@ -6,6 +6,7 @@
 
 #include "replica/certifier.h"
 #include "replica/leader_monitor.h"
+#include "replica/log_writer.h"
 #include "replica/snapshot_keeper.h"
 
 namespace lemark {
@@ -48,6 +49,8 @@ bool SnapshotFetcher::lacks_entry(EntryId id) const {
 }
 
 bool SnapshotFetcher::should_fetch(LogIndex snapshot_index) const {
+  // The pieces would use up the reserve, without which the replica can neither run nor archive.
+  if (!context_.log_writer->has_space_for_writes()) return false;
   const Consensus& consensus = context_.consensus;
   const LogIndex last_index = consensus.get_last_id().index;
   if (snapshot_index > last_index &&
@@ -300,7 +303,10 @@ void SnapshotFetcher::handle_tick() {
     last_commit_time_ = now;
   if (partial_snapshot_ && partial_snapshot_->id.last_id.index <= commit_index) partial_snapshot_ = nullptr;
 
-  if (transfer_) {
+  if (get_target_index() != 0 && !transfer_->assembler.is_finished() &&
+      !context_.log_writer->has_space_for_writes()) {
+    fail_transfer(transfer_->cause.sender, "this replica's disk is nearly full");
+  } else if (transfer_) {
     retry_requests();
   } else if ((!is_up_to_date || context_.snapshot_keeper->is_repairing()) && now >= next_transfer_time_) {
     if (const ReplicaId source = select_source(); source != no_replica) {

@@ -80,6 +80,26 @@ LEMARK_SCENARIO(frames_do_not_race_with_snapshot_install, 3) {
                  script.read_settled_count(2) == 802);
 }
 
+LEMARK_SCENARIO(snapshot_is_not_fetched_into_the_reserve, 4) {
+  start_cluster(script);
+  start_lagging_replica(script);
+  if (script.get_options().seed % 2 == 0) {
+    // The reserve is reached during the transfer.
+    script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") > 0; });
+    script.drop_messages<SnapshotChunk>(all_replicas, make_set({2}));
+  }
+  script.get_host(2).limit_available_bytes(1 << 20);
+  script.run_for(1s);
+  script.heal_network();
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.run_for(5s);
+  LEMARK_REQUIRE(script.get_step_count(2, Step::install_snapshot) == 0);
+  script.get_host(2).clear_faults();
+  script.wait_for_step(2, Step::install_snapshot);
+  script.heal_network();
+  script.wait_until_converged();
+}
+
 // The snapshot drops the segment that could not be sealed, so no later attempt clears the error.
 LEMARK_SCENARIO(snapshot_clears_a_sealing_error, 5) {
   start_cluster(script);
