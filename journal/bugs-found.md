@@ -43,6 +43,7 @@ where one now covers the bug.
 | A seal failed on a full disk, and a snapshot then dropped that segment, but not the error | The replica reported itself unhealthy until the next segment closed | Seed 479, once log segments were staggered; `snapshot_clears_a_sealing_error` | The error ends with the segment |
 | The decoder of a frame's results had its own copy of the highest outcome, and refused the new AG03 | History that held such a rejection could not have been rebuilt from its frames | Reading the diff, before any run met it; `ResultsRoundTripAtTheirLimits` | One constant, `max_outcome` |
 | A follower that stopped storing frames for lack of space fell behind, and fetched snapshots into its reserve | It exited, and did so at every start, so it could not archive to free the space | Seven machines at 200,000/s, on disks of 8 GB; `snapshot_is_not_fetched_into_the_reserve` | No transfer starts or continues at the reserve |
+| A leader that lacked old entries promoted a learner before its backfill, although other voters had them | A series of replacements could have removed every copy outside the archives | Seven machines at 200,000/s; `learner_is_promoted_only_after_backfill` | It waits if any voter that responds has the whole history |
 
 Seeds 8291, 17935 and 25945 at d845aeb all pass with the change of 8ee3ae4 applied, but the log of 17935 shows another cause ([duplicate-window.md](duplicate-window.md#repair)). Stopping the
 replica after 20 election timeouts also made two of them pass (0239872), and was reverted, since a replica should repair a run without a restart.

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
-#include "replica/history_keeper.h"
 #include "replica/leadership.h"
 #include "replica/proposer.h"
 #include "replica/replicated_log.h"
@@ -27,10 +26,9 @@ void Governance::check_readiness(const Configuration& next) const {
       throw_error(ErrorCode::overloaded,
                   "learner r{} has not caught up; check that it runs with a current history", replica.id);
     }
-    // Otherwise a series of replacements could remove every copy of old entries. If the leader lacks some
+    // Otherwise a series of replacements could remove every copy of old entries. If every voter lacks some
     // too, they may be lost, and waiting would block every replacement.
-    if (context_.leadership->is_backfilling(replica.id) &&
-        context_.history->get_status().missing_entry_count == 0) {
+    if (context_.leadership->is_backfilling(replica.id) && context_.leadership->has_whole_history()) {
       throw_error(ErrorCode::overloaded, "learner r{} is still backfilling old entries", replica.id);
     }
   }

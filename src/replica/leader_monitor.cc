@@ -71,8 +71,7 @@ HeartbeatReply LeaderMonitor::build_heartbeat_reply() const {
           .durable_index = consensus.get_durable_id().index,
           .is_recovering = consensus.is_recovering(),
           .has_disk_space = context_.log_writer->has_space_for_writes(),
-          .is_backfilling = !consensus.is_voter(context_.get_self()) &&
-                            context_.history->get_status().missing_entry_count > 0,
+          .is_backfilling = context_.history->get_status().missing_entry_count > 0,
           .is_backlogged = context_.frame_receiver->is_backlogged(),
           .has_leader = get_leader() != no_replica};
 }

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "replica/election.h"
+#include "replica/history_keeper.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
 #include "replica/snapshot_keeper.h"
@@ -119,6 +120,15 @@ ReplicaSet Leadership::get_caught_up_followers() const {
     if (lag.heartbeat_count < min_significant_lag) followers |= to_replica_set(peer);
   }
   return followers;
+}
+
+bool Leadership::has_whole_history() const {
+  const ReplicaSet followers = get_responsive_followers(context_.options.election_timeout);
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (contains_replica(followers, peer) && context_.consensus.is_voter(peer) && !is_backfilling(peer))
+      return true;
+  }
+  return context_.history->get_status().missing_entry_count == 0;
 }
 
 bool Leadership::has_disk_space() const {

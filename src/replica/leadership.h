@@ -22,7 +22,9 @@ class Leadership {
   Timestamp get_supported_time() const;
   // The followers that are not recovering and lag by at most a few heartbeats. Requires leadership.
   ReplicaSet get_caught_up_followers() const;
-  bool is_backfilling(ReplicaId learner) const { return followers_.at(learner).reply.is_backfilling; }
+  bool is_backfilling(ReplicaId peer) const { return followers_.at(peer).reply.is_backfilling; }
+  // Whether the leader, or a voter that responds, lacks no entry of the history.
+  bool has_whole_history() const;
   // Whether the leader and a majority have disk space for more writes.
   bool has_disk_space() const;
   // The target of a handover in progress, or no_replica. The leader appends no transfer meanwhile.

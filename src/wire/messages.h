@@ -33,9 +33,9 @@ struct HeartbeatReply {
   LogIndex durable_index = 0;
   bool is_recovering = false;
   bool has_disk_space = true;
-  bool is_backfilling = false;  // Only a learner reports it.
-  bool is_backlogged = false;   // Frames arrive faster than it appends them.
-  bool has_leader = false;      // It hears the leader of `term`.
+  bool is_backfilling = false;
+  bool is_backlogged = false;  // Frames arrive faster than it appends them.
+  bool has_leader = false;     // It hears the leader of `term`.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.term, self.wall_time, self.last_id, self.durable_index, self.is_recovering,

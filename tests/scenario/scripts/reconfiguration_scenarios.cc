@@ -157,17 +157,31 @@ LEMARK_SCENARIO(old_receipt_is_served_after_all_keys_changed, 3) {
 }
 
 // The learners start from a snapshot. Promoting them before their backfill would let the next change
-// remove the only copies of the older entries.
-LEMARK_SCENARIO(learner_is_promoted_only_after_backfill, 2) {
+// remove the only copies of the older entries. With a seed above 2, the leader lacks them too.
+LEMARK_SCENARIO(learner_is_promoted_only_after_backfill, 4) {
+  const ReplicaId leader = script.get_options().seed > 2 ? 2 : 0;
   script.get_options().replica.snapshots = {.interval_entry_count = 100, .catch_up_entry_count = 1};
   script.get_options().replica.history.segment_entry_count = 32;
   script.start_cluster(3);
+  if (leader != 0) script.crash_replicas(make_set({leader}));
   while (script.get_counter("snapshot_certified") < 9) script.commit_batch(script.make_batch(20));
+  if (leader != 0) {
+    script.drop_messages<HistoryReply, FrameDelivery>(all_replicas, make_set({leader}));
+    script.start_processes(make_set({leader}));
+    script.wait_for_step(leader, Step::install_snapshot);
+    script.heal_network();
+  }
   script.drop_messages<HistoryReply>(all_replicas);
+  if (leader != 0) {
+    script.run_for(1s);
+    script.get_host(0).post_call(
+        [=](Replica& replica) { replica.transfer_leadership(leader, [](const auto&) {}); });
+    script.wait_for_step(leader, Step::become_leader);
+  }
   commit_change(script, old_voters, new_voters);
   script.run_for(3s);
   const auto record =
-      submit_change(script, 0, make_replica_proposal(script.get_cluster(), new_voters, old_voters));
+      submit_change(script, leader, make_replica_proposal(script.get_cluster(), new_voters, old_voters));
   script.wait_until([&] { return record->has_value(); });
   const auto* error = std::get_if<Error>(&**record);
   LEMARK_REQUIRE(error != nullptr &&
