@@ -53,7 +53,7 @@ faults, because a follower that claims absurd terms is often refused as a succes
 
 The same clients and checker ran on a machine of their own, against seven replicas in three sites. The faults came from a fixed
 schedule outside the suite. A power loss there drops unsynced writes, which SIGKILL on one host does not. Each replica had two directory
-archives on its own host. Afterwards every replica's directory was audited against receipts, one at first and 520 in the last runs, and the traces were validated offline.
+archives on its own host. Afterwards every replica's directory was audited against receipts, one at first, later 520, and about 40 since fcf0097, and the traces were validated offline.
 
 | Promise, and where it is made | Checked by |
 |---|---|
@@ -67,7 +67,18 @@ archives on its own host. Afterwards every replica's directory was audited again
 | A replica is replaced under load, and old receipts still verify (governance.md) | The checker verifies receipts of all configurations from genesis |
 | Damage is repaired (snapshots.md, storage.md) | `corrupt_data` and `edited_data`, on one host; any exit fails the run |
 
-Not checked from outside under faults: the gateway, payment files, statements, S3 archives, a full disk and disaster recovery. They have their own tests.
+Since fcf0097, the integrations run beside those faults, on members of their own and with a timeout of 2 s:
+
+| Promise, and where it is made | Checked by |
+|---|---|
+| A repeated request returns the original answers, and pays nothing twice (gateway.md) | Eight clients, half of them without `created_at`, send each attempt to either of two gateways. One is killed every 2 to 6 s. The settled entries of the feed must equal the requests, and each receipt and balance must match the feed |
+| Sending a file again pays nothing (payment-files.md) | CSV and pacs.008 files. `lemark submit` is killed in half of them, and repeated until it ends. The status reports, and one receipt per journal, must match the feed |
+| Statements are complete, and a feed has no gap or repeat (statements.md) | A chain of statements, exported every 2 s, must verify and equal the feed. So must the output of one `lemark watch` that ran throughout |
+
+In four runs, that covered 38,388 transfers through the gateways with 189 kills, 361,350 in 511 files with 258 kills, and 255 statements. None differed.
+Three retries left a rejected entry in the gateways' feed, while the client got the settled original.
+
+Not checked from outside under faults: S3 archives and disaster recovery. They have their own tests. A full disk occurred only by accident, below.
 
 ## Findings
 
@@ -85,6 +96,11 @@ No run broke a promise to clients. These were found:
 | After a power loss everywhere at 200,000/s, the C++ client got no receipt for 220 s from a healthy cluster | Seven machines, 4e5803e | The profile blamed the scan of timed-out reads. That guess was wrong: with the scan fixed (38364f6) the run failed again. `perf stat` then counted no `epoll_wait` at all, because calls that fail at once kept gRPC's queue from emptying. Fixed in 56ddf9f; `test_client_recovery.py` hangs on its parent |
 | Offline validation charged five correct replicas besides the adversary's two. The events that it called missing are in the traces, and the live validator charged only those two | Seed 52, 5,000/s for 30 minutes | A real violation stalled the replay until all queues were full, and the trace with the lowest order time was rejected: that of a replica that joined later, whose citations had not been read yet. 8b4a67b then orders by wall time, and on the same traces charges only the adversary's two. A wrong clock could still mislead that choice, so [citations now decide](violation-attribution.md). The traces of seed 52 were not validated again |
 | The adversary raised the Lamport times of correct replicas to 2^62, above which they ignore each other's | The same run | It could change a verdict both ways. Fixed: [no verdict reads them as an order](violation-attribution.md) |
+| A follower at the disk's reserve stopped storing frames, lagged, and fetched three snapshots in 5 s into the reserve. It exited when a log segment did not fit, and again at its restart | A trial on seven machines at 200,000/s, with data disks of 8 GiB. `scrub_interval_ms = 1000` was set there, and archiving reached only 175,000 entries/s on an idle replica | Fixed in fcf0097. Later runs use the default interval. Disks still reached the reserve in both runs at that rate, and no replica exited |
+| A learner was promoted, and its predecessor removed, 76 s before its backfill ended. The leader was backfilling too, and therefore skipped the wait, although other voters had the whole history | Seven machines, fcf0097, 200,000/s; found while explaining the next row | Fixed in 7f0b8ca. The repeated run waited, but its leader had the whole history, so it does not confirm the fix |
+| While that replica led and backfilled, transfers from before the duplicate window got `expired` only after up to 87 s | The same run: the last 108 answers arrived together, a minute after the load | A limit, in history.md |
+| At 200,000/s a read waited 2.0 s with the leader paused or its site cut off, which is the length of the fault | Seven machines, fcf0097, one run each | Not investigated. At 25,000/s those reads took at most 604 ms |
+| In the first second of a run at 25,000/s, some transfers stalled for up to 2.2 s, until about the planned handover. Two followers lost the leader briefly meanwhile | Seven machines, fcf0097 | Not explained. The logs hold no warning, and three more runs with that leader had no stall |
 
 Two failures were the tester's own. The first run on seven machines reported 93,846 forged entries, which were exactly the entries of
 an unrecorded trial bench on the same ledger. The first run of 30 minutes ended after 11, when a replacement replica found its port taken:
@@ -161,6 +177,7 @@ overflow of one member's 256 MiB client queue. In the other runs with the advers
 | | 38364f6 | 5,000 | 300 | 41 | 82 | 1,500,000 | 0 | 541,533 |
 | | fe7d1da | 5,000 | 1,800 | 51 | 256 | 9,000,000 | 0 | 643,635 |
 | | fe7d1da | 5,000 | 1,800 | 52 | 191, with the adversary. **Failed** | 9,000,000 | Not reported | Not reported |
+| | fcf0097 | 5,000 | 1,800 | 61 | 240, with the adversary | 9,000,000 | 0 | 649,024 |
 | Seven machines | 521c892 | 200,000 | 110 | | The short schedule | 22,000,000 | 14,989,237 | 326,303 |
 | | bd463a9 | 25,000 | 250 | | The long schedule | 6,250,000 | 0 | 535,507 |
 | | bd463a9 | 200,000 | 110 | | The short schedule | 22,000,000 | 1,800,154 | 314,677 |
@@ -170,6 +187,10 @@ overflow of one member's 256 MiB client queue. In the other runs with the advers
 | | fe7d1da | 25,000 | 190 | | The full schedule | 4,750,000 | 0 | 529,544 |
 | | fe7d1da | 200,000 | 190 | | The full schedule | 38,000,000 | 13,152,957 | 524,091 |
 | | 8b4a67b | 25,000 | 190 | | The full schedule | 4,750,000 | 0 | 531,876 |
+| | fcf0097 | 25,000 | 200 | | The full schedule | 5,000,000 | 0 | 532,231 |
+| | fcf0097 | 200,000 | 200 | | The full schedule | 40,000,000 | 8,707,154 | 523,452 |
+| | 7f0b8ca | 25,000 | 200 | | The full schedule | 5,000,000 | 0 | 529,393 |
+| | 7f0b8ca | 200,000 | 200 | | The full schedule | 40,000,000 | 6,461,453 | 526,300 |
 
 The short schedule kills and pauses the leader, kills four, cuts off a site, flaps a one-way partition, cuts the power of all seven, moves
 clocks, restarts one replica empty and two from copies, hides the archives and replaces a replica. The long one adds a power loss of one
@@ -182,4 +203,11 @@ it attempted a leader's attack 17 times at 25,000/s and once at 200,000/s. At th
 so a verdict without a violation does not show that no replica sent forgeries.
 Offline, the traces had nine lost windows, one per replica and power loss, and at 25,000/s one more that the adversary's messages cite.
 
-Late in the runs of 30 minutes, on 8 cores, a replacement took up to 90 s.
+The runs of 200 s follow a schedule that was written again from this description. In them the validator charged the adversary at 25,000/s, and nobody at 200,000/s.
+The live verdict before the adversary had no violation, but three times it was `incomplete`, because the replacement of a killed replica had not ended.
+At 200,000/s, 3.7 and 1.5 million of the receipts were rejections, and all in a sample of the first run were for insufficient funds. The bench funds an account for a random walk, which the
+misses probably bias. The trial that filled a disk is not in the table: it passed the checker and the audit after that replica's data was removed.
+
+A replacement takes as long as its backfill of the whole history. With seed 61, it grew from 6 s at 0.3 million entries to 67 s at 8.4 million. Of those 67 s,
+the snapshot took 2 and the backfill 58, at 145,000 entries/s on 8 cores that all replicas and clients share. Earlier runs saw up to 90 s.
+On separate machines it took 21 s with 4 million entries under 25,000/s, and 152 s under 200,000/s, where the load ended after the first third.
