@@ -72,3 +72,4 @@ machines default to BBR, not to Debian's CUBIC: at 100,000/s that had 39 / 67 ag
 
 With a fast leader and no stall, the p99 is 44 to 55 ms: about 12 of pacing, 6 of waiting for a checkpoint, and 14 for the majority, of which 5 are the round trip to the second site.
 The goal is thus at the edge of these machines, and either a tunnel's stall or a slow leader puts a run over it.
+The final runs of 60 s had 57 to 94 ms, against 167 (226) before. Those were other machines and the method changed too, so only the rows above are gains of the code.
