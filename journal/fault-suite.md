@@ -180,6 +180,7 @@ overflow of one member's 256 MiB client queue. In the other runs with the advers
 | | fe7d1da | 5,000 | 1,800 | 51 | 256 | 9,000,000 | 0 | 643,635 |
 | | fe7d1da | 5,000 | 1,800 | 52 | 191, with the adversary. **Failed** | 9,000,000 | Not reported | Not reported |
 | | fcf0097 | 5,000 | 1,800 | 61 | 240, with the adversary | 9,000,000 | 0 | 649,024 |
+| | 7f0b8ca | 5,000 | 1,800 | 64 | 232, with the adversary | 9,000,000 | 0 | 639,566 |
 | Seven machines | 521c892 | 200,000 | 110 | | The short schedule | 22,000,000 | 14,989,237 | 326,303 |
 | | bd463a9 | 25,000 | 250 | | The long schedule | 6,250,000 | 0 | 535,507 |
 | | bd463a9 | 200,000 | 110 | | The short schedule | 22,000,000 | 1,800,154 | 314,677 |
@@ -211,5 +212,5 @@ At 200,000/s, 3.7 and 1.5 million of the receipts were rejections, and all in a 
 misses probably bias. The trial that filled a disk is not in the table: it passed the checker and the audit after that replica's data was removed.
 
 A replacement takes as long as its backfill of the whole history. With seed 61, it grew from 6 s at 0.3 million entries to 67 s at 8.4 million. Of those 67 s,
-the snapshot took 2 and the backfill 58, at 145,000 entries/s on 8 cores that all replicas and clients share. Earlier runs saw up to 90 s.
+the snapshot took 2 and the backfill 58, at 145,000 entries/s on 8 cores that all replicas and clients share. With seed 64 it reached 86 s at 7.9 million entries, of which 71 s were backfill.
 On separate machines it took 21 s with 4 million entries under 25,000/s, and 152 s under 200,000/s, where the load ended after the first third.
