@@ -70,6 +70,11 @@ std::vector<CsvRow> CsvParser::parse_chunk(std::string_view chunk) {
   has_failed_ = chunk.empty() ? csv_fini(&parser_, handle_field, handle_row_end, this) != 0
                               : csv_parse(&parser_, chunk.data(), chunk.size(), handle_field, handle_row_end,
                                           this) != chunk.size();
+  if (!chunk.empty()) {
+    ends_with_quote_ = chunk.back() == '"';
+  } else if (!rows_.empty()) {
+    rows_.back().end = ends_with_quote_ ? RowEnd::closing_quote : RowEnd::unterminated;
+  }
   return std::exchange(rows_, {});
 }
 

@@ -24,9 +24,13 @@ class TextChunkReader {
   std::string unconverted_bytes_;
 };
 
+// How a row ends. Only the last row of the input can lack a line break.
+enum class RowEnd : uint8_t { line_break, closing_quote, unterminated };
+
 struct CsvRow {
   uint64_t line_number = 0;         // Of the row's first line.
   std::vector<std::string> fields;  // Without surrounding white space.
+  RowEnd end = RowEnd::line_break;
 };
 
 // An incremental RFC 4180 parser on libcsv. Lines end with LF, CRLF or CR.
@@ -53,6 +57,7 @@ class CsvParser {
   size_t row_bytes_ = 0;
   uint64_t quoted_line_count_ = 0;
   int previous_terminator_ = 0;
+  bool ends_with_quote_ = false;
   bool has_failed_ = false;
   std::vector<CsvRow> rows_;
 };

@@ -13,9 +13,19 @@
 namespace lemark {
 namespace {
 
-enum Column : uint8_t { reference, created_at, debtor_account, creditor_account, amount, currency, payload };
-constexpr std::array<std::string_view, 7> column_names = {
-    "reference", "created_at", "debtor_account", "creditor_account", "amount", "currency", "payload"};
+enum Column : uint8_t {
+  reference,
+  created_at,
+  debtor_account,
+  creditor_account,
+  amount,
+  currency,
+  payload,
+  value_date
+};
+constexpr std::array<std::string_view, 8> column_names = {"reference",        "created_at", "debtor_account",
+                                                          "creditor_account", "amount",     "currency",
+                                                          "payload",          "value_date"};
 constexpr size_t required_column_count = 6;
 constexpr size_t max_header_line_number = 100;
 constexpr size_t max_row_bytes = size_t{256} * 1024;
@@ -100,6 +110,24 @@ void check_title_rows(std::string_view text, const CsvHeader& header, Instructio
   }
 }
 
+bool is_ignored_column(std::string_view name, const PaymentFileOptions& options) {
+  return std::ranges::count(options.ignored_columns, normalize_column_name(name), normalize_column_name) > 0;
+}
+
+// A column such as status or execution_date can say that a row must not be paid now.
+void check_unknown_columns(const CsvHeader& header, InstructionChecker& checker) {
+  for (size_t index = 0; index < header.names.size(); ++index) {
+    const std::string& name = header.names[index];
+    if (name.empty() || std::ranges::count(header.field_indexes, index) > 0 ||
+        is_ignored_column(name, checker.get_options()))
+      continue;
+    checker.record_error(header.line_number,
+                         fmt::format("column {0} is not supported, and could change the payments; "
+                                     "if it does not, set --ignore-column {0}",
+                                     quote_text(name)));
+  }
+}
+
 CsvHeader read_header(std::string_view text, InstructionChecker& checker) {
   CsvHeader header = find_header(text);
   if (header.line_number == 0) {
@@ -115,6 +143,7 @@ CsvHeader read_header(std::string_view text, InstructionChecker& checker) {
                                                       absl::StrJoin(header.repeated_names, ", "));
   }
   check_title_rows(text, header, checker);
+  check_unknown_columns(header, checker);
   return header;
 }
 
@@ -152,29 +181,115 @@ void check_reference(const std::string& text) {
   }
 }
 
-void parse_row(const CsvHeader& header, const std::vector<std::string>& fields,
-               const InstructionChecker& checker, TransferRequest& transfer) {
-  check_field_count(header, fields);
-  const auto get_field = [&](Column column) -> const std::string& {
-    const size_t index = *header.field_indexes[column];
-    if (index >= fields.size() || fields[index].empty()) {
-      throw_error(ErrorCode::invalid_argument, "{} is empty", column_names[column]);
+// Converts the rows of one file, which must agree on the decimal mark and on the order of dates.
+class RowParser {
+ public:
+  RowParser(const CsvHeader& header, const InstructionChecker& checker)
+      : header_(header), checker_(checker), options_(checker.get_options()) {}
+
+  void parse_row(const CsvRow& row, TransferRequest& transfer) {
+    check_field_count(header_, row.fields);
+    check_unnamed_fields(row);
+    transfer.reference = get_required_field(row, reference);
+    check_reference(transfer.reference);
+    transfer.created_at = parse_time(row, created_at);
+    transfer.debtor_account =
+        checker_.resolve_account(column_names[debtor_account], get_required_field(row, debtor_account));
+    transfer.creditor_account =
+        checker_.resolve_account(column_names[creditor_account], get_required_field(row, creditor_account));
+    const CurrencyRecord& currency_record = checker_.resolve_currency(get_required_field(row, currency));
+    transfer.currency = currency_record.code;
+    transfer.amount_minor =
+        parse_localized_amount(get_required_field(row, amount), currency_record, options_.decimal_mark);
+    if (row.end != RowEnd::line_break) check_last_row(row, currency_record);
+    check_decimal_mark(row);
+    transfer.payload = get_field(row, payload);
+    if (const std::string& date = get_field(row, value_date); !date.empty()) {
+      check_due_time(column_names[value_date], date, parse_time(row, value_date), options_);
     }
-    return fields[index];
-  };
-  const PaymentFileOptions& options = checker.get_options();
-  transfer.reference = get_field(reference);
-  check_reference(transfer.reference);
-  transfer.created_at = parse_localized_time(get_field(created_at), options.date_order, options.time_zone);
-  transfer.debtor_account = checker.resolve_account(column_names[debtor_account], get_field(debtor_account));
-  transfer.creditor_account =
-      checker.resolve_account(column_names[creditor_account], get_field(creditor_account));
-  const CurrencyRecord& currency_record = checker.resolve_currency(get_field(currency));
-  transfer.currency = currency_record.code;
-  transfer.amount_minor = parse_localized_amount(get_field(amount), currency_record, options.decimal_mark);
-  const size_t payload_index = header.field_indexes[payload].value_or(fields.size());
-  transfer.payload = payload_index < fields.size() ? fields[payload_index] : "";
-}
+  }
+
+ private:
+  // A notation, and the first line that has it.
+  template <typename Notation>
+  using FirstUse = std::optional<std::pair<Notation, uint64_t>>;
+
+  const std::string& get_field(const CsvRow& row, Column column) const {
+    static const std::string empty_field;
+    const size_t index = header_.field_indexes[column].value_or(row.fields.size());
+    return index < row.fields.size() ? row.fields[index] : empty_field;
+  }
+
+  const std::string& get_required_field(const CsvRow& row, Column column) const {
+    const std::string& field = get_field(row, column);
+    if (field.empty()) throw_error(ErrorCode::invalid_argument, "{} is empty", column_names[column]);
+    return field;
+  }
+
+  // check_field_count covers the fields after the amount.
+  void check_unnamed_fields(const CsvRow& row) const {
+    for (size_t index = 0; index < std::min(*header_.field_indexes[amount], row.fields.size()); ++index) {
+      if (!header_.names[index].empty() || row.fields[index].empty() || is_ignored_column("", options_))
+        continue;
+      throw_error(ErrorCode::invalid_argument,
+                  "{} is in column {}, which has no name; if it does not change the payment, set "
+                  "--ignore-column \"\"",
+                  quote_text(row.fields[index]), index + 1);
+    }
+  }
+
+  template <typename Notation>
+  void check_notation(const CsvRow& row, Column column, Notation notation, FirstUse<Notation>& first_use,
+                      std::string_view description) {
+    if (!first_use) first_use.emplace(notation, row.line_number);
+    if (first_use->first == notation) return;
+    throw_error(ErrorCode::invalid_argument, "{} {} has another {} than line {}; a file must use one style",
+                column_names[column], quote_text(get_field(row, column)), description, first_use->second);
+  }
+
+  void check_decimal_mark(const CsvRow& row) {
+    if (options_.decimal_mark) return;
+    if (const auto mark = find_decimal_mark(get_field(row, amount)))
+      check_notation(row, amount, *mark, decimal_mark_, "decimal mark");
+  }
+
+  Timestamp parse_time(const CsvRow& row, Column column) {
+    const std::string& text = get_required_field(row, column);
+    const Timestamp time =
+        parse_localized_time(text, options_.date_order, options_.time_zone, column_names[column]);
+    if (const DateOrder order = find_date_order(text); order != DateOrder::unspecified) {
+      check_notation(row, column, order, date_order_, "order of day and month");
+    }
+    return time;
+  }
+
+  // Refuses a row without a line break if it can be the start of a row with other values.
+  void check_last_row(const CsvRow& row, const CurrencyRecord& currency_record) const {
+    const size_t last_index = row.fields.size() - 1;
+    const auto column = static_cast<size_t>(std::ranges::find(header_.field_indexes, last_index) -
+                                            header_.field_indexes.begin());
+    // In a payload, the last quote can be the first of an escaped pair.
+    bool is_complete = column == column_names.size() || column == currency ||
+                       (row.end == RowEnd::closing_quote && column != payload);
+    if (column == amount) {
+      is_complete |=
+          !options_.control_sum.empty() ||
+          is_complete_amount(row.fields.back(), currency_record, options_.decimal_mark || decimal_mark_);
+    }
+    if (is_complete && row.fields.size() >= header_.names.size()) return;
+    throw_error(ErrorCode::invalid_argument,
+                "the file may be truncated: it ends with {} and no line break; if the row is complete, add a "
+                "line break{}",
+                quote_text(row.fields.back()),
+                column == amount && !is_complete ? " or set --control-sum" : "");
+  }
+
+  const CsvHeader& header_;
+  const InstructionChecker& checker_;
+  const PaymentFileOptions& options_;
+  FirstUse<char> decimal_mark_;
+  FirstUse<DateOrder> date_order_;
+};
 
 }  // namespace
 
@@ -186,12 +301,13 @@ void read_csv_instructions(std::istream& input, InstructionChecker& checker) {
   if (chunk.empty()) chunk = reader.read_chunk();
 
   CsvParser parser(header.delimiter, header.line_number + 1);
+  RowParser row_parser(header, checker);
   PaymentInstruction instruction;
   for (;; chunk = reader.read_chunk()) {
     for (const CsvRow& row : parser.parse_chunk(chunk)) {
       if (row.fields == header.names) continue;
       checker.add_instruction(row.line_number, [&]() -> PaymentInstruction& {
-        parse_row(header, row.fields, checker, instruction.transfer);
+        row_parser.parse_row(row, instruction.transfer);
         return instruction;
       });
     }

@@ -42,8 +42,7 @@ std::string normalize_amount(std::string_view text, const CurrencyRecord& curren
 char infer_decimal_mark(std::string_view number, std::string_view text) {
   const size_t offset = number.find_last_of(".,");
   if (offset == std::string_view::npos) return '.';
-  const char mark = number[offset];
-  if (number.find(mark) != offset) return mark == '.' ? ',' : '.';
+  const char mark = find_decimal_mark(number).value_or('.');
   const bool could_group_digits = number.size() - offset - 1 == digit_group_size && offset >= 1 &&
                                   offset <= digit_group_size && number.front() != '0' &&
                                   contains_only_digits(number.substr(0, offset));
@@ -111,22 +110,26 @@ class TimeFormatList {
   size_t previous_index_ = 0;
 };
 
+std::pair<uint64_t, uint64_t> parse_leading_numbers(const std::string& date) {
+  char* separator = nullptr;
+  const uint64_t first_number = std::strtoul(date.c_str(), &separator, 10);
+  return {first_number, std::strtoul(separator + 1, nullptr, 10)};
+}
+
 // Handles the dates that start with two numbers and a slash or hyphen.
-std::optional<absl::Time> match_ordered_date(const std::string& text, DateOrder order, absl::TimeZone zone) {
+std::optional<absl::Time> match_ordered_date(const std::string& text, DateOrder order, absl::TimeZone zone,
+                                             std::string_view field_name) {
   thread_local TimeFormatList day_first_formats{"%d/%m/%Y", "%d-%m-%Y"};
   thread_local TimeFormatList month_first_formats{"%m/%d/%Y", "%m-%d-%Y"};
-  char* separator = nullptr;
-  const uint64_t first_number = std::strtoul(text.c_str(), &separator, 10);
-  const uint64_t second_number = std::strtoul(separator + 1, nullptr, 10);
+  const auto [first_number, second_number] = parse_leading_numbers(text);
   const bool is_month_first =
       order == DateOrder::unspecified ? second_number > month_count : order == DateOrder::month_first;
   const auto time = (is_month_first ? month_first_formats : day_first_formats).match_time(text, zone);
   if (time && order == DateOrder::unspecified && first_number != second_number &&
       std::max(first_number, second_number) <= month_count) {
-    throw_error(
-        ErrorCode::invalid_argument,
-        "created_at {} is ambiguous: the day or the month could be first; set --date-order to dmy or mdy",
-        quote_text(text));
+    throw_error(ErrorCode::invalid_argument,
+                "{} {} is ambiguous: the day or the month could be first; set --date-order to dmy or mdy",
+                field_name, quote_text(text));
   }
   return time;
 }
@@ -158,21 +161,49 @@ uint64_t parse_localized_amount(std::string_view text, const CurrencyRecord& cur
                       currency.minor_digits);
 }
 
-Timestamp parse_localized_time(std::string_view text, DateOrder date_order, absl::TimeZone time_zone) {
+Timestamp parse_localized_time(std::string_view text, DateOrder date_order, absl::TimeZone time_zone,
+                               std::string_view field_name) {
   thread_local TimeFormatList unambiguous_formats{"%Y-%m-%d", "%Y/%m/%d",  "%d.%m.%Y", "%Y.%m.%d", "%d %b %Y",
                                                   "%d-%b-%Y", "%b %d, %Y", "%b %d %Y", "%E4Y%m%d"};
   std::string normalized(text);
   if (normalized.ends_with(" UTC") || normalized.ends_with(" GMT")) {
     normalized.replace(normalized.size() - 4, 4, "Z");
   }
-  const auto time = has_ordered_date(normalized) ? match_ordered_date(normalized, date_order, time_zone)
-                                                 : unambiguous_formats.match_time(normalized, time_zone);
+  const auto time = has_ordered_date(normalized)
+                        ? match_ordered_date(normalized, date_order, time_zone, field_name)
+                        : unambiguous_formats.match_time(normalized, time_zone);
   if (!time) {
     throw_error(ErrorCode::invalid_argument,
-                "created_at {} is not a time with a four-digit year, such as 2027-01-31T09:30:00Z",
+                "{} {} is not a time with a four-digit year, such as 2027-01-31T09:30:00Z", field_name,
                 quote_text(text));
   }
   return static_cast<Timestamp>(absl::ToUnixMicros(*time));
+}
+
+std::optional<char> find_decimal_mark(std::string_view text) {
+  const size_t offset = text.find_last_of(".,");
+  if (offset == std::string_view::npos) return std::nullopt;
+  const char mark = text[offset];
+  if (text.find(mark) == offset) return mark;
+  return mark == '.' ? ',' : '.';
+}
+
+bool is_complete_amount(std::string_view text, const CurrencyRecord& currency, bool is_decimal_mark_known) {
+  const std::string number = normalize_amount(text, currency);
+  const size_t offset = number.find_last_of(".,");
+  if (offset == std::string::npos || currency.minor_digits == 0 ||
+      number.size() - offset - 1 != currency.minor_digits)
+    return false;
+  // "1.25" can be the start of "1.250,00", and with three minor digits "1,250" that of "1,250,000".
+  if (currency.minor_digits == digit_group_size) return false;
+  return is_decimal_mark_known || offset > digit_group_size || number.front() == '0';
+}
+
+DateOrder find_date_order(const std::string& text) {
+  if (!has_ordered_date(text)) return DateOrder::unspecified;
+  const auto [first_number, second_number] = parse_leading_numbers(text);
+  if (first_number > month_count) return DateOrder::day_first;
+  return second_number > month_count ? DateOrder::month_first : DateOrder::unspecified;
 }
 
 }  // namespace lemark

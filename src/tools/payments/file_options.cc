@@ -4,6 +4,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "tools/payments/iso20022_schema.h"
+
 namespace lemark {
 
 void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
@@ -37,6 +39,26 @@ void add_payment_file_options(CLI::App& command, PaymentFileOptions& options) {
       .add_option_function<std::vector<std::string>>("--bic", set_bic_aliases,
                                                      "Maps a further BIC to a member")
       ->type_name("BIC=MEMBER")
+      ->allow_extra_args(false);
+  group
+      .add_option("--ignore-column", options.ignored_columns,
+                  "A further CSV column that does not affect the payments")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  const auto set_ignored_elements = [&options](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      // Without UETR the reference would be TxId, and a resent payment would settle again.
+      if (split_names("AppHdr GrpHdr CdtTrfTxInf PmtId UETR").contains(name)) {
+        throw CLI::ValidationError("--ignore-element", name + " cannot be ignored");
+      }
+      options.ignored_elements.insert(name);
+    }
+  };
+  group
+      .add_option_function<std::vector<std::string>>(
+          "--ignore-element", set_ignored_elements,
+          "An XML element or attribute that does not affect the payments")
+      ->type_name("NAME")
       ->allow_extra_args(false);
   group.add_flag("--allow-control-sum-mismatch", options.allow_control_sum_mismatch,
                  "Only warn if a message's CtrlSum or total differs from the sum of its amounts");

@@ -5,13 +5,18 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "client/types.h"
+#include "common/clock.h"
 
 namespace lemark {
 
 enum class PaymentFormat : uint8_t { csv, iso20022 };
+
+// What a header says about earlier transmissions: nothing, PssblDplct, or CpyDplct with the code DUPL.
+enum class ResendFlag : uint8_t { none, possible_duplicate, duplicate };
 
 // The identifiers that a pacs.002 answer repeats. All are empty for a CSV row.
 struct MessageIdentifiers {
@@ -21,10 +26,11 @@ struct MessageIdentifiers {
   std::string end_to_end_id;
   std::string transaction_id;
   std::string uetr;
+  ResendFlag resend_flag = ResendFlag::none;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.message_id, self.message_name, self.instruction_id, self.end_to_end_id,
-                    self.transaction_id, self.uetr);
+                    self.transaction_id, self.uetr, self.resend_flag);
   }
 };
 
@@ -46,7 +52,13 @@ struct PaymentFileOptions {
   absl::TimeZone time_zone = absl::UTCTimeZone();  // Of times that state no UTC offset.
   std::map<std::string, std::string> bic_aliases;  // From a BIC to a member name.
   bool allow_control_sum_mismatch = false;         // Makes it a warning instead of an error.
+  std::vector<std::string> ignored_columns;
+  std::set<std::string, std::less<>> ignored_elements;  // Names of XML elements and attributes.
+  std::string control_sum;  // If set, the sum of all amounts, as a plain decimal number.
+  std::optional<size_t> transfer_count;
   Timestamp max_created_at = UINT64_MAX;
+  // A payment that is due after this time is refused.
+  std::function<Timestamp()> get_current_time = get_current_timestamp;
 };
 
 }  // namespace lemark

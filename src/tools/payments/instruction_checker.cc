@@ -1,7 +1,6 @@
 #include "tools/payments/instruction_checker.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_join.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -12,20 +11,26 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_reported_error_count = 20;
 constexpr size_t institution_bic_size = 8;
 constexpr size_t branch_bic_size = 11;
 
 std::string to_uppercase(std::string_view text) { return absl::AsciiStrToUpper({text.data(), text.size()}); }
 
-// "AAAABBCC" and "AAAABBCCXXX" both name the primary office.
+}  // namespace
+
 std::string normalize_bic(std::string_view bic) {
   std::string key = to_uppercase(bic);
   if (key.size() == branch_bic_size && key.ends_with("XXX")) key.resize(institution_bic_size);
   return key;
 }
 
-}  // namespace
+void check_due_time(std::string_view field_name, std::string_view text, Timestamp due_time,
+                    const PaymentFileOptions& options) {
+  if (due_time <= options.get_current_time()) return;
+  throw_error(ErrorCode::invalid_argument,
+              "{} {} is in the future, and the ledger settles at once; submit the payment at {} or later",
+              field_name, quote_text(text), format_timestamp(due_time));
+}
 
 InstructionChecker::InstructionChecker(const Configuration& configuration, const PaymentFileOptions& options,
                                        InstructionHandler handler)
@@ -102,36 +107,17 @@ void InstructionChecker::add_instruction(uint64_t line_number,
                       fmt::format("the file has more than {} transfers", max_file_transfer_count));
   }
   PaymentInstruction* instruction = nullptr;
-  try {
+  const bool is_valid = run_check(line_number, [&] {
     instruction = &build_instruction();
     check_instruction(*instruction);
-  } catch (const Error& error) {
-    record_error(line_number, error.what());
-    return;
-  }
-  const XXH128_hash_t hash =
-      XXH3_128bits(instruction->transfer.reference.data(), instruction->transfer.reference.size());
+  });
+  if (!is_valid) return;
+  const TransferRequest& transfer = instruction->transfer;
+  amount_sum_.add_amount(transfer.amount_minor,
+                         configuration_.find_currency(transfer.currency)->minor_digits);
+  const XXH128_hash_t hash = XXH3_128bits(transfer.reference.data(), transfer.reference.size());
   references_.emplace_back(std::bit_cast<std::array<uint32_t, 4>>(hash), static_cast<uint32_t>(line_number));
-  if (errors_.empty()) handler_(*instruction);
-}
-
-void InstructionChecker::record_error(uint64_t line_number, std::string_view message) {
-  errors_.push_back(fmt::format("line {}: {}", line_number, message));
-  if (errors_.size() == max_reported_error_count) {
-    errors_.push_back(fmt::format("stopped after {} errors", max_reported_error_count));
-    throw_recorded_errors();
-  }
-}
-
-void InstructionChecker::throw_fatal_error(uint64_t line_number, std::string_view message) {
-  record_error(line_number, message);
-  throw_recorded_errors();
-}
-
-void InstructionChecker::record_warning(uint64_t line_number, std::string_view message) {
-  if (warnings_.size() < max_reported_error_count) {
-    warnings_.push_back(fmt::format("line {}: {}", line_number, message));
-  }
+  if (!has_errors()) handler_(*instruction);
 }
 
 std::vector<std::string> InstructionChecker::finish_file() {
@@ -142,13 +128,18 @@ std::vector<std::string> InstructionChecker::finish_file() {
                    fmt::format("the reference is already used on line {}", references_[index - 1].second));
     }
   }
-  if (!errors_.empty()) throw_recorded_errors();
+  if (has_errors()) throw_recorded_errors();
   if (references_.empty()) throw_error(ErrorCode::invalid_argument, "the file has no transfers");
-  return warnings_;
-}
-
-void InstructionChecker::throw_recorded_errors() const {
-  throw Error(ErrorCode::invalid_argument, absl::StrJoin(errors_, "\n"));
+  if (options_.transfer_count && *options_.transfer_count != references_.size()) {
+    throw_error(ErrorCode::invalid_argument, "--transfer-count is {}, but the file has {} transfers",
+                *options_.transfer_count, references_.size());
+  }
+  if (!options_.control_sum.empty() && !amount_sum_.equals_decimal(options_.control_sum)) {
+    throw_error(ErrorCode::invalid_argument,
+                "--control-sum {} is not the sum of the amounts, written as in 1234.50",
+                quote_text(options_.control_sum));
+  }
+  return get_warnings();
 }
 
 }  // namespace lemark

@@ -3,8 +3,9 @@
 #include <unordered_map>
 #include <vector>
 
-#include "common/error.h"
 #include "receipt/configuration.h"
+#include "tools/payments/control_sum.h"
+#include "tools/payments/file_diagnostics.h"
 #include "tools/payments/instruction.h"
 
 namespace lemark {
@@ -12,14 +13,22 @@ namespace lemark {
 // The duplicate check holds 20 bytes per transfer.
 constexpr size_t max_file_transfer_count = 10'000'000;
 
+// Converts to upper case, and removes the branch code XXX, which names the primary office.
+std::string normalize_bic(std::string_view bic);
+
+// Throws Error(invalid_argument) if `due_time`, which is the value of `text`, is in the future.
+void check_due_time(std::string_view field_name, std::string_view text, Timestamp due_time,
+                    const PaymentFileOptions& options);
+
 // Resolves names against the configuration, checks the instructions of one file, and collects its
 // errors by line. The readers of all formats share it. The arguments must outlive the checker.
-class InstructionChecker {
+class InstructionChecker : public FileDiagnostics {
  public:
   InstructionChecker(const Configuration& configuration, const PaymentFileOptions& options,
                      InstructionHandler handler);
 
   const PaymentFileOptions& get_options() const { return options_; }
+  const Configuration& get_configuration() const { return configuration_; }
   size_t get_transfer_count() const { return references_.size(); }
   // Accepts a member's name or BIC in any letter case. Returns nullptr for any other text.
   const MemberRecord* find_member(std::string_view name_or_bic) const;
@@ -29,10 +38,6 @@ class InstructionChecker {
 
   // Checks the result of `build_instruction` and passes it to the handler, or records its error.
   void add_instruction(uint64_t line_number, const std::function<PaymentInstruction&()>& build_instruction);
-  // Throws once the error limit is reached, so that a malformed file is refused quickly.
-  void record_error(uint64_t line_number, std::string_view message);
-  [[noreturn]] void throw_fatal_error(uint64_t line_number, std::string_view message);
-  void record_warning(uint64_t line_number, std::string_view message);
   // Throws Error(invalid_argument) with the recorded errors, if any. Returns the warnings.
   std::vector<std::string> finish_file();
 
@@ -42,7 +47,6 @@ class InstructionChecker {
   using ReferenceRecord = std::pair<std::array<uint32_t, 4>, uint32_t>;
 
   void check_instruction(const PaymentInstruction& instruction) const;
-  [[noreturn]] void throw_recorded_errors() const;
 
   const Configuration& configuration_;
   const PaymentFileOptions& options_;
@@ -51,8 +55,7 @@ class InstructionChecker {
   MemberMap members_by_uppercase_name_;
   MemberMap members_by_bic_;
   std::vector<ReferenceRecord> references_;
-  std::vector<std::string> errors_;
-  std::vector<std::string> warnings_;
+  ControlSum amount_sum_;
 };
 
 }  // namespace lemark

@@ -1,87 +1,18 @@
 #include "tools/payments/iso20022_reader.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
-
-#include <algorithm>
 
 #include "common/text.h"
 #include "tools/payments/field_parsers.h"
+#include "tools/payments/iso20022_conditions.h"
+#include "tools/payments/iso20022_envelope.h"
+#include "tools/payments/iso20022_parties.h"
 #include "tools/payments/text_output.h"
-#include "tools/payments/xml_parser.h"
 
 namespace lemark {
 namespace {
-
-constexpr std::string_view namespace_prefix = "urn:iso:std:iso:20022:tech:xsd:";
-// No currency of a ledger has more minor digits.
-constexpr uint8_t control_sum_digits = 8;
-
-// The values that the reader takes from a group header or a transaction.
-enum Field : uint8_t {
-  message_id,
-  creation_time,
-  transaction_count,
-  control_sum,
-  total_amount,
-  instruction_id,
-  end_to_end_id,
-  transaction_id,
-  uetr,
-  amount,
-  currency,
-  instructing_agent,
-  debtor_agent,
-  debtor,
-  instructed_agent,
-  first_intermediary,
-  second_intermediary,
-  third_intermediary,
-  creditor_agent,
-  creditor,
-  field_count,
-};
-using FieldValues = std::array<std::string, field_count>;
-
-// Keyed by the path below GrpHdr or CdtTrfTxInf.
-const absl::flat_hash_map<std::string, Field>& get_fields_by_path() {
-  static const auto fields_by_path = [] {
-    absl::flat_hash_map<std::string, Field> fields = {{"/MsgId", message_id},
-                                                      {"/CreDtTm", creation_time},
-                                                      {"/NbOfTxs", transaction_count},
-                                                      {"/CtrlSum", control_sum},
-                                                      {"/TtlIntrBkSttlmAmt", total_amount},
-                                                      {"/PmtId/InstrId", instruction_id},
-                                                      {"/PmtId/EndToEndId", end_to_end_id},
-                                                      {"/PmtId/TxId", transaction_id},
-                                                      {"/PmtId/UETR", uetr},
-                                                      {"/IntrBkSttlmAmt", amount}};
-    const std::pair<std::string, Field> agents[] = {{"/InstgAgt", instructing_agent},
-                                                    {"/DbtrAgt", debtor_agent},
-                                                    {"/Dbtr", debtor},
-                                                    {"/InstdAgt", instructed_agent},
-                                                    {"/IntrmyAgt1", first_intermediary},
-                                                    {"/IntrmyAgt2", second_intermediary},
-                                                    {"/IntrmyAgt3", third_intermediary},
-                                                    {"/CdtrAgt", creditor_agent},
-                                                    {"/Cdtr", creditor}};
-    for (const auto& [path, field] : agents) {
-      for (const char* identifier : {"BICFI", "BIC", "ClrSysMmbId/MmbId"}) {
-        fields.emplace(path + "/FinInstnId/" + identifier, field);
-      }
-    }
-    return fields;
-  }();
-  return fields_by_path;
-}
-
-// Returns "" unless `element_name` is the root of a supported message.
-std::string_view get_message_type(std::string_view element_name) {
-  if (element_name == "FIToFICstmrCdtTrf") return "pacs.008";
-  return element_name == "FICdtTrf" || element_name == "FinInstnCdtTrf" ? "pacs.009" : "";
-}
 
 // Reads an xs:decimal, which has no digit grouping.
 uint64_t parse_xml_amount(const std::string& text, const CurrencyRecord& currency_record) {
@@ -92,267 +23,228 @@ uint64_t parse_xml_amount(const std::string& text, const CurrencyRecord& currenc
   return parse_localized_amount(text, currency_record, '.');
 }
 
-// An amount in units of 10^-control_sum_digits.
-using ScaledAmount = unsigned __int128;
-
-ScaledAmount scale_amount(uint64_t amount_minor, uint8_t minor_digits) {
-  ScaledAmount scaled = amount_minor;
-  for (uint8_t digits = minor_digits; digits < control_sum_digits; ++digits) scaled *= 10;
-  return scaled;
+// The status report repeats an identifier, so it must be valid in that schema too.
+const std::string& read_identifier(const XmlNode& section, std::string_view path) {
+  const std::string& text = section.get_text(path);
+  if (count_characters(text) > max_identifier_length) {
+    throw_error(ErrorCode::invalid_argument, "{} {} has more than {} characters", path, quote_text(text),
+                max_identifier_length);
+  }
+  return text;
 }
 
 // Follows one message from its root element to its end.
 class MessageReader {
  public:
-  MessageReader(const XmlElement& root, InstructionChecker& checker)
-      : checker_(checker), root_name_(root.name), namespace_uri_(root.namespace_uri) {
-    const size_t name_offset = namespace_uri_.rfind("pacs.");
-    instruction_.identifiers.message_name =
-        name_offset == std::string::npos ? get_message_type(root.name) : namespace_uri_.substr(name_offset);
-    group_line_number_ = root.line_number;
+  MessageReader(const XmlElement& root, const MessageHeader& header, InstructionChecker& checker)
+      : checker_(checker),
+        root_name_(root.name),
+        root_namespace_uri_(root.namespace_uri),
+        root_line_number_(root.line_number),
+        receiver_(header.receiver),
+        group_(checker),
+        section_(checker) {
+    instruction_.identifiers.resend_flag = header.resend_flag;
   }
 
   void start_element(const XmlElement& element) {
-    if (ancestors_.empty()) start_section(element);
-    const bool changes_namespace =
-        element.namespace_uri != (ancestors_.empty() ? namespace_uri_ : ancestors_.back().namespace_uri);
-    ancestors_.push_back({path_.size(), section_xml_.size(), element.namespace_uri});
-    if (ancestors_.size() > 1) (path_ += '/') += element.name;
-    (section_xml_ += '<') += element.name;
-    if (changes_namespace) append_attribute("xmlns", element.namespace_uri);
-    for (const XmlAttribute& attribute : element.attributes) {
-      append_attribute(attribute.name, attribute.value);
-      if (attribute.name == "Ccy" && path_ == "/IntrBkSttlmAmt") values_[currency] = attribute.value;
-    }
-    section_xml_ += '>';
-    if (section_xml_.size() > max_payload_bytes) {
-      checker_.throw_fatal_error(
-          section_line_number_,
-          fmt::format("the element exceeds the payload limit of {} bytes", max_payload_bytes));
-    }
-    is_leaf_element_ = true;
+    if (!get_current_section().is_open()) check_section_name(element);
+    get_current_section().start_element(element);
   }
 
   // Returns true at the end of the message.
   bool end_element(std::string_view name, std::string_view text) {
-    if (ancestors_.empty()) {
-      check_group_totals();
+    SectionReader& section = get_current_section();
+    if (!section.is_open()) {
+      end_message();
       return true;
     }
-    const Ancestor ancestor = ancestors_.back();
-    ancestors_.pop_back();
-    if (!text.empty()) append_xml_text(section_xml_, text);
-    section_xml_.append("</").append(name) += '>';
-    const auto field = get_fields_by_path().find(path_);
-    if (field != get_fields_by_path().end()) store_field(field->second, text, ancestor);
-    is_leaf_element_ = false;
-    path_.resize(ancestor.path_size);
-    if (ancestors_.empty()) end_section(name);
-    return false;
-  }
-
- private:
-  struct Ancestor {
-    size_t path_size;
-    size_t xml_size;
-    std::string_view namespace_uri;  // Owned by the parser.
-  };
-
-  void append_attribute(std::string_view name, std::string_view value) {
-    section_xml_.append(" ").append(name).append("=\"");
-    append_xml_text(section_xml_, value);
-    section_xml_ += '"';
-  }
-
-  // A section is a child of the message's root element.
-  void start_section(const XmlElement& element) {
-    if (element.name != "GrpHdr" && element.name != "CdtTrfTxInf" && element.name != "SplmtryData") {
-      checker_.throw_fatal_error(element.line_number, fmt::format("unexpected element {} in {}",
-                                                                  quote_text(element.name), root_name_));
-    }
-    if (payload_prefix_.empty() != (element.name == "GrpHdr")) {
-      checker_.throw_fatal_error(element.line_number,
-                                 "GrpHdr must occur once, as the message's first element");
-    }
-    section_line_number_ = element.line_number;
-    section_xml_.clear();
-    for (std::string& value : values_) value.clear();
-  }
-
-  void store_field(Field field, std::string_view text, const Ancestor& ancestor) {
-    const bool is_agent = field >= instructing_agent;
-    if (!is_leaf_element_ || (!is_agent && !values_[field].empty())) {
-      checker_.record_error(section_line_number_,
-                            fmt::format("{} is repeated or has child elements", path_.substr(1)));
-    }
-    // A BIC precedes a clearing system member ID, and takes priority.
-    if (values_[field].empty()) values_[field] = text;
-    // The payload holds one transaction, so the totals of the group do not apply to it.
-    if (field == transaction_count || field == control_sum || field == total_amount) {
-      section_xml_.resize(ancestor.xml_size);
-      if (field == transaction_count) section_xml_ += "<NbOfTxs>1</NbOfTxs>";
-    }
-  }
-
-  void end_section(std::string_view name) {
+    section.end_element(name, text);
+    if (section.is_open()) return false;
     if (name == "GrpHdr") {
       end_group_header();
     } else if (name == "CdtTrfTxInf") {
       ++transaction_count_;
-      checker_.add_instruction(section_line_number_,
+      checker_.add_instruction(section.get_line_number(),
                                [this]() -> PaymentInstruction& { return build_instruction(); });
+    }
+    return false;
+  }
+
+ private:
+  SectionReader& get_current_section() { return conditions_ ? section_ : group_; }
+
+  void check_section_name(const XmlElement& element) {
+    if (element.name != "GrpHdr" && element.name != "CdtTrfTxInf" &&
+        !checker_.get_options().ignored_elements.contains(element.name)) {
+      checker_.throw_fatal_error(element.line_number, describe_unknown_element(element.name, root_name_));
+    }
+    if ((conditions_ == nullptr) != (element.name == "GrpHdr")) {
+      checker_.throw_fatal_error(element.line_number,
+                                 "GrpHdr must occur once, as the message's first element");
+    }
+    if (element.name == "CdtTrfTxInf" && element.namespace_uri != group_.get_namespace_uri()) {
+      checker_.throw_fatal_error(element.line_number, "CdtTrfTxInf and GrpHdr have different namespaces");
     }
   }
 
   void end_group_header() {
-    group_values_ = values_;
-    group_line_number_ = section_line_number_;
-    instruction_.identifiers.message_id = values_[message_id];
+    // In a bulk file, the root element of a message has the envelope's namespace.
+    const std::string& namespace_uri =
+        group_.get_namespace_uri().empty() ? root_namespace_uri_ : group_.get_namespace_uri();
+    const std::string_view message_type = get_message_type(root_name_);
+    const std::string_view message_name = find_message_name(namespace_uri);
     try {
-      if (values_[creation_time].empty()) throw_error(ErrorCode::invalid_argument, "CreDtTm is missing");
-      const PaymentFileOptions& options = checker_.get_options();
-      instruction_.transfer.created_at =
-          parse_localized_time(values_[creation_time], options.date_order, options.time_zone);
+      if (!message_name.empty() && !message_name.starts_with(message_type)) {
+        throw_error(ErrorCode::invalid_argument, "the namespace is that of {}, but {} is a {}",
+                    quote_text(message_name), root_name_, message_type);
+      }
+      instruction_.identifiers.message_name = message_name.empty() ? message_type : message_name;
+      instruction_.identifiers.message_id = read_identifier(group_.get_root(), "MsgId");
+      conditions_ =
+          std::make_unique<SettlementConditions>(group_.get_root(), group_.get_line_number(), checker_);
     } catch (const Error& error) {
-      checker_.throw_fatal_error(group_line_number_, fmt::format("GrpHdr: {}", error.what()));
+      checker_.throw_fatal_error(group_.get_line_number(), fmt::format("GrpHdr: {}", error.what()));
     }
+    instruction_.transfer.created_at = conditions_->get_created_at();
     payload_prefix_ = "<Document xmlns=\"";
-    append_xml_text(payload_prefix_, namespace_uri_);
-    payload_prefix_ += fmt::format("\"><{}>{}", root_name_, section_xml_);
+    append_xml_text(payload_prefix_, namespace_uri);
+    payload_prefix_ += fmt::format("\"><{}>{}", root_name_, group_.get_xml());
     payload_suffix_ = fmt::format("</{}></Document>", root_name_);
   }
 
-  // Returns the first member among `agents`, which are in payment chain order from the ledger outward.
-  const std::string& resolve_agent(std::string_view side, std::initializer_list<Field> agents) const {
-    std::vector<std::string> identifiers;
-    for (const Field agent : agents) {
-      const std::string& identifier = values_[agent].empty() ? group_values_[agent] : values_[agent];
-      if (identifier.empty()) continue;
-      if (const MemberRecord* member = checker_.find_member(identifier)) return member->name;
-      identifiers.push_back(quote_text(identifier));
+  void read_identifiers(const XmlNode& transaction) {
+    MessageIdentifiers& identifiers = instruction_.identifiers;
+    identifiers.instruction_id = read_identifier(transaction, "PmtId/InstrId");
+    identifiers.end_to_end_id = read_identifier(transaction, "PmtId/EndToEndId");
+    identifiers.transaction_id = read_identifier(transaction, "PmtId/TxId");
+    identifiers.uetr = absl::AsciiStrToLower(transaction.get_text("PmtId/UETR"));
+    if (!identifiers.uetr.empty() && !is_valid_uetr(identifiers.uetr)) {
+      throw_error(ErrorCode::invalid_argument, "UETR {} is not a version 4 UUID",
+                  quote_text(identifiers.uetr));
     }
-    throw_error(ErrorCode::invalid_argument,
-                "no agent on the {} side is a member (BICs: {}); --bic BIC=MEMBER adds a mapping", side,
-                identifiers.empty() ? "none" : absl::StrJoin(identifiers, ", "));
+    const std::string& reference = identifiers.uetr.empty() ? identifiers.transaction_id : identifiers.uetr;
+    if (reference.empty() || reference == "NOTPROVIDED") {
+      throw_error(ErrorCode::invalid_argument, "PmtId has no UETR and no TxId");
+    }
+    instruction_.transfer.reference = reference;
+  }
+
+  void read_amount(const XmlNode& transaction) {
+    const std::string& text = transaction.get_text("IntrBkSttlmAmt");
+    const XmlNode* amount = transaction.find_element("IntrBkSttlmAmt");
+    if (text.empty() || amount->currency.empty()) {
+      throw_error(ErrorCode::invalid_argument, "IntrBkSttlmAmt or its attribute Ccy is missing");
+    }
+    const CurrencyRecord& currency = checker_.resolve_currency(amount->currency);
+    const XmlNode* total = group_.get_root().find_element("TtlIntrBkSttlmAmt");
+    if (total != nullptr && !total->currency.empty() &&
+        !absl::EqualsIgnoreCase(total->currency, currency.code)) {
+      throw_error(ErrorCode::invalid_argument, "IntrBkSttlmAmt is in {}, but TtlIntrBkSttlmAmt is in {}",
+                  currency.code, quote_text(total->currency));
+    }
+    instruction_.transfer.currency = currency.code;
+    instruction_.transfer.amount_minor = parse_xml_amount(text, currency);
+    amount_sum_.add_amount(instruction_.transfer.amount_minor, currency.minor_digits);
+    ++summed_count_;
   }
 
   PaymentInstruction& build_instruction() {
-    MessageIdentifiers& identifiers = instruction_.identifiers;
-    identifiers.instruction_id = values_[instruction_id];
-    identifiers.end_to_end_id = values_[end_to_end_id];
-    identifiers.transaction_id = values_[transaction_id];
-    identifiers.uetr = absl::AsciiStrToLower(values_[uetr]);
-    instruction_.transfer.reference =
-        identifiers.uetr.empty() ? identifiers.transaction_id : identifiers.uetr;
-    if (instruction_.transfer.reference.empty())
-      throw_error(ErrorCode::invalid_argument, "PmtId has no UETR and no TxId");
-    if (values_[amount].empty() || values_[currency].empty()) {
-      throw_error(ErrorCode::invalid_argument, "IntrBkSttlmAmt or its attribute Ccy is missing");
+    const XmlNode& transaction = section_.get_root();
+    read_identifiers(transaction);
+    read_amount(transaction);
+    conditions_->check_transaction(transaction, section_.get_line_number());
+    TransferRequest& transfer = instruction_.transfer;
+    transfer.debtor_account = resolve_debtor(group_.get_root(), transaction, checker_).name;
+    transfer.creditor_account = resolve_creditor(group_.get_root(), transaction, checker_).name;
+    if (receiver_ != nullptr && receiver_->name != transfer.creditor_account) {
+      throw_error(ErrorCode::invalid_argument, "AppHdr/To is {}, but the transaction pays {}",
+                  receiver_->name, transfer.creditor_account);
     }
-    const CurrencyRecord& currency_record = checker_.resolve_currency(values_[currency]);
-    instruction_.transfer.currency = currency_record.code;
-    instruction_.transfer.amount_minor = parse_xml_amount(values_[amount], currency_record);
-    amount_sum_ += scale_amount(instruction_.transfer.amount_minor, currency_record.minor_digits);
-    ++summed_count_;
-    instruction_.transfer.debtor_account = resolve_agent("debtor", {instructing_agent, debtor_agent, debtor});
-    instruction_.transfer.creditor_account =
-        resolve_agent("creditor", {instructed_agent, first_intermediary, second_intermediary,
-                                   third_intermediary, creditor_agent, creditor});
-    instruction_.transfer.payload.assign(payload_prefix_).append(section_xml_).append(payload_suffix_);
+    transfer.payload.assign(payload_prefix_).append(section_.get_xml()).append(payload_suffix_);
     return instruction_;
   }
 
-  void check_group_totals() {
-    uint64_t declared_count = 0;
-    if (!absl::SimpleAtoi(group_values_[transaction_count], &declared_count) ||
-        declared_count != transaction_count_) {
-      checker_.record_error(group_line_number_,
-                            fmt::format("NbOfTxs is {}, but the message has {} transactions",
-                                        quote_text(group_values_[transaction_count]), transaction_count_));
-    }
+  void end_message() {
+    if (!conditions_) checker_.throw_fatal_error(root_line_number_, "the message has no GrpHdr");
+    checker_.run_check(group_.get_line_number(), [this] { check_transaction_count(); });
     if (summed_count_ != transaction_count_) return;
-    check_control_sum("CtrlSum", group_values_[control_sum]);
-    check_control_sum("TtlIntrBkSttlmAmt", group_values_[total_amount]);
+    for (const char* name : {"CtrlSum", "TtlIntrBkSttlmAmt"}) {
+      checker_.run_check(group_.get_line_number(), [&] { check_control_sum(name); });
+    }
   }
 
-  void check_control_sum(std::string_view name, const std::string& text) {
-    if (text.empty()) return;
-    const size_t mark_offset = std::min(text.find('.'), text.size());
-    std::string fraction = text.substr(std::min(mark_offset + 1, text.size()));
-    fraction.resize(std::max<size_t>(fraction.find_last_not_of('0') + 1, control_sum_digits), '0');
-    absl::uint128 declared_sum = 0;
-    if (fraction.size() == control_sum_digits &&
-        absl::SimpleAtoi(text.substr(0, mark_offset) + fraction, &declared_sum) &&
-        declared_sum == amount_sum_) {
-      return;
+  void check_transaction_count() const {
+    const std::string& text = group_.get_root().get_text("NbOfTxs");
+    if (uint64_t count = 0; !absl::SimpleAtoi(text, &count) || count != transaction_count_) {
+      throw_error(ErrorCode::invalid_argument, "NbOfTxs is {}, but the message has {} transactions",
+                  quote_text(text), transaction_count_);
     }
+  }
+
+  void check_control_sum(std::string_view name) {
+    const std::string& text = group_.get_root().get_text(name);
+    if (text.empty() || amount_sum_.equals_decimal(text)) return;
     const std::string message =
         fmt::format("{} {} differs from the sum of the amounts", name, quote_text(text));
-    if (checker_.get_options().allow_control_sum_mismatch) {
-      checker_.record_warning(group_line_number_, message);
-    } else {
-      checker_.record_error(group_line_number_,
-                            message + "; --allow-control-sum-mismatch pays each IntrBkSttlmAmt regardless");
+    if (!checker_.get_options().allow_control_sum_mismatch) {
+      throw_error(ErrorCode::invalid_argument,
+                  "{}; --allow-control-sum-mismatch pays each IntrBkSttlmAmt regardless", message);
     }
+    checker_.record_warning(group_.get_line_number(), message);
   }
 
   InstructionChecker& checker_;
   std::string root_name_;
-  std::string namespace_uri_;
-  std::vector<Ancestor> ancestors_;  // The open elements of the current section.
-  std::string path_;
-  bool is_leaf_element_ = false;
-  std::string section_xml_;
-  uint64_t section_line_number_ = 0;
-  uint64_t group_line_number_ = 0;
-  FieldValues values_;
-  FieldValues group_values_;
-  std::string payload_prefix_;  // Empty until the group header has ended.
+  std::string root_namespace_uri_;
+  uint64_t root_line_number_;
+  const MemberRecord* receiver_;
+  SectionReader group_;
+  SectionReader section_;                             // The latest section after the group header.
+  std::unique_ptr<SettlementConditions> conditions_;  // Null until the group header has ended.
+  std::string payload_prefix_;
   std::string payload_suffix_;
   uint64_t transaction_count_ = 0;
   uint64_t summed_count_ = 0;
-  ScaledAmount amount_sum_ = 0;
+  ControlSum amount_sum_;
   PaymentInstruction instruction_;
 };
 
-// Finds the messages inside any envelope.
-class EnvelopeReader : public XmlHandler {
+// Passes each element to the reader of the current message, or else to that of the envelope.
+class FileReader : public XmlHandler {
  public:
-  explicit EnvelopeReader(InstructionChecker& checker) : checker_(checker) {}
+  explicit FileReader(InstructionChecker& checker) : checker_(checker), envelope_(checker) {}
 
   void start_element(const XmlElement& element) override {
     if (message_) {
       message_->start_element(element);
-    } else if (!get_message_type(element.name).empty()) {
-      message_.emplace(element, checker_);
-      has_message_ = true;
-    } else if (element.name == "GrpHdr" || element.name == "CdtTrfTxInf") {
-      std::string_view message_name = element.namespace_uri;
-      if (message_name.starts_with(namespace_prefix)) message_name.remove_prefix(namespace_prefix.size());
-      checker_.throw_fatal_error(
-          element.line_number,
-          fmt::format("the message type is {}, expected pacs.008 or pacs.009", quote_text(message_name)));
+    } else if (envelope_.is_in_header() || get_message_type(element.name).empty()) {
+      envelope_.start_element(element);
+    } else {
+      message_.emplace(element, envelope_.start_message(element), checker_);
     }
   }
 
   void end_element(std::string_view name, std::string_view text) override {
-    if (message_ && message_->end_element(name, text)) message_.reset();
+    if (!message_) return envelope_.end_element(name, text);
+    if (message_->end_element(name, text)) message_.reset();
   }
 
-  bool has_message() const { return has_message_; }
+  size_t get_transfer_count() const override { return checker_.get_transfer_count(); }
+  void finish_file() { envelope_.finish_file(); }
 
  private:
   InstructionChecker& checker_;
+  EnvelopeReader envelope_;
   std::optional<MessageReader> message_;
-  bool has_message_ = false;
 };
 
 }  // namespace
 
 void read_iso20022_instructions(std::istream& input, InstructionChecker& checker) {
-  EnvelopeReader reader(checker);
+  FileReader reader(checker);
   parse_xml(input, reader, checker);
-  if (!reader.has_message()) checker.throw_fatal_error(1, "the file has no pacs.008 or pacs.009 message");
+  reader.finish_file();
 }
 
 }  // namespace lemark

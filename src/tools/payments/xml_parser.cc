@@ -8,6 +8,9 @@
 #include <exception>
 #include <memory>
 #include <mutex>
+#include <optional>
+
+#include "common/text.h"
 
 namespace lemark {
 namespace {
@@ -15,6 +18,12 @@ namespace {
 constexpr size_t max_element_depth = 64;
 constexpr size_t max_unused_root_count = 64;
 constexpr size_t max_bytes_between_tags = size_t{128} * 1024;
+// The time that libxml2 takes for one tag grows with each of these.
+constexpr size_t max_distinct_name_count = 10'000;
+constexpr size_t max_namespace_count = 128;
+constexpr size_t max_attribute_count = 64;
+constexpr size_t max_namespace_bytes = 512;
+constexpr std::string_view schema_instance_namespace = "http://www.w3.org/2001/XMLSchema-instance";
 // libxml2 passes each attribute as its name, prefix, namespace, value and end of value.
 constexpr size_t pointers_per_attribute = 5;
 
@@ -25,9 +34,9 @@ std::string_view to_text(const xmlChar* text) {
 // Parses one root element.
 class DocumentParser {
  public:
-  DocumentParser(std::istream& input, XmlHandler& handler, InstructionChecker& checker,
+  DocumentParser(std::istream& input, XmlHandler& handler, FileDiagnostics& diagnostics,
                  uint64_t first_line_number)
-      : input_(input), handler_(handler), checker_(checker), first_line_number_(first_line_number) {
+      : input_(input), handler_(handler), diagnostics_(diagnostics), first_line_number_(first_line_number) {
     xmlSAXHandler callbacks{};
     callbacks.initialized = XML_SAX2_MAGIC;
     callbacks.startElementNs = handle_start_tag;
@@ -46,7 +55,7 @@ class DocumentParser {
     xmlParseDocument(context_.get());
     if (exception_) std::rethrow_exception(exception_);
     if (!next_document_offset_ && !is_root_closed_) {
-      checker_.throw_fatal_error(get_line_number(), "malformed XML: the root element is incomplete");
+      diagnostics_.throw_fatal_error(get_line_number(), "malformed XML: the root element is incomplete");
     }
     return next_document_offset_;
   }
@@ -54,6 +63,12 @@ class DocumentParser {
 
  private:
   uint64_t get_line_number() const { return first_line_number_ + context_->input->line - 1; }
+
+  void check_limit(size_t count, size_t max_count, std::string_view description) {
+    if (count <= max_count) return;
+    diagnostics_.throw_fatal_error(last_tag_line_number_,
+                                   fmt::format("the XML has more than {} {}", max_count, description));
+  }
 
   // An exception must not unwind through libxml2, so it is stored, and read_input ends the parse.
   template <typename Function>
@@ -71,10 +86,11 @@ class DocumentParser {
     int size = 0;
     run_callback(context, [&](DocumentParser& self) {
       if (self.bytes_since_tag_ > max_bytes_between_tags) {
-        self.checker_.throw_fatal_error(
+        self.diagnostics_.throw_fatal_error(
             self.last_tag_line_number_,
             fmt::format("a tag or text exceeds {} bytes", max_bytes_between_tags));
       }
+      self.check_limit(xmlDictSize(self.context_->dict), max_distinct_name_count, "distinct names");
       size = static_cast<int>(self.input_.read(buffer, capacity).gcount());
       self.bytes_since_tag_ += size;
     });
@@ -87,18 +103,30 @@ class DocumentParser {
     run_callback(context, [&](DocumentParser& self) {
       self.last_tag_line_number_ = self.get_line_number();
       if (++self.depth_ > max_element_depth) {
-        self.checker_.throw_fatal_error(
+        self.diagnostics_.throw_fatal_error(
             self.last_tag_line_number_,
             fmt::format("elements are nested more than {} deep", max_element_depth));
+      }
+      self.check_limit(self.context_->nsNr / 2, max_namespace_count, "namespace declarations in scope");
+      self.check_limit(attribute_count, max_attribute_count, "attributes in one tag");
+      self.check_limit(to_text(uri).size(), max_namespace_bytes, "bytes in a namespace name");
+      if (!absl::StripAsciiWhitespace(self.text_).empty()) {
+        self.diagnostics_.record_error(self.last_tag_line_number_,
+                                       fmt::format("unexpected text {} before element {}",
+                                                   quote_text(self.text_), quote_text(to_text(name))));
       }
       self.attributes_.clear();
       for (int index = 0; index < attribute_count; ++index) {
         const xmlChar** attribute = attributes + pointers_per_attribute * index;
-        if (attribute[2] != nullptr) continue;
+        const std::string_view attribute_namespace = to_text(attribute[2]);
+        if (attribute_namespace == schema_instance_namespace ||
+            attribute_namespace == to_text(XML_XML_NAMESPACE))
+          continue;
         // Without entity substitution, libxml2 delivers an ampersand in a value as "&#38;".
         self.attributes_.push_back(
             {to_text(attribute[0]),
-             absl::StrReplaceAll(std::string(attribute[3], attribute[4]), {{"&#38;", "&"}})});
+             absl::StrReplaceAll(std::string(attribute[3], attribute[4]), {{"&#38;", "&"}}),
+             !attribute_namespace.empty()});
       }
       self.handler_.start_element(
           {to_text(name), to_text(uri), self.attributes_, self.last_tag_line_number_});
@@ -126,7 +154,7 @@ class DocumentParser {
   static void handle_document_type(void* context, const xmlChar* /*name*/, const xmlChar* /*public_id*/,
                                    const xmlChar* /*system_id*/) {
     run_callback(context, [](DocumentParser& self) {
-      self.checker_.throw_fatal_error(
+      self.diagnostics_.throw_fatal_error(
           self.get_line_number(), "a DOCTYPE declaration is not allowed, and entities are never expanded");
     });
     xmlStopParser(static_cast<DocumentParser*>(context)->context_.get());
@@ -143,14 +171,14 @@ class DocumentParser {
         return;
       }
       const std::string_view message = error->message;
-      self.checker_.throw_fatal_error(
+      self.diagnostics_.throw_fatal_error(
           self.get_line_number(), fmt::format("malformed XML: {}", message.substr(0, message.find('\n'))));
     });
   }
 
   std::istream& input_;
   XmlHandler& handler_;
-  InstructionChecker& checker_;
+  FileDiagnostics& diagnostics_;
   uint64_t first_line_number_;
   uint64_t last_tag_line_number_ = 1;
   uint64_t next_line_number_ = 0;
@@ -166,18 +194,18 @@ class DocumentParser {
 
 }  // namespace
 
-void parse_xml(std::istream& input, XmlHandler& handler, InstructionChecker& checker) {
+void parse_xml(std::istream& input, XmlHandler& handler, FileDiagnostics& diagnostics) {
   static std::once_flag initialization;
   std::call_once(initialization, xmlInitParser);
   std::streamoff offset = 0;
   uint64_t line_number = 1;
   for (size_t root_count = 1;; ++root_count) {
     // Each root element costs a new parser.
-    if (root_count > max_unused_root_count + 2 * checker.get_transfer_count()) {
-      checker.throw_fatal_error(
+    if (root_count > max_unused_root_count + 2 * handler.get_transfer_count()) {
+      diagnostics.throw_fatal_error(
           line_number, fmt::format("more than {} root elements have no transfer", max_unused_root_count));
     }
-    DocumentParser parser(input, handler, checker, line_number);
+    DocumentParser parser(input, handler, diagnostics, line_number);
     const auto document_bytes = parser.parse_document();
     if (!document_bytes) return;
     line_number = parser.get_next_line_number();

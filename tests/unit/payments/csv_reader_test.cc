@@ -40,8 +40,10 @@ TEST_F(CsvReader, ReadsSpreadsheetVariantsAsTheCleanFile) {
       R"(note,currency,amount,creditor_account,debtor_account,created_at,reference
 "two
 lines",EUR,1234.5,bank02,bank01,2027-01-05 09:30,a1
-,JPY,7,bank03,bank01/Ops,05.01.2027 09:31,a2)",
+,JPY,7,bank03,bank01/Ops,05.01.2027 09:31,a2
+)",
   };
+  options.ignored_columns = {"Note"};
   for (const std::string& text : variants) EXPECT_EQ(describe_transfers(text), expected_transfers) << text;
 }
 
@@ -71,9 +73,10 @@ TEST_F(CsvReader, NamesTheLineAndTheCause) {
 TEST_F(CsvReader, RefusesAnUnquotedDecimalCommaThatSpillsIntoAnOptionalColumn) {
   const std::string names = "reference,created_at,debtor_account,creditor_account,currency,amount";
   const std::string row = "\na,2027-01-05,bank01,bank02,EUR,12,50";
-  EXPECT_ERROR(read_instructions(names + row), invalid_argument, "line 2");
-  EXPECT_ERROR(read_instructions(names + "," + row), invalid_argument, "line 2");
-  EXPECT_ERROR(read_instructions(names + ",note" + row + ","), invalid_argument, "line 2");
+  options.ignored_columns = {"note"};
+  EXPECT_ERROR(read_instructions(names + row), invalid_argument, "line 2: the row's");
+  EXPECT_ERROR(read_instructions(names + "," + row), invalid_argument, "line 2: the row's");
+  EXPECT_ERROR(read_instructions(names + ",note" + row + ","), invalid_argument, "line 2: the row's");
 }
 
 TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
@@ -81,6 +84,78 @@ TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
   for (int index = 0; index < 100; ++index) text += "a,never,bank01,bank02,1,EUR\n";
   EXPECT_ERROR(read_instructions(text), invalid_argument, "line 21: created_at");
   EXPECT_ERROR(read_instructions(text), invalid_argument, "stopped after 20 errors");
+}
+
+TEST_F(CsvReader, UnknownColumnNeedsConsent) {
+  const std::string with_status = "status," + header + "OK," + first_row + "OK," + second_row;
+  const std::string with_row_numbers = "," + header + "0," + first_row + "1," + second_row;
+  expect_refusals({{with_status, "line 1: column \"status\" is not supported"},
+                   {with_row_numbers, "line 2: \"0\" is in column 1, which has no name"}});
+  options.ignored_columns = {"Status", ""};
+  EXPECT_EQ(describe_transfers(with_status), expected_transfers);
+  EXPECT_EQ(describe_transfers(with_row_numbers), expected_transfers);
+}
+
+TEST_F(CsvReader, RefusesAFutureValueDate) {
+  const std::string text = "Value Date," + header + "," + first_row;
+  EXPECT_EQ(describe_transfers(text + "05.01.2027," + second_row), expected_transfers);
+  expect_refusals(
+      {{text + "06.01.2027," + second_row, "line 3: value_date \"06.01.2027\" is in the future"}});
+}
+
+TEST_F(CsvReader, NoPrefixOfTheLastRowIsReadAsAnotherTransfer) {
+  std::vector<std::pair<std::string, std::string>> columns = {{"amount", ""},
+                                                              {"reference", "a12"},
+                                                              {"created_at", "2027-01-05 09:30:15"},
+                                                              {"debtor_account", "bank01/Ops"},
+                                                              {"creditor_account", "bank02/Ops"},
+                                                              {"currency", "EUR"},
+                                                              {"payload", "text"}};
+  for (const char* amount : {"1250.75", "1.250,75", "1,250.75", "1 250,75", "\"1,250.75\"", "1250"}) {
+    columns.front().second = amount;
+    for (size_t rotation = 0; rotation < columns.size(); ++rotation) {
+      std::string names;
+      std::string row;
+      for (const auto& [name, value] : columns) {
+        names += name + ';';
+        row += value + ';';
+      }
+      names.back() = row.back() = '\n';
+      const std::string expected = describe_transfers(names + row);
+      for (size_t size = 1; size < row.size(); ++size) {
+        const std::string text = names + row.substr(0, size);
+        try {
+          EXPECT_EQ(describe_transfers(text), expected) << text;
+          EXPECT_EQ(read_instructions(text)[0].transfer.payload, "text") << text;
+        } catch (const Error& error) {
+          EXPECT_THAT(error.what(), testing::StartsWith("line 2: "));
+        }
+      }
+      std::ranges::rotate(columns, columns.begin() + 1);
+    }
+  }
+}
+
+TEST_F(CsvReader, LastAmountWithoutALineBreakMustBeCompleteOrConfirmed) {
+  const std::string text =
+      "reference,created_at,debtor_account,creditor_account,currency,amount\n"
+      "a,2027-01-05,bank01,bank02,EUR,1.00\nb,2027-01-05,bank01,bank02,EUR,12";
+  expect_refusals({{text, "line 3: the file may be truncated"}, {text + ".5", "may be truncated"}});
+  EXPECT_EQ(read_instructions(text + ".50")[1].transfer.amount_minor, 1250);
+  options.control_sum = "13.00";
+  EXPECT_EQ(read_instructions(text)[1].transfer.amount_minor, 1200);
+  expect_refusals({{text + "5", "--control-sum \"13.00\" is not the sum"}});
+  options.transfer_count = 3;
+  expect_refusals({{text, "--transfer-count is 3, but the file has 2"}});
+}
+
+TEST_F(CsvReader, RefusesMixedStyles) {
+  expect_refusals(
+      {{edit_file({{",7,", ",\"1.500,00\","}}),
+        "line 3: amount \"1.500,00\" has another decimal mark than line 2"},
+       {edit_file({{",7,", ",1.500.000,"}}), "another decimal mark"},
+       {edit_file({{"2027-01-05T09:30:00Z", "13/12/2026"}, {"2027-01-05T09:31:00Z", "12/13/2026"}}),
+        "another order of day and month"}});
 }
 
 TEST_F(CsvReader, RefusesFutureTimes) {

@@ -85,16 +85,18 @@ TEST_F(Iso20022Reader, ReadsOldVersionsAndPacs009WithAnUnderlyingTransfer) {
             expected_transfers);
 }
 
-TEST_F(Iso20022Reader, PaysTheFirstMemberInTheChain) {
+TEST_F(Iso20022Reader, PaysTheInstructedAgent) {
   const auto get_creditor = [this](std::string_view instructed_bic) {
     const std::string text =
         edit_message({{"</GrpHdr>", format_agent("InstdAgt", instructed_bic) + "</GrpHdr>"}});
     return read_instructions(text)[0].transfer.creditor_account;
   };
   EXPECT_EQ(get_creditor("CCCCGB2L123"), "bank03");
-  EXPECT_EQ(get_creditor("ZZZZBEBB"), "bank02");
+  EXPECT_ERROR(get_creditor("ZZZZBEBB"), invalid_argument, "InstdAgt \"ZZZZBEBB\" is not a member");
   options.bic_aliases["ZZZZBEBBXXX"] = "bank03";
   EXPECT_EQ(get_creditor("ZZZZBEBB"), "bank03");
+  options.ignored_elements = {"InstdAgt"};
+  EXPECT_EQ(get_creditor("ZZZZBEBB"), "bank02");
 }
 
 TEST_F(Iso20022Reader, ControlSumMismatchIsAnErrorUnlessAllowed) {
@@ -111,11 +113,11 @@ TEST_F(Iso20022Reader, NamesTheLineAndTheCause) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {edit_message({{"12.500", "12,50"}}), "line 4: amount \"12,50\" is not an XML decimal"},
       {edit_message({{"12.500", "12.505"}}), "line 4: amount \"12.505\" has more than"},
-      {edit_message({{"12.500", "1<b/>2"}}), "line 4: IntrBkSttlmAmt is repeated or has child elements"},
+      {edit_message({{"12.500", "1<b/>2"}}), "line 6: \"b\" in IntrBkSttlmAmt is not supported"},
       {edit_message({{"InstdAmt", "IntrBkSttlmAmt"}}), "line 4: IntrBkSttlmAmt is repeated"},
       {edit_message({{" Ccy=\"JPY\"", ""}}), "line 11: IntrBkSttlmAmt or its attribute Ccy is missing"},
       {business_header + edit_message({{"<TxId>T2</TxId>", ""}}), "line 12: PmtId has no UETR and no TxId"},
-      {edit_message({{"CCCCGB2L123", "CCCCGB2L"}}), "line 11: no agent on the creditor side is a member"},
+      {edit_message({{"CCCCGB2L123", "CCCCGB2L"}}), "line 11: CdtrAgt \"CCCCGB2L\" is not a member"},
       {edit_message({{"AAAADEFFXXX", "BBBBFRPP"}}), "line 11: debtor account bank02 does not belong"},
       {edit_message({{">2<", ">3<"}}), "line 3: NbOfTxs is \"3\", but the message has 2"},
       {edit_message({{"CreDtTm", "Time"}}), "line 3: GrpHdr: CreDtTm is missing"},
@@ -132,6 +134,18 @@ TEST_F(Iso20022Reader, NamesTheLineAndTheCause) {
        "line 11: the element exceeds the payload limit"},
   };
   expect_refusals(cases);
+}
+
+TEST_F(Iso20022Reader, LimitsWhatMakesParsingSuperlinear) {
+  const auto repeat_pattern = [](const char* pattern, int count) {
+    std::string text;
+    for (int index = 0; index < count; ++index) text += fmt::format(fmt::runtime(pattern), index);
+    return text;
+  };
+  expect_refusals(
+      {{"<Sgntr>" + repeat_pattern("<n{}/>", 20'000) + "</Sgntr>" + message, "10000 distinct names"},
+       {"<a" + repeat_pattern(" xmlns:n{}='u'", 129) + ">" + message + "</a>", "128 namespace declarations"},
+       {"<Sgntr" + repeat_pattern(" n{}=''", 65) + "/>" + message, "64 attributes"}});
 }
 
 TEST_F(Iso20022Reader, NeverExpandsEntities) {

@@ -17,6 +17,7 @@ class PaymentFileTest : public testing::Test {
     configuration.members[0].bic = "AAAADEFFXXX";
     configuration.members[1].bic = "BBBBFRPP";
     configuration.members[2].bic = "CCCCGB2L123";
+    options.get_current_time = [] { return parse_timestamp("2027-01-05T12:00:00Z"); };
   }
 
   std::vector<PaymentInstruction> read_instructions(const std::string& text) {
