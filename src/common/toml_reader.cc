@@ -2,6 +2,7 @@
 
 #include <fmt/ostream.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "common/file.h"
@@ -10,6 +11,35 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_toml_bytes = size_t{4} << 20;
+constexpr size_t max_key_dot_count = 32;
+
+// Returns the offset after the bare or quoted key that starts at `offset`, and after any blanks around it.
+size_t skip_simple_key(std::string_view text, size_t offset) {
+  offset = std::min(text.find_first_not_of(" \t", offset), text.size());
+  if (offset == text.size() || text[offset] == '.') return text.size();
+  if (const char quote = text[offset]; quote == '"' || quote == '\'') {
+    for (++offset; offset < text.size() && text[offset] != quote; ++offset) {
+      if (quote == '"' && text[offset] == '\\') ++offset;
+    }
+    ++offset;
+  } else {
+    offset = text.find_first_of(" \t\r\n.,=\"'[]{}", offset);
+  }
+  return std::min(text.find_first_not_of(" \t", offset), text.size());
+}
+
+// toml++ limits the nesting of values, but recurses without a limit over the tables of a dotted key.
+void check_key_depth(std::string_view text, std::string_view source_name) {
+  for (size_t start = text.find('.'); start != std::string_view::npos; start = text.find('.', start + 1)) {
+    size_t dot_count = 0;
+    for (size_t offset = start; offset < text.size() && text[offset] == '.';
+         offset = skip_simple_key(text, offset + 1)) {
+      if (++dot_count <= max_key_dot_count) continue;
+      throw_error(ErrorCode::invalid_argument, "{}:{}: a dotted name has more than {} dots", source_name,
+                  1 + std::ranges::count(text.substr(0, start), '\n'), max_key_dot_count);
+    }
+  }
+}
 
 }  // namespace
 
@@ -18,6 +48,7 @@ TomlReader TomlReader::load_file(const std::filesystem::path& path) {
 }
 
 TomlReader TomlReader::parse_text(std::string_view text, std::string_view source_name) {
+  check_key_depth(text, source_name);
   try {
     return {std::make_shared<const toml::table>(toml::parse(text)), fmt::format("{}: ", source_name)};
   } catch (const toml::parse_error& error) {

@@ -52,6 +52,26 @@ TEST(TomlReaderTest, ErrorsNameTheFileKeyAndCause) {
   EXPECT_ERROR(TomlReader::parse_text("\nkey =", "a.toml"), invalid_argument, "a.toml:2");
 }
 
+TEST(TomlReaderTest, RefusesKeysThatWouldOverflowTheStack) {
+  const auto repeat_text = [](std::string_view text, int count) {
+    std::string result;
+    for (int index = 0; index < count; ++index) result += text;
+    return result;
+  };
+  for (const char* part : {"a.", "a . ", "'='.", R"("\",".)"}) {
+    const std::string key = repeat_text(part, 100'000) + "b";
+    for (const std::string& line : {key + " = 1", "[" + key + "]", "a = {" + key + " = 1}"}) {
+      EXPECT_ERROR(TomlReader::parse_text("\n" + line, "a.toml"), invalid_argument,
+                   "a.toml:2: a dotted name has more than 32 dots");
+    }
+  }
+  const std::string deepest_table =
+      repeat_text("{" + repeat_text("a.", 32) + "b = ", 250) + "1" + repeat_text("}", 250);
+  EXPECT_NO_THROW(TomlReader::parse_text("a = " + deepest_table, "a.toml"));
+  EXPECT_NO_THROW(TomlReader::parse_text(
+      "a = [" + repeat_text("1.5,'10.0.0.1',", 100) + "] # " + repeat_text(".", 100), "a.toml"));
+}
+
 TEST(TomlReaderTest, QuotedTextStaysText) {
   const std::string text = "a\"\nother = '\\";
   EXPECT_EQ(TomlReader::parse_text("key = " + quote_toml_string(text), "a.toml").get_string("key"), text);
