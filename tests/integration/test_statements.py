@@ -2,13 +2,14 @@
 
 import base64
 import csv
+import re
 from decimal import Decimal
 from xml.etree import ElementTree
 
 import pytest
 
 from lemark import Operation, Transfer
-from support.payments import create_transfers
+from support.payments import create_transfers, format_pacs008, load_bics
 from support.programs import run_lemark, run_lemark_json
 
 MARKUP_REFERENCE = '=HYPERLINK("x")</Ustrd>&'
@@ -179,3 +180,31 @@ def test_statement_spans_pages_segments_and_internal_transfers(start_cluster, tm
     )
     assert (report["entry_count"], report["closing"]["balance_minor"]) == (3000, 3000 * 3001 // 2)
     assert export_statement(cluster, tmp_path / "statement")["entry_count"] == 6000
+
+
+def test_camt053_has_totals_and_the_identifiers_of_each_message(cluster, tmp_path):
+    bics, path = load_bics(cluster), tmp_path / "payments.xml"
+    remittance = "<Ustrd>Invoice &amp; 17</Ustrd><Strd><CdtrRefInf><Ref>RF18</Ref></CdtrRefInf></Strd>"
+    message = format_pacs008(bics["bank01"], bics["bank02"], {f"T{index}": "1.50" for index in range(40)})
+    message = re.sub("E2E(</EndToEndId><TxId>T(\\d+))", r"E\2\1", message)
+    path.write_text(message.replace("<Cdtr/>", f"<Cdtr/><RmtInf>{remittance}</RmtInf>"))
+    cluster.run_command("submit", path, "--member", "bank01")
+    cluster.connect_client("bank02").submit_transfers(
+        create_transfers("refund", 1, "bank02", "bank01", payload=b"<not ISO 20022")
+    )
+    camt_path = tmp_path / "camt.xml"
+    options = ("--account", "bank02", "--currency", "EUR", "--output", tmp_path / "statement")
+    cluster.run_command("statement", "export", *options, "--camt053", camt_path)
+    camt = ElementTree.parse(camt_path)
+    entries = camt.findall(".//{*}Ntry")
+    assert {
+        entry.findtext(".//{*}TxId"): [
+            entry.findtext(f".//{{*}}{name}") for name in ("EndToEndId", "Ustrd", "Ref")
+        ]
+        for entry in entries
+    } == {f"T{index}": [f"E{index}", "Invoice & 17", "RF18"] for index in range(40)} | {
+        "refund0": [None, "refund0", None]
+    }
+    assert entries[0].findtext("{*}ValDt/{*}Dt") == entries[0].findtext("{*}BookgDt/{*}DtTm")[:10]
+    totals = list(camt.find(".//{*}TxsSummry").itertext())
+    assert totals == ["41", "60.01", "59.99", "CRDT", "40", "60.00", "1", "0.01"]

@@ -40,14 +40,27 @@ Json describe_match(const StatementEntry& entry, uint8_t minor_digits) {
           {"amount", format_amount(entry.fields.amount_minor, minor_digits)}};
 }
 
-// Verifies the statement file, and writes the requested reports.
-Json verify_statement_file(ConfigurationHistory history, const StatementOptions& options) {
+StatementSummary summarize_statement_file(ConfigurationHistory history, const std::filesystem::path& path) {
+  std::ifstream input = open_input_file(path);
+  StatementSummary summary;
+  StatementVerifier(input, history).verify_entries([&summary](const StatementEntry& entry) {
+    summary.add_entry(entry);
+  });
+  return summary;
+}
+
+// Verifies the statement file, and writes the requested reports. `client` is nullptr offline.
+Json verify_statement_file(ConfigurationHistory history, const StatementOptions& options,
+                           Client* client = nullptr) {
+  StatementSummary summary;
+  if (!options.camt_path.empty()) summary = summarize_statement_file(history, options.request.output_path);
   std::ifstream input = open_input_file(options.request.output_path);
   StatementVerifier verifier(input, history);
   const BalanceEntry& opening = verifier.get_opening();
   const BalanceEntry& closing = verifier.get_closing();
   const uint8_t minor_digits = get_minor_digits(history.get_latest(), closing.currency);
-  StatementReports reports(options.camt_path, options.csv_path, history.get_latest(), opening, closing);
+  StatementReports reports(options.camt_path, options.csv_path, history.get_latest(), opening, closing,
+                           std::move(summary), client);
   Json matches = Json::array();
   verifier.verify_entries([&](const StatementEntry& entry) {
     reports.write_entry(entry);
@@ -105,7 +118,8 @@ void run_export(const StatementOptions& options) {
   const auto client = connect_client(options.connection, get_account_owner(options.request.account));
   get_minor_digits(*client->get_context().get_configuration(), options.request.currency);
   export_statement(*client, options.request);
-  print_statement_report(verify_statement_file(*client->get_context().get_history(), options), options);
+  print_statement_report(verify_statement_file(*client->get_context().get_history(), options, client.get()),
+                         options);
 }
 
 void run_verify(const StatementOptions& options) {

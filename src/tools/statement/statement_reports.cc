@@ -1,17 +1,16 @@
 #include "tools/statement/statement_reports.h"
 
-#include <regex>
-
 #include "tools/common/formats.h"
+#include "tools/payments/iso20022_schema.h"
+#include "tools/payments/payment_payload.h"
 #include "tools/payments/text_output.h"
 
 namespace lemark {
 namespace {
 
-// The limits of the schema's types Max34Text and Max35Text.
+// The limits of the schema's types Max34Text and Max140Text.
 constexpr size_t max_account_id_size = 34;
-constexpr size_t max_identifier_size = 35;
-constexpr size_t uetr_size = 36;
+constexpr size_t max_remittance_length = 140;
 
 // A name that is too long for Id is identified by its digest. Nm always has the whole name.
 std::string format_camt_account(std::string_view element_name, std::string_view account,
@@ -27,25 +26,90 @@ std::string format_camt_account(std::string_view element_name, std::string_view 
   return xml + fmt::format("</{}>", element_name);
 }
 
-std::string format_camt_references(const StatementEntry& entry) {
-  static const std::regex uetr_pattern("[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}");
-  const std::string reference(entry.fields.reference);
+bool has_payload(const TransferFields& fields) {
+  static const Digest empty_digest = compute_sha256({ByteView()});
+  return fields.payload_digest != empty_digest;
+}
+
+// The payer chooses the payload, so a value is omitted if it would make the statement fail its schema.
+void append_identifier(std::string& xml, std::string_view name, std::string_view text) {
+  if (count_characters(text) <= max_identifier_length) append_xml_element(xml, name, text);
+}
+
+// `transaction` is that of the entry's payload, or nullptr.
+std::string format_camt_references(const StatementEntry& entry, const XmlNode* transaction) {
   std::string xml = "<Refs>";
   append_xml_element(xml, "AcctSvcrRef", format_transaction_id(entry.id));
-  if (reference.size() == uetr_size && std::regex_match(reference, uetr_pattern))
-    append_xml_element(xml, "UETR", reference);
-  if (reference.size() <= max_identifier_size) append_xml_element(xml, "TxId", reference);
+  if (transaction != nullptr) {
+    append_identifier(xml, "InstrId", transaction->get_text("PmtId/InstrId"));
+    append_identifier(xml, "EndToEndId", transaction->get_text("PmtId/EndToEndId"));
+  }
+  if (is_valid_uetr(entry.fields.reference)) {
+    append_xml_element(xml, "UETR", entry.fields.reference);
+    if (transaction != nullptr) append_identifier(xml, "TxId", transaction->get_text("PmtId/TxId"));
+  } else {
+    append_identifier(xml, "TxId", entry.fields.reference);
+  }
   return xml + "</Refs>";
+}
+
+// Returns the remittance text and the creditor references, as the content of RmtInf.
+std::string format_camt_remittance(const XmlNode& transaction) {
+  const XmlNode* remittance = transaction.find_element("RmtInf");
+  if (remittance == nullptr) return "";
+  std::string unstructured;
+  std::string structured;
+  remittance->visit_children([&](const XmlNode& child) {
+    if (child.name == "Ustrd" && count_characters(child.text) <= max_remittance_length) {
+      append_xml_element(unstructured, "Ustrd", child.text);
+    }
+    std::string reference;
+    append_identifier(reference, "Ref", child.get_text("CdtrRefInf/Ref"));
+    if (!reference.empty()) structured += fmt::format("<Strd><CdtrRefInf>{}</CdtrRefInf></Strd>", reference);
+  });
+  return unstructured + structured;
+}
+
+struct EntryDetails {
+  std::string references;
+  std::string remittance;
+};
+
+EntryDetails format_camt_details(const StatementEntry& entry, std::string_view payload_text) {
+  EntryDetails details{format_camt_references(entry, nullptr), ""};
+  if (payload_text.find('<') != std::string_view::npos) {
+    // A payload need not be an ISO 20022 message.
+    const auto result = capture_error([&] {
+      const PaymentPayload payload(payload_text);
+      return EntryDetails{format_camt_references(entry, &payload.get_transaction()),
+                          format_camt_remittance(payload.get_transaction())};
+    });
+    if (const auto* payload_details = std::get_if<EntryDetails>(&result)) details = *payload_details;
+  }
+  if (details.remittance.empty()) append_xml_element(details.remittance, "Ustrd", entry.fields.reference);
+  return details;
 }
 
 }  // namespace
 
+void StatementSummary::add_entry(const StatementEntry& entry) {
+  Total& total = entry.is_credit ? credits : debits;
+  ++total.entry_count;
+  total.amount_minor += entry.fields.amount_minor;
+  if (has_payload(entry.fields)) payload_indexes.push_back(entry.id.index);
+}
+
 StatementReports::StatementReports(const std::filesystem::path& camt_path,
                                    const std::filesystem::path& csv_path, Configuration configuration,
-                                   const BalanceEntry& opening, const BalanceEntry& closing)
+                                   const BalanceEntry& opening, const BalanceEntry& closing,
+                                   StatementSummary summary, Client* client)
     : configuration_(std::move(configuration)),
       currency_{closing.currency, get_minor_digits(configuration_, closing.currency)} {
-  if (!camt_path.empty()) camt_file_.emplace(camt_path).write_text(format_camt_header(opening, closing));
+  if (!camt_path.empty()) {
+    camt_file_.emplace(camt_path).write_text(format_camt_header(opening, closing) +
+                                             format_camt_totals(summary));
+    if (client != nullptr) payload_reader_.emplace(*client, std::move(summary.payload_indexes));
+  }
   if (csv_path.empty()) return;
   std::string row;
   append_csv_row(row, {"sequence", "ledger_time", "transaction_id", "member", "reference", "debtor_account",
@@ -54,7 +118,11 @@ StatementReports::StatementReports(const std::filesystem::path& camt_path,
 }
 
 void StatementReports::write_entry(const StatementEntry& entry) {
-  if (camt_file_) camt_file_->write_text(format_camt_entry(entry));
+  if (camt_file_) {
+    const std::string payload =
+        payload_reader_ && has_payload(entry.fields) ? payload_reader_->read_next_payload() : "";
+    camt_file_->write_text(format_camt_entry(entry, payload));
+  }
   if (!csv_file_) return;
   const TransferFields& fields = entry.fields;
   const auto amount_minor = static_cast<int64_t>(fields.amount_minor);
@@ -75,7 +143,7 @@ void StatementReports::finish_reports() {
   if (csv_file_) csv_file_->publish_file();
 }
 
-std::string StatementReports::format_signed_amount(int64_t amount_minor) const {
+std::string StatementReports::format_signed_amount(__int128 amount_minor) const {
   return format_amount(amount_minor, currency_.minor_digits);
 }
 
@@ -110,24 +178,40 @@ std::string StatementReports::format_camt_agent(std::string_view element_name,
   return xml + fmt::format("</FinInstnId></{}>", element_name);
 }
 
+std::string StatementReports::format_camt_totals(const StatementSummary& summary) const {
+  const auto format_total = [this](uint64_t entry_count, __int128 amount_minor) {
+    return fmt::format("<NbOfNtries>{}</NbOfNtries><Sum>{}</Sum>", entry_count,
+                       format_signed_amount(amount_minor));
+  };
+  const StatementSummary::Total& credits = summary.credits;
+  const StatementSummary::Total& debits = summary.debits;
+  const __int128 net_minor = credits.amount_minor - debits.amount_minor;
+  return fmt::format(
+      "<TxsSummry><TtlNtries>{}<TtlNetNtry><Amt>{}</Amt><CdtDbtInd>{}</CdtDbtInd></TtlNetNtry></TtlNtries>"
+      "<TtlCdtNtries>{}</TtlCdtNtries><TtlDbtNtries>{}</TtlDbtNtries></TxsSummry>\n",
+      format_total(credits.entry_count + debits.entry_count, credits.amount_minor + debits.amount_minor),
+      format_signed_amount(net_minor < 0 ? -net_minor : net_minor), net_minor < 0 ? "DBIT" : "CRDT",
+      format_total(credits.entry_count, credits.amount_minor),
+      format_total(debits.entry_count, debits.amount_minor));
+}
+
 // The elements are in the order of the schema's ReportEntry10 and EntryTransaction10.
-std::string StatementReports::format_camt_entry(const StatementEntry& entry) const {
+std::string StatementReports::format_camt_entry(const StatementEntry& entry, std::string_view payload) const {
   const TransferFields& fields = entry.fields;
-  std::string remittance;
-  append_xml_element(remittance, "Ustrd", fields.reference);
+  const EntryDetails details = format_camt_details(entry, payload);
+  const std::string ledger_time = format_timestamp(entry.ledger_time);
   return fmt::format(
       "<Ntry><NtryRef>{}</NtryRef><Amt Ccy=\"{}\">{}</Amt><CdtDbtInd>{}</CdtDbtInd><Sts><Cd>BOOK</Cd></Sts>"
-      "<BookgDt><DtTm>{}</DtTm></BookgDt>"
+      "<BookgDt><DtTm>{}</DtTm></BookgDt><ValDt><Dt>{:.10}</Dt></ValDt>"
       "<BkTxCd><Domn><Cd>PMNT</Cd><Fmly><Cd>{}</Cd><SubFmlyCd>FICT</SubFmlyCd></Fmly></Domn></BkTxCd>"
       "<NtryDtls><TxDtls>{}<RltdPties>{}{}</RltdPties><RltdAgts>{}{}</RltdAgts><RmtInf>{}</RmtInf></TxDtls></"
       "NtryDtls></Ntry>\n",
       entry.sequence, currency_.code, format_signed_amount(static_cast<int64_t>(fields.amount_minor)),
-      entry.is_credit ? "CRDT" : "DBIT", format_timestamp(entry.ledger_time),
-      entry.is_credit ? "RCDT" : "ICDT", format_camt_references(entry),
-      format_camt_account("DbtrAcct", fields.debtor_account, ""),
+      entry.is_credit ? "CRDT" : "DBIT", ledger_time, ledger_time, entry.is_credit ? "RCDT" : "ICDT",
+      details.references, format_camt_account("DbtrAcct", fields.debtor_account, ""),
       format_camt_account("CdtrAcct", fields.creditor_account, ""),
       format_camt_agent("DbtrAgt", fields.debtor_account),
-      format_camt_agent("CdtrAgt", fields.creditor_account), remittance);
+      format_camt_agent("CdtrAgt", fields.creditor_account), details.remittance);
 }
 
 }  // namespace lemark

@@ -2,27 +2,46 @@
 
 #include "receipt/statement.h"
 #include "tools/common/buffered_file.h"
+#include "tools/statement/payload_reader.h"
 
 namespace lemark {
+
+// What camt.053 needs to know before its first entry.
+struct StatementSummary {
+  struct Total {
+    uint64_t entry_count = 0;
+    __int128 amount_minor = 0;
+  };
+
+  void add_entry(const StatementEntry& entry);
+
+  Total credits;
+  Total debits;
+  std::deque<LogIndex> payload_indexes;  // Of the entries that have a payload.
+};
 
 // Writes a statement as camt.053.001.08 and as CSV. The files appear only at finish_reports.
 class StatementReports {
  public:
   // An empty path omits that report. `configuration` has the currency and the members' BICs.
+  // Only camt.053 uses `summary`, and `client`, which reads the payloads and is nullptr offline.
   StatementReports(const std::filesystem::path& camt_path, const std::filesystem::path& csv_path,
-                   Configuration configuration, const BalanceEntry& opening, const BalanceEntry& closing);
+                   Configuration configuration, const BalanceEntry& opening, const BalanceEntry& closing,
+                   StatementSummary summary, Client* client);
 
   void write_entry(const StatementEntry& entry);
   void finish_reports();
 
  private:
-  std::string format_signed_amount(int64_t amount_minor) const;
+  std::string format_signed_amount(__int128 amount_minor) const;
   std::string format_camt_header(const BalanceEntry& opening, const BalanceEntry& closing) const;
-  std::string format_camt_entry(const StatementEntry& entry) const;
+  std::string format_camt_totals(const StatementSummary& summary) const;
+  std::string format_camt_entry(const StatementEntry& entry, std::string_view payload) const;
   std::string format_camt_agent(std::string_view element_name, std::string_view account) const;
 
   Configuration configuration_;
   CurrencyRecord currency_;
+  std::optional<PayloadReader> payload_reader_;
   std::optional<AtomicOutputFile> camt_file_;
   std::optional<AtomicOutputFile> csv_file_;
 };
