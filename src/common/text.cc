@@ -79,11 +79,26 @@ Timestamp parse_timestamp(std::string_view text) {
   return static_cast<Timestamp>(microseconds);
 }
 
+std::string_view strip_white_space(std::string_view text) {
+  for (size_t previous_size = 0; text.size() != previous_size;) {
+    previous_size = text.size();
+    for (const std::string_view character : {" ", "\t", "\r", "\n", "\u00a0", "\ufeff"}) {
+      if (text.starts_with(character)) text.remove_prefix(character.size());
+      if (text.ends_with(character)) text.remove_suffix(character.size());
+    }
+  }
+  return text;
+}
+
 std::string normalize_text_file(std::string_view text) {
-  constexpr std::string_view byte_order_mark = "\ufeff";
-  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
-  text = text.substr(0, text.find_last_not_of("\r\n") + 1);
-  return absl::StrReplaceAll({text.data(), text.size()}, {{"\r\n", "\n"}}) + "\n";
+  std::string normalized;
+  normalized.reserve(text.size() + 1);
+  for (const char character : strip_white_space(text)) {
+    while (character == '\n' && normalized.ends_with('\r')) normalized.pop_back();
+    normalized.push_back(character);
+  }
+  normalized.push_back('\n');
+  return normalized;
 }
 
 std::string quote_text(std::string_view text) {

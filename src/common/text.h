@@ -48,8 +48,11 @@ inline bool is_printable_ascii(std::string_view text) {
   return invalid_count == 0;
 }
 
-// Undoes what editors and mail programs do to a text file: drops a byte order mark, converts CRLF to LF,
-// and ends the text with exactly one newline.
+// Removes surrounding spaces, tabs, line ends, no-break spaces and byte order marks.
+std::string_view strip_white_space(std::string_view text);
+
+// Undoes what editors and mail programs do to a text file: removes surrounding white space and carriage
+// returns at line ends, and ends the text with exactly one newline.
 std::string normalize_text_file(std::string_view text);
 
 // Quotes untrusted text for a message: escapes control characters and truncates long text.

@@ -20,7 +20,7 @@ const ReplicaRecord& get_signer(const Configuration& configuration, ReplicaId id
 
 // Reads the checkpoint text and the empty line after it.
 Checkpoint read_checkpoint(std::string_view origin, LineReader& reader) {
-  reader.expect_line("origin", origin);
+  const std::string_view note_origin = reader.read_line("origin");
   const uint64_t tree_size = parse_decimal("tree size", reader.read_line("tree size"));
   if (tree_size == 0) throw_error(ErrorCode::invalid_argument, "tree size is 0");
   Checkpoint checkpoint;
@@ -29,6 +29,10 @@ Checkpoint read_checkpoint(std::string_view origin, LineReader& reader) {
   checkpoint.id.term = parse_decimal("term", reader.read_line("term", "term "));
   checkpoint.configuration_number = parse_decimal("config", reader.read_line("config", "config "));
   reader.expect_line("separator", "");
+  if (note_origin != origin) {
+    throw_error(ErrorCode::invalid_argument, "it is from another ledger: its origin is {}, expected {}",
+                quote_text(note_origin), quote_text(origin));
+  }
   return checkpoint;
 }
 
@@ -83,8 +87,9 @@ ReplicaSet verify_commit_certificate(const Configuration& configuration,
   const ReplicaSet voters = configuration.get_voters();
   if (!contains_majority(signers, voters)) {
     throw_error(ErrorCode::bad_signature,
-                "certificate has co-signatures from {} of {} voters, a majority is {}",
-                std::popcount(signers & voters), std::popcount(voters), std::popcount(voters) / 2 + 1);
+                "certificate has co-signatures from {} of {} voters, a majority is {}{}",
+                std::popcount(signers & voters), std::popcount(voters), std::popcount(voters) / 2 + 1,
+                signers == 0 ? "; it may be from another ledger with the same origin" : "");
   }
   return signers;
 }
@@ -107,7 +112,8 @@ Checkpoint parse_note_checkpoint(std::string_view origin, std::string_view note)
 std::vector<ReplicaSignature> parse_note_signatures(const Configuration& configuration,
                                                     std::string_view note) {
   LineReader reader(note);
-  read_checkpoint(configuration.origin, reader);
+  const std::string signed_text =
+      format_checkpoint_text(configuration.origin, read_checkpoint(configuration.origin, reader));
   std::vector<ReplicaSignature> signatures;
   ReplicaSet signers = 0;
   for (size_t line_count = 1; !reader.get_remaining().empty(); ++line_count) {
@@ -117,7 +123,10 @@ std::vector<ReplicaSignature> parse_note_signatures(const Configuration& configu
     }
     const auto signature =
         parse_signature_line(configuration, reader.read_line("signature", signature_line_prefix));
-    if (signature && !contains_replica(signers, signature->replica)) {
+    if (!signature) continue;
+    if (contains_replica(signers, signature->replica)) {
+      verify_replica_signatures(configuration, to_byte_view(signed_text), {*signature});
+    } else {
       signers |= to_replica_set(signature->replica);
       signatures.push_back(*signature);
     }

@@ -58,8 +58,8 @@ std::string format_signed_note(const Configuration& configuration, const CommitC
 
 // Parses the checkpoint of a signed note for `origin`, without its signatures.
 Checkpoint parse_note_checkpoint(std::string_view origin, std::string_view note);
-// Returns the note's signatures by replicas of `configuration`, unverified and one per replica. Lines
-// of other keys, such as witnesses, are ignored.
+// Returns the first signature of each replica of `configuration`, unverified, and throws unless its later
+// ones verify. Lines of other keys, such as witnesses, are ignored.
 std::vector<ReplicaSignature> parse_note_signatures(const Configuration& configuration,
                                                     std::string_view note);
 

@@ -25,9 +25,8 @@ std::string format_link_lines(const ConfigurationHistory& history, uint64_t know
 
 ProofFileReader::ProofFileReader(std::istream& input, std::string_view header, ConfigurationHistory& history)
     : input_(input), history_(history), buffer_(std::make_unique_for_overwrite<char[]>(max_line_bytes)) {
-  constexpr std::string_view byte_order_mark = "\ufeff";
-  std::string_view line = read_raw_line();
-  if (line.starts_with(byte_order_mark)) line.remove_prefix(byte_order_mark.size());
+  std::string_view line;
+  while (line.empty() && !input_.eof()) line = read_raw_line();
   if (line != header)
     throw_error(ErrorCode::invalid_argument, "the first line is {}, expected {}", quote_text(line), header);
 }
@@ -39,9 +38,7 @@ std::string_view ProofFileReader::read_raw_line() {
     throw_error(ErrorCode::invalid_argument, "a line is unreadable or exceeds {} bytes", max_line_bytes);
   }
   // The count includes the newline, which the last line may lack.
-  std::string_view line(buffer_.get(), input_.gcount() - (input_.eof() ? 0 : 1));
-  if (line.ends_with('\r')) line.remove_suffix(1);
-  return line;
+  return strip_white_space(std::string_view(buffer_.get(), input_.gcount() - (input_.eof() ? 0 : 1)));
 }
 
 std::string_view ProofFileReader::peek_line() {

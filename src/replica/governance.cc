@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "receipt/weak_keys.h"
 #include "replica/leadership.h"
 #include "replica/proposer.h"
 #include "replica/replicated_log.h"
@@ -55,6 +56,7 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
       return callback(std::string(state->history.get_link(next.number)));
     }
     validate_governance(*state, signed_proposal);
+    reject_weak_keys(next, state->configuration);
     check_readiness(next);
   } catch (const Error& error) {
     return callback(error);

@@ -10,6 +10,7 @@
 
 #include "common/error.h"
 #include "common/text.h"
+#include "crypto/weak_key.h"
 
 namespace lemark {
 namespace {
@@ -164,6 +165,8 @@ std::optional<PublicKey> get_certificate_key(const X509& certificate) {
   PublicKey public_key{};
   size_t key_size = public_key.size();
   if (EVP_PKEY_get_raw_public_key(key, public_key.data(), &key_size) != 1) return std::nullopt;
+  // OpenSSL accepts a handshake signature that anyone can compute under a key of small order.
+  if (is_key_weak(public_key)) return std::nullopt;
   return public_key;
 }
 

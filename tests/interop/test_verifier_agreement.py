@@ -6,10 +6,14 @@ import subprocess
 
 import pytest
 
-from interop.receipt_vectors import GENESIS, ORIGIN, VECTORS, format_verifier_key, write_vector_files
+from interop import receipt_vectors
+from interop.receipt_vectors import GENESIS, ORIGIN, format_verifier_key, write_vector_files
+from interop.rule_vectors import RULE_VECTORS
 from interop.verifier_page import VerifierPage
 from lemark import EntryKind, LemarkError, Verifier, verify_evidence
 from support.programs import run_lemark
+
+VECTORS = receipt_vectors.VECTORS | RULE_VECTORS
 
 
 @pytest.fixture(scope="module")

@@ -26,6 +26,11 @@ class Checkpoint:
         )
 
 
+def _verify_signature(replica: Replica, signed_text: str, signature: bytes) -> None:
+    if not is_signature_valid(replica.public_key, signed_text.encode(), signature):
+        raise VerificationError(f"the signature of {replica.name} does not verify")
+
+
 @dataclass(frozen=True)
 class Certificate:
     """A checkpoint that a majority of the voters of `configuration` has signed. Construction verifies it."""
@@ -35,16 +40,16 @@ class Certificate:
     signatures: dict[Replica, bytes]
 
     def __post_init__(self) -> None:
-        message = self.checkpoint.format_text(self.configuration.origin).encode()
+        signed_text = self.checkpoint.format_text(self.configuration.origin)
         for replica, signature in self.signatures.items():
-            if not is_signature_valid(replica.public_key, message, signature):
-                raise VerificationError(f"the signature of {replica.name} does not verify")
+            _verify_signature(replica, signed_text, signature)
         voter_count = sum(replica.is_voter for replica in self.configuration.replicas)
         signer_count = sum(replica.is_voter for replica in self.signatures)
         if 2 * signer_count <= voter_count:
             raise VerificationError(
                 f"the certificate has co-signatures from {signer_count} of {voter_count} "
                 f"voters, a majority is {voter_count // 2 + 1}"
+                + ("" if self.signatures else "; it may be from another ledger with the same origin")
             )
 
     def format_note(self) -> str:
@@ -57,7 +62,7 @@ class Certificate:
 
 def read_checkpoint(origin: str, reader: LineReader) -> Checkpoint:
     """Reads a note up to its signature lines."""
-    reader.expect_line("origin", origin)
+    note_origin = reader.read_line("origin")
     checkpoint = Checkpoint(
         tree_size=parse_decimal("tree size", reader.read_line("tree size")),
         root=parse_base64("root", reader.read_line("root"), DIGEST_SIZE),
@@ -65,11 +70,19 @@ def read_checkpoint(origin: str, reader: LineReader) -> Checkpoint:
         configuration_number=parse_decimal("config", reader.read_line("config", "config ")),
     )
     reader.expect_line("separator", "")
+    if note_origin != origin:
+        raise InvalidArgumentError(
+            f"it is from another ledger: its origin is {note_origin[:200]!r}, expected {origin!r}"
+        )
+    if checkpoint.tree_size == 0:
+        raise InvalidArgumentError("tree size is 0")
     return checkpoint
 
 
-def read_signatures(configuration: Configuration, reader: LineReader) -> dict[Replica, bytes]:
-    """Reads the remaining lines of a note, and ignores unknown keys and a replica's later lines."""
+def read_signatures(
+    configuration: Configuration, checkpoint: Checkpoint, reader: LineReader
+) -> dict[Replica, bytes]:
+    """Reads the remaining lines of a note. Ignores unknown keys, and verifies a replica's later lines."""
     replicas = {(replica.key_name, replica.key_id): replica for replica in configuration.replicas}
     signatures: dict[Replica, bytes] = {}
     for _ in range(_MAX_SIGNATURE_LINE_COUNT):
@@ -80,7 +93,9 @@ def read_signatures(configuration: Configuration, reader: LineReader) -> dict[Re
         if len(data) < _KEY_ID_SIZE:
             raise InvalidArgumentError(f"the signature line of {key_name[:80]!r} has no key ID")
         if replica := replicas.get((key_name, data[:_KEY_ID_SIZE])):
-            signatures.setdefault(replica, data[_KEY_ID_SIZE:])
+            signature = data[_KEY_ID_SIZE:]
+            if signatures.setdefault(replica, signature) != signature:
+                _verify_signature(replica, checkpoint.format_text(configuration.origin), signature)
     if reader.has_lines():
         raise InvalidArgumentError(f"the note has more than {_MAX_SIGNATURE_LINE_COUNT} signature lines")
     return signatures

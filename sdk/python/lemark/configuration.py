@@ -92,30 +92,6 @@ class Configuration:
         return sha256(encode_string("lemark/configuration/v1") + encode_configuration(self)).digest()
 
 
-def validate_configuration(configuration: Configuration) -> None:
-    """Checks the conditions on which a count of signatures depends."""
-    replicas = configuration.replicas
-    parties: list[Replica | Member | Party] = [
-        *replicas,
-        *configuration.members,
-        *configuration.governors,
-        *configuration.auditors,
-        *configuration.operators,
-        *configuration.validators,
-    ]
-    if len({party.name for party in parties}) != len(parties):
-        raise InvalidArgumentError("two parties have the same name")
-    if len({party.public_key for party in parties}) != len(parties):
-        raise InvalidArgumentError("two parties have the same public key")
-    if not any(replica.is_voter for replica in replicas):
-        raise InvalidArgumentError("replicas has no voter")
-    if not 1 <= configuration.governor_threshold <= len(configuration.governors):
-        raise InvalidArgumentError(
-            f"governor_threshold {configuration.governor_threshold} "
-            f"is outside 1 to {len(configuration.governors)}"
-        )
-
-
 def _encode_replica(replica: Replica) -> bytes:
     return b"".join(
         [

@@ -4,6 +4,7 @@ import base64
 import re
 from collections.abc import Callable, Sequence
 from datetime import datetime, timedelta, timezone
+from pathlib import Path
 from typing import TypeVar
 
 from .errors import InvalidArgumentError
@@ -13,6 +14,7 @@ Element = TypeVar("Element")
 DIGEST_SIZE = 32
 KEY_SIZE = 32
 SIGNATURE_SIZE = 64
+_MAX_TEXT_FILE_BYTES = 1 << 30
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
 
@@ -107,9 +109,26 @@ def parse_decimal(field_name: str, text: str) -> int:
     return int(text)
 
 
+def read_file(path: str | Path, max_bytes: int) -> bytes:
+    with open(path, "rb") as file:
+        data = file.read(max_bytes + 1)
+    if len(data) > max_bytes:
+        raise InvalidArgumentError(f"{path} exceeds {max_bytes} bytes")
+    return data
+
+
+def read_text_file(path: str | Path) -> str:
+    """Unlike Path.read_text, does not take a lone carriage return for a line end."""
+    return read_file(path, _MAX_TEXT_FILE_BYTES).decode(errors="replace")
+
+
+def strip_white_space(text: str) -> str:
+    return text.strip(" \t\r\n\u00a0\ufeff")
+
+
 def normalize_text_file(text: str) -> str:
-    """Removes a byte order mark, converts CRLF to LF, and leaves exactly one final newline."""
-    return text.removeprefix("\ufeff").rstrip("\r\n").replace("\r\n", "\n") + "\n"
+    """Removes surrounding white space and carriage returns at line ends, and adds one final newline."""
+    return "".join(line.rstrip("\r") + "\n" for line in strip_white_space(text).split("\n"))
 
 
 class LineReader:

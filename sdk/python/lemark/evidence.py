@@ -4,17 +4,10 @@ from dataclasses import dataclass
 
 from .authorization import Authorization, verify_authorization
 from .certificate import Checkpoint
-from .encoding import (
-    DIGEST_SIZE,
-    KEY_SIZE,
-    SIGNATURE_SIZE,
-    ByteReader,
-    LineReader,
-    normalize_text_file,
-    parse_base64,
-)
-from .errors import InvalidArgumentError, VerificationError
+from .encoding import DIGEST_SIZE, KEY_SIZE, SIGNATURE_SIZE, ByteReader, LineReader
+from .errors import VerificationError
 from .merkle import verify_consistency
+from .proof_file import ProofFileReader
 from .receipt import Receipt
 from .verifier import Verifier
 
@@ -32,27 +25,6 @@ def _read_proof(reader: ByteReader) -> tuple[bytes, ...]:
     return reader.read_list(lambda _: reader.read_raw(DIGEST_SIZE))
 
 
-def _read_values(verifier: Verifier, text: str) -> dict[str, bytes]:
-    """Adds the file's new links to `verifier`, and returns the values of the other lines by name."""
-    reader = LineReader(normalize_text_file(text))
-    reader.expect_line("evidence header", EVIDENCE_HEADER)
-    names, values = [], {}
-    link_count = 0
-    while reader.has_lines():
-        name, _, encoded = reader.read_line("evidence").partition(" ")
-        if name == "link":
-            if (link_count := link_count + 1) > verifier.configuration.number:
-                verifier.add_link(parse_base64(name, encoded).decode(errors="replace"))
-        elif name or encoded:
-            names.append(name[:80])
-            values[name] = parse_base64(name[:80], encoded)
-    if names not in (["receipt", "authorization"], ["receipt", "authorization", "consistency"]):
-        raise InvalidArgumentError(
-            f"the lines are named {names[:4]}, expected receipt, authorization and optionally consistency"
-        )
-    return values
-
-
 def _verify_checkpoint_link(verifier: Verifier, receipt: Receipt, encoded: bytes) -> Checkpoint:
     reader = ByteReader(encoded)
     note, proof = reader.read_bytes().decode(errors="replace"), _read_proof(reader)
@@ -68,9 +40,13 @@ def _verify_checkpoint_link(verifier: Verifier, receipt: Receipt, encoded: bytes
 def verify_evidence(verifier: Verifier, text: str, checkpoint_text: str | None = None) -> Evidence:
     """`checkpoint_text` is an independently obtained checkpoint or receipt that the evidence must link to."""
     verifier = verifier.copy_history()
-    values = _read_values(verifier, text)
-    receipt = verifier.verify_receipt(values["receipt"].decode(errors="replace"))
-    reader = ByteReader(values["authorization"])
+    # Every link is read before anything is verified, since a later one may revoke a certificate.
+    lines = ProofFileReader(verifier, text, EVIDENCE_HEADER)
+    receipt_text = lines.read_value("receipt").decode(errors="replace")
+    reader = ByteReader(lines.read_value("authorization"))
+    encoded_link = lines.read_optional_value("consistency")
+    lines.expect_end()
+    receipt = verifier.verify_receipt(receipt_text)
     payload = reader.read_bytes()
     authorization = Authorization(
         reader.read_raw(KEY_SIZE),
@@ -82,9 +58,7 @@ def verify_evidence(verifier: Verifier, text: str, checkpoint_text: str | None =
     )
     reader.expect_end()
     verify_authorization(verifier.configurations, receipt, payload, authorization)
-    linked = (
-        _verify_checkpoint_link(verifier, receipt, values["consistency"]) if "consistency" in values else None
-    )
+    linked = None if encoded_link is None else _verify_checkpoint_link(verifier, receipt, encoded_link)
     if checkpoint_text is not None and linked != verifier.verify_checkpoint(checkpoint_text):
         raise VerificationError("the evidence has no consistency proof to the given checkpoint")
     return Evidence(receipt, payload, linked)

@@ -6,22 +6,15 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
-from .configuration import (
-    ED25519_ALGORITHM,
-    Configuration,
-    Currency,
-    Member,
-    Party,
-    Replica,
-    validate_configuration,
-)
-from .encoding import KEY_SIZE, parse_base64
+from .configuration import ED25519_ALGORITHM, Configuration, Currency, Member, Party, Replica
+from .configuration_rules import MAX_REPLICA_ID, validate_configuration
+from .encoding import KEY_SIZE, parse_base64, read_file
 from .errors import InvalidArgumentError
 
 Value = TypeVar("Value")
 
 _DEFAULT_DUPLICATE_WINDOW_SECONDS = 5 * 24 * 3600
-_MAX_REPLICA_ID = 63
+_MAX_GENESIS_BYTES = 4 << 20
 
 
 class _TableReader:
@@ -62,8 +55,8 @@ def _read_whole_table(table: object, read_table: Callable[[_TableReader], Value]
 
 def _read_replica(table: _TableReader) -> Replica:
     name = table.take_string("id")
-    if not re.fullmatch("r(0|[1-9][0-9]?)", name) or int(name[1:]) > _MAX_REPLICA_ID:
-        raise InvalidArgumentError(f"replica id {name!r} is not r0 to r{_MAX_REPLICA_ID}")
+    if not re.fullmatch("r(0|[1-9][0-9]?)", name) or int(name[1:]) > MAX_REPLICA_ID:
+        raise InvalidArgumentError(f"replica id {name!r} is not r0 to r{MAX_REPLICA_ID}")
     parts = table.take_value("verifier_key", str).split("+", 2)
     if len(parts) != 3:
         raise InvalidArgumentError(f"the verifier_key of {name} is not name+key_id+key")
@@ -126,9 +119,10 @@ def _read_genesis(table: _TableReader) -> Configuration:
 
 
 def load_genesis(path: str | Path) -> Configuration:
+    data = read_file(path, _MAX_GENESIS_BYTES)
     try:
-        genesis = _read_whole_table(tomllib.loads(Path(path).read_text("utf-8-sig")), _read_genesis)
+        genesis = _read_whole_table(tomllib.loads(data.decode("utf-8-sig")), _read_genesis)
         validate_configuration(genesis)
-    except ValueError as error:
+    except (ValueError, RecursionError) as error:
         raise InvalidArgumentError(f"{path}: {error}") from None
     return genesis

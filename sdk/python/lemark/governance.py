@@ -1,9 +1,11 @@
 """Signed proposals, each of which replaces one configuration by the next."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from .certificate import Checkpoint
-from .configuration import Configuration, read_configuration, validate_configuration
+from .configuration import Configuration, read_configuration
+from .configuration_rules import validate_transition
 from .encoding import DIGEST_SIZE, SIGNATURE_SIZE, ByteReader, encode_string
 from .errors import VerificationError
 from .keys import is_signature_valid
@@ -33,8 +35,9 @@ def _is_freeze(base: Configuration, proposal: Proposal, signer_names: list[str])
     )
 
 
-def verify_proposal(base: Configuration, signed_proposal: bytes) -> Proposal:
-    """Returns the proposal if it extends `base`."""
+def verify_proposal(history: Sequence[Configuration], signed_proposal: bytes) -> Proposal:
+    """Returns the proposal if it extends the last configuration of `history`."""
+    base = history[-1]
     reader = ByteReader(signed_proposal)
     base_digest = reader.read_raw(DIGEST_SIZE)
     proposal = Proposal(
@@ -51,7 +54,10 @@ def verify_proposal(base: Configuration, signed_proposal: bytes) -> Proposal:
         base.number + 1,
     ):
         raise VerificationError(f"the proposal does not extend configuration {base.number} of this ledger")
-    validate_configuration(configuration)
+    resumed = proposal.resume_checkpoint
+    if resumed and resumed.configuration_number != base.number:
+        raise VerificationError(f"the resume checkpoint does not name configuration {base.number}")
+    validate_transition(history, configuration, is_recovery=resumed is not None)
     signer_names = [name for name, _ in signatures]
     is_freeze = _is_freeze(base, proposal, signer_names)
     keys = (

@@ -10,6 +10,12 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from .errors import InvalidArgumentError
 
+_FIELD_PRIME = 2**255 - 19
+_GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
+_ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+# The y coordinates of the eight points whose order divides 8.
+_SMALL_ORDER_Y = (0, 1, _FIELD_PRIME - 1, _ORDER_8_Y, _FIELD_PRIME - _ORDER_8_Y)
+
 
 def load_signing_key(path: str | Path) -> Ed25519PrivateKey:
     """Reads an unencrypted PKCS#8 PEM file."""
@@ -32,7 +38,18 @@ def format_signing_key(key: Ed25519PrivateKey) -> bytes:
     )
 
 
+def _is_point_weak(encoded: bytes) -> bool:
+    """True if the encoding is not canonical or the point has small order."""
+    y = int.from_bytes(encoded, "little") % 2**255
+    return y >= _FIELD_PRIME or y in _SMALL_ORDER_Y
+
+
 def is_signature_valid(public_key: bytes, message: bytes, signature: bytes) -> bool:
+    """OpenSSL checks the equation, but accepts weak points."""
+    if _is_point_weak(public_key) or _is_point_weak(signature[:32]):
+        return False
+    if int.from_bytes(signature[32:], "little") >= _GROUP_ORDER:
+        return False
     try:
         Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
     except InvalidSignature:
@@ -64,4 +81,7 @@ def create_party_certificate(key: Ed25519PrivateKey) -> bytes:
 
 def create_trust_anchor(replica_key: bytes) -> bytes:
     """Path validation ignores an anchor's own signature, so a random key signs it."""
-    return _create_certificate(replica_key.hex(), replica_key, Ed25519PrivateKey.generate(), is_ca=True)
+    random_key = Ed25519PrivateKey.generate()
+    # Anyone can sign under a weak key, so its anchor must match no certificate.
+    anchor_key = get_public_key(random_key) if _is_point_weak(replica_key) else replica_key
+    return _create_certificate(replica_key.hex(), anchor_key, random_key, is_ca=True)

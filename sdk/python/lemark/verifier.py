@@ -5,7 +5,14 @@ from pathlib import Path
 
 from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures
 from .configuration import Configuration
-from .encoding import DIGEST_SIZE, LineReader, normalize_text_file, parse_base64, parse_decimal
+from .encoding import (
+    DIGEST_SIZE,
+    LineReader,
+    normalize_text_file,
+    parse_base64,
+    parse_decimal,
+    read_text_file,
+)
 from .errors import InvalidArgumentError, UnknownConfigurationError, VerificationError
 from .genesis import load_genesis
 from .governance import Proposal, verify_proposal
@@ -35,7 +42,7 @@ class Verifier:
         if history_path is None and (default_path := Path(genesis_path).with_name("history.txt")).exists():
             history_path = default_path
         if history_path is not None:
-            verifier.add_history(Path(history_path).read_text("utf-8", errors="replace"))
+            verifier.add_history(read_text_file(history_path))
         return verifier
 
     @property
@@ -66,6 +73,7 @@ class Verifier:
     def add_link(self, link: str) -> None:
         """Verifies the link from the latest configuration to the next."""
         base = self.configuration
+        link = normalize_text_file(link)
         is_recovery = link.startswith(_RECOVERY_HEADER + "\n")
         if is_recovery:
             signed_proposal = parse_base64(
@@ -77,7 +85,7 @@ class Verifier:
                 raise VerificationError(f"the link is not a governance entry of configuration {base.number}")
             assert isinstance(receipt.leaf.body, bytes)
             signed_proposal = receipt.leaf.body
-        proposal = verify_proposal(base, signed_proposal)
+        proposal = verify_proposal(self.configurations, signed_proposal)
         if is_recovery != (proposal.resume_checkpoint is not None):
             raise VerificationError("a link has a resume checkpoint exactly if it is a recovery link")
         self._proposals.append(proposal)
@@ -102,7 +110,7 @@ class Verifier:
         """Verifies the signed note that is the rest of `reader`."""
         checkpoint = read_checkpoint(self.configuration.origin, reader)
         configuration = self.get_signing_configuration(checkpoint)
-        return Certificate(configuration, checkpoint, read_signatures(configuration, reader))
+        return Certificate(configuration, checkpoint, read_signatures(configuration, checkpoint, reader))
 
     def verify_checkpoint(self, text: str) -> Checkpoint:
         """Verifies a signed checkpoint, or a receipt for the sake of its checkpoint."""
@@ -113,9 +121,9 @@ class Verifier:
 
     def verify_receipt(self, text: str) -> Receipt:
         """Verifies a tlog-proof file, or raises a LemarkError that says what is wrong."""
-        if len(text) > _MAX_RECEIPT_SIZE:
+        if (byte_count := len(text.encode(errors="replace"))) > _MAX_RECEIPT_SIZE:
             raise InvalidArgumentError(
-                f"the receipt has {len(text)} characters, the limit is {_MAX_RECEIPT_SIZE}"
+                f"the receipt has {byte_count} bytes, the limit is {_MAX_RECEIPT_SIZE}"
             )
         reader = LineReader(normalize_text_file(text))
         reader.expect_line("receipt header", RECEIPT_HEADER)

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "receipt/record_toml.h"
+#include "receipt/weak_keys.h"
 #include "tools/common/formats.h"
 
 namespace lemark {
@@ -70,6 +71,7 @@ Configuration load_public_files(const std::vector<std::filesystem::path>& paths)
     read_record_tables(document, records);
     document.reject_unknown_keys();
   }
+  reject_weak_keys(records);
   for (MemberRecord& member : records.members) member.debit_caps.clear();
   return records;
 }

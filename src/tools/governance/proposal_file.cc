@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "common/file.h"
 #include "common/toml_reader.h"
+#include "receipt/weak_keys.h"
 #include "tools/governance/configuration_report.h"
 
 namespace lemark {
@@ -16,6 +17,9 @@ void validate_steps(const ProposalFile& file) {
   file.history.validate_proposal(file.steps.front().proposal);
   for (size_t index = 1; index < file.steps.size(); ++index) {
     validate_transition(file.get_step_base(index), file.steps[index].proposal);
+  }
+  for (const SignedProposal& step : file.steps) {
+    reject_weak_keys(step.proposal.configuration, file.history.get_latest());
   }
 }
 

@@ -1,6 +1,12 @@
 // SHA-256, Ed25519 and RFC 6962 proofs, on the browser's Web Crypto API.
 
-import { areBytesEqual, concatenateBytes } from "./encoding.js";
+import { areBytesEqual, concatenateBytes, decodeInteger } from "./encoding.js";
+
+const fieldPrime = 2n ** 255n - 19n;
+const groupOrder = 2n ** 252n + 27742317777372353535851937790883648493n;
+const order8Y = 0x05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826n;
+// The y coordinates of the eight points whose order divides 8.
+const smallOrderY = [0n, 1n, fieldPrime - 1n, order8Y, fieldPrime - order8Y];
 
 export async function computeSha256(...parts) {
   return new Uint8Array(await crypto.subtle.digest("SHA-256", concatenateBytes(parts)));
@@ -9,7 +15,16 @@ export async function computeSha256(...parts) {
 export const hashLeaf = (leaf) => computeSha256([0], leaf);
 export const hashNode = (left, right) => computeSha256([1], left, right);
 
+// True if the encoding is not canonical or the point has small order.
+function isPointWeak(encoded) {
+  const y = BigInt.asUintN(255, decodeInteger(encoded));
+  return y >= fieldPrime || smallOrderY.includes(y);
+}
+
+// Web Crypto checks the equation, but browsers differ on weak points.
 export async function isSignatureValid(publicKey, message, signature) {
+  if (signature.length !== 64 || decodeInteger(signature.subarray(32)) >= groupOrder) return false;
+  if (isPointWeak(publicKey) || isPointWeak(signature.subarray(0, 32))) return false;
   const key = await crypto.subtle.importKey("raw", publicKey, "Ed25519", false, ["verify"]);
   return crypto.subtle.verify("Ed25519", key, signature, message);
 }

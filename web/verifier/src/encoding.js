@@ -8,6 +8,7 @@ export const decodeText = (bytes) => textDecoder.decode(bytes);
 export const toHex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 export const areBytesEqual = (left, right) =>
   left.length === right.length && left.every((byte, index) => byte === right[index]);
+export const decodeInteger = (bytes) => bytes.reduceRight((sum, byte) => (sum << 8n) | BigInt(byte), 0n);
 export const quoteText = (text) => JSON.stringify(text.slice(0, 80));
 
 export function concatenateBytes(parts) {
@@ -20,12 +21,18 @@ export function concatenateBytes(parts) {
   return result;
 }
 
+function encodeLatin1(text) {
+  const bytes = new Uint8Array(text.length);
+  for (let index = 0; index < text.length; index++) bytes[index] = text.charCodeAt(index);
+  return bytes;
+}
+
 // Accepts only the canonical encoding and, if `size` is set, only that many bytes.
 export function parseBase64(fieldName, text, size) {
   const isCanonical =
     /^[A-Za-z0-9+/]*={0,2}$/.test(text) && text.length % 4 === 0 && btoa(atob(text)) === text;
   if (!isCanonical) throw new Error(`${fieldName} ${quoteText(text)} is not base64`);
-  const bytes = Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
+  const bytes = encodeLatin1(atob(text));
   if (size !== undefined && bytes.length !== size) {
     throw new Error(`${fieldName} has ${bytes.length} bytes, expected ${size}`);
   }
@@ -39,12 +46,16 @@ export function parseDecimal(fieldName, text) {
   return BigInt(text);
 }
 
-// Removes a byte order mark, converts CRLF to LF, and leaves exactly one final newline.
-export function normalizeTextFile(text) {
-  let end = text.length;
-  while (end > 0 && "\r\n".includes(text[end - 1])) end--;
-  return text.slice(text.startsWith("\ufeff") ? 1 : 0, end).replaceAll("\r\n", "\n") + "\n";
+export function stripWhiteSpace(text) {
+  const whiteSpace = " \t\r\n\u00a0\ufeff";
+  let [begin, end] = [0, text.length];
+  while (begin < end && whiteSpace.includes(text[begin])) begin++;
+  while (begin < end && whiteSpace.includes(text[end - 1])) end--;
+  return text.slice(begin, end);
 }
+
+// Removes surrounding white space and carriage returns at line ends, and adds one final newline.
+export const normalizeTextFile = (text) => stripWhiteSpace(text).replace(/(?<!\r)\r+\n/g, "\n") + "\n";
 
 export class LineReader {
   #lines;
@@ -100,8 +111,7 @@ export class ByteReader {
 
 function defineInteger(size, convertValue) {
   return {
-    read: (reader) =>
-      convertValue(reader.readRaw(size).reduceRight((sum, byte) => (sum << 8n) | BigInt(byte), 0n)),
+    read: (reader) => convertValue(decodeInteger(reader.readRaw(size))),
     encode: (value) =>
       Uint8Array.from({ length: size }, (_, index) => Number((BigInt(value) >> BigInt(8 * index)) & 255n)),
   };
@@ -131,9 +141,10 @@ export const publicKey = defineFixedBytes(32);
 export const signature = defineFixedBytes(64);
 export const bytes = definePrefixedBytes(u32);
 const shortBytes = definePrefixedBytes(u8);
+// Valid strings are ASCII. One character per byte lets any other string encode to its original bytes.
 export const string = {
-  read: (reader) => decodeText(shortBytes.read(reader)),
-  encode: (text) => shortBytes.encode(encodeText(text)),
+  read: (reader) => String.fromCharCode(...shortBytes.read(reader)),
+  encode: (text) => shortBytes.encode(encodeLatin1(text)),
 };
 
 export function defineList(element) {

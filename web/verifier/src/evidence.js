@@ -8,16 +8,9 @@ import {
   isSignatureValid,
 } from "./crypto.js";
 import * as codec from "./encoding.js";
-import {
-  LineReader,
-  areBytesEqual,
-  concatenateBytes,
-  decodeText,
-  decodeValue,
-  parseBase64,
-  quoteText,
-} from "./encoding.js";
+import { LineReader, areBytesEqual, concatenateBytes, decodeText, decodeValue } from "./encoding.js";
 import { transferFieldsCodec } from "./leaf.js";
+import { ProofFileReader } from "./proof_file.js";
 
 export const evidenceHeader = "lemark/evidence/v1";
 
@@ -33,31 +26,6 @@ const authorizationCodec = codec.defineRecord({
   proof,
 });
 const checkpointLinkCodec = codec.defineRecord({ signedNote: bytes, proof });
-
-// Adds the file's new links to `verifier`, and returns the values of the other lines by name.
-async function readValues(verifier, text) {
-  const reader = new LineReader(codec.normalizeTextFile(text));
-  reader.expectLine("evidence header", evidenceHeader);
-  const entries = [];
-  for (let linkCount = 0; reader.hasLines();) {
-    const line = reader.readLine("evidence");
-    if (line === "") continue;
-    const [name, ...rest] = line.split(" ");
-    const value = parseBase64(`the value of line ${quoteText(name)}`, rest.join(" "));
-    if (name !== "link") {
-      entries.push([name, value]);
-    } else if (++linkCount > verifier.getLatestConfiguration().number) {
-      await verifier.addLink(decodeText(value));
-    }
-  }
-  const names = entries.map(([name]) => name).join(" ");
-  if (names !== "receipt authorization" && names !== "receipt authorization consistency") {
-    throw new Error(
-      `the lines are named ${quoteText(names)}, expected receipt, authorization and optionally consistency`,
-    );
-  }
-  return Object.fromEntries(entries);
-}
 
 // The member may have had its key in any of `configurations`.
 async function verifyAuthorization(configurations, { fields, commitment }, authorization) {
@@ -114,7 +82,14 @@ async function verifyCheckpointLink(verifier, receiptCheckpoint, link) {
 
 // Returns the fields of Verifier.verifyReceipt, the payload, and the linked checkpoint or null.
 export async function verifyEvidence(verifier, text) {
-  const values = await readValues(verifier, text);
+  // Every link is read before anything is verified, since a later one may revoke a certificate.
+  const reader = new ProofFileReader(verifier, text);
+  const values = {
+    receipt: await reader.readValue("receipt"),
+    authorization: await reader.readValue("authorization"),
+    consistency: await reader.readOptionalValue("consistency"),
+  };
+  await reader.expectEnd();
   const receipt = await verifier.verifyReceipt(decodeText(values.receipt));
   if (receipt.leaf.kind !== "transfer") throw new Error("the entry is not a transfer");
   const authorization = decodeValue(authorizationCodec, values.authorization);

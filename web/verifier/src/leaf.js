@@ -3,6 +3,7 @@
 import { ByteReader, bytes, defineRecord, digest, i64, quoteText, string, u8, u64 } from "./encoding.js";
 
 const leafTag = "lemark/leaf/v1";
+const maxTime = BigInt(Date.UTC(10000, 0)) * 1000n - 1n;
 const kindNames = [
   "genesis",
   "transfer",
@@ -65,6 +66,9 @@ export function parseLeaf(encoded) {
     throw new Error(
       `the leaf has an unknown operation (${body.fields.operation}) or outcome (${body.outcome})`,
     );
+  }
+  if (header.ledgerTime > maxTime || body.fields?.createdAt > maxTime) {
+    throw new Error("the leaf has a time after the year 9999");
   }
   return { ...header, kind, body };
 }

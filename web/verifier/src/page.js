@@ -1,6 +1,6 @@
 // Sorts the user's files into slots by their content, and verifies them after each change.
 
-import { parseGenesis } from "./configuration.js";
+import { parseGenesis } from "./genesis.js";
 import { computeSha256 } from "./crypto.js";
 import { LineReader, decodeText, normalizeTextFile, toHex } from "./encoding.js";
 import { evidenceHeader, verifyEvidence } from "./evidence.js";
@@ -35,7 +35,7 @@ async function loadFile(file) {
   const bytes = new Uint8Array(await file.arrayBuffer());
   const text = decodeText(bytes);
   const slot = selectSlot(file.name, text);
-  filesBySlot.set(slot, { name: file.name, text });
+  filesBySlot.set(slot, { name: file.name, text, bytes });
   const slotElement = document.getElementById(slot);
   slotElement.classList.add("loaded");
   slotElement.querySelector("span").replaceChildren(file.name);
@@ -47,7 +47,7 @@ async function loadFile(file) {
 async function processSlot(slot, processText) {
   const file = filesBySlot.get(slot);
   try {
-    return file ? await processText(file.text) : null;
+    return file ? await processText(file.text, file.bytes) : null;
   } catch (error) {
     const isUnsupported = error.name === "NotSupportedError";
     throw new FileError(
@@ -64,7 +64,7 @@ function verifyProof(verifier, text) {
 }
 
 async function createReport() {
-  const genesis = await processSlot("genesis", parseGenesis);
+  const genesis = await processSlot("genesis", (_, bytes) => parseGenesis(bytes));
   if (!genesis) return [createElement("p", "hint", "Now add the ledger's genesis.toml.")];
   const verifier = new Verifier(genesis);
   await processSlot("history", (text) => verifier.addHistory(text));

@@ -18,6 +18,7 @@ export const receiptHeader = "c2sp.org/tlog-proof@v1";
 export const historyHeader = "lemark/history/v1";
 const recoveryHeader = "lemark/recovery/v1";
 const linkStart = /(?<=\n)(?=(?:c2sp\.org\/tlog-proof@v1|lemark\/recovery\/v1)\n)/;
+const maxReceiptBytes = 16 << 20;
 const keyIdSize = 4;
 const maxSignatureLineCount = 100;
 
@@ -26,12 +27,18 @@ export const areCheckpointsEqual = (left, right) =>
 
 // Reads a note up to its signature lines. Returns the checkpoint and the signed text.
 function readCheckpoint(origin, reader) {
-  reader.expectLine("origin", origin);
+  const noteOrigin = reader.readLine("origin");
   const treeSize = parseDecimal("tree size", reader.readLine("tree size"));
   const rootText = reader.readLine("root");
   const term = parseDecimal("term", reader.readLine("term", "term "));
   const configurationNumber = parseDecimal("config", reader.readLine("config", "config "));
   reader.expectLine("separator", "");
+  if (noteOrigin !== origin) {
+    throw new Error(
+      `it is from another ledger: its origin is ${quoteText(noteOrigin)}, expected ${quoteText(origin)}`,
+    );
+  }
+  if (treeSize === 0n) throw new Error("tree size is 0");
   return {
     checkpoint: { term, index: treeSize - 1n, root: parseBase64("root", rootText, 32), configurationNumber },
     signedText: `${origin}\n${treeSize}\n${rootText}\nterm ${term}\nconfig ${configurationNumber}\n`,
@@ -39,7 +46,7 @@ function readCheckpoint(origin, reader) {
 }
 
 // Verifies the remaining lines of a note, and returns the replicas that signed it.
-// Ignores unknown keys and a replica's later lines.
+// Ignores unknown keys.
 async function verifySignatureLines(configuration, signedText, reader) {
   const keyIds = await Promise.all(configuration.replicas.map(computeKeyId));
   const signers = new Set();
@@ -53,7 +60,7 @@ async function verifySignatureLines(configuration, signedText, reader) {
       (candidate, index) =>
         candidate.keyName === keyName && areBytesEqual(keyIds[index], data.subarray(0, keyIdSize)),
     );
-    if (!replica || signers.has(replica)) continue;
+    if (!replica) continue;
     if (!(await isSignatureValid(replica.publicKey, encodeText(signedText), data.subarray(keyIdSize)))) {
       throw new Error(`the signature of r${replica.id} does not verify`);
     }
@@ -78,6 +85,13 @@ export class Verifier {
     return this.#proposals.map(({ configuration }) => configuration);
   }
 
+  // Returns a verifier whose further links do not affect this one.
+  copyHistory() {
+    const verifier = new Verifier(this.#proposals[0].configuration);
+    verifier.#proposals = [...this.#proposals];
+    return verifier;
+  }
+
   // Requires that no link has been added yet.
   async addHistory(text) {
     const [header, ...links] = normalizeTextFile(text).split(linkStart);
@@ -92,7 +106,8 @@ export class Verifier {
     }
   }
 
-  async addLink(link) {
+  async addLink(text) {
+    const link = normalizeTextFile(text);
     const base = this.getLatestConfiguration();
     const isRecovery = link.startsWith(`${recoveryHeader}\n`);
     let signedProposal;
@@ -105,7 +120,7 @@ export class Verifier {
       }
       signedProposal = leaf.body;
     }
-    const proposal = await verifyProposal(base, signedProposal);
+    const proposal = await verifyProposal(this.getConfigurations(), signedProposal);
     if (isRecovery !== (proposal.resumeCheckpoint !== null)) {
       throw new Error("a link has a resume checkpoint exactly if it is a recovery link");
     }
@@ -140,7 +155,8 @@ export class Verifier {
     if (2 * signerCount <= voters.length) {
       throw new Error(
         `the certificate has co-signatures from ${signerCount} of ${voters.length} voters, ` +
-          `a majority is ${Math.floor(voters.length / 2) + 1}`,
+          `a majority is ${Math.floor(voters.length / 2) + 1}` +
+          (signers.size === 0 ? "; it may be from another ledger with the same origin" : ""),
       );
     }
     return { checkpoint, configuration, signers };
@@ -148,6 +164,7 @@ export class Verifier {
 
   // Returns the leaf with its certificate, or throws an Error that says what is wrong.
   async verifyReceipt(text) {
+    if (encodeText(text).length > maxReceiptBytes) throw new Error(`it exceeds ${maxReceiptBytes} bytes`);
     const reader = new LineReader(normalizeTextFile(text));
     reader.expectLine("receipt header", receiptHeader);
     const leafBytes = parseBase64("extra", reader.readLine("extra", "extra "));

@@ -1,0 +1,47 @@
+// The line format that evidence files and statements share.
+
+import { decodeText, parseBase64, quoteText, stripWhiteSpace } from "./encoding.js";
+
+const linkPrefix = "link ";
+
+// Returns the first line that is not blank, which names the format of a file.
+export const getHeaderLine = (text) => stripWhiteSpace(stripWhiteSpace(text).split("\n", 1)[0]);
+
+// Reads the lines of the form "name base64" after the header, and adds each new link that it passes to `verifier`.
+export class ProofFileReader {
+  #verifier;
+  #reversedLines;
+  #linkCount = 0;
+
+  constructor(verifier, text) {
+    this.#verifier = verifier;
+    this.#reversedLines = text.split("\n").map(stripWhiteSpace).filter(Boolean).slice(1).reverse();
+  }
+
+  async #peekLine() {
+    while (this.#reversedLines.at(-1)?.startsWith(linkPrefix)) {
+      const encoded = this.#reversedLines.pop().slice(linkPrefix.length);
+      if (++this.#linkCount > this.#verifier.getLatestConfiguration().number) {
+        await this.#verifier.addLink(decodeText(parseBase64("link", encoded)));
+      }
+    }
+    return this.#reversedLines.at(-1) ?? "";
+  }
+
+  // Returns null if the next line has another name.
+  async readOptionalValue(name) {
+    if (!(await this.#peekLine()).startsWith(`${name} `)) return null;
+    return parseBase64(name, this.#reversedLines.pop().slice(name.length + 1));
+  }
+
+  async readValue(name) {
+    const value = await this.readOptionalValue(name);
+    if (!value) throw new Error(`expected a line named ${name}, found ${quoteText(await this.#peekLine())}`);
+    return value;
+  }
+
+  async expectEnd() {
+    const line = await this.#peekLine();
+    if (line) throw new Error(`unexpected line ${quoteText(line)}`);
+  }
+}
