@@ -28,6 +28,7 @@ struct PendingRun {
   uint32_t first_offset = 0;
   uint32_t count = 0;
   EntryId first_id;
+  bool is_replay = false;  // As in ReceiptRun.
 };
 
 // What consecutive leaves hold besides their indexes and the content of their batch.
@@ -42,6 +43,7 @@ struct ReceiptRun {
   uint32_t first_offset = 0;
   ReceiptRange receipts;
   std::optional<CompactLeaves> compact_leaves;  // Only between processes, instead of receipts.leaves.
+  bool is_replay = false;                       // An earlier submission has executed the transfers.
 
   size_t get_count() const {
     return compact_leaves ? compact_leaves->results.size() : receipts.leaves.size();
@@ -57,6 +59,8 @@ struct SubmitUpdate {
   std::optional<Error> error;
   ReplicaId leader_hint = no_replica;
   bool is_final = false;
+  // The batch was refused, because a reference may have been used after the request's lookup_index.
+  bool is_lookup_stale = false;
 };
 using SubmitCallback = std::function<void(SubmitUpdate)>;
 
@@ -77,8 +81,8 @@ struct BalanceAnswer {
 struct ReferenceKey {
   std::string member;
   std::string reference;
-  std::optional<Timestamp> created_at;  // Narrows the search of history, and permits `expired`.
-  std::optional<uint32_t> created_day;  // UTC days since the Unix epoch. Only narrows the search.
+  std::optional<Timestamp> created_at;  // Only a transfer with this time matches. Permits `expired`.
+  std::optional<uint32_t> created_day;  // UTC days since the Unix epoch. The first use on that date.
 };
 
 struct StatusQuery {

@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "client/submitter.h"
+#include "client/reference_resolver.h"
 
 namespace lemark {
 namespace {
@@ -29,27 +29,6 @@ ClientOptions validate_options(ClientOptions options) {
   return options;
 }
 
-// Submits `transfer` with the time of its reference's first use, or with the current time.
-// A concurrent request can use the reference first, with another time. The AM05 that results is no answer to
-// this request, so the transfer is submitted again with that time. `duplicate` is that earlier rejection.
-void submit_with_resolved_time(Client& client, TransferRequest transfer,
-                               const std::optional<TransferAnswer>& duplicate,
-                               Callback<TransferAnswer> callback) {
-  std::string reference = transfer.reference;
-  client.resolve_created_at_async(
-      std::move(reference), [&client, transfer = std::move(transfer), duplicate,
-                             callback = std::move(callback)](Result<Timestamp> time) mutable {
-        if (const auto* error = std::get_if<Error>(&time)) return callback(*error);
-        if (duplicate && transfer.created_at == std::get<Timestamp>(time)) return callback(*duplicate);
-        transfer.created_at = std::get<Timestamp>(time);
-        if (duplicate) return client.submit_transfer_async(transfer, std::move(callback));
-        client.submit_transfer_async(transfer, [&client, transfer, callback](Result<TransferAnswer> result) {
-          if (!is_rejected_as_duplicate(result)) return callback(std::move(result));
-          submit_with_resolved_time(client, transfer, std::get<TransferAnswer>(result), callback);
-        });
-      });
-}
-
 }  // namespace
 
 Client::Client(std::shared_ptr<ClientContext> context, std::string name, const SigningKey& key,
@@ -58,7 +37,8 @@ Client::Client(std::shared_ptr<ClientContext> context, std::string name, const S
       connections_(std::make_unique<Connections>(*context_, std::move(name), key,
                                                  validate_options(std::move(options)))),
       reader_(std::make_unique<Reader>(*connections_)),
-      submitter_(std::make_unique<Submitter>(*connections_, *reader_)) {}
+      submitter_(std::make_unique<Submitter>(*connections_, *reader_)),
+      resolver_(std::make_unique<ReferenceResolver>(*connections_, *reader_, *submitter_)) {}
 
 Client::~Client() {
   connections_->get_executor().post_task([this] {
@@ -71,7 +51,7 @@ Client::~Client() {
 }
 
 void Client::submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
-  submitter_->submit_transfer(transfer, std::move(callback));
+  resolver_->submit_transfer(transfer, std::move(callback));
 }
 
 TransferAnswer Client::submit_transfer(const TransferRequest& transfer) {
@@ -80,12 +60,17 @@ TransferAnswer Client::submit_transfer(const TransferRequest& transfer) {
 }
 
 void Client::submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback) {
-  submit_with_resolved_time(*this, std::move(transfer), std::nullopt, std::move(callback));
+  resolver_->submit_by_reference(std::move(transfer), std::move(callback));
 }
 
 TransferAnswer Client::submit_by_reference(TransferRequest transfer) {
   return wait_for_result<TransferAnswer>(
       [&](auto callback) { submit_by_reference_async(std::move(transfer), std::move(callback)); });
+}
+
+void Client::submit_unused_reference_async(const TransferRequest& transfer, LogIndex lookup_index,
+                                           Callback<TransferAnswer> callback) {
+  submitter_->submit_transfer(transfer, std::move(callback), lookup_index);
 }
 
 std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<TransferRequest>& transfers) {
@@ -130,7 +115,7 @@ ConsistencyAnswer Client::get_consistency_proof(const ConsistencyQuery& query, R
 }
 
 void Client::get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica) {
-  reader_->read_status(std::move(query), {.replica = replica}, std::move(callback));
+  resolver_->read_status(std::move(query), {.replica = replica}, std::move(callback));
 }
 
 TransferAnswer Client::get_status(StatusQuery query, ReplicaId replica) {
@@ -157,9 +142,8 @@ SignedTransfer Client::get_signed_transfer(LogIndex index) {
 }
 
 void Client::resolve_created_at_async(std::string reference, Callback<Timestamp> callback) {
-  reader_->read_status(
-      {.key = ReferenceKey{get_name(), std::move(reference)}, .include_receipt = true},
-      {.wait_while_pending = true}, [callback = std::move(callback)](const Result<TransferAnswer>& result) {
+  resolver_->find_original(
+      std::move(reference), [callback = std::move(callback)](const Result<TransferAnswer>& result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
         const auto& receipt = std::get<TransferAnswer>(result).receipt;
         callback(receipt ? receipt->get_transfer().fields.created_at : get_current_timestamp());
@@ -169,6 +153,20 @@ void Client::resolve_created_at_async(std::string reference, Callback<Timestamp>
 Timestamp Client::resolve_created_at(std::string reference) {
   return wait_for_result<Timestamp>(
       [&](auto callback) { resolve_created_at_async(std::move(reference), std::move(callback)); });
+}
+
+// The latest certificate verifies only once the context has the configuration that signed it.
+void Client::refresh_configuration_async(Callback<std::shared_ptr<const Configuration>> callback) {
+  reader_->read_consistency({}, no_replica,
+                            [this, callback = std::move(callback)](const Result<ConsistencyAnswer>& result) {
+                              if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+                              callback(context_->get_configuration());
+                            });
+}
+
+std::shared_ptr<const Configuration> Client::refresh_configuration() {
+  return wait_for_result<std::shared_ptr<const Configuration>>(
+      [&](auto callback) { refresh_configuration_async(std::move(callback)); });
 }
 
 ReplicaStatus Client::get_replica_status(ReplicaId replica, Duration timeout) {

@@ -17,6 +17,7 @@ namespace lemark {
 
 class Connections;
 class Reader;
+class ReferenceResolver;
 class Submitter;
 
 // A connection of one member or auditor to the ledger. Thread-safe.
@@ -37,12 +38,18 @@ class Client {
   // Transfers are sent in the order of the calls, but a retry can reorder them. Fails at once with
   // `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
   // the outcome is unknown: submit the same transfer again, or query its reference.
+  // A reference that normalize_reference changes is looked up first, so later transfers can pass it.
   void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_transfer(const TransferRequest& transfer);
   // The same for a caller that has no created_at: `transfer` gets that of its reference's first use, or the
   // current time. Concurrent calls with the same content all get the receipt of the one that executed.
+  // If that use precedes the duplicate window, the call fails with `invalid_argument`, and names it.
   void submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_by_reference(TransferRequest transfer);
+  // Submits `transfer` as it is, after a status query with the commit_index `lookup_index` has found its
+  // reference unused. If another attempt may have used it since, the answer is `unknown`: query it again.
+  void submit_unused_reference_async(const TransferRequest& transfer, LogIndex lookup_index,
+                                     Callback<TransferAnswer> callback);
   // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
   std::vector<Result<TransferAnswer>> submit_transfers(const std::vector<TransferRequest>& transfers);
 
@@ -68,6 +75,10 @@ class Client {
   void resolve_created_at_async(std::string reference, Callback<Timestamp> callback);
   Timestamp resolve_created_at(std::string reference);
 
+  // Fetches and verifies the configurations through the latest committed one, and returns that.
+  void refresh_configuration_async(Callback<std::shared_ptr<const Configuration>> callback);
+  std::shared_ptr<const Configuration> refresh_configuration();
+
   // The local view of one replica, without retries.
   ReplicaStatus get_replica_status(ReplicaId replica, Duration timeout = std::chrono::seconds(1));
   // The authenticated channel to `replica`, for calls that this class does not wrap.
@@ -81,6 +92,7 @@ class Client {
   std::unique_ptr<Connections> connections_;
   std::unique_ptr<Reader> reader_;
   std::unique_ptr<Submitter> submitter_;
+  std::unique_ptr<ReferenceResolver> resolver_;
 };
 
 }  // namespace lemark

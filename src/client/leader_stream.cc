@@ -81,9 +81,9 @@ void LeaderStream::check_silence(TimePoint now) {
   }
 }
 
-void LeaderStream::send_batch(uint64_t request_id, SharedBatch batch) {
+void LeaderStream::send_batch(SubmitStream::Request request) {
   if (unanswered_count_++ == 0) silence_start_time_ = Clock::now();
-  stream_->send_request(request_id, std::move(batch));
+  stream_->send_request(std::move(request));
 }
 
 std::string LeaderStream::describe_failure() const {
@@ -104,7 +104,7 @@ void LeaderStream::open_stream(ReplicaId replica) {
                                if (!retry_refusal(error)) handle_failure(error);
                              }});
   stream_->start_stream();
-  send_batch(probe_request_id, nullptr);
+  send_batch({probe_request_id});
 }
 
 void LeaderStream::handle_response(const v1::SubmitResponse& response) {

@@ -28,8 +28,8 @@ class LeaderStream {
   // Whether the stream is ready, and will not be suspected by `time` even if it stays silent.
   bool is_responsive(TimePoint time) const;
   bool is_ready() const { return is_ready_; }
-  // These two require is_ready(). `request_id` is not 0.
-  void send_batch(uint64_t request_id, SharedBatch batch);
+  // These two require is_ready(). `request.id` is not 0.
+  void send_batch(SubmitStream::Request request);
   ReplicaId get_replica() const { return stream_->get_replica(); }
   void record_receipt() { forwarding_.record_receipt(); }
   // What most recently kept requests from being answered.

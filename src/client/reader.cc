@@ -59,12 +59,13 @@ TransferAnswer verify_status_answer(ClientContext& context, const StatusQuery& q
   if (answer.status == (is_by_reference ? TransferStatus::invalid : TransferStatus::expired)) {
     throw_error(ErrorCode::invalid_argument, "the status does not apply to the key of the query");
   }
-  if (answer.status != TransferStatus::committed || !query.include_receipt) return {answer.status, answer.id};
+  if (answer.status != TransferStatus::committed || !query.include_receipt)
+    return {.status = answer.status, .id = answer.id, .commit_index = answer.commit_index};
   if (!answer.receipt) throw_error(ErrorCode::invalid_argument, "status is committed, without a receipt");
   const Receipt receipt(context.verify_receipts(std::move(*answer.receipt)), 0);
   const Leaf leaf = receipt.get_leaf();
   check_leaf_matches_key(leaf, query);
-  return {answer.status, leaf.id, receipt};
+  return {.status = answer.status, .id = leaf.id, .receipt = receipt, .commit_index = answer.commit_index};
 }
 
 }  // namespace

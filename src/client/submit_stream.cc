@@ -24,8 +24,8 @@ void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
 SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, bool is_forwarding, Handlers handlers)
     : StreamCall(connections, replica), is_forwarding_(is_forwarding), handlers_(std::move(handlers)) {}
 
-void SubmitStream::send_request(uint64_t request_id, SharedBatch batch) {
-  write_queue_.emplace_back(request_id, std::move(batch));
+void SubmitStream::send_request(Request request) {
+  write_queue_.push_back(std::move(request));
   schedule_write();
 }
 
@@ -46,13 +46,15 @@ bool SubmitStream::prepare_request(v1::SubmitRequest& message) {
   if (write_queue_.empty()) return false;
   message.set_group_responses(true);
   message.clear_further_requests();
+  message.clear_lookup_index();
   size_t byte_count = 0;
   for (int count = 0;
        count < max_submit_group_count && byte_count < submit_group_bytes && !write_queue_.empty();
        ++count, write_queue_.pop_front()) {
-    const auto& [request_id, batch] = write_queue_.front();
+    const auto& [request_id, batch, lookup_index] = write_queue_.front();
     v1::SubmitRequest& request = count == 0 ? message : *message.add_further_requests();
     request.set_request_id(request_id);
+    if (lookup_index) request.set_lookup_index(*lookup_index);
     request.set_compact_receipts(true);
     request.set_forward(is_forwarding_);
     request.set_omit_pending(!connections_.get_options().on_pending);

@@ -9,6 +9,11 @@ namespace lemark {
 // One Submit call to one replica. Every method runs on the executor's thread.
 class SubmitStream final : public StreamCall<v1::SubmitRequest, v1::SubmitResponse> {
  public:
+  struct Request {
+    uint64_t id = 0;
+    SharedBatch batch;
+    std::optional<LogIndex> lookup_index;
+  };
   struct Handlers {
     std::function<void(const v1::SubmitResponse&)> on_response;
     std::function<void(const Error&)> on_failure;  // The stream has ended.
@@ -18,7 +23,7 @@ class SubmitStream final : public StreamCall<v1::SubmitRequest, v1::SubmitRespon
 
   void start_stream() { start_call(*connections_.get_stub(replica_), &Connections::Stub::AsyncSubmit); }
   // A null `batch` is a probe.
-  void send_request(uint64_t request_id, SharedBatch batch);
+  void send_request(Request request);
   // No handler runs afterwards.
   void cancel_stream();
 
@@ -29,7 +34,7 @@ class SubmitStream final : public StreamCall<v1::SubmitRequest, v1::SubmitRespon
 
   const bool is_forwarding_;
   const Handlers handlers_;
-  std::deque<std::pair<uint64_t, SharedBatch>> write_queue_;
+  std::deque<Request> write_queue_;
   bool is_cancelled_ = false;
 };
 

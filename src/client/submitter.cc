@@ -72,14 +72,16 @@ Submitter::Submitter(Connections& connections, Reader& reader)
                                    SubmitUpdate update) { handle_update(request_id, std::move(update)); },
                .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
-void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback) {
+void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
+                                std::optional<LogIndex> lookup_index) {
   const Transfer transfer = request.get_view();
   try {
     validate_transfer(transfer);
   } catch (const Error& error) {
     return callback(error);
   }
-  const Result<bool> needs_wakeup = queue_.push_transfer(transfer, callback, Clock::now() + options_.timeout);
+  const Result<bool> needs_wakeup =
+      queue_.push_transfer(transfer, callback, Clock::now() + options_.timeout, lookup_index);
   if (const auto* error = std::get_if<Error>(&needs_wakeup)) return callback(*error);
   if (std::get<bool>(needs_wakeup)) connections_.get_executor().post_task([this] { advance_state(); });
 }
@@ -156,6 +158,7 @@ void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
       std::move(queued.builder)
           .sign_batch(connections_.get_context().get_configuration()->origin, connections_.get_key());
   batch.callbacks = std::move(queued.callbacks);
+  batch.condition = std::move(queued.condition);
   batch.deadline = queued.deadline;
   batch.byte_count = queued.byte_count;
   in_flight_bytes_ += batch.byte_count;
@@ -165,11 +168,14 @@ void Submitter::send_batch(BatchMap::iterator position) {
   Batch& batch = position->second;
   batch.retry_time.reset();
   batch.send_time = Clock::now();
-  stream_.send_batch(position->first, batch.signed_batch);
+  stream_.send_batch({position->first, batch.signed_batch, batch.condition.lookup_index});
 }
 
 void Submitter::resend_batches() {
-  for (auto position = batches_.begin(); position != batches_.end(); ++position) send_batch(position);
+  for (auto position = batches_.begin(); position != batches_.end(); ++position) {
+    position->second.has_lost_attempt |= !position->second.retry_time;
+    send_batch(position);
+  }
   advance_state();
 }
 
@@ -187,6 +193,10 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
   for (ReceiptRun& run : update.receipts) deliver_receipts(batch, std::move(run));
   for (const uint32_t offset : update.expired_offsets) confirm_expiry(batch, offset);
   if (!update.is_final) return;
+  if (update.is_lookup_stale) {
+    for (const uint32_t offset : std::exchange(batch.condition, {}).offsets)
+      run_callback(batch.callbacks[offset], TransferAnswer{});
+  }
 
   if (std::ranges::none_of(batch.callbacks, [](const auto& callback) { return callback != nullptr; })) {
     const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
@@ -225,8 +235,11 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
     const Leaf leaf = receipt.get_leaf();
     if (check_leaf_fields(leaf, batch.signed_batch->items[batch_offset].fields)) {
       if (batch.callbacks[batch_offset]) stream_.record_receipt();
+      // To the caller, the library's own retry is no replay.
+      const bool is_own_entry = batch.has_lost_attempt && leaf.ledger_time >= batch.first_send_time;
       run_callback(batch.callbacks[batch_offset],
-                   TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt)});
+                   TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt),
+                                  run.is_replay && !is_own_entry});
     } else {
       // A transfer from before the duplicate window gets no AM05 entry, only the original's receipt. That
       // receipt does not prove that this transfer never executed, so a second replica is asked.
@@ -256,6 +269,9 @@ void Submitter::prepare_retry(Batch& batch, const Error& error) {
       if (!batch.callbacks[offset]) continue;
       const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
       remainder.builder.add_transfer(transfer);
+      if (const auto& [offsets, lookup_index] = batch.condition;
+          lookup_index && std::ranges::binary_search(offsets, offset))
+        remainder.condition.add_transfer(remainder.callbacks.size(), *lookup_index);
       remainder.callbacks.push_back(std::move(batch.callbacks[offset]));
       remainder.byte_count += estimate_transfer_bytes(transfer);
     }
@@ -266,6 +282,7 @@ void Submitter::prepare_retry(Batch& batch, const Error& error) {
   batch.retry_time = Clock::now() + batch.backoff.take_delay();
   next_check_time_ = std::min(next_check_time_, *batch.retry_time);
   schedule_wakeup(next_check_time_);
+  batch.has_lost_attempt |= error.get_code() == ErrorCode::not_leader;
   if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
   if (error.get_code() == ErrorCode::overloaded) resume_time_ = std::max(resume_time_, *batch.retry_time);
 }

@@ -5,6 +5,7 @@
 #include "client/leader_stream.h"
 #include "client/reader.h"
 #include "client/transfer_queue.h"
+#include "common/clock.h"
 
 namespace lemark {
 
@@ -17,8 +18,10 @@ class Submitter {
  public:
   Submitter(Connections& connections, Reader& reader);
 
-  // Thread-safe.
-  void submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback);
+  // Thread-safe. `lookup_index` is the commit index at which the reference was unused. If it may have been
+  // used since, the answer has the status `unknown`.
+  void submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
+                       std::optional<LogIndex> lookup_index = {});
   // Fails every unanswered transfer.
   void fail_transfers(const Error& error);
   void close_stream() { stream_.close_stream(); }
@@ -33,6 +36,9 @@ class Submitter {
     std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
     std::string failure_message;
+    LookupCondition condition;
+    Timestamp first_send_time = get_current_timestamp();
+    bool has_lost_attempt = false;  // A stream has ended with the batch's outcome unknown.
   };
   using BatchMap = std::map<uint64_t, Batch>;
 

@@ -12,6 +12,17 @@ namespace lemark {
 // The size that a transfer counts for in a batch and in the client's limits. At least its encoded size.
 size_t estimate_transfer_bytes(const Transfer& transfer);
 
+// The transfers of a batch whose created_at rests on a lookup that found no use of the reference.
+struct LookupCondition {
+  std::vector<uint32_t> offsets;         // In increasing order.
+  std::optional<LogIndex> lookup_index;  // The lowest commit index of the lookups.
+
+  void add_transfer(size_t offset, LogIndex commit_index) {
+    offsets.push_back(static_cast<uint32_t>(offset));
+    lookup_index = std::min(lookup_index.value_or(commit_index), commit_index);
+  }
+};
+
 // A batch that is not signed yet.
 struct QueuedBatch {
   BatchBuilder builder;
@@ -19,6 +30,7 @@ struct QueuedBatch {
   size_t byte_count = 0;                            // The sum of estimate_transfer_bytes.
   TimePoint first_deadline;
   TimePoint deadline;  // That of the last transfer.
+  LookupCondition condition;
 };
 
 // The transfers of one client that are not sent yet. A transfer is encoded into its batch on the submitting
@@ -31,8 +43,8 @@ class TransferQueue {
   // Moves from `callback`. Returns true if the consumer must be woken: the queue was empty, or its first
   // batch has become ready. At max_queue_bytes it changes nothing and returns Error(overloaded), which is
   // much quicker than throwing it.
-  Result<bool> push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback,
-                             TimePoint deadline);
+  Result<bool> push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback, TimePoint deadline,
+                             std::optional<LogIndex> lookup_index = {});
   // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`.
   std::optional<QueuedBatch> take_batch(bool accept_partial);
   // Removes the first batch, if its deadline is at or before `time`.

@@ -32,6 +32,9 @@ struct TransferAnswer {
   TransferStatus status = TransferStatus::unknown;
   std::optional<EntryId> id;
   std::optional<Receipt> receipt;
+  // Of a submission: an earlier call has executed the transfer, and this one has moved no money.
+  bool is_replay = false;
+  LogIndex commit_index = 0;  // Of a status query: the state that it has read.
 };
 
 inline bool is_rejected_as_duplicate(const Result<TransferAnswer>& result) {

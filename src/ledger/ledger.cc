@@ -39,6 +39,7 @@ void close_delta(LedgerState& state) {
   delta.summary = {end.last_id, build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
                    end.ledger_time, end.retention_horizon, *end.configuration_state};
   delta.references = state.references.share_next_table();
+  state.table_start_indexes.push_back(end.last_id.index);
   state.closed_deltas.push_back(std::move(delta));
 }
 
@@ -83,6 +84,7 @@ Ledger::Ledger(const Configuration& genesis, uint64_t hash_seed)
 Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, uint64_t hash_seed)
     : state_(std::make_unique<LedgerState>(hash_seed, std::move(references))) {
   state_->tree = MerkleTree(summary.frontier);
+  state_->table_start_indexes = {summary.last_id.index};
   state_->committed = {summary.last_id, summary.ledger_time, summary.retention_horizon,
                        std::make_shared<const ConfigurationState>(summary.configuration_state)};
 }
@@ -144,6 +146,7 @@ void Ledger::replace_stored_references(SharedStoredReferences references) {
   state_->substituted_index = 0;
   state_->original_references = nullptr;
   state_->references.replace_stored_references(std::move(references));
+  state_->table_start_indexes.pop_front();
 }
 
 void Ledger::substitute_stored_references(SharedStoredReferences references, LogIndex snapshot_index) {
@@ -174,6 +177,16 @@ const SharedConfigurationState& Ledger::get_configuration_state() const {
 
 const SharedConfigurationState& Ledger::get_committed_configuration_state() const {
   return state_->committed.configuration_state;
+}
+
+// The tables in memory keep expired records, and the stored references do not.
+bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index) const {
+  if (lookup_index < state_->table_start_indexes.front()) return true;
+  return std::ranges::any_of(batch.items, [&](const BatchItem& item) {
+    const RecordKey key = compute_identity_key(item.fields.member, item.fields.reference);
+    const ReferenceRecord* record = state_->references.find_record({}, state_->references.hash_key(key), key);
+    return record != nullptr && record->index > lookup_index && record->created_at < item.fields.created_at;
+  });
 }
 
 std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference,

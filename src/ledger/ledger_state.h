@@ -39,6 +39,8 @@ struct LedgerState {
 
   AccountTable accounts;
   ReferenceWindow references;
+  // The committed snapshot points, or genesis, after which the tables of `references` start.
+  std::deque<LogIndex> table_start_indexes = {0};
   // While `references` uses the runs of a later snapshot point: its index, and the runs that they replace.
   LogIndex substituted_index = 0;
   SharedStoredReferences original_references;

@@ -31,6 +31,11 @@ bool is_refusal_unfounded(const SignedBatch& batch, std::span<const TransferResu
   return false;
 }
 
+PeerMessage create_forwarding_message(const Submission& submission) {
+  if (submission.lookup_index) return ConditionalBatch{*submission.lookup_index, submission.batch->encoded};
+  return ForwardedBatch{submission.batch->encoded};
+}
+
 }  // namespace
 
 std::optional<Error> BatchForwarder::find_admission_error(const Submission& submission) const {
@@ -80,13 +85,13 @@ void BatchForwarder::forget_frames_after(LogIndex last_index) {
   }
 }
 
-void BatchForwarder::finish_batch(SentBatch& sent, const std::optional<Error>& error) {
+void BatchForwarder::finish_batch(SentBatch& sent, const std::optional<SubmitUpdate>& refusal) {
   sent.is_finished = true;
-  auto& [batch, callback, forwarder] = sent.submission;
+  auto& [batch, callback, forwarder, lookup_index] = sent.submission;
   if (forwarder != no_replica) {
     passing_peers_ &= ~to_replica_set(forwarder);
-  } else if (error) {
-    callback({.error = error, .is_final = true});
+  } else if (refusal) {
+    callback(*refusal);
   } else {
     context_.environment.increment_counter("forwarded_batch_answered");
     context_.submissions->answer_committed_batch(batch, std::move(callback), sent.execution->results,
@@ -112,7 +117,7 @@ void BatchForwarder::answer_batches() {
       if (sent.execution->frame_last_index <= context_.consensus.get_commit_id().index)
         finish_batch(sent, std::nullopt);
     } else if (const auto error = find_member_error(*configuration, *sent.submission.batch)) {
-      finish_batch(sent, error);
+      finish_batch(sent, SubmitUpdate{.error = error, .is_final = true});
     }
   }
   for (; !window_.empty() && window_.front().is_finished; window_.pop_front()) {
@@ -128,9 +133,9 @@ void BatchForwarder::send_waiting_batches() {
   while (!queue_.empty() && window_bytes_ < forwarding_window_bytes &&
          window_.size() < forwarding_window_batch_count) {
     window_.push_back({queue_.pop_submission(), context_.environment.get_wall_time()});
-    const SharedBytes& encoded = window_.back().submission.batch->encoded;
-    window_bytes_ += encoded.size();
-    context_.send_message(leader_, ForwardedBatch{encoded});
+    const Submission& submission = window_.back().submission;
+    window_bytes_ += submission.batch->encoded.size();
+    context_.send_message(leader_, create_forwarding_message(submission));
   }
 }
 
@@ -140,13 +145,23 @@ void BatchForwarder::resend_batches() {
   const Submission& oldest = window_.front().submission;
   const bool should_broadcast =
       oldest.forwarder == no_replica && wait_time_ >= context_.options.election_timeout * broadcast_timeout;
-  if (should_broadcast) context_.broadcast_message(ForwardedBatch{oldest.batch->encoded});
+  if (should_broadcast) context_.broadcast_message(create_forwarding_message(oldest));
   // A busy leader probably still has the batches, and each copy would cost it a signature check.
   const size_t batch_count = context_.get_time() < busy_deadline_ ? 1 : window_.size();
   for (size_t offset = should_broadcast ? 1 : 0; offset < batch_count; ++offset) {
     const SentBatch& sent = window_[offset];
     if (!sent.is_finished && !sent.execution)
-      context_.send_message(leader_, ForwardedBatch{sent.submission.batch->encoded});
+      context_.send_message(leader_, create_forwarding_message(sent.submission));
+  }
+}
+
+// The leader drops such a batch without a message.
+void BatchForwarder::refuse_stale_batches() {
+  for (SentBatch& sent : window_) {
+    const auto& [batch, callback, forwarder, lookup_index] = sent.submission;
+    if (!sent.is_finished && !sent.execution && lookup_index &&
+        context_.ledger.is_lookup_stale(*batch, *lookup_index))
+      finish_batch(sent, create_stale_lookup_update());
   }
 }
 
@@ -160,15 +175,18 @@ void BatchForwarder::handle_tick() {
     busy_deadline_ = now + options.election_timeout * resend_interval;
   }
   if (window_.empty() || context_.leader_monitor->get_leader() != leader_) return;
+  refuse_stale_batches();
   if (now >= next_resend_time_) resend_batches();
   // A correct leader refuses writes while a majority lacks space, so one of any majority is silent then.
   if (!context_.log_writer->has_space_for_writes()) return;
   wait_time_ += now < busy_deadline_ ? elapsed_time / busy_timeout_factor : elapsed_time;
   if (wait_time_ > options.election_timeout * complaint_timeout) context_.leader_monitor->send_complaint();
-  if (wait_time_ > options.election_timeout * abandon_timeout) {
+  if (wait_time_ > options.election_timeout * abandon_timeout && !window_.front().is_finished) {
     finish_batch(window_.front(),
-                 Error(ErrorCode::unavailable,
-                       fmt::format("{} does not commit the forwarded batch", format_replica_name(leader_))));
+                 SubmitUpdate{.error = Error(ErrorCode::unavailable,
+                                             fmt::format("{} does not commit the forwarded batch",
+                                                         format_replica_name(leader_))),
+                              .is_final = true});
   }
 }
 

@@ -37,7 +37,8 @@ class BatchForwarder {
   };
 
   std::optional<Error> find_admission_error(const Submission& submission) const;
-  void finish_batch(SentBatch& sent, const std::optional<Error>& error);
+  void finish_batch(SentBatch& sent, const std::optional<SubmitUpdate>& refusal);
+  void refuse_stale_batches();
   void redirect_batches();
   void answer_batches();
   void send_waiting_batches();

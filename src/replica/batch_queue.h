@@ -10,7 +10,8 @@ namespace lemark {
 struct Submission {
   SharedBatch batch;
   SubmitCallback callback;
-  ReplicaId forwarder = no_replica;  // The peer that sent the batch, unless a client did.
+  ReplicaId forwarder = no_replica;      // The peer that sent the batch, unless a client did.
+  std::optional<LogIndex> lookup_index;  // If set, the batch is refused once Ledger::is_lookup_stale.
 };
 
 // The batches that wait for a frame. Members get equal shares of bytes, so a bulk file from one member

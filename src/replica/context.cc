@@ -18,7 +18,8 @@ Checkpoint get_genesis_checkpoint(const Ledger& ledger) {
 Channel select_channel(const PeerMessage& message) {
   if (std::holds_alternative<SnapshotChunk>(message)) return Channel::bulk;
   if (std::holds_alternative<HistoryReply>(message)) return Channel::bulk;
-  if (std::holds_alternative<ForwardedBatch>(message)) return Channel::bulk;
+  if (std::holds_alternative<ForwardedBatch>(message) || std::holds_alternative<ConditionalBatch>(message))
+    return Channel::bulk;
   const bool is_stream_message = std::holds_alternative<FrameDelivery>(message) ||
                                  std::holds_alternative<Divergence>(message) ||
                                  std::holds_alternative<SubscriptionEnd>(message);

@@ -16,17 +16,25 @@ constexpr Duration max_burst_duration = 100ms;
 }  // namespace
 
 void ForwardingInbox::handle_message(const Cause& cause, const ForwardedBatch& message) {
-  Inbox& inbox = inboxes_[cause.sender];
-  if (inbox.byte_count + message.tail.size() > forwarding_window_bytes + max_batch_bytes ||
+  enqueue_batch({cause, message.tail});
+}
+
+void ForwardingInbox::handle_message(const Cause& cause, const ConditionalBatch& message) {
+  enqueue_batch({cause, message.tail, message.lookup_index});
+}
+
+void ForwardingInbox::enqueue_batch(ReceivedBatch received) {
+  Inbox& inbox = inboxes_[received.cause.sender];
+  if (inbox.byte_count + received.encoded.size() > forwarding_window_bytes + max_batch_bytes ||
       inbox.batches.size() >= forwarding_window_batch_count) {
     return context_.environment.increment_counter("forwarded_batch_dropped");
   }
-  inbox.byte_count += message.tail.size();
-  inbox.batches.emplace_back(cause, message.tail);
+  inbox.byte_count += received.encoded.size();
+  inbox.batches.push_back(std::move(received));
 }
 
 void ForwardingInbox::start_verification(Inbox& inbox) {
-  const SharedBytes& encoded = inbox.batches.front().second;
+  const SharedBytes& encoded = inbox.batches.front().encoded;
   inbox.is_verifying = true;
   inbox.next_start_time = std::max(inbox.next_start_time, context_.get_time() - max_burst_duration) +
                           Duration((encoded.size() + batch_overhead_bytes) / max_bytes_per_microsecond);
@@ -37,25 +45,26 @@ void ForwardingInbox::start_verification(Inbox& inbox) {
       return batch;
     });
     return [this, &inbox, result = std::move(result)] {
-      const Cause cause = inbox.batches.front().first;
-      inbox.byte_count -= inbox.batches.front().second.size();
+      const ReceivedBatch received = std::move(inbox.batches.front());
+      inbox.byte_count -= received.encoded.size();
       inbox.batches.pop_front();
       inbox.is_verifying = false;
       if (const auto* error = std::get_if<Error>(&result))
-        return context_.reject_message(cause, ForwardedBatch::name, *error);
-      accept_batch(inbox, cause.sender, std::get<SharedBatch>(result));
+        return context_.reject_message(received.cause, ForwardedBatch::name, *error);
+      accept_batch(inbox, received, std::get<SharedBatch>(result));
     };
   });
 }
 
-void ForwardingInbox::accept_batch(Inbox& inbox, ReplicaId sender, const SharedBatch& batch) {
+void ForwardingInbox::accept_batch(Inbox& inbox, const ReceivedBatch& received, const SharedBatch& batch) {
   const SubmitCallback callback = [&inbox, signature = batch->signature](const SubmitUpdate& update) {
     if (update.is_final) inbox.proposed_batches.erase(signature);
   };
+  Submission submission{batch, callback, received.cause.sender, received.lookup_index};
   if (!context_.proposer->accepts_batches())
-    return context_.batch_forwarder->forward_batch({batch, callback, sender});
+    return context_.batch_forwarder->forward_batch(std::move(submission));
   if (inbox.proposed_batches.insert(batch->signature).second)
-    context_.proposer->submit_batch({batch, callback, sender});
+    context_.proposer->submit_batch(std::move(submission));
 }
 
 void ForwardingInbox::make_progress() {

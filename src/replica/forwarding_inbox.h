@@ -15,19 +15,26 @@ class ForwardingInbox {
   explicit ForwardingInbox(ReplicaContext& context) : context_(context) {}
 
   void handle_message(const Cause& cause, const ForwardedBatch& message);
+  void handle_message(const Cause& cause, const ConditionalBatch& message);
   void make_progress();
 
  private:
+  struct ReceivedBatch {
+    Cause cause;
+    SharedBytes encoded;
+    std::optional<LogIndex> lookup_index;
+  };
   struct Inbox {
-    std::deque<std::pair<Cause, SharedBytes>> batches;  // The first may be on the pool.
+    std::deque<ReceivedBatch> batches;  // The first may be on the pool.
     size_t byte_count = 0;
     bool is_verifying = false;
     Duration next_start_time{};
     std::set<Signature> proposed_batches;  // Until each is answered. The forwarder repeats them meanwhile.
   };
 
+  void enqueue_batch(ReceivedBatch received);
   void start_verification(Inbox& inbox);
-  void accept_batch(Inbox& inbox, ReplicaId sender, const SharedBatch& batch);
+  void accept_batch(Inbox& inbox, const ReceivedBatch& received, const SharedBatch& batch);
 
   ReplicaContext& context_;
   std::map<ReplicaId, Inbox> inboxes_;

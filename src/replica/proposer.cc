@@ -29,6 +29,13 @@ std::optional<Error> find_member_error(const Configuration& configuration, const
       fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
 }
 
+SubmitUpdate create_stale_lookup_update() {
+  return {.error =
+              Error(ErrorCode::unavailable, "a reference of the batch may have been used after lookup_index"),
+          .is_final = true,
+          .is_lookup_stale = true};
+}
+
 std::optional<Error> Proposer::find_admission_error(const Submission& submission) const {
   if (auto error = find_member_error(*context_.ledger.get_configuration(), *submission.batch)) return error;
   if (!context_.leadership->has_disk_space()) {
@@ -99,12 +106,13 @@ void Proposer::close_frame() {
   const size_t target_bytes = std::min(context_.options.frame_target_bytes, max_frame_batch_bytes);
   size_t& byte_count = frame->byte_count;
   do {
-    auto [batch, callback, forwarder] = queue_.pop_submission();
+    auto [batch, callback, forwarder, lookup_index] = queue_.pop_submission();
     frame->has_forwarded_batch |= forwarder != no_replica;
     byte_count += batch->encoded.size();
     frame->transfer_count += batch->items.size();
     frame->batches.push_back(std::move(batch));
     frame->callbacks.push_back(std::move(callback));
+    frame->lookup_indexes.push_back(lookup_index);
   } while (!queue_.empty() && frame->batches.size() < max_frame_batch_count &&
            byte_count + queue_.get_next().batch->encoded.size() <= target_bytes);
   pending_transfer_count_ += frame->transfer_count;
@@ -124,6 +132,19 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
                               frame->lookups = std::move(lookups);
                             };
                       });
+}
+
+bool Proposer::refuse_stale_batches(PendingFrame& frame) {
+  const size_t batch_count = frame.batches.size();
+  for (auto offset = std::ssize(frame.batches) - 1; offset >= 0; --offset) {
+    const std::optional<LogIndex> lookup_index = frame.lookup_indexes[offset];
+    if (!lookup_index || !context_.ledger.is_lookup_stale(*frame.batches[offset], *lookup_index)) continue;
+    frame.callbacks[offset](create_stale_lookup_update());
+    frame.batches.erase(frame.batches.begin() + offset);
+    frame.callbacks.erase(frame.callbacks.begin() + offset);
+    frame.lookup_indexes.erase(frame.lookup_indexes.begin() + offset);
+  }
+  return frame.batches.size() < batch_count;
 }
 
 void Proposer::append_pending_frame(PendingFrame& frame) {
@@ -156,11 +177,16 @@ void Proposer::make_progress() {
   }
   while (!pending_frames_.empty() && pending_frames_.front()->compressed_batches &&
          context_.are_lookups_current(pending_frames_.front()->lookups)) {
-    const auto frame = std::move(pending_frames_.front());
+    const auto frame = pending_frames_.front();
+    if (refuse_stale_batches(*frame) && !frame->batches.empty()) {
+      frame->compressed_batches.reset();
+      prepare_frame(frame);
+      break;
+    }
     pending_frames_.pop_front();
     pending_transfer_count_ -= frame->transfer_count;
     pending_bytes_ -= frame->byte_count;
-    append_pending_frame(*frame);
+    if (!frame->batches.empty()) append_pending_frame(*frame);
   }
   while (should_close_frame()) close_frame();
 

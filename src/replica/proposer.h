@@ -7,6 +7,8 @@ namespace lemark {
 
 // Returns Error(permission_denied) unless `batch` has the current key of an active member.
 std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch);
+// The final update of a batch for which Ledger::is_lookup_stale holds.
+SubmitUpdate create_stale_lookup_update();
 
 // The leader's write pipeline: admits batches, closes them into frames, compresses those on the pool,
 // appends them in order, and paces checkpoints.
@@ -27,6 +29,7 @@ class Proposer {
   struct PendingFrame {
     std::vector<SharedBatch> batches;
     std::vector<SubmitCallback> callbacks;
+    std::vector<std::optional<LogIndex>> lookup_indexes;
     size_t transfer_count = 0;
     size_t byte_count = 0;
     // The forwarder looks for the batch in its log, so the frame needs an entry even if it has only retries.
@@ -41,6 +44,8 @@ class Proposer {
   bool should_close_frame() const;
   void close_frame();
   void prepare_frame(const std::shared_ptr<PendingFrame>& frame);
+  // Removes and refuses the batches whose lookup_index is stale. Returns true if there was one.
+  bool refuse_stale_batches(PendingFrame& frame);
   void append_pending_frame(PendingFrame& frame);
   std::vector<TransferResult> append_draft(FrameDraft draft);
   void schedule_wakeup();

@@ -2,6 +2,7 @@
 
 #include "replica/read_barrier.h"
 #include "replica/receipt_lookup.h"
+#include "replica/replicated_log.h"
 
 namespace lemark {
 namespace {
@@ -30,7 +31,33 @@ TimeRange get_created_at_range(const ReferenceKey& key) {
                          : all_times;
 }
 
+bool has_time(const ReferenceKey& key) { return key.created_at || key.created_day; }
+
+bool matches_time(const ReferenceKey& key, ByteView encoded_leaf) {
+  const Timestamp created_at = std::get<TransferBody>(parse_leaf(encoded_leaf).body).fields.created_at;
+  return get_created_at_range(key).overlaps_range({created_at, created_at});
+}
+
 }  // namespace
+
+struct Queries::ReferenceRead {
+  StatusQuery query;
+  Callback<StatusAnswer> callback;
+  BatchLookup lookup;
+  bool has_passed_barrier = false;
+  // The committed state at the start of the search in progress.
+  LogIndex commit_index = 0;
+  Timestamp horizon = 0;
+
+  const ReferenceKey& get_key() const { return std::get<ReferenceKey>(query.key); }
+
+  void answer_with_receipt(ReceiptRange receipt) const {
+    const EntryId id = parse_leaf(receipt.leaves.get_leaf(0)).id;
+    StatusAnswer answer{TransferStatus::committed, id, {}, std::max(commit_index, id.index)};
+    if (query.include_receipt) answer.receipt = std::move(receipt);
+    callback(std::move(answer));
+  }
+};
 
 void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
   const LogIndex min_commit_index = query.min_commit_index;
@@ -54,87 +81,151 @@ bool Queries::can_answer_final_status(const StatusQuery& query) const {
   return consensus.can_answer() && consensus.get_commit_id().index >= query.min_commit_index;
 }
 
+void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  if (std::holds_alternative<EntryId>(query.key))
+    return read_entry_status(std::move(query), std::move(callback));
+  const auto read = std::make_shared<ReferenceRead>(ReferenceRead{std::move(query), std::move(callback)});
+  const SharedStoredReferences& stored = context_.ledger.get_stored_references();
+  if (stored == nullptr || precedes_window(read->get_key())) return resolve_reference(read);
+  context_.submit_job(Lane::history, [this, stored, read]() -> Completion {
+    const ReferenceKey& key = read->get_key();
+    return [this, read,
+            lookup = try_lookup([&] { return look_up_reference(stored, key.member, key.reference); })] {
+      if (!lookup) return read->callback(create_repair_error());
+      read->lookup = *lookup;
+      resolve_reference(read);
+    };
+  });
+}
+
+void Queries::read_entry_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  const EntryId id = std::get<EntryId>(query.key);
+  auto answer_query = [this, id, include_receipt = query.include_receipt,
+                       callback = std::move(callback)](const std::optional<Error>& error) {
+    if (error) return callback(*error);
+    answer_entry_status(id, context_.consensus.get_commit_id().index, include_receipt, callback);
+  };
+  if (can_answer_final_status(query)) {
+    const EntryStatus status = context_.consensus.get_entry_status(id);
+    if (status == EntryStatus::committed || status == EntryStatus::invalid) return answer_query(std::nullopt);
+  }
+  context_.read_barrier->wait_for_barrier(query.min_commit_index, std::move(answer_query));
+}
+
 bool Queries::precedes_window(const ReferenceKey& key) const {
   return get_created_at_range(key).max_time < context_.ledger.get_committed_retention_horizon();
 }
 
-Result<std::optional<EntryId>> Queries::find_entry(const StatusQuery& query,
-                                                   const BatchLookup& lookup) const {
-  if (const auto* id = std::get_if<EntryId>(&query.key)) return std::optional(*id);
-  const auto& key = std::get<ReferenceKey>(query.key);
+Result<std::optional<EntryId>> Queries::find_retained_entry(const ReferenceRead& read) const {
+  const ReferenceKey& key = read.get_key();
   // A reference may have been reused since then.
   if (precedes_window(key)) return std::optional<EntryId>();
   const auto index =
-      try_lookup([&] { return context_.ledger.find_reference(key.member, key.reference, lookup); });
+      try_lookup([&] { return context_.ledger.find_reference(key.member, key.reference, read.lookup); });
   if (!index) return create_repair_error();
   return *index ? std::optional(context_.consensus.get_terms().get_entry_id(**index)) : std::nullopt;
 }
 
-void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
-  const auto* reference = std::get_if<ReferenceKey>(&query.key);
-  // A date or a time names its first match, so the part before the window is searched first.
-  if (reference != nullptr && (reference->created_at || reference->created_day) &&
-      get_created_at_range(*reference).min_time < context_.ledger.get_committed_retention_horizon()) {
-    return read_old_status(std::move(query), std::move(callback));
-  }
-  read_recent_status(std::move(query), std::move(callback));
+// A time or a date names its first match, so only the absence of one needs a barrier.
+void Queries::resolve_reference(const SharedRead& read) {
+  if (!has_time(read->get_key()) || !can_answer_final_status(read->query)) return resolve_after_barrier(read);
+  const auto entry = find_retained_entry(*read);
+  if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
+  find_committed_match(read, std::get<0>(entry), [this, read] { resolve_after_barrier(read); });
 }
 
-void Queries::read_recent_status(StatusQuery query, Callback<StatusAnswer> callback) {
-  const auto* reference = std::get_if<ReferenceKey>(&query.key);
-  const SharedStoredReferences& stored = context_.ledger.get_stored_references();
-  if (stored == nullptr || reference == nullptr || precedes_window(*reference)) {
-    return resolve_status(std::move(query), {}, std::move(callback));
-  }
-  context_.submit_job(
-      Lane::history,
-      [this, stored, query = std::move(query), callback = std::move(callback)]() -> Completion {
-        const auto& key = std::get<ReferenceKey>(query.key);
-        return [this, query, callback,
-                lookup = try_lookup([&] { return look_up_reference(stored, key.member, key.reference); })] {
-          if (!lookup) return callback(create_repair_error());
-          resolve_status(query, *lookup, callback);
-        };
-      });
+void Queries::resolve_after_barrier(const SharedRead& read) {
+  context_.read_barrier->wait_for_barrier(read->query.min_commit_index,
+                                          [this, read](const std::optional<Error>& error) {
+                                            if (error) return read->callback(*error);
+                                            resolve_current_reference(read);
+                                          });
 }
 
-// A transfer that history holds is committed, so only its absence needs a barrier.
-void Queries::read_old_status(StatusQuery query, Callback<StatusAnswer> callback) {
-  if (!can_answer_final_status(query)) {
-    return read_recent_status(std::move(query), std::move(callback));
-  }
-  search_history(query, callback, [this, query, callback] { read_recent_status(query, callback); });
-}
-
-void Queries::resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback) {
-  const Consensus& consensus = context_.consensus;
-  const LogIndex min_commit_index = query.min_commit_index;
-  if (can_answer_final_status(query)) {
-    const auto entry = find_entry(query, lookup);
-    if (const auto* error = std::get_if<Error>(&entry)) return callback(*error);
-    const std::optional<EntryId> id = std::get<0>(entry);
-    const EntryStatus status = id ? consensus.get_entry_status(*id) : EntryStatus::unknown;
-    if (status == EntryStatus::committed ||
-        (status == EntryStatus::invalid && std::holds_alternative<EntryId>(query.key))) {
-      return answer_entry_status(*id, query.include_receipt, callback);
+// The answer for the case that nothing has committed is fixed here, while the barrier holds.
+void Queries::resolve_current_reference(const SharedRead& read) {
+  Consensus& consensus = context_.consensus;
+  const ReferenceKey& key = read->get_key();
+  read->has_passed_barrier = true;
+  const auto entry = find_retained_entry(*read);
+  if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
+  const std::optional<EntryId> id = std::get<0>(entry);
+  consensus.answer_read();
+  StatusAnswer answer{.commit_index = consensus.get_commit_id().index};
+  if (id && id->index > answer.commit_index) {
+    const LogFrame& frame = *context_.log->find_frame(id->index);
+    if (matches_time(key, frame.leaves->get_leaf(id->index - frame.frame->header.first_index))) {
+      answer.status = to_transfer_status(consensus.answer_status(*id));
+      answer.id = id;
     }
+  } else if (key.created_at && precedes_window(key)) {
+    answer.status = TransferStatus::expired;
   }
-  context_.read_barrier->wait_for_barrier(
-      min_commit_index, [this, lookup, query = std::move(query),
-                         callback = std::move(callback)](const std::optional<Error>& error) {
-        if (error) return callback(*error);
-        const auto entry = find_entry(query, lookup);
-        if (const auto* lookup_error = std::get_if<Error>(&entry)) return callback(*lookup_error);
-        if (const auto id = std::get<0>(entry))
-          return answer_entry_status(*id, query.include_receipt, callback);
-        answer_from_history(query, callback);
+  find_committed_match(read, id, [this, read, answer] {
+    if (answer.status == TransferStatus::expired) {
+      const auto& [member, reference, created_at, created_day] = read->get_key();
+      context_.receipt_lookup->record_expiry(member, reference, created_at.value_or(0));
+    }
+    read->callback(answer);
+  });
+}
+
+void Queries::find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
+                                   std::function<void()> handle_absence) {
+  const ReferenceKey& key = read->get_key();
+  read->commit_index = context_.consensus.get_commit_id().index;
+  read->horizon = context_.ledger.get_committed_retention_horizon();
+  const bool is_committed = retained_id && retained_id->index <= read->commit_index;
+  if (is_committed && !has_time(key))
+    return answer_entry_status(*retained_id, read->commit_index, read->query.include_receipt, read->callback);
+  if (get_created_at_range(key).min_time < read->horizon)
+    return search_history(read, std::move(handle_absence));
+  // A transfer inside the duplicate window is retained, so its absence needs no search.
+  if (!is_committed) return handle_absence();
+  context_.receipt_lookup->read_receipts(
+      retained_id->index, 1,
+      [this, read, handle_absence = std::move(handle_absence)](Result<ReceiptRange> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& receipt = std::get<ReceiptRange>(result);
+        // If the original has another time, one of its rejected duplicates may match.
+        if (!matches_time(read->get_key(), receipt.leaves.get_leaf(0)))
+          return search_history(read, handle_absence);
+        read->answer_with_receipt(std::move(receipt));
       });
 }
 
-void Queries::answer_entry_status(EntryId id, bool include_receipt, const Callback<StatusAnswer>& callback) {
+void Queries::search_history(const SharedRead& read, std::function<void()> handle_absence) {
+  auto handle_result =
+      [this, read, handle_absence = std::move(handle_absence)](Result<std::optional<ReceiptRange>> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& receipt = std::get<std::optional<ReceiptRange>>(result);
+        if (!receipt) return handle_absence();
+        const ExecutionResult execution =
+            std::get<TransferBody>(parse_leaf(receipt->leaves.get_leaf(0)).body).result;
+        if (execution.outcome != Outcome::duplicate) return read->answer_with_receipt(std::move(*receipt));
+        // A later use on the same date takes precedence over a rejected duplicate.
+        if (!read->get_key().created_at && !read->has_passed_barrier) return handle_absence();
+        // The status of a reference is that of its original.
+        answer_entry_status(context_.consensus.get_terms().get_entry_id(execution.detail),
+                            std::max(read->commit_index, receipt->first_index), read->query.include_receipt,
+                            read->callback);
+      };
+  const ReferenceKey& key = read->get_key();
+  ReferenceSearch search{key.member, key.reference, get_created_at_range(key)};
+  // The caller has found no committed use inside the window.
+  if (!has_time(key)) search.created_at.max_time = read->horizon - 1;
+  if (search.created_at.max_time < read->horizon) {
+    context_.receipt_lookup->search_history(std::move(search), std::move(handle_result));
+  } else {
+    context_.receipt_lookup->find_reference(std::move(search), std::move(handle_result));
+  }
+}
+
+void Queries::answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
+                                  const Callback<StatusAnswer>& callback) {
   StatusAnswer answer{.status = to_transfer_status(context_.consensus.answer_status(id)),
                       .id = id,
-                      .commit_index = context_.consensus.get_commit_id().index};
+                      .commit_index = commit_index};
   if (answer.status != TransferStatus::committed || !include_receipt) return callback(std::move(answer));
   context_.receipt_lookup->read_receipts(id.index, 1,
                                          [answer, callback](Result<ReceiptRange> receipt) mutable {
@@ -143,48 +234,6 @@ void Queries::answer_entry_status(EntryId id, bool include_receipt, const Callba
                                            answer.receipt = std::get<ReceiptRange>(std::move(receipt));
                                            callback(std::move(answer));
                                          });
-}
-
-void Queries::answer_from_history(const StatusQuery& query, const Callback<StatusAnswer>& callback) {
-  context_.consensus.answer_read();
-  const auto& key = std::get<ReferenceKey>(query.key);
-  StatusAnswer answer{.commit_index = context_.consensus.get_commit_id().index};
-  // A transfer inside the duplicate window is retained, so its absence needs no search.
-  if (get_created_at_range(key).min_time >= context_.ledger.get_committed_retention_horizon()) {
-    return callback(std::move(answer));
-  }
-  if (key.created_at) answer.status = TransferStatus::expired;
-  search_history(query, callback, [this, key, answer, callback] {
-    if (answer.status == TransferStatus::expired) {
-      context_.receipt_lookup->record_expiry(key.member, key.reference, key.created_at.value_or(0));
-    }
-    callback(answer);
-  });
-}
-
-void Queries::search_history(const StatusQuery& query, const Callback<StatusAnswer>& callback,
-                             std::function<void()> handle_absence) {
-  const auto& key = std::get<ReferenceKey>(query.key);
-  TimeRange created_at = get_created_at_range(key);
-  created_at.max_time = std::min(created_at.max_time, context_.ledger.get_committed_retention_horizon() - 1);
-  context_.receipt_lookup->search_history(
-      {key.member, key.reference, created_at},
-      [this, callback, handle_absence = std::move(handle_absence),
-       include_receipt = query.include_receipt](Result<std::optional<ReceiptRange>> result) {
-        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-        auto& receipt = std::get<std::optional<ReceiptRange>>(result);
-        if (!receipt) return handle_absence();
-        const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
-        // As inside the window, the status of a reference is that of its original.
-        const ExecutionResult& execution = std::get<TransferBody>(leaf.body).result;
-        if (execution.outcome == Outcome::duplicate) {
-          return answer_entry_status(context_.consensus.get_terms().get_entry_id(execution.detail),
-                                     include_receipt, callback);
-        }
-        StatusAnswer answer{TransferStatus::committed, leaf.id, {}, context_.consensus.get_commit_id().index};
-        if (include_receipt) answer.receipt = std::move(receipt);
-        callback(std::move(answer));
-      });
 }
 
 }  // namespace lemark

@@ -4,7 +4,8 @@
 
 namespace lemark {
 
-// Answers balance and status queries. A final status needs no barrier, because it never changes.
+// Answers balance and status queries. An answer that never changes needs no barrier. A reference alone names
+// its latest use, which does change.
 class Queries {
  public:
   explicit Queries(ReplicaContext& context) : context_(context) {}
@@ -13,20 +14,27 @@ class Queries {
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
 
  private:
+  struct ReferenceRead;
+  using SharedRead = std::shared_ptr<ReferenceRead>;
+
   // True if a status that never changes may be answered without a barrier.
   bool can_answer_final_status(const StatusQuery& query) const;
+  void read_entry_status(StatusQuery query, Callback<StatusAnswer> callback);
+
   // True if the time that `key` gives is before the duplicate window.
   bool precedes_window(const ReferenceKey& key) const;
-  // Returns the ID that the query names or that its retained reference has.
-  Result<std::optional<EntryId>> find_entry(const StatusQuery& query, const BatchLookup& lookup) const;
-  void read_recent_status(StatusQuery query, Callback<StatusAnswer> callback);
-  void read_old_status(StatusQuery query, Callback<StatusAnswer> callback);
-  void resolve_status(StatusQuery query, const BatchLookup& lookup, Callback<StatusAnswer> callback);
-  void answer_entry_status(EntryId id, bool include_receipt, const Callback<StatusAnswer>& callback);
-  void answer_from_history(const StatusQuery& query, const Callback<StatusAnswer>& callback);
-  // Answers `callback`, unless history has no such transfer from before the duplicate window.
-  void search_history(const StatusQuery& query, const Callback<StatusAnswer>& callback,
-                      std::function<void()> handle_absence);
+  void resolve_reference(const SharedRead& read);
+  void resolve_after_barrier(const SharedRead& read);
+  void resolve_current_reference(const SharedRead& read);
+  // Returns the ID of the use that the duplicate window retains, which may be uncommitted.
+  Result<std::optional<EntryId>> find_retained_entry(const ReferenceRead& read) const;
+  // These two answer `read` with a committed match, or call `handle_absence`.
+  void find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
+                            std::function<void()> handle_absence);
+  void search_history(const SharedRead& read, std::function<void()> handle_absence);
+
+  void answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
+                           const Callback<StatusAnswer>& callback);
 
   ReplicaContext& context_;
 };

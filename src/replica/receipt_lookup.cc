@@ -66,26 +66,31 @@ void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Call
       std::move(issue_receipts));
 }
 
-void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
+void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
   using Receipt = std::optional<ReceiptRange>;
-  const Timestamp created_at = search.created_at.max_time;
-  const Timestamp horizon = context_.ledger.get_committed_retention_horizon();
-  const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
   context_.history_queries->run_query<Receipt>(
       context_.consensus.get_commit_id().index,
       [search = std::move(search)](const History& history) { return history.find_reference(search); },
-      [=, this, callback = std::move(callback)](Result<Receipt> result) {
+      [this, callback = std::move(callback)](Result<Receipt> result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
         callback(capture_error([&] {
           auto& receipt = std::get<Receipt>(result);
-          if (receipt) {
-            record_receipts(*receipt);
-          } else {
-            context_.consensus.confirm_absence(reference, created_at, horizon);
-          }
+          if (receipt) record_receipts(*receipt);
           return std::move(receipt);
         }));
       });
+}
+
+void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
+  const Timestamp created_at = search.created_at.max_time;
+  const Timestamp horizon = context_.ledger.get_committed_retention_horizon();
+  const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
+  find_reference(std::move(search),
+                 [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
+                   if (const auto* receipt = std::get_if<0>(&result); receipt != nullptr && !*receipt)
+                     context_.consensus.confirm_absence(reference, created_at, horizon);
+                   callback(std::move(result));
+                 });
 }
 
 void ReceiptLookup::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {

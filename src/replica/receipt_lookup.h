@@ -15,6 +15,8 @@ class ReceiptLookup {
   // range is old and spans segments. Requires first_index + max_count - 1 <= the commit index.
   void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
   // Searches every committed entry, as History::find_reference does.
+  void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
+  // The same for times before the duplicate window. Without a match, it takes the confirm_absence step.
   void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
   // Waits for a read barrier first.
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);

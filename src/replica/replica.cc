@@ -142,13 +142,15 @@ void Replica::handle_disconnect(ReplicaId peer) {
 
 bool Replica::accepts_batches() const { return context_->proposer->accepts_batches(); }
 
-void Replica::submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward) {
+void Replica::submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward,
+                           std::optional<LogIndex> lookup_index) {
   const auto& interceptor = context_->options.interceptor;
   if (interceptor && interceptor->intercept_batch(*context_, callback)) return;
+  Submission submission{std::move(batch), std::move(callback), no_replica, lookup_index};
   if (may_forward && !accepts_batches()) {
-    context_->batch_forwarder->forward_batch({std::move(batch), std::move(callback)});
+    context_->batch_forwarder->forward_batch(std::move(submission));
   } else {
-    context_->proposer->submit_batch({std::move(batch), std::move(callback)});
+    context_->proposer->submit_batch(std::move(submission));
   }
   context_->make_progress();
 }

@@ -31,8 +31,10 @@ class Replica {
   // True for the leader, and for its successor during a handover.
   bool accepts_batches() const;
   // The caller has run verify_batch_signature on `batch`. With `may_forward`, a follower passes it to the
-  // leader instead of redirecting the client.
-  void submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward = false);
+  // leader instead of redirecting the client. With `lookup_index`, it is refused once
+  // Ledger::is_lookup_stale.
+  void submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward = false,
+                    std::optional<LogIndex> lookup_index = {});
   // Reads are linearizable. The caller checks who may read what.
   void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);

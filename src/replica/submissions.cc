@@ -13,16 +13,16 @@ namespace {
 // lookups.
 constexpr size_t max_batch_lookup_count = 32;
 
-void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id) {
+void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id, bool is_replay) {
   if (!runs.empty()) {
     PendingRun& run = runs.back();
-    if (run.first_offset + run.count == offset &&
+    if (run.first_offset + run.count == offset && run.is_replay == is_replay &&
         EntryId{run.first_id.term, run.first_id.index + run.count} == id) {
       ++run.count;
       return;
     }
   }
-  runs.push_back({offset, 1, id});
+  runs.push_back({offset, 1, id, is_replay});
 }
 
 }  // namespace
@@ -62,12 +62,13 @@ std::pair<LogIndex, Submissions::SharedTrackedBatch> Submissions::track_batch(
     switch (results[offset].disposition) {
       case Disposition::appended:
         wait_index = std::max(wait_index, next_index);
-        extend_runs(tracked->runs, offset, consensus.get_terms().get_entry_id(next_index++));
+        extend_runs(tracked->runs, offset, consensus.get_terms().get_entry_id(next_index++),
+                    /*is_replay=*/false);
         break;
       case Disposition::retry: {
         const auto index = static_cast<LogIndex>(results[offset].result.detail);
         wait_index = std::max(wait_index, index);
-        extend_runs(tracked->runs, offset, consensus.get_terms().get_entry_id(index));
+        extend_runs(tracked->runs, offset, consensus.get_terms().get_entry_id(index), /*is_replay=*/true);
         break;
       }
       case Disposition::too_old:
@@ -171,7 +172,7 @@ void Submissions::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32
         if (const auto* error = std::get_if<Error>(&result)) {
           update.error = *error;
         } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
-          update.receipts.push_back({offset, std::move(*receipt)});
+          update.receipts.push_back({offset, std::move(*receipt), {}, /*is_replay=*/true});
         } else {
           update.expired_offsets.push_back(offset);
         }

@@ -168,10 +168,12 @@ v1::SubmitResponse to_proto(const SubmitUpdate& update) {
     pending->set_first_offset(run.first_offset);
     pending->set_count(run.count);
     *pending->mutable_first_id() = to_proto(run.first_id);
+    pending->set_is_replay(run.is_replay);
   }
   for (const ReceiptRun& run : update.receipts) {
     auto* receipts = message.add_receipts();
     receipts->set_first_offset(run.first_offset);
+    receipts->set_is_replay(run.is_replay);
     *receipts->mutable_receipts() = to_proto(run.receipts);
     if (run.compact_leaves) *receipts->mutable_compact_leaves() = encode_compact_leaves(*run.compact_leaves);
   }
@@ -183,13 +185,14 @@ v1::SubmitResponse to_proto(const SubmitUpdate& update) {
     if (update.leader_hint != no_replica) error->set_leader_id(update.leader_hint);
   }
   message.set_is_final(update.is_final);
+  message.set_is_lookup_stale(update.is_lookup_stale);
   return message;
 }
 
 SubmitUpdate from_proto(const v1::SubmitResponse& message) {
   SubmitUpdate update;
   for (const auto& run : message.pending()) {
-    update.pending.push_back({run.first_offset(), run.count(), from_proto(run.first_id())});
+    update.pending.push_back({run.first_offset(), run.count(), from_proto(run.first_id()), run.is_replay()});
   }
   for (const auto& run : message.receipts()) {
     if (run.has_compact_leaves()) {
@@ -198,6 +201,7 @@ SubmitUpdate from_proto(const v1::SubmitResponse& message) {
     } else {
       update.receipts.push_back({run.first_offset(), from_proto(run.receipts())});
     }
+    update.receipts.back().is_replay = run.is_replay();
   }
   update.expired_offsets.assign(message.expired_offsets().begin(), message.expired_offsets().end());
   if (message.has_error()) {
@@ -206,6 +210,7 @@ SubmitUpdate from_proto(const v1::SubmitResponse& message) {
     if (error.has_leader_id()) update.leader_hint = parse_replica_id(error.leader_id());
   }
   update.is_final = message.is_final();
+  update.is_lookup_stale = message.is_lookup_stale();
   return update;
 }
 

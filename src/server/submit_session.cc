@@ -68,13 +68,15 @@ bool SubmitSession::is_window_full() const {
 
 void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_formed) {
   const size_t uncompressed_bytes = std::min<size_t>(request.uncompressed_size(), max_batch_bytes);
-  const SubmitMetadata metadata{request.request_id(),
-                                request.batch().size() + uncompressed_bytes + request_overhead_bytes,
-                                std::chrono::steady_clock::now(),
-                                request.omit_pending(),
-                                uncompressed_bytes,
-                                request.forward(),
-                                request.compact_receipts()};
+  const SubmitMetadata metadata{
+      request.request_id(),
+      request.batch().size() + uncompressed_bytes + request_overhead_bytes,
+      std::chrono::steady_clock::now(),
+      request.omit_pending(),
+      uncompressed_bytes,
+      request.forward(),
+      request.compact_receipts(),
+      request.has_lookup_index() ? std::optional(request.lookup_index()) : std::nullopt};
   usage_->submit_bytes += metadata.charged_bytes;
   ++context_.active_request_count;
   {
@@ -169,8 +171,9 @@ void SubmitSession::submit_verified_batches() {
       if (update.is_final || !metadata.omit_pending) self->queue_response(metadata, std::move(update), batch);
     };
     context_.host.post_request([batch = std::move(next.batch), callback = std::move(callback),
-                                may_forward = next.metadata.may_forward](Replica& replica) mutable {
-      replica.submit_batch(std::move(batch), std::move(callback), may_forward);
+                                metadata = next.metadata](Replica& replica) mutable {
+      replica.submit_batch(std::move(batch), std::move(callback), metadata.may_forward,
+                           metadata.lookup_index);
     });
   }
 }

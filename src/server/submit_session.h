@@ -17,6 +17,7 @@ struct SubmitMetadata {
   size_t uncompressed_bytes = 0;  // 0 if the batch is not compressed.
   bool may_forward = false;
   bool compact_receipts = false;
+  std::optional<LogIndex> lookup_index;
 };
 
 struct QueuedSubmitUpdate {

@@ -249,6 +249,15 @@ struct ForwardedBatch {
   static auto tie_fields(auto& self) { return std::tie(self.tail); }
 };
 
+// A ForwardedBatch whose client has sent a lookup_index.
+struct ConditionalBatch {
+  static constexpr std::string_view name = "conditional_batch";
+  LogIndex lookup_index = 0;
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) { return std::tie(self.lookup_index, self.tail); }
+};
+
 // The leader of `term` does not commit a batch that the sender has forwarded.
 struct Complaint {
   static constexpr std::string_view name = "complaint";
@@ -293,7 +302,7 @@ using PeerMessage =
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
                  HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
-                 Complaint, BranchRequest, BranchReply>;
+                 Complaint, BranchRequest, BranchReply, ConditionalBatch>;
 
 struct Envelope {
   Stamp stamp;

@@ -193,11 +193,12 @@ def test_other_content_beyond_the_duplicate_window_names_the_original(start_clus
     wait_until(lambda: client.submit_transfer(next(probes)).status == Status.EXPIRED, "the window has passed")
 
     cause = f"reference 'old' belongs to transaction {original['transaction_id']}, with other content"
-    result = run_transfer(cluster, "--reference", "old", amount="99.00")
+    retry_options = ["--reference", "old", "--created-at", original["created_at"]]
+    result = run_transfer(cluster, *retry_options, amount="99.00")
     assert result.returncode != 0 and cause in result.stderr, result.stderr
     with pytest.raises(InvalidArgumentError, match=cause):
         client.submit_transfer(Transfer("old", "bank01", "bank02", 9900, "EUR", created_at))
-    repeated = read_report(run_transfer(cluster, "--reference", "old", "--json"))
+    repeated = read_report(run_transfer(cluster, *retry_options, "--json"))
     assert repeated["transaction_id"] == original["transaction_id"]
     assert get_balance(cluster, "bank02") == 1250
 

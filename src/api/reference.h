@@ -1,0 +1,42 @@
+#pragma once
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+#include <string>
+#include <string_view>
+
+namespace lemark {
+
+// True for the 8-4-4-4-12 hexadecimal digits of a UUID, such as a UETR, in any letter case.
+inline bool is_uuid(std::string_view text) {
+  constexpr std::string_view pattern = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
+  return std::ranges::equal(text, pattern, [](char character, char expected) {
+    return expected == '-' ? character == '-' : absl::ascii_isxdigit(character);
+  });
+}
+
+// Returns the spelling under which a new transfer is stored: without surrounding white space or zero-width
+// characters, and in lower case if it is a UUID.
+inline std::string normalize_reference(std::string_view text) {
+  // Unicode's White_Space, and then the zero-width characters and direction marks.
+  static constexpr auto blanks = std::to_array<std::string_view>(
+      {" ",      "\t",     "\n",     "\v",     "\f",     "\r",     "\u0085", "\u00a0",
+       "\u1680", "\u2000", "\u2001", "\u2002", "\u2003", "\u2004", "\u2005", "\u2006",
+       "\u2007", "\u2008", "\u2009", "\u200a", "\u2028", "\u2029", "\u202f", "\u205f",
+       "\u3000", "\u200b", "\u200c", "\u200d", "\u200e", "\u200f", "\u2060", "\ufeff"});
+  while (!text.empty() && !(absl::ascii_isgraph(text.front()) && absl::ascii_isgraph(text.back()))) {
+    const size_t previous_size = text.size();
+    for (const std::string_view blank : blanks) {
+      if (text.starts_with(blank)) text.remove_prefix(blank.size());
+      if (text.ends_with(blank)) text.remove_suffix(blank.size());
+    }
+    if (text.size() == previous_size) break;
+  }
+  std::string reference(text);
+  if (is_uuid(reference)) std::ranges::transform(reference, reference.begin(), absl::ascii_tolower);
+  return reference;
+}
+
+}  // namespace lemark
