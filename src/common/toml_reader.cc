@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "common/file.h"
+#include "common/text.h"
 
 namespace lemark {
 namespace {
@@ -130,7 +131,8 @@ void TomlReader::reject_unknown_keys() const {
 }
 
 void TomlReader::throw_key_error(std::string_view key, std::string_view cause) const {
-  throw_error(ErrorCode::invalid_argument, "{}{}: {}", key_prefix_, key, cause);
+  throw_error(ErrorCode::invalid_argument, "{}{}: {}", key_prefix_,
+              is_printable_ascii(key) ? std::string(key) : quote_text(key), cause);
 }
 
 std::string quote_toml_string(std::string_view text) {

@@ -49,6 +49,8 @@ TEST(TomlReaderTest, ErrorsNameTheFileKeyAndCause) {
   EXPECT_ERROR(table.get_tables("peers")[0].get_string("id"), invalid_argument,
                "peers[0].id: expected string, found integer");
   EXPECT_ERROR(table.reject_unknown_keys(), invalid_argument, "nmae: unknown key");
+  EXPECT_ERROR(TomlReader::parse_text(R"("\u001b" = 1)", "a.toml").reject_unknown_keys(), invalid_argument,
+               R"("\x1b": unknown key)");
   EXPECT_ERROR(TomlReader::parse_text("\nkey =", "a.toml"), invalid_argument, "a.toml:2");
 }
 
