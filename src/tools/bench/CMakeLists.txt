@@ -1,1 +1,1 @@
-lemark_add_commands(bench lemark_trace_stream)
+lemark_add_commands(bench lemark_trace_stream CURL::libcurl)

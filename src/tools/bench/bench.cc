@@ -2,12 +2,14 @@
 
 #include <sys/prctl.h>
 
+#include <iostream>
 #include <thread>
 
 #include "common/file.h"
 #include "common/named_thread.h"
 #include "tools/bench/latency_plot.h"
 #include "tools/bench/report.h"
+#include "tools/bench/stage_monitor.h"
 #include "tools/bench/workload.h"
 #include "tools/common/progress_line.h"
 
@@ -18,6 +20,15 @@ constexpr Duration progress_interval = std::chrono::milliseconds(20);
 // A sending thread may wake this much later, and then sends several requests. It counts as latency.
 constexpr uint64_t timer_slack_nanoseconds = 250'000;
 constexpr Duration recent_interval_age = std::chrono::milliseconds(100);
+// Leaves time to read the initial state of the validator and the replicas.
+constexpr Duration coordinated_start_delay = std::chrono::seconds(1);
+
+void wait_for_coordinator(std::string_view state) {
+  std::cout << state << std::endl;
+  if (std::string line; !std::getline(std::cin, line)) {
+    throw_error(ErrorCode::unavailable, "--coordinated expects a line on standard input after '{}'", state);
+  }
+}
 
 std::string format_progress(Measurements& measurements, Duration offset) {
   // The percentiles are those of the latest interval that has an answer and is at least 100 ms old.
@@ -33,7 +44,6 @@ std::string format_progress(Measurements& measurements, Duration offset) {
 void run_schedule(Workload& workload, LoadRunner& runner, Measurements& measurements) {
   std::atomic<size_t> running_count = workload.get_thread_count();
   std::vector<std::jthread> threads;
-  runner.start_clock();
   for (size_t index = 0; index < workload.get_thread_count(); ++index) {
     threads.push_back(start_named_thread("load", ThreadClass::relay, [&, index] {
       prctl(PR_SET_TIMERSLACK, timer_slack_nanoseconds);
@@ -42,8 +52,10 @@ void run_schedule(Workload& workload, LoadRunner& runner, Measurements& measurem
     }));
   }
   ProgressLine progress;
+  ProcessMonitor monitor;
   while (running_count > 0 || runner.has_unanswered_requests()) {
     std::this_thread::sleep_for(progress_interval);
+    monitor.sample_threads(measurements.usage);
     progress.update_text(format_progress(measurements, runner.get_offset()));
   }
 }
@@ -76,13 +88,23 @@ bool run_bench(const BenchOptions& options) {
   workload->prepare_accounts(runner);
   measurements.duration = workload->get_duration();
   measurements.account_count = workload->get_accounts().size();
+  measurements.allocate_histograms(members.get_member_count(), options.connection.get_timeout());
+  measurements.open_connection_count = count_open_connections();
 
+  if (options.is_coordinated) wait_for_coordinator("ready");
+  const TimePoint release_time = Clock::now();
   const ValidatorMonitor validator(options, members.get_configuration(), members.get_member(0).name);
+  const StageMonitor stage_monitor(options);
+  const uint64_t setup_resubmission_count = members.get_resubmission_count();
+  runner.start_clock(options.is_coordinated ? release_time + coordinated_start_delay : Clock::now());
   run_schedule(*workload, runner, measurements);
+  measurements.resubmission_count = members.get_resubmission_count() - setup_resubmission_count;
+  const Json stages = stage_monitor.summarize_run();
+  if (options.is_coordinated) wait_for_coordinator("finished");
   const ValidatorSummary validator_summary = validator.summarize_run();
   check_balances(workload->get_accounts(), members, measurements);
 
-  const Json report = build_report(options, members, measurements, validator_summary);
+  const Json report = build_report(options, members, measurements, validator_summary, stages);
   print_report(report, options.use_json);
   members.flush_record();
   if (!options.plot_path.empty()) {

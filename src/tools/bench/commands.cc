@@ -20,6 +20,54 @@ void add_enum_option(CLI::App& command, const std::string& name, Enum& value,
       ->default_str(names.front());
 }
 
+void add_traffic_options(CLI::App& command, BenchOptions& options) {
+  add_enum_option(command, "--traffic", options.traffic, {"custom", "bank", "batched"},
+                  "Changes the defaults. batched: independent members, 1,000,000 accounts. bank: also one "
+                  "signature per transfer, 2,000 connections, mixed payloads, bursts and resubmission");
+  command.add_flag("--independent-members", options.has_independent_members,
+                   "Members share no threads, verified certificates or knowledge of the leader");
+  add_bounded_option(command, "--burst-factor", options.burst_factor, 1, 1000,
+                     "Multiplies each member's rate in a tenth of the 100 ms slots; the mean stays --rate");
+  add_bounded_option(command, "--resubmit-interval", options.resubmit_seconds, 0, 3600,
+                     "Seconds until an unanswered transfer is sent again and its status polled; 0 for never");
+  add_bounded_option(command, "--max-resubmit-ratio", options.max_resubmit_ratio, 0, 1e6,
+                     "Limits a member's resubmissions per second to this multiple of its rate");
+  add_bounded_option(command, "--surge-rate", options.surge_rate, 0, 1e8,
+                     "Further transfers per second during the surge");
+  add_bounded_option(command, "--surge-start", options.surge_start_seconds, 0, max_bench_seconds,
+                     "Seconds until the surge");
+  add_bounded_option(command, "--surge-duration", options.surge_duration_seconds, 0, max_bench_seconds,
+                     "Seconds of the surge");
+  command.add_option("--surge-member", options.surge_member,
+                     "The member that sends the surge (default: all)");
+  add_bounded_option(command, "--bulk-transfers", options.bulk_transfer_count, 0, 100'000,
+                     "Transfers in each bulk file, which one member submits at once in addition to --rate");
+  add_bounded_option(command, "--bulk-interval", options.bulk_interval_seconds, 0.01, max_bench_seconds,
+                     "Seconds between bulk files");
+  command.add_flag(
+      "--ledger-wide", options.is_ledger_wide,
+      "Rates, accounts and connections are totals of all members; send only the part of --members");
+  command.add_flag(
+      "--coordinated", options.is_coordinated,
+      "Wait for a line on standard input before and after the load, and report histogram buckets");
+}
+
+void apply_traffic_defaults(const CLI::App& command, BenchOptions& options) {
+  const auto set_default = [&]<typename Value>(const char* name, Value& value,
+                                               std::type_identity_t<Value> default_value) {
+    if (command.count(name) == 0) value = default_value;
+  };
+  if (options.traffic == Traffic::custom) return;
+  options.has_independent_members = true;
+  set_default("--accounts", options.account_count, 1'000'000);
+  if (options.traffic != Traffic::bank) return;
+  set_default("--transfers-per-signature", options.transfers_per_signature, 1);
+  set_default("--connections", options.connection_count, 2000);
+  set_default("--payload", options.payload_kind, PayloadKind::mixed);
+  set_default("--burst-factor", options.burst_factor, 3);
+  set_default("--resubmit-interval", options.resubmit_seconds, 0.3);
+}
+
 }  // namespace
 
 void register_bench_commands(CLI::App& app) {
@@ -27,10 +75,10 @@ void register_bench_commands(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("bench", "Offer open-loop load, and check every answer");
   add_bounded_option(command, "--rate", options->rate, 0.01, 1e8, "Transfers per second");
   add_bounded_option(command, "--duration", options->duration_seconds, 0.001, max_bench_seconds, "Seconds");
-  add_enum_option(command, "--payload", options->payload_kind, {"xml", "random"},
-                  "pacs.008 messages, or incompressible bytes");
+  add_enum_option(command, "--payload", options->payload_kind, {"xml", "random", "mixed"},
+                  "pacs.008 messages, incompressible bytes, or half of each in varied sizes");
   add_bounded_option(command, "--payload-bytes", options->payload_bytes, 0, max_payload_bytes,
-                     "Size of each payload");
+                     "Size of each payload, or the mean size if mixed");
   add_bounded_option(command, "--transfers-per-signature", options->transfers_per_signature, 1,
                      max_batch_transfer_count, "Most transfers in a signed batch");
   command.add_flag("--uncompressed", options->send_uncompressed, "Do not compress batches in the client");
@@ -45,14 +93,19 @@ void register_bench_commands(CLI::App& app) {
   add_bounded_option(command, "--connections", options->connection_count, 0, 100'000,
                      "Submitting connections in all, at least one per member");
   add_bounded_option(command, "--threads", options->thread_count, 0, 256,
-                     "Client threads; 0 derives the count from the rate");
+                     "Client threads, for each independent member; 0 derives the count from the rate");
   command.add_option("--members", options->member_names, "Members to act as (default: all that have a key)")
       ->delimiter(',');
+  add_traffic_options(command, *options);
   command.add_option("--workload", options->workload_path, "JSON Lines schedule to replay instead")
       ->check(CLI::ExistingFile);
   add_output_option(command, "--record", options->record_path, "File to save every request and answer to");
   add_output_option(command, "--plot", options->plot_path, "SVG file to plot latency over time to");
   add_validator_option(command, options->validator_address);
+  command
+      .add_option("--metrics", options->metrics_addresses,
+                  "host:port of each replica's /metrics (default: those of the cluster in --directory)")
+      ->delimiter(',');
   command.add_flag("--allow-partial", options->allow_partial,
                    "Do not fail if trace events are lost during the run, as with a power loss");
   add_connection_options(command, options->connection);
@@ -63,7 +116,8 @@ void register_bench_commands(CLI::App& app) {
   add_json_option(command, options->use_json);
   command.footer(
       "Fails after a miss, a wrong answer, or a violation or lost trace tail that the validator reports.");
-  command.callback([options, real_funds] {
+  command.callback([options, real_funds, &command] {
+    apply_traffic_defaults(command, *options);
     const std::string origin = load_history(options->connection).get_genesis().origin;
     if (!origin.starts_with(local_origin_prefix) && real_funds->count() == 0) {
       throw_error(ErrorCode::invalid_argument,

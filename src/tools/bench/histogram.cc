@@ -32,12 +32,22 @@ double Histogram::get_quantile_ms(double fraction) const {
   uint64_t count = 0;
   for (uint64_t index = 0; index < buckets_.size(); ++index) {
     count += buckets_[index];
-    if (count < rank) continue;
-    const uint64_t shift = std::max<uint64_t>(index >> precision_bits, 1) - 1;
-    const uint64_t upper_bound = ((index - (shift << precision_bits) + 1) << shift) - 1;
-    return std::min(static_cast<double>(upper_bound) / 1000, get_max_ms());
+    if (count >= rank) return static_cast<double>(get_upper_bound(index)) / 1000;
   }
   return get_max_ms();
+}
+
+std::vector<std::pair<uint64_t, uint64_t>> Histogram::list_buckets() const {
+  std::vector<std::pair<uint64_t, uint64_t>> buckets;
+  for (uint64_t index = 0; index < buckets_.size(); ++index) {
+    if (buckets_[index] != 0) buckets.emplace_back(get_upper_bound(index), buckets_[index]);
+  }
+  return buckets;
+}
+
+uint64_t Histogram::get_upper_bound(uint64_t bucket_index) const {
+  const uint64_t shift = std::max<uint64_t>(bucket_index >> precision_bits, 1) - 1;
+  return std::min(((bucket_index - (shift << precision_bits) + 1) << shift) - 1, max_microseconds_.load());
 }
 
 }  // namespace lemark

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <vector>
 
 #include "common/types.h"
 
@@ -17,8 +18,12 @@ class Histogram {
   // An upper bound of the `fraction` quantile, in milliseconds. 0 if there is no sample.
   double get_quantile_ms(double fraction) const;
   double get_max_ms() const { return static_cast<double>(max_microseconds_) / 1000; }
+  // The upper bound in microseconds and the count of each bucket that has samples.
+  std::vector<std::pair<uint64_t, uint64_t>> list_buckets() const;
 
  private:
+  uint64_t get_upper_bound(uint64_t bucket_index) const;
+
   static constexpr unsigned precision_bits = 7;
   static constexpr unsigned range_bits = 37;  // 38 hours.
 

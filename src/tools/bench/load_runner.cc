@@ -23,17 +23,24 @@ LoadRunner::LoadRunner(MemberPool& members, Duration timeout, Measurements& meas
       receipted_references_(members.get_member_count()) {}
 
 void LoadRunner::send_transfer(Duration offset, ScheduledTransfer transfer) {
-  wait_for_offset(offset);
+  // All transfers of a file are due at once, so their delay says nothing about the generator.
+  if (!transfer.is_bulk || get_offset() < offset) wait_for_offset(offset);
   ++measurements_.offered_count;
-  const SentTransfer sent{offset, transfer.member_index, transfer.debtor, transfer.creditor,
-                          static_cast<int64_t>(transfer.request.amount_minor)};
+  const SentTransfer sent{offset,
+                          transfer.member_index,
+                          transfer.debtor,
+                          transfer.creditor,
+                          static_cast<int64_t>(transfer.request.amount_minor),
+                          transfer.is_bulk};
   if (unanswered_bytes_ > max_unanswered_bytes) {
+    ++measurements_.dropped_count;
     return handle_transfer_result(sent, Error(ErrorCode::overloaded, "the load generator's queue is full"));
   }
   const size_t byte_count = request_overhead_bytes + transfer.request.payload.size();
   unanswered_bytes_ += byte_count;
-  const auto submit =
-      transfer.has_resolved_time ? &MemberPool::submit_resolved_transfer : &MemberPool::submit_transfer;
+  const auto submit = transfer.is_bulk             ? &MemberPool::submit_bulk_transfer
+                      : transfer.has_resolved_time ? &MemberPool::submit_resolved_transfer
+                                                   : &MemberPool::submit_transfer;
   (members_.*submit)(transfer.member_index, std::move(transfer.request),
                      [this, sent, byte_count](const Result<TransferAnswer>& result) {
                        handle_transfer_result(sent, result);
@@ -81,8 +88,8 @@ std::string LoadRunner::get_receipted_reference(size_t member_index) {
 
 void LoadRunner::wait_for_offset(Duration offset) {
   const Duration delay = get_offset() - offset;
-  if (delay < Duration::zero()) return std::this_thread::sleep_for(std::max(-delay, min_sleep_duration));
-  store_max(measurements_.max_schedule_delay, delay);
+  if (delay < Duration::zero()) std::this_thread::sleep_for(std::max(-delay, min_sleep_duration));
+  measurements_.schedule_delays.add_sample(delay < Duration::zero() ? get_offset() - offset : delay);
 }
 
 Duration LoadRunner::measure_latency(Duration offset, bool is_miss) const {
@@ -93,9 +100,18 @@ void LoadRunner::handle_transfer_result(const SentTransfer& sent, const Result<T
   const auto* error = std::get_if<Error>(&result);
   const bool is_miss = error != nullptr || !std::get<TransferAnswer>(result).receipt;
   const Duration latency = measure_latency(sent.offset, is_miss);
-  measurements_.get_interval(sent.offset).add_sample(latency);
+  if (sent.is_bulk) {
+    measurements_.bulk_latencies.add_sample(latency);
+  } else {
+    measurements_.get_interval(sent.offset).add_sample(latency);
+    measurements_.get_period(sent.offset).latencies.add_sample(latency);
+    measurements_.member_latencies[sent.member_index].add_sample(latency);
+  }
   if (!is_miss) {
-    store_max(measurements_.last_receipt_offset, sent.offset + latency);
+    const Duration receipt_offset = sent.offset + latency;
+    ++measurements_.get_period(receipt_offset).receipt_count;
+    store_max(measurements_.max_receipt_gap, receipt_offset - measurements_.last_receipt_offset.load());
+    store_max(measurements_.last_receipt_offset, receipt_offset);
     return handle_receipt(sent, *std::get<TransferAnswer>(result).receipt);
   }
   measurements_.missed_transfers.add_failure(error != nullptr ? error->what() : "the transfer expired");

@@ -16,6 +16,7 @@ struct ScheduledTransfer {
   TrackedAccount* creditor = nullptr;
   // created_at is the result of a lookup, which a concurrent first use of the reference can outdate.
   bool has_resolved_time = false;
+  bool is_bulk = false;
 };
 
 // Sends requests at their scheduled offsets, whether or not earlier ones were answered, and measures and
@@ -26,7 +27,7 @@ class LoadRunner {
 
   // For a schedule that may repeat a transfer: accounts change once per index above `initial_index`.
   void ignore_repeated_receipts(LogIndex initial_index) { initial_index_ = initial_index; }
-  void start_clock() { start_time_ = Clock::now(); }
+  void start_clock(TimePoint start_time) { start_time_ = start_time; }
   Duration get_offset() const { return std::chrono::duration_cast<Duration>(Clock::now() - start_time_); }
 
   void send_transfer(Duration offset, ScheduledTransfer transfer);
@@ -46,6 +47,7 @@ class LoadRunner {
     TrackedAccount* debtor;
     TrackedAccount* creditor;
     int64_t amount_minor;
+    bool is_bulk;
   };
 
   void wait_for_offset(Duration offset);

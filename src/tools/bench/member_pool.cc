@@ -7,17 +7,22 @@
 namespace lemark {
 namespace {
 
-// A client thread stays under half a core at these rates.
-size_t select_thread_count(const BenchOptions& options) {
+constexpr Duration resubmission_tick = std::chrono::milliseconds(5);
+// A member that resubmits abandons an attempt after this many intervals.
+constexpr double intervals_per_attempt = 4;
+
+// The threads that `rate` transfers per second need, if each stays under half a core.
+size_t estimate_thread_count(const BenchOptions& options, double rate, size_t connection_count,
+                             size_t min_count) {
   if (options.thread_count != 0) return options.thread_count;
   constexpr double messages_per_connection_second = 100;
-  const double paced_rate =
-      messages_per_connection_second * static_cast<double>(std::max<size_t>(options.connection_count, 40));
-  const double read_rate = options.get_request_rate() * options.read_fraction;
-  const double batch_rate = std::max(options.rate / static_cast<double>(options.transfers_per_signature),
-                                     std::min(options.rate, paced_rate));
-  const auto count = static_cast<size_t>(2 + options.rate / 60'000 + read_rate / 8000 + batch_rate / 3000);
-  return std::min<size_t>(count, std::max(1U, std::thread::hardware_concurrency() / 2));
+  const double paced_rate = messages_per_connection_second * static_cast<double>(connection_count);
+  const double read_rate = rate * options.read_fraction / (1 - options.read_fraction);
+  const double batch_rate =
+      std::max(rate / static_cast<double>(options.transfers_per_signature), std::min(rate, paced_rate));
+  const size_t count = min_count + static_cast<size_t>(rate / 60'000 + read_rate / 8000 + batch_rate / 3000);
+  const unsigned max_count = std::thread::hardware_concurrency() / (options.has_independent_members ? 1 : 2);
+  return std::min<size_t>(count, std::max(1U, max_count));
 }
 
 std::vector<Identity> load_identities(const BenchOptions& options, const Configuration& configuration) {
@@ -39,10 +44,9 @@ std::vector<Identity> load_identities(const BenchOptions& options, const Configu
 
 }  // namespace
 
-MemberPool::MemberPool(const BenchOptions& options)
-    : context_(
-          std::make_shared<ClientContext>(load_history(options.connection), select_thread_count(options))),
-      configuration_(context_->get_configuration()) {
+MemberPool::MemberPool(const BenchOptions& options) {
+  const ConfigurationHistory history = load_history(options.connection);
+  configuration_ = std::make_shared<const Configuration>(history.get_latest());
   raise_file_limit();
   if (!options.record_path.empty()) recorder_.emplace(options.record_path);
   const std::vector<Identity> identities = load_identities(options, *configuration_);
@@ -54,22 +58,116 @@ MemberPool::MemberPool(const BenchOptions& options)
     }
     members_.emplace_back().record = record;
   }
-  ClientOptions client_options{.timeout = options.connection.get_timeout(),
-                               .max_batch_size = options.transfers_per_signature,
-                               .pipeline_depth = options.pipeline_depth,
-                               .compress_batches = !options.send_uncompressed};
-  connection_count_ = std::max(options.connection_count, members_.size());
-  for (size_t index = 0; index < connection_count_; ++index) {
-    const auto& [name, key] = identities[index % members_.size()];
+  assign_rates(options);
+  connection_count_ = std::max(scale_count(options.connection_count), members_.size());
+  create_contexts(options, history);
+  create_clients(options, identities);
+  if (options.resubmit_seconds > 0) start_resubmitters(options);
+}
+
+void MemberPool::assign_rates(const BenchOptions& options) {
+  population_size_ = options.is_ledger_wide ? configuration_->members.size() : members_.size();
+  if (!options.surge_member.empty() &&
+      (options.is_ledger_wide ? configuration_->find_member(options.surge_member) == nullptr
+                              : !find_member_index(options.surge_member))) {
+    throw_error(ErrorCode::invalid_argument, "--surge-member '{}' is not a member of the run",
+                options.surge_member);
+  }
+  double weight_sum = 0;
+  for (size_t rank = 0; rank < population_size_; ++rank) weight_sum += 1 / static_cast<double>(rank + 1);
+  for (size_t index = 0; index < members_.size(); ++index) {
+    Member& member = members_[index];
+    member.rank = options.is_ledger_wide ? member.record - configuration_->members.data() : index;
+    const double share = 1 / static_cast<double>(member.rank + 1) / weight_sum;
+    member.rate.base_rate = options.rate * share;
+    if (options.surge_member.empty()) member.rate.surge_rate = options.surge_rate * share;
+    if (options.surge_member == member.record->name) member.rate.surge_rate = options.surge_rate;
+  }
+}
+
+void MemberPool::create_contexts(const BenchOptions& options, const ConfigurationHistory& history) {
+  std::shared_ptr<ClientContext> shared_context;
+  if (!options.has_independent_members) {
+    double rate = 0;
+    for (const Member& member : members_) rate += member.rate.base_rate + member.rate.surge_rate;
+    shared_context = std::make_shared<ClientContext>(
+        history, estimate_thread_count(options, rate, std::max<size_t>(connection_count_, 40), 2));
+  }
+  for (Member& member : members_) {
+    const double peak_rate = member.rate.base_rate * options.burst_factor + member.rate.surge_rate;
+    const size_t thread_count =
+        estimate_thread_count(options, peak_rate, connection_count_ / members_.size(), 1);
+    member.context = shared_context ? shared_context : std::make_shared<ClientContext>(history, thread_count);
+  }
+}
+
+void MemberPool::create_clients(const BenchOptions& options, const std::vector<Identity>& identities) {
+  const auto create_client = [&](size_t index, Duration timeout, size_t max_batch_size) {
+    const auto& [name, key] = identities[index];
+    ClientOptions client_options{.timeout = timeout,
+                                 .max_batch_size = max_batch_size,
+                                 .pipeline_depth = options.pipeline_depth,
+                                 .compress_batches = !options.send_uncompressed};
     if (recorder_) client_options.on_pending = std::bind_front(&Recorder::record_pending, &*recorder_, name);
+    return std::make_unique<Client>(members_[index].context, name, key, client_options);
+  };
+  const bool has_resubmission = options.resubmit_seconds > 0;
+  const Duration timeout = options.connection.get_timeout();
+  const Duration attempt_timeout =
+      has_resubmission ? to_duration(intervals_per_attempt * options.resubmit_seconds) : timeout;
+  for (size_t index = 0; index < connection_count_; ++index) {
     members_[index % members_.size()].writers.push_back(
-        std::make_unique<Client>(context_, name, key, client_options));
+        create_client(index % members_.size(), attempt_timeout, options.transfers_per_signature));
   }
   // The order is reversed, so that the busiest reader and the busiest writer get different threads.
   for (size_t index = members_.size(); index-- > 0;) {
-    const auto& [name, key] = identities[index];
-    members_[index].reader = std::make_unique<Client>(context_, name, key, client_options);
+    Member& member = members_[index];
+    member.reader = create_client(index, timeout, 1);
+    if (has_resubmission) member.status_poller = create_client(index, attempt_timeout, 1);
+    if (has_resubmission || options.bulk_transfer_count > 0) {
+      member.bulk_writer = create_client(index, timeout, max_batch_transfer_count);
+    }
   }
+}
+
+void MemberPool::start_resubmitters(const BenchOptions& options) {
+  // Leaves a slow member enough for the transfers that open its connections.
+  constexpr double min_resubmission_rate = 100;
+  for (Member& member : members_) {
+    const double rate = member.rate.base_rate + member.rate.surge_rate;
+    member.resubmitter = std::make_unique<Resubmitter>(
+        Resubmitter::Options{.interval = to_duration(options.resubmit_seconds),
+                             .timeout = options.connection.get_timeout(),
+                             .max_rate = std::max(options.max_resubmit_ratio * rate, min_resubmission_rate),
+                             .submit_transfer = std::bind_front(&Member::send_transfer, &member),
+                             .poll_status = std::bind_front(&Member::poll_status, &member)});
+  }
+  resubmission_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      std::this_thread::sleep_for(resubmission_tick);
+      for (const Member& member : members_) {
+        resubmission_count_ += member.resubmitter->resubmit_due_transfers(Clock::now());
+      }
+    }
+  });
+}
+
+void MemberPool::Member::send_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
+  const size_t writer_index = writers.size() == 1 ? 0 : transfer_count++ % writers.size();
+  writers[writer_index]->submit_transfer_async(transfer, std::move(callback));
+}
+
+void MemberPool::Member::poll_status(const TransferRequest& transfer,
+                                     Callback<TransferAnswer> callback) const {
+  status_poller->get_status_async(
+      {.key = ReferenceKey{record->name, transfer.reference, transfer.created_at}, .include_receipt = true},
+      std::move(callback));
+}
+
+std::vector<MemberRate> MemberPool::list_rates() const {
+  std::vector<MemberRate> rates(members_.size());
+  std::ranges::transform(members_, rates.begin(), &Member::rate);
+  return rates;
 }
 
 std::optional<size_t> MemberPool::find_member_index(std::string_view name) const {
@@ -83,9 +181,16 @@ void MemberPool::submit_transfer(size_t member_index, TransferRequest transfer,
                                  Callback<TransferAnswer> callback) {
   Member& member = members_[member_index];
   if (recorder_) callback = recorder_->record_transfer(member.record->name, transfer, std::move(callback));
-  const size_t writer_index =
-      member.writers.size() == 1 ? 0 : member.transfer_count++ % member.writers.size();
-  member.writers[writer_index]->submit_transfer_async(transfer, std::move(callback));
+  if (!member.resubmitter) return member.send_transfer(transfer, std::move(callback));
+  member.resubmitter->submit_transfer(std::move(transfer), std::move(callback), Clock::now());
+}
+
+void MemberPool::submit_bulk_transfer(size_t member_index, TransferRequest transfer,
+                                      Callback<TransferAnswer> callback) {
+  const Member& member = members_[member_index];
+  if (!member.bulk_writer) return submit_transfer(member_index, std::move(transfer), std::move(callback));
+  if (recorder_) callback = recorder_->record_transfer(member.record->name, transfer, std::move(callback));
+  member.bulk_writer->submit_transfer_async(transfer, std::move(callback));
 }
 
 // Client::submit_by_reference would add a lookup to each latency, and would hide its requests from the

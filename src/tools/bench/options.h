@@ -9,9 +9,12 @@ constexpr double max_bench_seconds = 86'400;
 
 enum class ReadKind : uint8_t { mixed, balance, status, receipt };
 
+enum class Traffic : uint8_t { custom, bank, batched };
+
 // `lemark bench --help` describes each option.
 struct BenchOptions {
   ConnectionOptions connection;
+  Traffic traffic = Traffic::custom;
   double rate = 1000;
   double duration_seconds = 10;
   PayloadKind payload_kind = PayloadKind::xml;
@@ -25,15 +28,25 @@ struct BenchOptions {
   size_t connection_count = 0;  // At least one per member.
   size_t thread_count = 0;      // 0 derives it from the rate.
   std::vector<std::string> member_names;
+  bool has_independent_members = false;
+  bool is_ledger_wide = false;
+  double burst_factor = 1;
+  double resubmit_seconds = 0;  // 0 leaves retries to the client library.
+  double max_resubmit_ratio = 3;
+  double surge_rate = 0;
+  double surge_start_seconds = 0;
+  double surge_duration_seconds = 30;
+  std::string surge_member;  // Empty for all members.
+  size_t bulk_transfer_count = 0;
+  double bulk_interval_seconds = 10;
   std::filesystem::path workload_path;
   std::filesystem::path record_path;
   std::filesystem::path plot_path;
   std::string validator_address;
+  std::vector<std::string> metrics_addresses;
   bool allow_partial = false;
+  bool is_coordinated = false;
   bool use_json = false;
-
-  // Transfers and reads per second.
-  double get_request_rate() const { return rate / (1 - read_fraction); }
 };
 
 }  // namespace lemark

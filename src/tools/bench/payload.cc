@@ -93,11 +93,12 @@ std::string generate_random_bytes(size_t byte_count, RandomGenerator& generator)
 
 PayloadGenerator::PayloadGenerator(PayloadKind kind, size_t byte_count, uint64_t seed)
     : kind_(kind), byte_count_(byte_count) {
-  if (kind != PayloadKind::xml) return;
-  if (byte_count < min_xml_bytes) {
+  if (kind == PayloadKind::random) return;
+  const size_t min_bytes = kind == PayloadKind::xml ? min_xml_bytes : min_mixed_bytes;
+  if (byte_count < min_bytes) {
     throw_error(ErrorCode::invalid_argument,
-                "an xml payload needs at least {} bytes; use a random payload for {} bytes", min_xml_bytes,
-                byte_count);
+                "{} payload needs at least {} bytes; use a random payload for {} bytes",
+                kind == PayloadKind::xml ? "an xml" : "a mixed", min_bytes, byte_count);
   }
   RandomGenerator generator(seed);
   while (customers_.size() < customer_count) {
@@ -110,14 +111,18 @@ PayloadGenerator::PayloadGenerator(PayloadKind kind, size_t byte_count, uint64_t
 std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, std::string_view amount,
                                                std::string_view debtor_bic, std::string_view creditor_bic,
                                                RandomGenerator& generator) const {
-  if (kind_ == PayloadKind::random) return generate_random_bytes(byte_count_, generator);
+  const size_t byte_count = select_size(generator);
+  if (kind_ == PayloadKind::random || (kind_ == PayloadKind::mixed && generator() % 2 == 0)) {
+    return generate_random_bytes(byte_count, generator);
+  }
+  const size_t message_bytes = std::max(byte_count, min_xml_bytes);
   const Customer& debtor = customers_[generator() % customer_count];
   const Customer& creditor = customers_[generator() % customer_count];
   __builtin_prefetch(&debtor);
   __builtin_prefetch(&creditor);
   const std::string_view creation_time = format_creation_time(transfer.created_at);
   std::string message;
-  message.reserve(byte_count_ + max_remittance_line_bytes);
+  message.reserve(message_bytes + max_remittance_line_bytes);
   // NOLINTBEGIN(bugprone-suspicious-missing-comma)
   // clang-format off
   append_parts(message, {
@@ -140,9 +145,18 @@ std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, 
   // clang-format on
   // NOLINTEND(bugprone-suspicious-missing-comma)
   constexpr std::string_view suffix = "</RmtInf></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>";
-  append_remittance(message, byte_count_ - suffix.size(), generator);
+  append_remittance(message, message_bytes - suffix.size(), generator);
   message += suffix;
+  message.resize(byte_count);
   return message;
+}
+
+size_t PayloadGenerator::select_size(RandomGenerator& generator) const {
+  if (kind_ != PayloadKind::mixed) return byte_count_;
+  const double extra_bytes =
+      std::exponential_distribution<>()(generator) * static_cast<double>(byte_count_ - min_mixed_bytes);
+  return std::min<size_t>(
+      {min_mixed_bytes + static_cast<size_t>(extra_bytes), 8 * byte_count_, max_payload_bytes});
 }
 
 // Appends Ustrd elements, and whitespace if less than one fits, until `message` has `end_size` bytes.

@@ -28,15 +28,17 @@ class RandomGenerator {
   uint64_t state_;
 };
 
-enum class PayloadKind : uint8_t { xml, random };
+enum class PayloadKind : uint8_t { xml, random, mixed };
 
-// Generates payloads of one size: pacs.008.001.08 messages, which compress 4 to 6 times in bulk at
-// 1 KB, or incompressible bytes. Const methods are thread-safe.
+// Generates pacs.008.001.08 messages, which compress 4 to 6 times in bulk at 1 KB, or incompressible bytes.
+// `mixed` is half of each, with exponentially distributed sizes whose mean is `byte_count`; a message below
+// min_xml_bytes is truncated. Const methods are thread-safe.
 class PayloadGenerator {
  public:
   static constexpr size_t min_xml_bytes = 1000;
+  static constexpr size_t min_mixed_bytes = 150;
 
-  // Throws Error(invalid_argument) if `kind` is xml and `byte_count` is below min_xml_bytes.
+  // Throws Error(invalid_argument) if `byte_count` is below the minimum of `kind`.
   PayloadGenerator(PayloadKind kind, size_t byte_count, uint64_t seed);
 
   // `transfer` has a reference of at most 35 characters. `amount` is its decimal amount.
@@ -51,6 +53,7 @@ class PayloadGenerator {
     boost::static_string<22> iban;
   };
 
+  size_t select_size(RandomGenerator& generator) const;
   static void append_remittance(std::string& message, size_t end_size, RandomGenerator& generator);
 
   PayloadKind kind_;

@@ -8,7 +8,7 @@ namespace lemark {
 
 // The field `failures` has one message for each kind of failure that occurred.
 Json build_report(const BenchOptions& options, const MemberPool& members, const Measurements& measurements,
-                  const ValidatorSummary& validator);
+                  const ValidatorSummary& validator, const Json& stages);
 void print_report(const Json& report, bool use_json);
 
 }  // namespace lemark

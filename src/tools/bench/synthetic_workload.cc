@@ -53,7 +53,7 @@ class SyntheticWorkload final : public Workload {
         members_(members),
         currency_(select_currency(members)),
         payloads_(options.payload_kind, options.payload_bytes, std::random_device{}()),
-        member_distribution_(create_zipf_distribution(members.get_member_count())),
+        rates_(members.list_rates()),
         rank_distribution_(create_zipf_distribution(get_accounts_per_member())) {
     for (size_t index = 0; index < get_accounts_per_member() * members.get_member_count(); ++index) {
       const size_t member_index = index % members.get_member_count();
@@ -71,54 +71,58 @@ class SyntheticWorkload final : public Workload {
     };
     // These open every connection, a few at a time, so that no TLS handshake times out in a queue.
     const size_t connection_count = members_.get_connection_count();
-    submit_per_account("connecting", 0, connection_count, connect_window_size, build_opening);
-    submit_per_account("opening accounts", connection_count, accounts_.size(), setup_window_size,
+    submit_per_account("connecting", &MemberPool::submit_transfer, 0, connection_count, connect_window_size,
                        build_opening);
-    const std::vector<double> member_shares = member_distribution_.probabilities();
+    submit_per_account("opening accounts", &MemberPool::submit_bulk_transfer, connection_count,
+                       accounts_.size(), setup_window_size, build_opening);
     const std::vector<double> rank_shares = rank_distribution_.probabilities();
-    submit_per_account("funding accounts", 0, accounts_.size(), setup_window_size, [&](size_t index) {
-      TrackedAccount& account = accounts_[index];
-      // A balance is a random walk. This funding is about ten standard deviations of it.
-      const double share = member_shares[account.member_index] * rank_shares[index / member_shares.size()];
-      const double debit_count = options_.rate * options_.duration_seconds * share;
-      const auto amount_minor =
-          static_cast<uint64_t>(10 + 8 * std::sqrt(debit_count)) * max_transfer_amount_minor;
-      account.apply_settlement(static_cast<int64_t>(amount_minor), 1);
-      return TransferRequest{.reference = fmt::format("{}-fund-{}", run_id_, index),
-                             .debtor_account = members_.get_member(account.member_index).name,
-                             .creditor_account = account.name,
-                             .amount_minor = amount_minor};
-    });
+    submit_per_account(
+        "funding accounts", &MemberPool::submit_bulk_transfer, 0, accounts_.size(), setup_window_size,
+        [&](size_t index) {
+          TrackedAccount& account = accounts_[index];
+          // A balance is a random walk. This funding is about ten standard deviations of it.
+          const double debit_count =
+              estimate_transfer_count(account.member_index) * rank_shares[index / rates_.size()];
+          const auto amount_minor =
+              static_cast<uint64_t>(10 + 8 * std::sqrt(debit_count)) * max_transfer_amount_minor;
+          account.apply_settlement(static_cast<int64_t>(amount_minor), 1);
+          return TransferRequest{.reference = fmt::format("{}-fund-{}", run_id_, index),
+                                 .debtor_account = members_.get_member(account.member_index).name,
+                                 .creditor_account = account.name,
+                                 .amount_minor = amount_minor};
+        });
     if (options_.read_fraction > 0) connect_readers();
   }
 
   Duration get_duration() const override { return to_duration(options_.duration_seconds); }
 
   size_t get_thread_count() const override {
-    const double size_factor = std::max(1.0, static_cast<double>(options_.payload_bytes) / 2048);
-    const double thread_count =
-        std::ceil(options_.get_request_rate() * size_factor / requests_per_thread_second);
-    return std::min(static_cast<size_t>(thread_count), size_t{16});
+    return get_sender_count() + (options_.bulk_transfer_count > 0 ? 1 : 0);
   }
 
   void send_requests(LoadRunner& runner, size_t thread_index) override {
     RandomGenerator generator(std::random_device{}());
-    const auto transfer_count =
-        static_cast<uint64_t>(std::llround(options_.rate * options_.duration_seconds));
+    const size_t sender_count = get_sender_count();
+    if (thread_index == sender_count) return send_bulk_files(runner, generator);
+    ArrivalSchedule schedule(options_, rates_, burst_seed_, thread_index, sender_count);
+    const auto select_member = [&] { return schedule.select_member(generator); };
     const double reads_per_transfer = options_.read_fraction / (1 - options_.read_fraction);
-    const size_t thread_count = get_thread_count();
     double due_read_count = 0;
-    for (uint64_t number = thread_index; number < transfer_count; number += thread_count) {
-      const double seconds = static_cast<double>(number) / options_.rate;
-      runner.send_transfer(to_duration(seconds), generate_transfer(number, generator));
+    std::optional<double> next_seconds = schedule.take_arrival(generator);
+    for (uint64_t number = thread_index; next_seconds; number += sender_count) {
+      const double seconds = *next_seconds;
+      runner.send_transfer(
+          to_duration(seconds),
+          generate_transfer(fmt::format(FMT_COMPILE("{}-{}"), run_id_, number), select_member, generator));
+      next_seconds = schedule.take_arrival(generator);
       due_read_count += reads_per_transfer;
       // The reads that are due are spread over the time until this thread's next transfer.
       const auto read_count = static_cast<size_t>(due_read_count);
       due_read_count -= static_cast<double>(read_count);
       for (size_t index = 0; index < read_count; ++index) {
-        const double gap_fraction =
-            static_cast<double>(index * thread_count) / static_cast<double>(read_count);
-        send_read(runner, to_duration(seconds + gap_fraction / options_.rate), generator);
+        const double read_seconds = std::lerp(seconds, next_seconds.value_or(options_.duration_seconds),
+                                              static_cast<double>(index) / static_cast<double>(read_count));
+        send_read(runner, to_duration(read_seconds), select_account(select_member(), generator), generator);
       }
     }
   }
@@ -126,14 +130,51 @@ class SyntheticWorkload final : public Workload {
   const AccountList& get_accounts() const override { return accounts_; }
 
  private:
+  size_t get_sender_count() const {
+    double rate = 0;
+    for (const MemberRate& member : rates_)
+      rate += member.base_rate * options_.burst_factor + member.surge_rate;
+    const double size_factor = std::max(1.0, static_cast<double>(options_.payload_bytes) / 2048);
+    const double thread_count =
+        std::ceil(rate / (1 - options_.read_fraction) * size_factor / requests_per_thread_second);
+    return std::min(static_cast<size_t>(thread_count), size_t{16});
+  }
+
+  double estimate_transfer_count(size_t member_index) const {
+    const double file_count = std::ceil(options_.duration_seconds / options_.bulk_interval_seconds /
+                                        static_cast<double>(members_.get_population_size()));
+    return rates_[member_index].base_rate * options_.duration_seconds +
+           rates_[member_index].surge_rate * options_.surge_duration_seconds +
+           file_count * static_cast<double>(options_.bulk_transfer_count);
+  }
+
+  // The members take turns, the busiest first. A file is due in the middle of its interval.
+  void send_bulk_files(LoadRunner& runner, RandomGenerator& generator) {
+    for (size_t file_index = 0;; ++file_index) {
+      const double seconds = (static_cast<double>(file_index) + 0.5) * options_.bulk_interval_seconds;
+      if (seconds >= options_.duration_seconds) return;
+      for (size_t member_index = 0; member_index < rates_.size(); ++member_index) {
+        if (members_.get_rank(member_index) != file_index % members_.get_population_size()) continue;
+        for (size_t row_index = 0; row_index < options_.bulk_transfer_count; ++row_index) {
+          ScheduledTransfer transfer = generate_transfer(
+              fmt::format("{}-{}-{}", run_id_, file_index, row_index), [&] { return member_index; },
+              generator);
+          transfer.is_bulk = true;
+          runner.send_transfer(to_duration(seconds), std::move(transfer));
+        }
+      }
+    }
+  }
+
   // Setup uses every connection, and a transfer needs two accounts.
   size_t get_accounts_per_member() const {
     const size_t account_count =
-        std::max({options_.account_count, members_.get_connection_count(), size_t{2}});
+        std::max({members_.scale_count(options_.account_count), members_.get_connection_count(), size_t{2}});
     return (account_count + members_.get_member_count() - 1) / members_.get_member_count();
   }
 
-  void submit_per_account(std::string_view activity, size_t first_index, size_t end_index, size_t window_size,
+  void submit_per_account(std::string_view activity, decltype(&MemberPool::submit_transfer) submit,
+                          size_t first_index, size_t end_index, size_t window_size,
                           const std::function<TransferRequest(size_t)>& build_request) {
     run_parallel_requests(
         activity, end_index - first_index, window_size, [&](size_t offset, RequestCompletion complete) {
@@ -141,7 +182,7 @@ class SyntheticWorkload final : public Workload {
           TransferRequest request = build_request(index);
           request.created_at = get_current_timestamp();
           request.currency = currency_.code;
-          members_.submit_transfer(
+          (members_.*submit)(
               accounts_[index].member_index, std::move(request),
               [this, index, complete = std::move(complete)](const Result<TransferAnswer>& result) {
                 complete(find_setup_error(accounts_[index], result));
@@ -160,21 +201,22 @@ class SyntheticWorkload final : public Workload {
     }
   }
 
-  TrackedAccount& select_account(RandomGenerator& generator) {
-    return accounts_[rank_distribution_(generator) * members_.get_member_count() +
-                     member_distribution_(generator)];
+  TrackedAccount& select_account(size_t member_index, RandomGenerator& generator) {
+    return accounts_[rank_distribution_(generator) * members_.get_member_count() + member_index];
   }
 
-  ScheduledTransfer generate_transfer(uint64_t number, RandomGenerator& generator) {
+  template <typename SelectMember>
+  ScheduledTransfer generate_transfer(std::string reference, const SelectMember& select_member,
+                                      RandomGenerator& generator) {
     ScheduledTransfer transfer;
     // Both are drawn again, so that every account's expected debits equal its expected credits.
     while (transfer.debtor == transfer.creditor) {
-      transfer.debtor = &select_account(generator);
-      transfer.creditor = &select_account(generator);
+      transfer.debtor = &select_account(select_member(), generator);
+      transfer.creditor = &select_account(select_member(), generator);
     }
     transfer.member_index = transfer.debtor->member_index;
     TransferRequest& request = transfer.request;
-    request = {.reference = fmt::format(FMT_COMPILE("{}-{}"), run_id_, number),
+    request = {.reference = std::move(reference),
                .created_at = get_current_timestamp(),
                .debtor_account = transfer.debtor->name,
                .creditor_account = transfer.creditor->name,
@@ -187,8 +229,8 @@ class SyntheticWorkload final : public Workload {
     return transfer;
   }
 
-  void send_read(LoadRunner& runner, Duration offset, RandomGenerator& generator) {
-    const TrackedAccount& account = select_account(generator);
+  void send_read(LoadRunner& runner, Duration offset, const TrackedAccount& account,
+                 RandomGenerator& generator) {
     ReadKind kind = options_.read_kind;
     if (kind == ReadKind::mixed) kind = generator() % 2 == 0 ? ReadKind::balance : ReadKind::status;
     if (kind == ReadKind::balance) return runner.send_balance_read(offset, account.member_index, account);
@@ -204,7 +246,8 @@ class SyntheticWorkload final : public Workload {
   const CurrencyRecord& currency_;
   const std::string run_id_ = generate_run_id();
   const PayloadGenerator payloads_;
-  const ZipfDistribution member_distribution_;
+  const uint64_t burst_seed_ = std::random_device{}();
+  const std::vector<MemberRate> rates_;
   const ZipfDistribution rank_distribution_;
   AccountList accounts_;
 };
