@@ -3,12 +3,15 @@
 import argparse
 import json
 import os
+import re
 import shutil
 import statistics
 import subprocess
 import sys
 import tempfile
-from collections.abc import Sequence
+import time
+import urllib.request
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -34,6 +37,27 @@ def run_json_command(*command: object) -> Report:
         raise RuntimeError(f"{command} exited with status {result.returncode}: {result.stdout}")
     report: Report = json.loads(result.stdout)
     return report
+
+
+def fetch_metrics(address: str) -> dict[str, float]:
+    """Returns the samples without labels of a /metrics page, or none if the server does not answer."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{address}/metrics", timeout=1) as response:
+            page = response.read().decode()
+    except OSError:
+        return {}
+    return {name: float(value) for name, value in re.findall(r"(?m)^(\w+) (\S+)$", page)}
+
+
+def wait_until(get_value: Callable[[], Any], description: str, timeout_seconds: float) -> Any:
+    """Returns the first true result of `get_value`."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := get_value()):
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"timeout after {timeout_seconds} s waiting until {description}")
+        time.sleep(0.1)
+    return value
 
 
 def require_disk_space(byte_count: float) -> None:

@@ -4,11 +4,10 @@ import os
 import socket
 import subprocess
 import tempfile
-import time
-import urllib.request
 from contextlib import ExitStack
+from pathlib import Path
 
-from harness.common import BIN_DIRECTORY, Report, run_json_command
+from harness.common import BIN_DIRECTORY, Report, fetch_metrics, run_json_command, wait_until
 
 MEMBER_COUNT = 7
 START_TIMEOUT_SECONDS = 60
@@ -37,38 +36,31 @@ def find_free_addresses(count: int) -> list[str]:
     raise RuntimeError(f"found {len(addresses)} free ports, expected {count}")
 
 
-def is_leader(address: str) -> bool:
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(f"http://{address}/metrics", timeout=1) as response:
-            return b"\netcd_server_is_leader 1\n" in response.read()
-    except OSError:
-        return False
-
-
 def wait_for_leader(addresses: list[str]) -> str:
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        for address in addresses:
-            if is_leader(address):
-                return address
-        time.sleep(0.1)
-    raise RuntimeError(f"etcd elected no leader within {START_TIMEOUT_SECONDS} s")
+    def list_leaders() -> list[str]:
+        return [address for address in addresses if fetch_metrics(address).get("etcd_server_is_leader")]
+
+    return str(wait_until(list_leaders, "etcd has a leader", START_TIMEOUT_SECONDS)[0])
+
+
+def build_member_options(index: int, directory: Path, client: str, peer_addresses: list[str]) -> list[str]:
+    members = ",".join(f"m{number}=http://{address}" for number, address in enumerate(peer_addresses))
+    peer = peer_addresses[index]
+    return [f"--name=m{index}", f"--data-dir={directory}/m{index}", f"--initial-cluster={members}",
+            f"--listen-client-urls=http://{client}", f"--advertise-client-urls=http://{client}",
+            f"--listen-peer-urls=http://{peer}", f"--initial-advertise-peer-urls=http://{peer}",
+            *TUNING_FLAGS]
 
 
 def measure_etcd(puts_per_request: int, concurrency: int, duration: float, payload: str) -> Report:
     """Starts a new cluster, writes to its leader, and returns the report of etcd-load."""
     addresses = find_free_addresses(2 * MEMBER_COUNT)
     client_addresses, peer_addresses = addresses[:MEMBER_COUNT], addresses[MEMBER_COUNT:]
-    members = ",".join(f"m{index}=http://{address}" for index, address in enumerate(peer_addresses))
     with tempfile.TemporaryDirectory(prefix="lemark-etcd-") as directory, ExitStack() as processes:
-        for index, (client, peer) in enumerate(zip(client_addresses, peer_addresses)):
-            process = processes.enter_context(subprocess.Popen(
-                ["etcd", f"--name=m{index}", f"--data-dir={directory}/m{index}",
-                 f"--initial-cluster={members}", f"--listen-client-urls=http://{client}",
-                 f"--advertise-client-urls=http://{client}", f"--listen-peer-urls=http://{peer}",
-                 f"--initial-advertise-peer-urls=http://{peer}", *TUNING_FLAGS],
-                env=os.environ | TUNING_ENVIRONMENT))
+        for index, client in enumerate(client_addresses):
+            options = build_member_options(index, Path(directory), client, peer_addresses)
+            process = processes.enter_context(
+                subprocess.Popen(["etcd", *options], env=os.environ | TUNING_ENVIRONMENT))
             processes.callback(process.kill)
         leader_address = wait_for_leader(client_addresses)
         report = run_json_command(

@@ -3,7 +3,9 @@
 import json
 import os
 import shutil
+import signal
 import subprocess
+import time
 from collections import Counter
 from xml.etree import ElementTree
 
@@ -46,6 +48,51 @@ def test_one_signature_per_transfer_with_the_live_validator(shared_cluster):
     assert (report["receipted_count"], report["transfers_per_signature"]) == (200, 1)
     assert report["validator_verdict"] in ("valid", "partial", "incomplete")
     assert report["validator_lag_p99_ms"] > 0
+
+
+def wait_for_load(process):
+    assert any(" offered, " in line for line in process.stderr)
+
+
+def test_bank_traffic_has_real_connections_and_reports_each_member_and_second(shared_cluster):
+    report = shared_cluster.run_json("bench", "--traffic", "bank", "--rate", 300, "--duration", 2,
+                                     "--accounts", 200, "--connections", 100, "--timeout", TIMEOUT_SECONDS)
+    assert report["open_connection_count"] >= report["connection_count"] == 100
+    assert (report["payload"], report["transfers_per_signature"]) == ("mixed", 1)
+    totals = [sum(member["count"] for member in report["members"].values()),
+              *(sum(second[key] for second in report["seconds"]) for key in ("count", "receipt_count"))]
+    assert totals == [report["offered_count"]] * 3
+    assert report["members"]["bank01"]["count"] > report["members"]["bank04"]["count"] > 0
+
+
+def test_bulk_files_are_measured_apart_from_single_payments(shared_cluster):
+    report = shared_cluster.run_json("bench", "--rate", 100, "--duration", 1, "--accounts", 40,
+                                     "--bulk-transfers", 500, "--bulk-interval", 0.5)
+    assert (report["receipted_count"], report["rejected_count"], report["bulk"]["count"]) == (1100, 0, 1000)
+    assert sum(member["count"] for member in report["members"].values()) == 100
+
+
+def test_resubmitted_transfers_are_paid_once(cluster):
+    process = cluster.start_command("bench", "--traffic", "bank", "--rate", 100, "--duration", 4, "--json",
+                                    "--accounts", 40, "--connections", 8, "--timeout", TIMEOUT_SECONDS)
+    wait_for_load(process)
+    for name in cluster.get_replica_names():
+        cluster.pause_replica(name)
+    time.sleep(1.5)
+    for name in cluster.get_replica_names():
+        cluster.resume_replica(name)
+    report = json.loads(process.communicate()[0])
+    assert report["resubmission_count"] > 0 and report["receipted_count"] == report["offered_count"]
+    assert report["balances_correct"] and report["failures"] == []
+
+
+def test_generator_reports_that_it_fell_behind(shared_cluster):
+    process = shared_cluster.start_command("bench", "--rate", 200, "--duration", 3, "--accounts", 8)
+    wait_for_load(process)
+    process.send_signal(signal.SIGSTOP)
+    time.sleep(0.5)
+    process.send_signal(signal.SIGCONT)
+    assert "the load generator limits this result: 1% of the requests" in process.communicate()[0]
 
 
 def test_workload_and_its_record_replay_without_paying_twice(shared_cluster, tmp_path):

@@ -1,0 +1,3 @@
+add_executable(delay-router delay_router.cc)
+add_library(slow_sync MODULE slow_sync.cc)
+set_target_properties(slow_sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
