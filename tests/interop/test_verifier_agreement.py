@@ -1,7 +1,5 @@
 """The C++, Python, browser and Go verifiers give the expected verdict on every shared vector."""
 
-import json
-
 import subprocess
 
 import pytest
@@ -9,11 +7,10 @@ import pytest
 from interop import receipt_vectors
 from interop.receipt_vectors import GENESIS, ORIGIN, format_verifier_key, write_vector_files
 from interop.rule_vectors import RULE_VECTORS
-from interop.verifier_page import VerifierPage
-from lemark import EntryKind, LemarkError, Verifier, verify_evidence
-from support.programs import run_lemark
+from interop.statement_vectors import STATEMENT_VECTORS
+from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
 
-VECTORS = receipt_vectors.VECTORS | RULE_VECTORS
+VECTORS = receipt_vectors.VECTORS | RULE_VECTORS | STATEMENT_VECTORS
 
 
 @pytest.fixture(scope="module")
@@ -23,56 +20,22 @@ def vector_paths(tmp_path_factory):
     }
 
 
-def is_evidence(path):
-    return b"lemark/evidence/" in path.read_bytes()
-
-
-def check_verdicts(vector_paths, get_verdict):
-    verdicts = {name: get_verdict(*paths) for name, paths in vector_paths.items()}
-    assert verdicts == {name: vector.verdict for name, vector in VECTORS.items()}
+def check_verdicts(verdicts):
+    assert dict(zip(VECTORS, verdicts)) == {name: vector.verdict for name, vector in VECTORS.items()}
 
 
 def test_cpp_verifier(vector_paths):
-    def get_verdict(genesis, receipt, history):
-        arguments = [receipt, "--genesis", genesis, "--json", *(["--history", history] if history else [])]
-        result = run_lemark(
-            "evidence" if is_evidence(receipt) else "receipt",
-            "verify",
-            *arguments,
-            check=False,
-        )
-        report = json.loads(result.stdout)
-        assert result.returncode == (0 if report["valid"] else 1)
-        return report.get("outcome", "committed") if report["valid"] else "invalid"
-
-    check_verdicts(vector_paths, get_verdict)
+    check_verdicts(
+        get_cpp_verdicts(genesis, [path], history)[0] for genesis, path, history in vector_paths.values()
+    )
 
 
 def test_python_verifier(vector_paths):
-    def get_verdict(genesis, receipt_path, history):
-        try:
-            verifier, text = Verifier.load_files(genesis, history), receipt_path.read_bytes().decode()
-            receipt = (
-                verify_evidence(verifier, text).receipt
-                if is_evidence(receipt_path)
-                else verifier.verify_receipt(text)
-            )
-        except LemarkError:
-            return "invalid"
-        if receipt.leaf.kind != EntryKind.TRANSFER:
-            return "committed"
-        return "settled" if receipt.is_settled else "rejected"
-
-    check_verdicts(vector_paths, get_verdict)
+    check_verdicts(get_python_verdict(*paths) for paths in vector_paths.values())
 
 
 def test_browser_verifier(vector_paths, browser):
-    def get_verdict(*paths):
-        page = VerifierPage(browser)
-        page.add_files(*paths)
-        return page.get_verdict()
-
-    check_verdicts(vector_paths, get_verdict)
+    check_verdicts(get_browser_verdicts(browser, vector_paths.values()))
 
 
 def test_go_verifier(vector_paths, go_verifier):

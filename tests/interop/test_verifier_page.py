@@ -65,7 +65,7 @@ def test_files_arrive_in_any_order_and_replace_the_verdict(page, tmp_path):
         dataTransfer.items.add(new File(["paid"], "note.txt"));
         document.dispatchEvent(new DragEvent("drop", { dataTransfer }));"""
     )
-    assert page.wait_for_result().startswith("Not verified\nnote.txt: receipt header")
+    assert page.wait_for_result().startswith("Not verified\nnote.txt: this is not a receipt")
 
 
 @pytest.mark.skipif(not shutil.which("npm") and os.environ.get("CI") != "true", reason="npm is not installed")

@@ -1,5 +1,6 @@
 from pathlib import Path
 
+from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.wait import WebDriverWait
 
@@ -24,6 +25,28 @@ class VerifierPage:
             lambda driver: driver.find_element(By.ID, "result").text
         )
 
-    def get_verdict(self):
-        heading = self.driver.find_element(By.CSS_SELECTOR, "#result h2").text
+    def paste_text(self, text):
+        """Copies `text` to the clipboard, and pastes it with the keyboard. Returns the new result."""
+        self.driver.execute_script(
+            """document.addEventListener("copy", (event) => {
+              event.clipboardData.setData("text/plain", arguments[0]);
+              event.preventDefault();
+            }, { once: true });""",
+            text,
+        )
+        ActionChains(self.driver).key_down(Keys.CONTROL).send_keys("cv").key_up(Keys.CONTROL).perform()
+        return self.wait_for_result()
+
+    @staticmethod
+    def parse_verdict(heading):
         return "invalid" if heading == "Not verified" else heading.partition(":")[0].lower()
+
+    def get_verdicts(self):
+        return [
+            self.parse_verdict(heading.text)
+            for heading in self.driver.find_elements(By.CSS_SELECTOR, "#result h2")
+        ]
+
+    def get_verdict(self):
+        (verdict,) = self.get_verdicts()
+        return verdict

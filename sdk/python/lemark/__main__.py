@@ -1,13 +1,16 @@
-"""Verifies a receipt or evidence file offline: python3 -m lemark FILE --genesis genesis.toml."""
+"""Verifies receipts, evidence and statements offline: python3 -m lemark FILE... --genesis genesis.toml."""
 
 import argparse
 import sys
 from pathlib import Path
 
-from .errors import LemarkError
+from .encoding import read_text_file
+from .errors import InvalidArgumentError, LemarkError
 from .evidence import EVIDENCE_HEADER, verify_evidence
 from .leaf import ExecutedTransfer
+from .proof_file import get_header_line
 from .receipt import Receipt
+from .statement import STATEMENT_HEADER, Statement, verify_statement
 from .verifier import Verifier
 
 
@@ -30,37 +33,84 @@ def describe_receipt(receipt: Receipt) -> str:
     )
 
 
-def _read_text(path: Path) -> str:
-    return path.read_text("utf-8-sig", errors="replace")
+def describe_statement(statement: Statement) -> str:
+    configuration = statement.closing.certificate.configuration
+    opening, closing = (
+        configuration.format_amount(balance.transfer.detail if balance else 0, statement.currency)
+        for balance in (statement.opening, statement.closing)
+    )
+    return (
+        f"COMPLETE: {len(statement.entries)} settled transfers of {statement.account!r} "
+        f"in {statement.currency}\nOpening balance {opening}, closing balance {closing}"
+    )
 
 
 def verify_file(verifier: Verifier, path: Path, checkpoint_path: Path | None) -> str:
-    text = _read_text(path)
-    if not text.startswith(EVIDENCE_HEADER) and checkpoint_path is None:
+    text = read_text_file(path)
+    header = get_header_line(text)
+    if header != EVIDENCE_HEADER and checkpoint_path is not None:
+        raise InvalidArgumentError("only an evidence file can prove consistency with --checkpoint")
+    if header == STATEMENT_HEADER:
+        return describe_statement(verify_statement(verifier, text))
+    if header != EVIDENCE_HEADER:
         return describe_receipt(verifier.verify_receipt(text))
-    evidence = verify_evidence(verifier, text, _read_text(checkpoint_path) if checkpoint_path else None)
+    evidence = verify_evidence(verifier, text, read_text_file(checkpoint_path) if checkpoint_path else None)
     return (
         f"{describe_receipt(evidence.receipt)}\nSigned by {evidence.receipt.transfer.member}, "
         f"with a payload of {len(evidence.payload)} bytes"
     )
 
 
+def print_verdicts(verifier: Verifier, paths: list[Path], checkpoint_path: Path | None) -> int:
+    """Returns the number of files that do not verify."""
+    failure_count = 0
+    for path in paths:
+        prefix = f"{path}: " if len(paths) > 1 else ""
+        try:
+            print(prefix + verify_file(verifier, path, checkpoint_path), flush=True)
+        except (LemarkError, OSError) as error:
+            print(f"{prefix}NOT VERIFIED: {error}", file=sys.stderr)
+            failure_count += 1
+    return failure_count
+
+
+class _StoreOnce(argparse.Action):
+    """By default, a repeated option would silently discard its earlier value."""
+
+    def __call__(
+        self,
+        parser: argparse.ArgumentParser,
+        namespace: argparse.Namespace,
+        values: object,
+        option_string: str | None = None,
+    ) -> None:
+        if getattr(namespace, self.dest) is not None:
+            parser.error(f"{option_string} is given more than once")
+        setattr(namespace, self.dest, values)
+
+
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="lemark-verify", description="Verifies a Lemark file offline.")
-    parser.add_argument("file", type=Path, help="a receipt or an evidence file")
-    parser.add_argument("--genesis", type=Path, required=True, help="the ledger's genesis.toml")
-    parser.add_argument(
-        "--history", type=Path, help="output of `lemark history export` (default: history.txt beside genesis)"
-    )
-    parser.add_argument(
-        "--checkpoint", type=Path, help="a checkpoint that the evidence must be consistent with"
-    )
+    parser = argparse.ArgumentParser(prog="lemark-verify", description="Verifies Lemark files offline.")
+    parser.add_argument("files", type=Path, nargs="+", help="receipts, evidence files and statements")
+    for option, description in {
+        "--genesis": "the ledger's genesis.toml",
+        "--history": "output of `lemark history export` (default: history.txt beside genesis)",
+        "--checkpoint": "a checkpoint that the evidence must be consistent with",
+    }.items():
+        parser.add_argument(
+            option, type=Path, action=_StoreOnce, required=option == "--genesis", help=description
+        )
     arguments = parser.parse_args()
     try:
         verifier = Verifier.load_files(arguments.genesis, arguments.history)
-        print(verify_file(verifier, arguments.file, arguments.checkpoint))
     except (LemarkError, OSError) as error:
         sys.exit(f"NOT VERIFIED: {error}")
+    if failure_count := print_verdicts(verifier, arguments.files, arguments.checkpoint):
+        sys.exit(
+            f"{failure_count} of {len(arguments.files)} files failed verification"
+            if len(arguments.files) > 1
+            else 1
+        )
 
 
 if __name__ == "__main__":

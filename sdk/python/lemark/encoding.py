@@ -14,7 +14,7 @@ Element = TypeVar("Element")
 DIGEST_SIZE = 32
 KEY_SIZE = 32
 SIGNATURE_SIZE = 64
-_MAX_TEXT_FILE_BYTES = 1 << 30
+_MAX_TEXT_FILE_BYTES = 512 << 20
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
 
@@ -128,7 +128,7 @@ def strip_white_space(text: str) -> str:
 
 def normalize_text_file(text: str) -> str:
     """Removes surrounding white space and carriage returns at line ends, and adds one final newline."""
-    return "".join(line.rstrip("\r") + "\n" for line in strip_white_space(text).split("\n"))
+    return re.sub("\r(?<!\r\r)\r*\n", "\n", strip_white_space(text)) + "\n"
 
 
 class LineReader:

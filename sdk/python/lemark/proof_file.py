@@ -1,10 +1,11 @@
 """The line format that evidence files and statements share."""
 
-from .encoding import normalize_text_file, parse_base64, strip_white_space
+import re
+from itertools import islice
+
+from .encoding import parse_base64, strip_white_space
 from .errors import InvalidArgumentError
 from .verifier import Verifier
-
-_LINK_PREFIX = "link "
 
 
 def get_header_line(text: str) -> str:
@@ -18,23 +19,28 @@ class ProofFileReader:
     def __init__(self, verifier: Verifier, text: str, header: str) -> None:
         if (first_line := get_header_line(text)) != header:
             raise InvalidArgumentError(f"the first line is {first_line[:80]!r}, expected {header}")
-        lines = map(strip_white_space, normalize_text_file(text).split("\n")[:0:-1])
-        self._reversed_lines = [line for line in lines if line]
+        lines = (strip_white_space(match[0]) for match in re.finditer("[^\n]+", text))
+        self._lines = islice(filter(None, lines), 1, None)
+        self._next_line = next(self._lines, "")
         self._verifier = verifier
         self._link_count = 0
 
+    def _take_encoded_value(self) -> str:
+        line, self._next_line = self._next_line, next(self._lines, "")
+        return line.partition(" ")[2]
+
     def _peek_line(self) -> str:
-        while self._reversed_lines and self._reversed_lines[-1].startswith(_LINK_PREFIX):
-            encoded = self._reversed_lines.pop().removeprefix(_LINK_PREFIX)
+        while self._next_line.startswith("link "):
+            encoded = self._take_encoded_value()
             self._link_count += 1
             if self._link_count > self._verifier.configuration.number:
                 self._verifier.add_link(parse_base64("link", encoded).decode(errors="replace"))
-        return self._reversed_lines[-1] if self._reversed_lines else ""
+        return self._next_line
 
     def read_optional_value(self, name: str) -> bytes | None:
         if not self._peek_line().startswith(name + " "):
             return None
-        return parse_base64(name, self._reversed_lines.pop()[len(name) + 1 :])
+        return parse_base64(name, self._take_encoded_value())
 
     def read_value(self, name: str) -> bytes:
         if (value := self.read_optional_value(name)) is None:

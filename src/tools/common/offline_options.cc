@@ -2,9 +2,15 @@
 
 #include "common/file.h"
 #include "receipt/line_reader.h"
-#include "tools/common/formats.h"
 
 namespace lemark {
+namespace {
+
+std::string describe_file_failure(const std::filesystem::path& path, const Error& error) {
+  return fmt::format("{} does not verify: {}", path.string(), error.what());
+}
+
+}  // namespace
 
 void add_offline_options(CLI::App& command, OfflineOptions& options) {
   command.add_option("--genesis", options.genesis_path, "The ledger's genesis.toml")->required();
@@ -21,24 +27,43 @@ ConfigurationHistory load_offline_history(const OfflineOptions& options) {
              : load_history_file(std::move(genesis), options.history_path);
 }
 
-void run_verification(const std::filesystem::path& path, bool use_json,
-                      const std::function<void()>& verify_file) {
-  try {
-    verify_file();
-  } catch (const Error& error) {
-    if (use_json) print_json({{"valid", false}, {"error", error.what()}});
-    throw_error(error.get_code(), "{} does not verify: {}", path.string(), error.what());
+void verify_files(const OfflineOptions& options, const std::vector<std::filesystem::path>& paths,
+                  bool use_json, const FileVerifier& verify_file,
+                  const std::function<void(const Json& report)>& print_text) {
+  const bool has_one_file = paths.size() == 1;
+  std::optional<ConfigurationHistory> history;
+  Json reports = Json::array();
+  std::vector<std::string> failures;
+  for (const std::filesystem::path& path : paths) {
+    Json report = has_one_file ? Json::object() : Json{{"file", path.string()}};
+    try {
+      if (!history) history = load_offline_history(options);
+      report.update(verify_file(*history, path));
+      if (!use_json && !has_one_file) fmt::print("{}: ", path.string());
+      if (!use_json) print_text(report);
+    } catch (const Error& error) {
+      report.update({{"valid", false}, {"error", error.what()}});
+      failures.push_back(describe_file_failure(path, error));
+      if (!use_json && !has_one_file) fmt::print("{}: NOT VERIFIED: {}\n", path.string(), error.what());
+    }
+    if (use_json) reports.push_back(std::move(report));
   }
+  if (use_json) print_json(has_one_file ? reports.front() : reports);
+  if (failures.empty()) return;
+  throw_error(
+      ErrorCode::bad_signature, "{}{}",
+      has_one_file ? "" : fmt::format("{} of {} files failed verification; ", failures.size(), paths.size()),
+      failures.front());
 }
 
 CommitCertificate load_certificate(const ConfigurationHistory& history, const std::filesystem::path& path) {
   const std::string text = normalize_text_file(read_text_file(path, max_receipt_bytes));
-  CommitCertificate certificate;
-  run_verification(path, false, [&] {
-    certificate = text.starts_with(receipt_header) ? verify_receipt(history, text).certificate
-                                                   : verify_signed_note(history, text);
-  });
-  return certificate;
+  try {
+    return text.starts_with(receipt_header) ? verify_receipt(history, text).certificate
+                                            : verify_signed_note(history, text);
+  } catch (const Error& error) {
+    throw Error(error.get_code(), describe_file_failure(path, error));
+  }
 }
 
 }  // namespace lemark

@@ -2,6 +2,7 @@
 
 // What the commands that verify a file offline share.
 
+#include "tools/common/formats.h"
 #include "tools/common/options.h"
 
 namespace lemark {
@@ -15,9 +16,15 @@ struct OfflineOptions {
 void add_offline_options(CLI::App& command, OfflineOptions& options);
 ConfigurationHistory load_offline_history(const OfflineOptions& options);
 
-// Runs `verify_file`. On an Error, prints {"valid": false} if `use_json`, and throws one that names `path`.
-void run_verification(const std::filesystem::path& path, bool use_json,
-                      const std::function<void()>& verify_file);
+// Returns the report on one file, or throws an Error that says why the file does not verify.
+using FileVerifier =
+    std::function<Json(const ConfigurationHistory& history, const std::filesystem::path& path)>;
+
+// Prints a verdict on every file, and then throws if any failed. With `use_json`, one file gives an object
+// with the key "valid", and several give an array of such objects, which also have the key "file".
+void verify_files(const OfflineOptions& options, const std::vector<std::filesystem::path>& paths,
+                  bool use_json, const FileVerifier& verify_file,
+                  const std::function<void(const Json& report)>& print_text);
 
 // Verifies a file that holds a signed checkpoint or a receipt, and returns its certificate.
 CommitCertificate load_certificate(const ConfigurationHistory& history, const std::filesystem::path& path);

@@ -17,6 +17,7 @@ struct EvidenceOptions {
   LookupOptions lookup;
   OfflineOptions offline;
   std::filesystem::path evidence_path;
+  std::vector<std::filesystem::path> input_paths;
   std::filesystem::path checkpoint_path;
   std::filesystem::path payload_path;
 };
@@ -34,7 +35,8 @@ CheckpointLink fetch_checkpoint_link(Client& client, const Checkpoint& receipt_c
   return {to_bytes(to_byte_view(note)), client.get_consistency_proof(query).proof};
 }
 
-void verify_and_print(ConfigurationHistory history, std::istream& input, const EvidenceOptions& options) {
+Json verify_evidence_stream(ConfigurationHistory history, std::istream& input,
+                            const EvidenceOptions& options) {
   const VerifiedEvidence evidence = verify_evidence(history, input);
   const bool has_own_checkpoint = !options.checkpoint_path.empty();
   if (has_own_checkpoint &&
@@ -53,13 +55,18 @@ void verify_and_print(ConfigurationHistory history, std::istream& input, const E
   report["payload_bytes"] = evidence.payload.size();
   if (evidence.linked_checkpoint)
     report["consistent_tree_size"] = evidence.linked_checkpoint->get_tree_size();
+  return report;
+}
+
+void print_evidence_report(const EvidenceOptions& options, const Json& report) {
   print_receipt_report(report, options.lookup.use_json);
   if (options.lookup.use_json) return;
   fmt::print("  {:<16}by the key of {}, with a payload of {} bytes\n", "signed",
-             std::get<TransferBody>(leaf.body).fields.member, evidence.payload.size());
-  if (evidence.linked_checkpoint) {
+             report["member"].get<std::string>(), report["payload_bytes"].get<size_t>());
+  if (report.contains("consistent_tree_size")) {
     fmt::print("  {:<16}with {} checkpoint of {} entries\n", "consistent",
-               has_own_checkpoint ? "your" : "the file's own", evidence.linked_checkpoint->get_tree_size());
+               options.checkpoint_path.empty() ? "the file's own" : "your",
+               report["consistent_tree_size"].get<uint64_t>());
   }
 }
 
@@ -76,14 +83,21 @@ void run_export(const EvidenceOptions& options) {
   const std::string text = format_evidence(*history, receipt.format_text(), payload, authorization, link);
   replace_file(options.evidence_path, text);
   std::istringstream input(text);
-  verify_and_print(ConfigurationHistory(history->get_genesis()), input, options);
+  print_evidence_report(options,
+                        verify_evidence_stream(ConfigurationHistory(history->get_genesis()), input, options));
 }
 
 void run_verify(const EvidenceOptions& options) {
-  run_verification(options.evidence_path, options.lookup.use_json, [&options] {
-    std::ifstream input = open_input_file(options.evidence_path);
-    verify_and_print(load_offline_history(options.offline), input, options);
-  });
+  if (options.input_paths.size() > 1 && !options.payload_path.empty()) {
+    throw_error(ErrorCode::invalid_argument, "--payload-output requires a single evidence file");
+  }
+  const auto verify_file = [&options](const ConfigurationHistory& history,
+                                      const std::filesystem::path& path) {
+    std::ifstream input = open_input_file(path);
+    return verify_evidence_stream(history, input, options);
+  };
+  verify_files(options.offline, options.input_paths, options.lookup.use_json, verify_file,
+               std::bind_front(print_evidence_report, options));
 }
 
 }  // namespace
@@ -104,8 +118,8 @@ void register_evidence_commands(CLI::App& app) {
       "Include a consistency proof to this checkpoint or receipt, which the verifier obtained");
   export_command.callback([options] { run_export(*options); });
 
-  CLI::App& verify_command = *group.add_subcommand("verify", "Verify an evidence file offline");
-  verify_command.add_option("file", options->evidence_path, "The evidence file")->required();
+  CLI::App& verify_command = *group.add_subcommand("verify", "Verify evidence files offline");
+  verify_command.add_option("file", options->input_paths, "One or more evidence files")->required();
   add_offline_options(verify_command, options->offline);
   verify_command.add_option(
       "--checkpoint", options->checkpoint_path,
@@ -114,7 +128,7 @@ void register_evidence_commands(CLI::App& app) {
                     "Save the verified payload to this file");
   add_json_option(verify_command, options->lookup.use_json);
   verify_command.footer(
-      "Exit status: 0 if the evidence is valid, whether its transfer settled or was rejected.");
+      "Exit status: 0 if every file is valid, whether its transfer settled or was rejected.");
   verify_command.callback([options] { run_verify(*options); });
 }
 

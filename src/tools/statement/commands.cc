@@ -8,6 +8,7 @@
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
+#include "tools/statement/reference_matcher.h"
 #include "tools/statement/statement_export.h"
 #include "tools/statement/statement_reports.h"
 
@@ -17,7 +18,8 @@ namespace {
 struct StatementOptions {
   ConnectionOptions connection;
   OfflineOptions offline;
-  StatementRequest request;  // Its output_path is also the file to verify.
+  StatementRequest request;
+  std::vector<std::filesystem::path> input_paths;
   std::filesystem::path camt_path;
   std::filesystem::path csv_path;
   std::string reference;
@@ -35,6 +37,7 @@ Json describe_balance(const BalanceEntry& balance, uint8_t minor_digits) {
 
 Json describe_match(const StatementEntry& entry, uint8_t minor_digits) {
   return {{"transaction_id", format_transaction_id(entry.id)},
+          {"reference", entry.fields.reference},
           {"debtor_account", entry.fields.debtor_account},
           {"creditor_account", entry.fields.creditor_account},
           {"amount", format_amount(entry.fields.amount_minor, minor_digits)}};
@@ -50,21 +53,25 @@ StatementSummary summarize_statement_file(ConfigurationHistory history, const st
 }
 
 // Verifies the statement file, and writes the requested reports. `client` is nullptr offline.
-Json verify_statement_file(ConfigurationHistory history, const StatementOptions& options,
-                           Client* client = nullptr) {
+Json verify_statement_file(ConfigurationHistory history, const std::filesystem::path& path,
+                           const StatementOptions& options, Client* client = nullptr) {
   StatementSummary summary;
-  if (!options.camt_path.empty()) summary = summarize_statement_file(history, options.request.output_path);
-  std::ifstream input = open_input_file(options.request.output_path);
+  if (!options.camt_path.empty()) summary = summarize_statement_file(history, path);
+  std::ifstream input = open_input_file(path);
   StatementVerifier verifier(input, history);
   const BalanceEntry& opening = verifier.get_opening();
   const BalanceEntry& closing = verifier.get_closing();
   const uint8_t minor_digits = get_minor_digits(history.get_latest(), closing.currency);
   StatementReports reports(options.camt_path, options.csv_path, history.get_latest(), opening, closing,
                            std::move(summary), client);
+  const ReferenceMatcher matcher(options.reference);
   Json matches = Json::array();
+  Json similar_matches = Json::array();
   verifier.verify_entries([&](const StatementEntry& entry) {
     reports.write_entry(entry);
-    if (entry.fields.reference == options.reference) matches.push_back(describe_match(entry, minor_digits));
+    if (options.reference.empty() || !matcher.is_similar(entry.fields.reference)) return;
+    (matcher.is_same(entry.fields.reference) ? matches : similar_matches)
+        .push_back(describe_match(entry, minor_digits));
   });
   reports.finish_reports();
   Json report = {{"valid", true},
@@ -73,7 +80,7 @@ Json verify_statement_file(ConfigurationHistory history, const StatementOptions&
                  {"entry_count", closing.sequence - opening.sequence},
                  {"opening", describe_balance(opening, minor_digits)},
                  {"closing", describe_balance(closing, minor_digits)}};
-  if (!options.reference.empty()) report["matches"] = matches;
+  if (!options.reference.empty()) report.update({{"matches", matches}, {"similar_matches", similar_matches}});
   return report;
 }
 
@@ -92,20 +99,25 @@ void print_statement_report(const Json& report, const StatementOptions& options)
                                  get_text(balance, "transaction_id")));
   }
   if (!report.contains("matches")) return;
-  if (report["matches"].empty()) {
+  if (report["matches"].empty() && report["similar_matches"].empty()) {
     fmt::print("ABSENT: no transfer with reference {} settled on this account in this period\n",
                quote_text(options.reference));
   }
-  for (const Json& match : report["matches"]) {
-    fmt::print("FOUND: {} {} from {} to {} (transaction {})\n", get_text(match, "amount"), currency,
-               get_text(match, "debtor_account"), get_text(match, "creditor_account"),
-               get_text(match, "transaction_id"));
+  const auto format_match = [&](const Json& match) {
+    return fmt::format("{} {} from {} to {} (transaction {})", get_text(match, "amount"), currency,
+                       get_text(match, "debtor_account"), get_text(match, "creditor_account"),
+                       get_text(match, "transaction_id"));
+  };
+  for (const Json& match : report["matches"]) fmt::print("FOUND: {}\n", format_match(match));
+  for (const Json& match : report["similar_matches"]) {
+    fmt::print("SIMILAR: reference {} differs in letter case or punctuation: {}\n",
+               quote_text(get_text(match, "reference")), format_match(match));
   }
 }
 
-void check_distinct_paths(const StatementOptions& options) {
+void check_distinct_paths(const std::filesystem::path& statement_path, const StatementOptions& options) {
   std::set<std::filesystem::path> paths;
-  for (const auto& path : {options.request.output_path, options.camt_path, options.csv_path}) {
+  for (const auto& path : {statement_path, options.camt_path, options.csv_path}) {
     if (!path.empty() &&
         !paths.insert(std::filesystem::weakly_canonical(std::filesystem::absolute(path))).second) {
       throw_error(ErrorCode::invalid_argument, "{} is named for two files", path.string());
@@ -114,19 +126,24 @@ void check_distinct_paths(const StatementOptions& options) {
 }
 
 void run_export(const StatementOptions& options) {
-  check_distinct_paths(options);
+  check_distinct_paths(options.request.output_path, options);
   const auto client = connect_client(options.connection, get_account_owner(options.request.account));
   get_minor_digits(*client->get_context().get_configuration(), options.request.currency);
   export_statement(*client, options.request);
-  print_statement_report(verify_statement_file(*client->get_context().get_history(), options, client.get()),
+  print_statement_report(verify_statement_file(*client->get_context().get_history(),
+                                               options.request.output_path, options, client.get()),
                          options);
 }
 
 void run_verify(const StatementOptions& options) {
-  check_distinct_paths(options);
-  run_verification(options.request.output_path, options.use_json, [&options] {
-    print_statement_report(verify_statement_file(load_offline_history(options.offline), options), options);
-  });
+  if (options.input_paths.size() > 1 && (!options.camt_path.empty() || !options.csv_path.empty())) {
+    throw_error(ErrorCode::invalid_argument, "--camt053 and --csv require a single statement");
+  }
+  check_distinct_paths(options.input_paths.front(), options);
+  verify_files(
+      options.offline, options.input_paths, options.use_json,
+      [&](const auto& history, const auto& path) { return verify_statement_file(history, path, options); },
+      [&](const Json& report) { print_statement_report(report, options); });
 }
 
 }  // namespace
@@ -152,7 +169,7 @@ void register_statement_commands(CLI::App& app) {
   export_command.callback([options] { run_export(*options); });
 
   CLI::App& verify_command = *group.add_subcommand("verify", "Prove offline that a statement is complete");
-  verify_command.add_option("file", request.output_path, "The statement")->required();
+  verify_command.add_option("file", options->input_paths, "One or more statements")->required();
   add_offline_options(verify_command, options->offline);
   verify_command.add_option("--reference", options->reference,
                             "Also prove or disprove a transfer with this reference");

@@ -8,7 +8,7 @@ namespace lemark {
 namespace {
 
 struct VerifyOptions {
-  std::filesystem::path receipt_path;
+  std::vector<std::filesystem::path> receipt_paths;
   OfflineOptions offline;
   std::filesystem::path payload_path;
   bool use_json = false;
@@ -23,10 +23,9 @@ void check_payload(const Leaf& leaf, const std::filesystem::path& payload_path) 
   }
 }
 
-Json verify_receipt_file(const VerifyOptions& options) {
-  const ConfigurationHistory history = load_offline_history(options.offline);
-  const VerifiedReceipt receipt =
-      verify_receipt(history, read_text_file(options.receipt_path, max_receipt_bytes));
+Json verify_receipt_file(const VerifyOptions& options, const ConfigurationHistory& history,
+                         const std::filesystem::path& path) {
+  const VerifiedReceipt receipt = verify_receipt(history, read_text_file(path, max_receipt_bytes));
   const Leaf leaf = parse_leaf(receipt.leaf);
   if (!options.payload_path.empty()) check_payload(leaf, options.payload_path);
   Json report = {{"valid", true}};
@@ -37,21 +36,22 @@ Json verify_receipt_file(const VerifyOptions& options) {
 }
 
 void run_verify_command(const VerifyOptions& options) {
-  run_verification(options.receipt_path, options.use_json,
-                   [&options] { print_receipt_report(verify_receipt_file(options), options.use_json); });
+  verify_files(options.offline, options.receipt_paths, options.use_json,
+               std::bind_front(verify_receipt_file, options),
+               [](const Json& report) { print_receipt_report(report, false); });
 }
 
 }  // namespace
 
 void add_receipt_verify_command(CLI::App& parent) {
   auto options = std::make_shared<VerifyOptions>();
-  CLI::App& command = *parent.add_subcommand("verify", "Verify a receipt offline");
-  command.add_option("file", options->receipt_path, "The receipt")->required();
+  CLI::App& command = *parent.add_subcommand("verify", "Verify receipts offline");
+  command.add_option("file", options->receipt_paths, "One or more receipts")->required();
   add_offline_options(command, options->offline);
   command.add_option("--payload-file", options->payload_path,
                      "Also check that this is the transfer's payload");
   add_json_option(command, options->use_json);
-  command.footer("Exit status: 0 if the receipt is valid, whether its transfer settled or was rejected.");
+  command.footer("Exit status: 0 if every receipt is valid, whether its transfer settled or was rejected.");
   command.callback([options] { run_verify_command(*options); });
 }
 

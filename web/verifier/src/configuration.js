@@ -45,10 +45,24 @@ export const checkpointCodec = defineRecord({
   root: digest,
   configurationNumber: u64,
 });
+// A tag byte precedes it: 0 for none, 1 for a checkpoint, and 2 for a checkpoint and the highest certified index.
+const resumeCheckpointCodec = {
+  read(reader) {
+    const tag = u8.read(reader);
+    if (tag > 2) throw new Error(`the resume checkpoint has the tag ${tag}, expected 0 to 2`);
+    if (tag === 0) return null;
+    return { ...checkpointCodec.read(reader), certifiedIndex: tag === 2 ? u64.read(reader) : null };
+  },
+  encode(value) {
+    if (value === null) return [0];
+    const [tag, suffix] = value.certifiedIndex === null ? [1, []] : [2, u64.encode(value.certifiedIndex)];
+    return codec.concatenateBytes([[tag], checkpointCodec.encode(value), suffix]);
+  },
+};
 const proposalCodec = defineRecord({
   baseDigest: digest,
   configuration: configurationCodec,
-  resumeCheckpoint: codec.defineOptional(checkpointCodec),
+  resumeCheckpoint: resumeCheckpointCodec,
 });
 const signedProposalCodec = defineRecord({
   proposal: proposalCodec,

@@ -73,3 +73,23 @@ export async function isConsistencyProofValid(oldSize, oldRoot, newSize, newRoot
   const roots = await computeRoots(oldSize, newSize, true);
   return unusedHashes.length === 0 && areBytesEqual(roots[0], oldRoot) && areBytesEqual(roots[1], newRoot);
 }
+
+// Returns the root that `proof` gives for consecutive leaves. `firstIndex` and `treeSize` are BigInts.
+export async function computeRootFromRange(leafHashes, firstIndex, treeSize, proof) {
+  const endIndex = firstIndex + BigInt(leafHashes.length);
+  if (leafHashes.length === 0 || endIndex > treeSize) {
+    throw new Error(`${leafHashes.length} leaves from index ${firstIndex} are outside tree size ${treeSize}`);
+  }
+  let usedHashCount = 0;
+  async function computeSubtreeRoot(begin, end) {
+    if (end <= firstIndex || begin >= endIndex) return proof[usedHashCount++] ?? [];
+    if (end - begin === 1n) return leafHashes[Number(begin - firstIndex)];
+    const middle = begin + getLeftSubtreeSize(end - begin);
+    return hashNode(await computeSubtreeRoot(begin, middle), await computeSubtreeRoot(middle, end));
+  }
+  const root = await computeSubtreeRoot(0n, treeSize);
+  if (usedHashCount !== proof.length) {
+    throw new Error(`the range proof has ${proof.length} hashes, expected ${usedHashCount}`);
+  }
+  return root;
+}

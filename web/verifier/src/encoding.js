@@ -158,13 +158,6 @@ export function defineList(element) {
   };
 }
 
-export function defineOptional(element) {
-  return {
-    read: (reader) => (boolean.read(reader) ? element.read(reader) : null),
-    encode: (value) => concatenateBytes(value === null ? [[0]] : [[1], element.encode(value)]),
-  };
-}
-
 export function defineRecord(codecsByName) {
   const fields = Object.entries(codecsByName);
   return {

@@ -12,7 +12,7 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
-function formatAmount(configuration, amountMinor, currencyCode) {
+export function formatAmount(configuration, amountMinor, currencyCode) {
   const digitCount = configuration.currencies.find(({ code }) => code === currencyCode)?.minorDigits;
   if (digitCount === undefined) return `${amountMinor} minor units of ${currencyCode}`;
   const digits = (amountMinor < 0n ? -amountMinor : amountMinor).toString().padStart(digitCount + 1, "0");
@@ -22,24 +22,24 @@ function formatAmount(configuration, amountMinor, currencyCode) {
   return `${amountMinor < 0n ? "-" : ""}${integerPart}${fraction} ${currencyCode}`;
 }
 
-function formatTime(microseconds) {
+export function formatTime(microseconds) {
   return new Date(Number(microseconds / 1000n)).toISOString().replace("T", " ").replace("Z", " UTC");
 }
 
-function formatAccount(configuration, account) {
+export function formatAccount(configuration, account) {
   const bic = configuration.members.find(({ name }) => name === account.split("/")[0])?.bic;
   return bic ? `${account} (${bic})` : account;
 }
 
 // Omits the rows whose value is null.
-function createDetailList(rows) {
+export function createDetailList(rows) {
   const items = rows
     .filter(([, value]) => value !== null)
     .flatMap(([label, value]) => [createElement("dt", "", label), createElement("dd", "", value)]);
   return createElement("dl", "", ...items);
 }
 
-function createBanner(className, verdict, summary) {
+export function createBanner(className, verdict, summary) {
   return createElement(
     "div",
     `banner ${className}`,
@@ -106,32 +106,47 @@ function createEvidenceSection({ leaf, payload, linkedCheckpoint }, isCheckpoint
   ];
 }
 
-// `receipt` is a result of Verifier.verifyReceipt or of verifyEvidence.
-export function createReceiptReport(receipt, isCheckpointMatched) {
-  const { leaf, checkpoint, configuration, signers } = receipt;
-  const isTransfer = leaf.kind === "transfer";
+// `comparison` says how the input relates to the user's checkpoint, or is null.
+export function createCertificateSection(certificate, comparison) {
+  const { checkpoint, configuration, signers } = certificate;
   const voters = configuration.replicas.filter((replica) => replica.isVoter);
   const signerCount = voters.filter((replica) => signers.has(replica)).length;
+  return [
+    createElement("h3", "", `Authentic: signed by ${signerCount} of ${voters.length} voting replicas`),
+    createSignerList(certificate),
+    createDetailList([
+      ["Ledger", `${configuration.origin}, configuration ${configuration.number}`],
+      ["Checkpoint", `${checkpoint.index + 1n} entries, term ${checkpoint.term}`],
+      ["Root", createElement("code", "", toHex(checkpoint.root))],
+      ["Your checkpoint", comparison],
+    ]),
+  ];
+}
+
+// `receipt` is a result of Verifier.verifyReceipt or of verifyEvidence.
+export function createReceiptReport(inputName, receipt, comparison) {
+  const { leaf, configuration } = receipt;
+  const isTransfer = leaf.kind === "transfer";
   return [
     isTransfer
       ? createTransferBanner(configuration, leaf.body)
       : createBanner("neutral", "Committed", `This is a ${leaf.kind} entry, not a transfer.`),
     createDetailList([
+      ["Input", inputName],
       ...(isTransfer ? listTransferRows(configuration, leaf.body) : []),
       ["Ledger time", formatTime(leaf.ledgerTime)],
       ["Transaction ID", `${leaf.term}.${leaf.index}`],
     ]),
-    ...(receipt.payload ? createEvidenceSection(receipt, isCheckpointMatched) : []),
-    createElement("h3", "", `Authentic: signed by ${signerCount} of ${voters.length} voting replicas`),
-    createSignerList(receipt),
-    createDetailList([
-      ["Ledger", `${configuration.origin}, configuration ${configuration.number}`],
-      ["Checkpoint", `${checkpoint.index + 1n} entries, term ${checkpoint.term}`],
-      ["Root", createElement("code", "", toHex(checkpoint.root))],
-    ]),
+    ...(receipt.payload ? createEvidenceSection(receipt, comparison !== null) : []),
+    ...createCertificateSection(receipt, comparison),
   ];
 }
 
-export function createErrorReport(fileName, message) {
-  return [createBanner("invalid", "Not verified", `${fileName}: ${message}`)];
+export function createCheckpointReport(inputName, { checkpoint }) {
+  const summary = `${inputName} is an authentic checkpoint of ${checkpoint.index + 1n} entries.`;
+  return [createElement("p", "banner neutral", summary)];
+}
+
+export function createErrorReport(inputName, message) {
+  return [createBanner("invalid", "Not verified", `${inputName}: ${message}`)];
 }

@@ -10,6 +10,7 @@ import {
   parseBase64,
   parseDecimal,
   quoteText,
+  stripWhiteSpace,
   toHex,
 } from "./encoding.js";
 import { parseLeaf } from "./leaf.js";
@@ -94,10 +95,9 @@ export class Verifier {
 
   // Requires that no link has been added yet.
   async addHistory(text) {
-    const [header, ...links] = normalizeTextFile(text).split(linkStart);
-    if (header !== `${historyHeader}\n`)
-      throw new Error(`the history starts with ${quoteText(header)}, expected ${historyHeader}`);
-    for (const link of links) {
+    const history = normalizeTextFile(text);
+    new LineReader(history).expectLine("history header", historyHeader);
+    for (const link of history.slice(historyHeader.length).split(linkStart).filter(stripWhiteSpace)) {
       try {
         await this.addLink(link);
       } catch (error) {
@@ -137,7 +137,8 @@ export class Verifier {
       );
     }
     for (const { configuration, resumeCheckpoint } of this.#proposals.slice(number + 1)) {
-      if (resumeCheckpoint === null || checkpoint.index < resumeCheckpoint.index) continue;
+      if (resumeCheckpoint === null) continue;
+      if (checkpoint.index < resumeCheckpoint.index && checkpoint.term <= resumeCheckpoint.term) continue;
       if (!areCheckpointsEqual(checkpoint, resumeCheckpoint)) {
         throw new Error(`the recovery to configuration ${configuration.number} revoked this checkpoint`);
       }

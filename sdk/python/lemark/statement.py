@@ -1,0 +1,108 @@
+"""Offline verification of the files that `lemark statement export` writes."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .encoding import DIGEST_SIZE, ByteReader, LineReader
+from .errors import InvalidArgumentError, VerificationError
+from .leaf import ExecutedTransfer, Leaf, Outcome, parse_leaf
+from .merkle import RangeTree, hash_leaf
+from .proof_file import ProofFileReader
+from .receipt import Receipt
+from .transfer import Operation
+from .verifier import Verifier
+
+STATEMENT_HEADER = "lemark/statement/v1"
+
+
+@dataclass(frozen=True)
+class Statement:
+    """Every settled transfer of an account between two balances, each a receipt's `transfer.detail`."""
+
+    account: str
+    currency: str
+    opening: Receipt | None  # None if the statement starts before the account's first transfer.
+    closing: Receipt
+    entries: list[Leaf]
+
+
+def _verify_balance(verifier: Verifier, receipt_bytes: bytes) -> Receipt:
+    receipt = verifier.verify_receipt(receipt_bytes.decode(errors="replace"))
+    if not receipt.is_settled or receipt.transfer.operation != Operation.CLOSE_STATEMENT:
+        raise InvalidArgumentError(f"transaction {receipt.leaf.transaction_id} does not record a balance")
+    return receipt
+
+
+def _read_entries(verifier: Verifier, lines: ProofFileReader) -> Iterator[Leaf]:
+    while (note := lines.read_optional_value("checkpoint")) is not None:
+        checkpoint = verifier.read_certificate(LineReader(note.decode(errors="replace"))).checkpoint
+        while (encoded := lines.read_optional_value("entries")) is not None:
+            reader = ByteReader(encoded)
+            first_index, leaves = reader.read_integer(8), reader.read_list(ByteReader.read_bytes)
+            proof = reader.read_list(lambda source: source.read_raw(DIGEST_SIZE))
+            reader.expect_end()
+            tree = RangeTree(list(map(hash_leaf, leaves)), first_index, checkpoint.tree_size, proof)
+            if tree.root != checkpoint.root:
+                raise VerificationError(f"the entries from index {first_index} are not in the signed ledger")
+            yield from map(parse_leaf, leaves)
+    lines.expect_end()
+
+
+def _check_completeness(statement: Statement) -> None:
+    opening, closing = statement.opening, statement.closing
+    index = sequence = balance_minor = 0
+    if opening:
+        index, sequence, balance_minor = (
+            opening.index,
+            opening.transfer.debtor_sequence,
+            opening.transfer.detail,
+        )
+    for leaf in statement.entries:
+        transfer = leaf.body
+        if not (
+            isinstance(transfer, ExecutedTransfer)
+            and (transfer.operation, transfer.outcome) == (Operation.TRANSFER, Outcome.SETTLED)
+            and transfer.currency == statement.currency
+            and statement.account in (transfer.debtor_account, transfer.creditor_account)
+            and index < leaf.transaction_id.log_index < closing.index
+        ):
+            raise VerificationError(
+                f"transaction {leaf.transaction_id} is repeated, "
+                "or is not a settled transfer of this account and period"
+            )
+        is_credit = transfer.creditor_account == statement.account
+        next_sequence = transfer.creditor_sequence if is_credit else transfer.debtor_sequence
+        if next_sequence != sequence + 1:
+            raise VerificationError(
+                f"the statement is incomplete: sequence number {next_sequence} follows {sequence}"
+            )
+        index, sequence = leaf.transaction_id.log_index, next_sequence
+        balance_minor += transfer.amount_minor if is_credit else -transfer.amount_minor
+    if sequence != closing.transfer.debtor_sequence:
+        raise VerificationError(
+            f"the statement is incomplete: it ends with sequence number {sequence}, "
+            f"but the closing balance follows number {closing.transfer.debtor_sequence}"
+        )
+    if (balance_minor - closing.transfer.detail) % 2**64:
+        raise VerificationError(
+            f"the entries give balance_minor {balance_minor}, "
+            f"but the closing balance is {closing.transfer.detail}"
+        )
+
+
+def verify_statement(verifier: Verifier, text: str) -> Statement:
+    """Raises a LemarkError unless the statement is authentic and complete."""
+    verifier = verifier.copy_history()
+    lines = ProofFileReader(verifier, text, STATEMENT_HEADER)
+    opening_bytes = lines.read_optional_value("opening")
+    closing = _verify_balance(verifier, lines.read_value("closing"))
+    account, currency = closing.transfer.debtor_account, closing.transfer.currency
+    opening = None if opening_bytes is None else _verify_balance(verifier, opening_bytes)
+    if opening and (
+        (opening.transfer.debtor_account, opening.transfer.currency) != (account, currency)
+        or opening.index >= closing.index
+    ):
+        raise InvalidArgumentError(f"the opening balance is not an earlier one of {account} in {currency}")
+    statement = Statement(account, currency, opening, closing, list(_read_entries(verifier, lines)))
+    _check_completeness(statement)
+    return statement

@@ -1,0 +1,118 @@
+// Verifies each input separately. A verdict is { isValid, elements }.
+
+import { LineReader, areBytesEqual, normalizeTextFile, quoteText } from "./encoding.js";
+import { evidenceHeader, verifyEvidence } from "./evidence.js";
+import { parseGenesis } from "./genesis.js";
+import { getHeaderLine } from "./proof_file.js";
+import { createCheckpointReport, createErrorReport, createReceiptReport } from "./report.js";
+import { statementHeader, verifyStatement } from "./statement.js";
+import { createStatementReport } from "./statement_report.js";
+import { Verifier, areCheckpointsEqual, receiptHeader } from "./verifier.js";
+
+async function createVerdict(input, verifyInput) {
+  try {
+    if (input.error) throw input.error;
+    if (!crypto.subtle) throw new Error("browsers allow cryptography only in a local file or over HTTPS");
+    return { isValid: true, elements: await verifyInput(input) };
+  } catch ({ name, message }) {
+    const cause =
+      name === "NotSupportedError" ? "this browser lacks Ed25519; use a current version" : message;
+    return { isValid: false, elements: createErrorReport(input.name, cause) };
+  }
+}
+
+// The checkpoints that the user obtained. One may name a configuration that only the links of a file reach.
+class OwnCheckpoints {
+  verdicts = [];
+
+  constructor(inputs) {
+    this.inputs = inputs;
+  }
+
+  // Returns the checkpoints that `verifier` accepts.
+  async verifyAll(verifier) {
+    const checkpoints = [];
+    for (const [index, input] of this.inputs.entries()) {
+      const verdict = await createVerdict(input, async ({ name, text }) => {
+        const certificate = await verifier.readCertificate(new LineReader(normalizeTextFile(text)));
+        checkpoints.push(certificate.checkpoint);
+        return createCheckpointReport(name, certificate);
+      });
+      if (!this.verdicts[index]?.isValid) this.verdicts[index] = verdict;
+    }
+    return checkpoints;
+  }
+}
+
+// Throws if two checkpoints of the same size differ. Returns how they relate, or null without `ownCheckpoints`.
+function compareCheckpoints(checkpoints, ownCheckpoints) {
+  if (ownCheckpoints.length === 0) return null;
+  const pairs = ownCheckpoints.flatMap((own) =>
+    checkpoints.filter(({ index }) => index === own.index).map(({ root }) => [root, own.root]),
+  );
+  if (!pairs.every((roots) => areBytesEqual(...roots))) {
+    throw new Error(
+      "it conflicts with your checkpoint: replicas signed two different ledgers of the same size",
+    );
+  }
+  return pairs.length > 0
+    ? "It matches"
+    : "Not compared: only an evidence file can prove consistency with it";
+}
+
+async function verifyProof(verifier, { name, text }, ownCheckpoints) {
+  const compareWithOwn = async (checkpoints) =>
+    compareCheckpoints(checkpoints, await ownCheckpoints.verifyAll(verifier));
+  const header = getHeaderLine(text);
+  if (header === receiptHeader) {
+    const receipt = await verifier.verifyReceipt(text);
+    return createReceiptReport(name, receipt, await compareWithOwn([receipt.checkpoint]));
+  }
+  if (header === statementHeader) {
+    const statement = await verifyStatement(verifier, text);
+    return createStatementReport(name, statement, await compareWithOwn(statement.checkpoints));
+  }
+  if (header !== evidenceHeader) {
+    const cause = header === "" ? "it is empty" : `its first line is ${quoteText(header)}`;
+    throw new Error(`this is not a receipt, evidence file or statement: ${cause}`);
+  }
+  const evidence = await verifyEvidence(verifier, text);
+  if (ownCheckpoints.inputs.length === 0) return createReceiptReport(name, evidence, null);
+  const { checkpoint, linkedCheckpoint } = evidence;
+  const validCheckpoints = await ownCheckpoints.verifyAll(verifier);
+  if (!linkedCheckpoint || !validCheckpoints.some((own) => areCheckpointsEqual(own, linkedCheckpoint))) {
+    throw new Error(
+      "it has no consistency proof to your checkpoint; ask for `lemark evidence export --checkpoint`",
+    );
+  }
+  return createReceiptReport(
+    name,
+    evidence,
+    compareCheckpoints([checkpoint, linkedCheckpoint], validCheckpoints),
+  );
+}
+
+// Returns the verifier, or the verdict on a genesis or history input that is not valid.
+export async function loadVerifier(genesisInput, historyInput) {
+  let verifier;
+  let verdict = await createVerdict(genesisInput, async ({ bytes }) => {
+    verifier = new Verifier(await parseGenesis(bytes));
+  });
+  if (verdict.isValid && historyInput) {
+    verdict = await createVerdict(historyInput, ({ text }) => verifier.addHistory(text));
+  }
+  return verdict.isValid ? { verifier } : { verdict };
+}
+
+export async function createVerdicts(verifier, proofInputs, checkpointInputs) {
+  const ownCheckpoints = new OwnCheckpoints(checkpointInputs);
+  await ownCheckpoints.verifyAll(verifier);
+  const verdicts = [];
+  for (const input of proofInputs) {
+    // With a copy, the links of one file cannot change the verdict on another.
+    verdicts.push(
+      await createVerdict(input, () => verifyProof(verifier.copyHistory(), input, ownCheckpoints)),
+    );
+  }
+  return [...verdicts, ...ownCheckpoints.verdicts];
+}
