@@ -125,7 +125,7 @@ paths:
       parameters:
         - name: cursor
           in: query
-          description: A `next_cursor`, the `index` of a payment, 0 for the start, or `now`
+          description: A `next_cursor`, the `cursor` of a payment, 0 for the start, or `now`
           schema: {type: string, default: "0", pattern: "^([0-9]+|now)$"}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2048, default: 1000}}
         - name: wait
@@ -144,7 +144,7 @@ paths:
                 additionalProperties: false
                 properties:
                   payments: {type: array, items: {$ref: "#/components/schemas/Answer"}}
-                  next_cursor: {type: integer}
+                  next_cursor: {type: integer, format: int64}
                   is_at_end: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
 components:
@@ -171,8 +171,9 @@ components:
   responses:
     Error:
       description: >-
-        400 malformed, 401 wrong token, 403 another member's data, 404 not found, 405 wrong method, 413 body over
-        16 MiB, 415 wrong Content-Type, 429 overloaded, 503 no answer within the timeout. Repeat the request
+        400 malformed, 401 wrong token, 403 another member's data, 404 not found, 405 wrong method, 409 a cursor that
+        a disaster recovery revoked, 413 body over 16 MiB,
+        415 wrong Content-Type, 429 overloaded, 503 no answer within the timeout. Repeat the request
         unchanged after 429 or 503.
       content:
         application/json:
@@ -206,6 +207,7 @@ components:
         original_index: {type: integer, description: For AM05}
         transaction_id: {type: string}
         index: {type: integer}
+        cursor: {type: integer, format: int64, description: Resumes a feed after this payment}
         kind: {type: string}
         ledger_time: {type: string, format: date-time}
         operation: {enum: [transfer, open_account, close_statement]}
@@ -244,3 +246,5 @@ components:
           properties:
             code: {type: string, examples: [invalid_argument]}
             message: {type: string}
+            first_revoked_index: {type: integer, format: int64, description: With the code revoked_cursor}
+            resume_cursor: {type: integer, format: int64, description: With the code revoked_cursor}

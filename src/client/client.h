@@ -61,6 +61,7 @@ class Client {
   void get_status_async(StatusQuery query, Callback<TransferAnswer> callback, ReplicaId replica = no_replica);
   TransferAnswer get_status(StatusQuery query, ReplicaId replica = no_replica);
   // Reads one page of a member's feed. Repeating it with the page's next_cursor gives no gap and no repeat.
+  // query.cursor is a FeedCursor. One that a disaster recovery has revoked fails with `invalid_argument`.
   void read_transfers_async(WatchQuery query, Callback<TransferPage> callback);
   TransferPage read_transfers(WatchQuery query);
   // Reads the payload and the member's signature of the committed transfer at `index`.

@@ -78,6 +78,7 @@ struct Reader::Read {
   TimePoint deadline;
   Duration attempt_timeout = initial_attempt_timeout;
   Backoff backoff{2ms, 100ms};
+  std::optional<CursorCodec> cursor_codec;  // Of a feed's current attempt.
 };
 
 void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback) {
@@ -135,6 +136,16 @@ void Reader::start_attempt(std::shared_ptr<ReadType> read) {
 template <typename ReadType>
 void Reader::start_call(std::shared_ptr<ReadType> read) {
   using Call = ReadCall<decltype(read->query)>;
+  auto query = read->query;
+  if constexpr (std::is_same_v<ReadType, FeedRead>) {
+    // The history can gain a disaster recovery between two attempts.
+    read->cursor_codec.emplace(*connections_.get_context().get_history());
+    try {
+      if (query.cursor) query.cursor = read->cursor_codec->decode_cursor(*query.cursor);
+    } catch (const Error& error) {
+      return finish_read(*read, error);
+    }
+  }
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
   const TimePoint now = Clock::now();
   const ReplicaId replica = read->options.replica != no_replica
@@ -142,7 +153,7 @@ void Reader::start_call(std::shared_ptr<ReadType> read) {
                                 : tracker.select_replica(read->options.unconfirmed_replica, now);
   const TimePoint deadline = std::min(read->deadline, now + read->attempt_timeout);
   connections_.start_call<typename Call::Answer>(
-      replica, Call::method, to_proto(read->query), deadline,
+      replica, Call::method, to_proto(query), deadline,
       [this, read, replica, deadline](Result<typename Call::Answer> result) {
         handle_result(read, replica, deadline, std::move(result));
       });
@@ -227,7 +238,8 @@ void Reader::accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId re
 }
 
 void Reader::accept_answer(const std::shared_ptr<FeedRead>& read, ReplicaId /*replica*/, WatchAnswer answer) {
-  finish_read(*read, verify_watch_answer(connections_.get_context(), read->query, std::move(answer)));
+  finish_read(*read, verify_watch_answer(connections_.get_context(), read->query, std::move(answer),
+                                         *read->cursor_codec));
 }
 
 void Reader::accept_answer(const std::shared_ptr<SignedTransferRead>& read, ReplicaId /*replica*/,

@@ -2,10 +2,14 @@
 
 namespace lemark {
 
-TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer) {
-  TransferPage page{.next_cursor = answer.next_cursor,
-                    .is_at_end = answer.next_cursor == answer.commit_index};
-  LogIndex previous_index = query.cursor.value_or(0);
+TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer,
+                                 const CursorCodec& cursor_codec) {
+  if (cursor_codec != CursorCodec(*context.get_history()))
+    throw_error(ErrorCode::unavailable, "the query was sent before a disaster recovery");
+  TransferPage page{.next_cursor = cursor_codec.encode_index(answer.next_cursor),
+                    .is_at_end = answer.next_cursor == answer.commit_index,
+                    .cursor_codec = cursor_codec};
+  LogIndex previous_index = cursor_codec.decode_cursor(query.cursor.value_or(0));
   for (ReceiptRange& unverified : answer.ranges) {
     const auto range = context.verify_receipts(std::move(unverified));
     for (size_t offset = 0; offset < range->receipts.leaves.size(); ++offset) {
@@ -34,11 +38,11 @@ SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, Si
   return {receipt, std::move(answer.payload), std::move(answer.authorization)};
 }
 
-void SequenceChecker::check_entry(const Leaf& leaf) {
+void SequenceChecker::check_entry(const Leaf& leaf, FeedCursor cursor) {
   if (!is_settled_transfer(leaf)) return;
   const auto& [fields, commitment, result] = std::get<TransferBody>(leaf.body);
-  check_account(fields.debtor_account, fields.currency, {result.debtor_sequence, leaf.id.index});
-  check_account(fields.creditor_account, fields.currency, {result.creditor_sequence, leaf.id.index});
+  check_account(fields.debtor_account, fields.currency, {result.debtor_sequence, cursor});
+  check_account(fields.creditor_account, fields.currency, {result.creditor_sequence, cursor});
 }
 
 void SequenceChecker::check_account(std::string_view account, std::string_view currency, Position position) {
@@ -48,7 +52,7 @@ void SequenceChecker::check_account(std::string_view account, std::string_view c
   if (previous.sequence != 0 && position.sequence != previous.sequence + 1) {
     throw_error(ErrorCode::corrupt_data,
                 "a replica omitted a transfer of {} in {}: sequence {} follows {}; read again from cursor {}",
-                account, currency, position.sequence, previous.sequence, previous.index);
+                account, currency, position.sequence, previous.sequence, previous.cursor);
   }
   previous = position;
 }

@@ -5,18 +5,27 @@
 #include "api/signed_transfer.h"
 #include "api/watch.h"
 #include "client/context.h"
+#include "client/cursor_codec.h"
 
 namespace lemark {
 
 // The verified entries of a member's feed after the query's cursor and through next_cursor.
 struct TransferPage {
-  std::vector<Receipt> receipts;  // The index of each is a valid cursor too.
-  LogIndex next_cursor = 0;
+  std::vector<Receipt> receipts;
+  FeedCursor next_cursor = 0;
   bool is_at_end = false;  // No later entry had committed when the query started.
+  CursorCodec cursor_codec;
+
+  // The cursor that resumes the feed after `receipt`, which is one of `receipts`.
+  FeedCursor get_cursor(const Receipt& receipt) const {
+    return cursor_codec.encode_index(receipt.get_index());
+  }
 };
 
 // Checks every receipt, and that the entries belong to the feed and are in order. Throws an Error.
-TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer);
+// `cursor_codec` is that of the history with which the query was sent.
+TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer,
+                                 const CursorCodec& cursor_codec);
 
 // A committed transfer with its verified payload and member signature.
 struct SignedTransfer {
@@ -35,12 +44,12 @@ class SequenceChecker {
   explicit SequenceChecker(WatchQuery query) : query_(std::move(query)) {}
 
   // Takes the feed's entries in order. Throws Error(corrupt_data) at a gap.
-  void check_entry(const Leaf& leaf);
+  void check_entry(const Leaf& leaf, FeedCursor cursor);
 
  private:
   struct Position {
     uint64_t sequence = 0;
-    LogIndex index = 0;
+    FeedCursor cursor = 0;
   };
 
   void check_account(std::string_view account, std::string_view currency, Position position);

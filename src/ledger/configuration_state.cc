@@ -27,7 +27,7 @@ void check_rules_version(const Configuration& configuration) {
 
 SharedConfigurationState apply_recovery(const ConfigurationState& state, const SignedProposal& recovery,
                                         EntryId id, const MerkleTree& tree) {
-  const Checkpoint& resume = *recovery.proposal.resume_checkpoint;
+  const Checkpoint& resume = *recovery.proposal.find_resume_checkpoint();
   if (resume.get_tree_size() != tree.get_size() || resume.id.term >= id.term ||
       resume.root != compute_root(tree.get_node_reader(), tree.get_size())) {
     throw_error(ErrorCode::invalid_argument,
@@ -41,7 +41,7 @@ SharedConfigurationState apply_recovery(const ConfigurationState& state, const S
 SharedConfigurationState apply_governance_entry(const ConfigurationState& state, const Leaf& leaf,
                                                 const MerkleTree& tree) {
   auto signed_proposal = decode_value<SignedProposal>(std::get<ByteView>(leaf.body));
-  if (signed_proposal.proposal.resume_checkpoint)
+  if (signed_proposal.proposal.find_resume_checkpoint() != nullptr)
     return apply_recovery(state, signed_proposal, leaf.id, tree);
   validate_governance(state, signed_proposal);
   auto next_state = std::make_shared<ConfigurationState>(state);
@@ -117,7 +117,7 @@ void validate_governance(const ConfigurationState& state, const SignedProposal& 
     throw_error(ErrorCode::unavailable, "the change to configuration {} is still pending",
                 state.pending->next_configuration.number);
   }
-  if (signed_proposal.proposal.resume_checkpoint) {
+  if (signed_proposal.proposal.find_resume_checkpoint() != nullptr) {
     throw_error(ErrorCode::invalid_argument, "a recovery proposal cannot be submitted to a running ledger");
   }
   state.history.validate_proposal(signed_proposal.proposal);

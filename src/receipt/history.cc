@@ -4,6 +4,7 @@
 #include "common/file.h"
 #include "receipt/line_reader.h"
 #include "receipt/receipt.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -23,7 +24,7 @@ SignedProposal verify_governance_receipt(const ConfigurationHistory& history, st
                 history.get_latest().number);
   }
   auto signed_proposal = decode_value<SignedProposal>(std::get<ByteView>(leaf.body));
-  if (signed_proposal.proposal.resume_checkpoint) {
+  if (signed_proposal.proposal.find_resume_checkpoint() != nullptr) {
     throw_error(ErrorCode::invalid_argument, "a receipt link cannot have a resume_checkpoint");
   }
   return signed_proposal;
@@ -64,7 +65,7 @@ const Configuration& ConfigurationHistory::get_certifying_configuration(const Ch
   }
   for (uint64_t number = checkpoint.configuration_number + 1; number < records_.size(); ++number) {
     const std::optional<Checkpoint>& resume = records_[number].resume_checkpoint;
-    if (resume && checkpoint.id.index >= resume->id.index && checkpoint != *resume) {
+    if (resume && is_discarded(checkpoint.id, resume->id) && checkpoint != *resume) {
       throw_error(
           ErrorCode::bad_signature,
           "checkpoint {} of configuration {} was discarded by the disaster recovery that resumed from {}",
@@ -113,8 +114,9 @@ void ConfigurationHistory::append_link(std::string_view link) {
       text.starts_with(recovery_header) ? parse_recovery_link(text) : verify_governance_receipt(*this, text);
   validate_proposal(signed_proposal.proposal);
   verify_proposal_signatures(get_latest(), signed_proposal);
+  const Checkpoint* resume = signed_proposal.proposal.find_resume_checkpoint();
   records_.push_back({std::move(signed_proposal.proposal.configuration), to_bytes(to_byte_view(text)),
-                      signed_proposal.proposal.resume_checkpoint});
+                      resume != nullptr ? std::optional(*resume) : std::nullopt});
 }
 
 HistoryPage ConfigurationHistory::get_page(uint64_t first_number) const {
@@ -141,7 +143,7 @@ SignedProposal parse_recovery_link(std::string_view link) {
   LineReader reader(link);
   reader.expect_line("recovery header", recovery_header);
   auto recovery = decode_value<SignedProposal>(parse_base64(reader.read_line("recovery proposal")));
-  if (!reader.get_remaining().empty() || !recovery.proposal.resume_checkpoint) {
+  if (!reader.get_remaining().empty() || recovery.proposal.find_resume_checkpoint() == nullptr) {
     throw_error(ErrorCode::invalid_argument, "a recovery link must be one proposal with a resume_checkpoint");
   }
   return recovery;

@@ -39,9 +39,9 @@ void validate_recovery(const Configuration& base, const Proposal& proposal) {
                   replica.id);
     }
   }
-  if (proposal.resume_checkpoint->configuration_number != base.number) {
+  if (proposal.find_resume_checkpoint()->configuration_number != base.number) {
     throw_error(ErrorCode::invalid_argument, "resume_checkpoint names configuration {}, expected {}",
-                proposal.resume_checkpoint->configuration_number, base.number);
+                proposal.find_resume_checkpoint()->configuration_number, base.number);
   }
 }
 
@@ -80,7 +80,7 @@ void verify_party_signature(const PublicKey& public_key, ByteView message, const
 }  // namespace
 
 Proposal start_proposal(const Configuration& base) {
-  Proposal proposal{compute_configuration_digest(base), base, std::nullopt};
+  Proposal proposal{compute_configuration_digest(base), base, NoRecovery{}};
   ++proposal.configuration.number;
   return proposal;
 }
@@ -119,7 +119,7 @@ void validate_transition(const Configuration& base, const Proposal& proposal) {
                 next.rules_version);
   }
   validate_retained_records(base, next);
-  if (proposal.resume_checkpoint) {
+  if (proposal.find_resume_checkpoint() != nullptr) {
     validate_recovery(base, proposal);
   } else {
     validate_replica_changes(base, next);

@@ -4,21 +4,38 @@
 
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "receipt/checkpoint.h"
 
 namespace lemark {
 
+struct NoRecovery {
+  static auto tie_fields(auto& /*self*/) { return std::tie(); }
+};
+
+// A disaster recovery that keeps entries above the last surviving certificate. The lost replicas may have
+// committed other entries at those indexes.
+struct UncertifiedRecovery {
+  Checkpoint resume_checkpoint;
+  LogIndex certified_index = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.resume_checkpoint, self.certified_index); }
+};
+
 struct Proposal {
   Digest base_digest{};  // The digest of configuration n, so that a proposal cannot be replayed.
   Configuration configuration;
-  // Only in a disaster recovery: the last checkpoint that the ledger keeps.
-  std::optional<Checkpoint> resume_checkpoint;
+  // A Checkpoint is the resume checkpoint of a recovery whose earlier entries are all certified.
+  std::variant<NoRecovery, Checkpoint, UncertifiedRecovery> recovery;
 
-  static auto tie_fields(auto& self) {
-    return std::tie(self.base_digest, self.configuration, self.resume_checkpoint);
+  // Returns the last checkpoint that a disaster recovery keeps, or nullptr for any other proposal.
+  const Checkpoint* find_resume_checkpoint() const {
+    const auto* uncertified = std::get_if<UncertifiedRecovery>(&recovery);
+    return uncertified != nullptr ? &uncertified->resume_checkpoint : std::get_if<Checkpoint>(&recovery);
   }
+  static auto tie_fields(auto& self) { return std::tie(self.base_digest, self.configuration, self.recovery); }
 };
 
 struct PartySignature {

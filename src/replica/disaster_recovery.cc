@@ -1,6 +1,7 @@
 #include "replica/disaster_recovery.h"
 
 #include "common/codec.h"
+#include "receipt/recovery.h"
 #include "replica/configuration_keeper.h"
 #include "replica/governance.h"
 
@@ -14,11 +15,17 @@ const ConfigurationHistory& get_history(const ReplicaContext& context) {
 }  // namespace
 
 void load_latest_recovery(ReplicaContext& context) {
-  const ConfigurationHistory& history = get_history(context);
-  for (uint64_t number = history.get_latest().number; number-- > 0;) {
-    if (const Checkpoint* resume = history.find_resume_checkpoint(number))
-      return context.consensus.load_recovery(resume->id);
-  }
+  const std::vector<Recovery> recoveries = list_recoveries(get_history(context));
+  if (!recoveries.empty()) context.consensus.load_recovery(recoveries.back().resume_id);
+}
+
+void skip_discarded_terms(ReplicaContext& context) {
+  Consensus& consensus = context.consensus;
+  if (consensus.get_commit_id().index >= consensus.get_resume_index() || consensus.is_recovering()) return;
+  // A later checkpoint shows that the new replicas have had a leader.
+  if (consensus.get_last_checkpoint().id.index != consensus.get_resume_index()) return;
+  const Term base_term = list_recoveries(get_history(context)).back().get_base_term();
+  if (consensus.get_term() < base_term) consensus.observe_term(base_term, {});
 }
 
 void reject_discarded_frame(const ReplicaContext& context, const Frame& frame) {
@@ -34,6 +41,16 @@ void reject_discarded_frame(const ReplicaContext& context, const Frame& frame) {
   throw_error(ErrorCode::invalid_argument,
               "the frame at index {} was discarded by the disaster recovery that resumed from {}",
               frame.header.first_index, format_transaction_id(resume->id));
+}
+
+std::optional<Error> find_revoked_index_error(const ReplicaContext& context, LogIndex min_commit_index) {
+  const LogIndex commit_index = context.consensus.get_commit_id().index;
+  if (min_commit_index <= commit_index || context.consensus.get_resume_index() == 0) return std::nullopt;
+  const LogIndex certified_index = list_recoveries(get_history(context)).back().certified_index;
+  return Error(ErrorCode::invalid_argument,
+               fmt::format("min_commit_index {0} is above the commit index {1}. If it predates the disaster "
+                           "recovery, entries {2} to {0} are revoked: continue with index {3}",
+                           min_commit_index, commit_index, certified_index + 1, certified_index));
 }
 
 Quorum get_checkpoint_quorum(const ReplicaContext& context, const Checkpoint& checkpoint) {

@@ -11,8 +11,15 @@ namespace lemark {
 // Takes the load_recovery step, if the known history has a disaster recovery.
 void load_latest_recovery(ReplicaContext& context);
 
+// At the resume checkpoint, moves to the recovery's base term, so that no transaction ID of a discarded entry
+// names another entry later.
+void skip_discarded_terms(ReplicaContext& context);
+
 // Throws Error(invalid_argument) if `frame`, which follows the last entry, passes a resume checkpoint.
 void reject_discarded_frame(const ReplicaContext& context, const Frame& frame);
+
+// After a read barrier, only an index from before a disaster recovery can be above the commit index.
+std::optional<Error> find_revoked_index_error(const ReplicaContext& context, LogIndex min_commit_index);
 
 // The quorum of `checkpoint`, which the ledger has just executed.
 Quorum get_checkpoint_quorum(const ReplicaContext& context, const Checkpoint& checkpoint);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replica/certifier.h"
+#include "replica/disaster_recovery.h"
 #include "replica/leader_monitor.h"
 #include "replica/leadership.h"
 #include "replica/replicated_log.h"
@@ -95,6 +96,7 @@ void Election::start_pre_vote() {
   Consensus& consensus = context_.consensus;
   postpone_election();
   if (!consensus.can_start_election()) return;
+  skip_discarded_terms(context_);
   pre_vote_term_ = consensus.get_term() + 1;
   claim_resume_time_ = context_.get_time() + context_.options.heartbeat_interval / 2;
   pre_voters_ = to_replica_set(context_.get_self());
@@ -227,6 +229,7 @@ Signature Election::sign_vote(const Ballot& ballot) {
 }
 
 void Election::make_progress() {
+  skip_discarded_terms(context_);
   if (!unsent_ballot_) return;
   const Consensus& consensus = context_.consensus;
   const Ballot ballot = *unsent_ballot_;

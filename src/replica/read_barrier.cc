@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replica/disaster_recovery.h"
+
 namespace lemark {
 namespace {
 
@@ -75,7 +77,13 @@ void ReadBarrier::make_progress() {
 void ReadBarrier::start_barrier() {
   Consensus& consensus = context_.consensus;
   const LogIndex commit_index = consensus.get_commit_id().index;
-  const auto is_ready = [&](const Read& read) { return read.min_commit_index <= commit_index; };
+  // A read that has waited this long may name an index that a disaster recovery revoked. A barrier decides.
+  const Duration overdue_deadline =
+      context_.get_time() + context_.options.read_timeout - context_.options.election_timeout / 2;
+  const auto is_ready = [&](const Read& read) {
+    if (consensus.get_resume_index() > 0 && read.deadline < overdue_deadline) return true;
+    return read.min_commit_index <= commit_index;
+  };
   if (std::ranges::none_of(waiting_reads_, is_ready)) return;
   for (Read& read : std::exchange(waiting_reads_, {})) {
     (is_ready(read) ? active_reads_ : waiting_reads_).push_back(std::move(read));
@@ -133,7 +141,8 @@ void ReadBarrier::confirm_replies() {
       consensus.can_finish_barrier() && (tolerates_false_reply() || !should_wait_for_further_voter());
   if (!can_finish) return;
   consensus.finish_barrier();
-  for (const Read& read : std::exchange(active_reads_, {})) read.action(std::nullopt);
+  for (const Read& read : std::exchange(active_reads_, {}))
+    read.action(find_revoked_index_error(context_, read.min_commit_index));
 }
 
 }  // namespace lemark

@@ -4,13 +4,7 @@ import shutil
 
 import pytest
 
-from support.governance import (
-    apply_change,
-    generate_replica_key,
-    run_transfer,
-    sign_proposal,
-    verify_receipt_file,
-)
+from support.governance import apply_change, run_transfer, verify_receipt_file
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
@@ -18,80 +12,8 @@ from support.history import (
     submit_history,
     wait_until_evicted,
 )
-from support.programs import find_free_ports, run_lemark, run_lemark_json
-
-
-def create_replica(cluster, name, site):
-    """Returns the path of the public file."""
-    peer_address, client_address, monitoring_address = (f"127.0.0.1:{port}" for port in find_free_ports(3))
-    public_path = cluster.directory / f"{name}-public.toml"
-    generate_replica_key(
-        cluster.directory / "signers" / name, public_path, site, peer_address, client_address
-    )
-    template_lines = (
-        cluster.get_config_path("r0").read_text().replace('r0"', f'{name}"').splitlines(keepends=True)
-    )
-    cluster.get_config_path(name).write_text(
-        f'monitoring_listen_address = "{monitoring_address}"\n'
-        + "".join(line for line in template_lines if not line.startswith("monitoring_listen_address"))
-    )
-    return public_path
-
-
-def prepare_recovery(cluster, sources, names, *options):
-    """Only the first new replica gets the salvaged log."""
-    public_paths = [create_replica(cluster, name, f"site{index}") for index, name in enumerate(names)]
-    return run_lemark(
-        *(
-            "recovery",
-            "prepare",
-            "--genesis",
-            cluster.genesis_path,
-            "--source",
-            *sources,
-            "--replica",
-            *public_paths,
-        ),
-        *(
-            "--data-directory",
-            cluster.directory / "data" / names[0],
-            "--output",
-            cluster.directory / f"recovery-{names[0]}.toml",
-        ),
-        *options,
-        check=False,
-    )
-
-
-def finish_recovery(cluster, first_name):
-    return run_lemark(
-        *(
-            "recovery",
-            "finish",
-            cluster.directory / f"recovery-{first_name}.toml",
-            "--genesis",
-            cluster.genesis_path,
-        ),
-        *("--output", cluster.directory / "history.txt"),
-        check=False,
-    )
-
-
-def recover_ledger(cluster, sources, names):
-    report = cluster.validate_traces()
-    assert report["valid"] and report["lost_event_count"] == 0, report
-    (cluster.directory / "traces").rename(cluster.directory / f"traces-before-{names[0]}")
-    (cluster.directory / "traces").mkdir()
-    result = prepare_recovery(cluster, sources, names)
-    assert "DISASTER RECOVERY" in result.stdout, result.stderr
-    proposal_path = cluster.directory / f"recovery-{names[0]}.toml"
-    sign_proposal(cluster, proposal_path, ["governor1"])
-    assert "1 of the 2 required" in finish_recovery(cluster, names[0]).stderr
-    sign_proposal(cluster, proposal_path, ["governor2"])
-    assert finish_recovery(cluster, names[0]).returncode == 0
-    old_names = set(cluster.get_replica_names())
-    cluster.start_all()
-    cluster.stopped_names.update(old_names)
+from support.programs import run_lemark_json
+from support.recovery import prepare_recovery, recover_ledger
 
 
 def pay_once(cluster, reference, directory):

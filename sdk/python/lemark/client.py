@@ -179,8 +179,9 @@ class Client:
     ) -> TransferPage:
         """Reads one page of the entries that `member` submitted, and of the settled transfers that credit it.
 
-        `member` defaults to this client. The page starts after the ledger index `cursor`, or after the latest
-        entry if it is None. With `wait`, an empty page returns only after a second.
+        `member` defaults to this client. The page starts after `cursor`, or after the latest entry if it is
+        None. With `wait`, an empty page returns only after a second. Raises RevokedCursorError if a disaster
+        recovery discarded entries at or before `cursor`.
         """
         request = ledger_pb2.WatchRequest(
             member=member or self.name,
@@ -193,7 +194,7 @@ class Client:
     def watch_transfers(
         self, cursor: int | None = 0, member: str | None = None, incoming_only: bool = False
     ) -> Iterator[Receipt]:
-        """Yields the entries of read_transfers without end, gap or repeat. A receipt's `index` resumes it."""
+        """Yields the entries of read_transfers without end, gap or repeat. `receipt.cursor` resumes it."""
         member = member or self.name
         checker = SequenceChecker(member)
         while True:

@@ -182,6 +182,7 @@ class Connections:
 
     def verify_range(self, source: Replica, message: ledger_pb2.ReceiptRange) -> list[Receipt]:
         """Verifies the receipts that the replica `source` returned."""
+        cursor_codec = self.verifier.cursor_codec
         certificate = self._verify_certificate(source, message.certificate)
         checkpoint = certificate.checkpoint
         leaves, proof = list(message.leaves), message.range_proof
@@ -197,7 +198,7 @@ class Connections:
             )
         build_proof = tree.build_inclusion_proof
         return [
-            Receipt(leaf, index, certificate, build_proof)
+            Receipt(leaf, index, certificate, build_proof, cursor_codec)
             for index, leaf in enumerate(leaves, message.first_index)
         ]
 

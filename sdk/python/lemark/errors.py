@@ -9,6 +9,18 @@ class InvalidArgumentError(LemarkError, ValueError):
     """The input is malformed or exceeds a limit. A retry fails in the same way."""
 
 
+class RevokedCursorError(InvalidArgumentError):
+    """A disaster recovery revoked entries at or before a feed cursor.
+
+    Reverse the effects of the receipts whose index is in `revoked_indexes`, and read from `resume_cursor`.
+    """
+
+    def __init__(self, message: str, revoked_indexes: range, resume_cursor: int) -> None:
+        super().__init__(message)
+        self.revoked_indexes = revoked_indexes
+        self.resume_cursor = resume_cursor
+
+
 class VerificationError(LemarkError):
     """A signature, certificate or proof does not verify."""
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from .authorization import Authorization, verify_authorization
 from .configuration import Replica
 from .connections import Connections
-from .errors import UnavailableError, VerificationError
+from .errors import InvalidArgumentError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer
 from .reader import read_with_retries
 from .receipt import Receipt
@@ -15,7 +15,7 @@ from .v1 import ledger_pb2
 
 @dataclass(frozen=True)
 class TransferPage:
-    receipts: list[Receipt]  # The index of each is a valid cursor too.
+    receipts: list[Receipt]  # The `cursor` of each resumes the feed too.
     next_cursor: int
     is_at_end: bool
 
@@ -32,9 +32,18 @@ def is_incoming_payment(member: str, receipt: Receipt) -> bool:
 
 
 def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadline: float) -> TransferPage:
-    request.min_commit_index = connections.commit_index
+    """`request.cursor` is a feed cursor, which each attempt converts with the history that it has."""
+    cursor = request.cursor
 
-    def read_replica(replica: Replica, timeout: float) -> TransferPage:
+    def read_replica(replica: Replica, timeout: float) -> TransferPage | InvalidArgumentError:
+        codec = connections.verifier.cursor_codec
+        try:
+            request.cursor = codec.decode_cursor(cursor)
+        except InvalidArgumentError as error:
+            return error  # If raised, it would count as the replica's failure.
+        if replica not in connections.verifier.configuration.replicas:
+            raise UnavailableError("the replica has left the configuration")
+        request.min_commit_index = connections.commit_index
         response = connections.call_replica(
             replica, "Watch", request, ledger_pb2.WatchResponse, timeout + request.wait_ms / 1000
         )
@@ -58,9 +67,13 @@ def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadli
             raise UnavailableError(
                 f"commit_index {response.commit_index} is below {request.min_commit_index}"
             )
-        return TransferPage(receipts, response.next_cursor, response.next_cursor == response.commit_index)
+        is_at_end = response.next_cursor == response.commit_index
+        return TransferPage(receipts, codec.encode_index(response.next_cursor), is_at_end)
 
-    return read_with_retries(connections, deadline, read_replica)
+    result = read_with_retries(connections, deadline, read_replica)
+    if isinstance(result, InvalidArgumentError):
+        raise result
+    return result
 
 
 def read_payload(connections: Connections, index: int, deadline: float) -> bytes:
@@ -92,7 +105,7 @@ class SequenceChecker:
 
     def __init__(self, member: str) -> None:
         self._member = member
-        self._positions: dict[tuple[str, str], tuple[int, int]] = {}  # The latest sequence number and index.
+        self._positions: dict[tuple[str, str], tuple[int, int]] = {}  # The latest sequence number and cursor.
 
     def check_entry(self, receipt: Receipt) -> None:
         transfer = receipt.transfer
@@ -104,12 +117,12 @@ class SequenceChecker:
         ):
             if _get_owner(account) != self._member:
                 continue
-            previous_sequence, previous_index = self._positions.get(
+            previous_sequence, previous_cursor = self._positions.get(
                 (account, transfer.currency), (sequence - 1, 0)
             )
             if sequence != previous_sequence + 1:
                 raise VerificationError(
                     f"a replica omitted a transfer of {account} in {transfer.currency}: sequence {sequence} "
-                    f"follows {previous_sequence}; read again from cursor {previous_index}"
+                    f"follows {previous_sequence}; read again from cursor {previous_cursor}"
                 )
-            self._positions[account, transfer.currency] = (sequence, receipt.index)
+            self._positions[account, transfer.currency] = (sequence, receipt.cursor)

@@ -7,7 +7,7 @@ from .certificate import Checkpoint
 from .configuration import Configuration, read_configuration
 from .configuration_rules import validate_transition
 from .encoding import DIGEST_SIZE, SIGNATURE_SIZE, ByteReader, encode_string
-from .errors import VerificationError
+from .errors import InvalidArgumentError, VerificationError
 from .keys import is_signature_valid
 
 
@@ -15,11 +15,23 @@ from .keys import is_signature_valid
 class Proposal:
     configuration: Configuration
     resume_checkpoint: Checkpoint | None  # Set for a disaster recovery.
+    certified_index: int = 0  # Of a disaster recovery: it revokes the feed cursors above this index.
 
 
 def _read_checkpoint(reader: ByteReader) -> Checkpoint:
     term, index = reader.read_integer(8), reader.read_integer(8)
     return Checkpoint(index + 1, reader.read_raw(DIGEST_SIZE), term, reader.read_integer(8))
+
+
+def _read_proposal(reader: ByteReader) -> Proposal:
+    configuration, tag = read_configuration(reader), reader.read_integer(1)
+    if tag > 2:
+        raise InvalidArgumentError(f"the recovery tag is {tag}, expected 0 to 2")
+    if tag == 0:
+        return Proposal(configuration, None)
+    checkpoint = _read_checkpoint(reader)
+    certified_index = reader.read_integer(8) if tag == 2 else checkpoint.tree_size - 2
+    return Proposal(configuration, checkpoint, certified_index)
 
 
 def _is_freeze(base: Configuration, proposal: Proposal, signer_names: list[str]) -> bool:
@@ -40,9 +52,7 @@ def verify_proposal(history: Sequence[Configuration], signed_proposal: bytes) ->
     base = history[-1]
     reader = ByteReader(signed_proposal)
     base_digest = reader.read_raw(DIGEST_SIZE)
-    proposal = Proposal(
-        read_configuration(reader), _read_checkpoint(reader) if reader.read_boolean() else None
-    )
+    proposal = _read_proposal(reader)
     message = encode_string("lemark/governance/v1") + signed_proposal[: reader.offset]
     signatures = reader.read_list(lambda _: (reader.read_string(), reader.read_raw(SIGNATURE_SIZE)))
     reader.expect_end()

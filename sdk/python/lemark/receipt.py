@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from .certificate import Certificate
+from .cursor import CursorCodec
 from .encoding import to_base64
 from .errors import InvalidArgumentError
 from .leaf import KIND_OFFSET, OUTCOME_OFFSET, EntryKind, ExecutedTransfer, Leaf, Outcome, parse_leaf
@@ -13,7 +14,7 @@ RECEIPT_HEADER = "c2sp.org/tlog-proof@v1"
 class Receipt:
     """Proves that a ledger entry is committed. A rejected transfer has a receipt too: check `is_settled`."""
 
-    __slots__ = ("leaf_bytes", "index", "certificate", "_build_proof", "_leaf")
+    __slots__ = ("leaf_bytes", "index", "certificate", "_build_proof", "_cursor_codec", "_leaf")
 
     def __init__(
         self,
@@ -21,12 +22,14 @@ class Receipt:
         index: int,
         certificate: Certificate,
         build_proof: Callable[[int], list[bytes]],
+        cursor_codec: CursorCodec,
     ) -> None:
         """`build_proof(index)` returns the inclusion proof, which the caller has verified."""
         self.leaf_bytes = leaf_bytes
         self.index = index
         self.certificate = certificate
         self._build_proof = build_proof
+        self._cursor_codec = cursor_codec
         self._leaf: Leaf | None = None
 
     @property
@@ -34,6 +37,11 @@ class Receipt:
         if self._leaf is None:
             self._leaf = parse_leaf(self.leaf_bytes)
         return self._leaf
+
+    @property
+    def cursor(self) -> int:
+        """Resumes a feed after this entry. It equals `index` until the ledger's first disaster recovery."""
+        return self._cursor_codec.encode_index(self.index)
 
     @property
     def transfer(self) -> ExecutedTransfer:

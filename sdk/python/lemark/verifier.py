@@ -5,6 +5,7 @@ from pathlib import Path
 
 from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures
 from .configuration import Configuration
+from .cursor import CursorCodec
 from .encoding import (
     DIGEST_SIZE,
     LineReader,
@@ -31,6 +32,7 @@ class Verifier:
 
     def __init__(self, genesis: Configuration) -> None:
         self._proposals = [Proposal(genesis, None)]
+        self.cursor_codec = CursorCodec()
 
     @classmethod
     def load_files(cls, genesis_path: str | Path, history_path: str | Path | None = None) -> "Verifier":
@@ -58,6 +60,7 @@ class Verifier:
         """Returns a verifier whose further links do not affect this one."""
         verifier = Verifier(self._proposals[0].configuration)
         verifier._proposals = list(self._proposals)
+        verifier.cursor_codec = self.cursor_codec
         return verifier
 
     def add_history(self, text: str) -> None:
@@ -88,6 +91,10 @@ class Verifier:
         proposal = verify_proposal(self.configurations, signed_proposal)
         if is_recovery != (proposal.resume_checkpoint is not None):
             raise VerificationError("a link has a resume checkpoint exactly if it is a recovery link")
+        if proposal.resume_checkpoint:
+            self.cursor_codec = self.cursor_codec.add_recovery(
+                proposal.configuration, proposal.certified_index
+            )
         self._proposals.append(proposal)
 
     def get_signing_configuration(self, checkpoint: Checkpoint) -> Configuration:
@@ -100,7 +107,9 @@ class Verifier:
             )
         for proposal in self._proposals[number + 1 :]:
             resumed = proposal.resume_checkpoint
-            if resumed and checkpoint.tree_size >= resumed.tree_size and checkpoint != resumed:
+            if not resumed or checkpoint == resumed:
+                continue
+            if checkpoint.tree_size >= resumed.tree_size or checkpoint.term > resumed.term:
                 raise VerificationError(
                     f"the recovery to configuration {proposal.configuration.number} revoked this checkpoint"
                 )
@@ -135,7 +144,7 @@ class Verifier:
         certificate = self.read_certificate(reader)
         checkpoint = certificate.checkpoint
         verify_inclusion(hash_leaf(leaf_bytes), index, checkpoint.tree_size, proof, checkpoint.root)
-        receipt = Receipt(leaf_bytes, index, certificate, lambda _: proof)
+        receipt = Receipt(leaf_bytes, index, certificate, lambda _: proof, self.cursor_codec)
         transaction_id = receipt.leaf.transaction_id
         if transaction_id.log_index != index or transaction_id.term > checkpoint.term:
             raise VerificationError(

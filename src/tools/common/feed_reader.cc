@@ -28,28 +28,38 @@ TransferPage FeedReader::read_page() {
   Result<TransferPage> result = request.result.get();
   if (const auto* error = std::get_if<Error>(&result)) throw *error;
   auto& page = std::get<TransferPage>(result);
+  const CursorCodec& codec = page.cursor_codec;
+  const LogIndex end_index = codec.decode_cursor(page.next_cursor);
+  if (std::exchange(cursor_codec_, codec) != codec) {
+    // A disaster recovery may have discarded the end of the backlog.
+    requests_.clear();
+    request.last_index.reset();
+  }
   if (!request.last_index) {
     query_.cursor = page.next_cursor;
     if (page.is_at_end) return std::move(page);
-    query_.min_commit_index = client_.get_consistency_proof({}).certificate.checkpoint.id.index;
-  } else if (page.next_cursor < *request.last_index) {
+    backlog_end_index_ = client_.get_consistency_proof({}).certificate.checkpoint.id.index;
+  } else if (end_index < *request.last_index) {
     requests_.push_front(request_page(page.next_cursor, request.last_index));
   }
-  request_backlog(estimate_entries_per_page(page, page.next_cursor - request.cursor.value_or(0)));
+  request_backlog(
+      estimate_entries_per_page(page, end_index - codec.decode_cursor(request.cursor.value_or(0))));
   return std::move(page);
 }
 
 // The last part of the backlog is left to a request without last_index, since only that can reach the end.
 void FeedReader::request_backlog(uint64_t entries_per_page) {
-  LogIndex& cursor = *query_.cursor;
-  while (requests_.size() < max_request_count && cursor + entries_per_page < query_.min_commit_index) {
-    requests_.push_back(request_page(cursor, cursor + entries_per_page));
-    cursor += entries_per_page;
+  FeedCursor& cursor = *query_.cursor;
+  while (requests_.size() < max_request_count) {
+    const LogIndex last_index = cursor_codec_.decode_cursor(cursor) + entries_per_page;
+    if (last_index >= backlog_end_index_) break;
+    requests_.push_back(request_page(cursor, last_index));
+    cursor = cursor_codec_.encode_index(last_index);
   }
   if (requests_.empty()) requests_.push_back(request_page(cursor, std::nullopt));
 }
 
-FeedReader::PageRequest FeedReader::request_page(std::optional<LogIndex> cursor,
+FeedReader::PageRequest FeedReader::request_page(std::optional<FeedCursor> cursor,
                                                  std::optional<LogIndex> last_index) {
   WatchQuery query = query_;
   query.cursor = cursor;

@@ -18,17 +18,18 @@ class FeedReader {
 
  private:
   struct PageRequest {
-    std::optional<LogIndex> cursor;
+    std::optional<FeedCursor> cursor;
     std::optional<LogIndex> last_index;
     std::future<Result<TransferPage>> result;
   };
 
-  PageRequest request_page(std::optional<LogIndex> cursor, std::optional<LogIndex> last_index);
+  PageRequest request_page(std::optional<FeedCursor> cursor, std::optional<LogIndex> last_index);
   void request_backlog(uint64_t entries_per_page);
 
   Client& client_;
-  // `cursor` is the end of the requested ranges, and `min_commit_index` the highest known certified index.
-  WatchQuery query_;
+  WatchQuery query_;          // Its cursor is the end of the requested ranges.
+  CursorCodec cursor_codec_;  // Of the latest page.
+  LogIndex backlog_end_index_ = 0;
   std::deque<PageRequest> requests_;  // In ledger order. One without last_index is the only one.
 };
 

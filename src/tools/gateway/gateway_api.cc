@@ -122,6 +122,20 @@ HttpResponse format_status_report(const Configuration& configuration, PaymentFor
   return response;
 }
 
+std::optional<HttpResponse> find_revocation_response(const ConfigurationHistory& history, FeedCursor cursor) {
+  const CursorCodec codec(history);
+  const auto resume_cursor = codec.find_resume_cursor(cursor);
+  if (!resume_cursor) return std::nullopt;
+  HttpResponse response =
+      make_json_response({{"error",
+                           {{"code", "revoked_cursor"},
+                            {"message", describe_failure([&] { codec.decode_cursor(cursor); })},
+                            {"first_revoked_index", codec.decode_cursor(*resume_cursor) + 1},
+                            {"resume_cursor", *resume_cursor}}}});
+  response.status = HttpStatus::conflict;
+  return response;
+}
+
 void respond_with_error(const HttpResponder& respond, HttpStatus status, const std::string& message) {
   respond([status, message] { return make_error_response(status, message); });
 }
@@ -319,12 +333,21 @@ void GatewayApi::get_incoming_payments(const Call& call) const {
       if (!is_incoming_payment(member, receipt.get_leaf())) continue;
       payments.push_back(
           describe_answer({TransferStatus::committed, std::nullopt, receipt}, include_receipt, formatter));
+      payments.back()["cursor"] = page.get_cursor(receipt);
     }
     return make_json_response({{"payments", std::move(payments)},
                                {"next_cursor", page.next_cursor},
                                {"is_at_end", page.is_at_end}});
   };
-  client_.read_transfers_async(query, make_response_callback<TransferPage>(call.respond, format_response));
+  client_.read_transfers_async(
+      query, [&context = client_.get_context(), first_cursor = query.cursor.value_or(0),
+              respond = call.respond, format_response](Result<TransferPage> result) {
+        if (std::holds_alternative<Error>(result)) {
+          if (auto response = find_revocation_response(*context.get_history(), first_cursor))
+            return respond([response] { return *response; });
+        }
+        make_response_callback<TransferPage>(respond, format_response)(std::move(result));
+      });
 }
 
 }  // namespace lemark

@@ -15,6 +15,7 @@ enum class HttpStatus : uint16_t {
   forbidden = 403,
   not_found = 404,
   method_not_allowed = 405,
+  conflict = 409,
   content_too_large = 413,
   unsupported_media_type = 415,
   too_many_requests = 429,

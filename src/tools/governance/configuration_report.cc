@@ -66,9 +66,14 @@ void print_configuration(const Configuration& configuration, bool use_json) {
 
 std::vector<std::string> describe_changes(const Configuration& base, const Proposal& proposal) {
   std::vector<std::string> lines;
-  if (const auto& resume = proposal.resume_checkpoint) {
+  if (const Checkpoint* resume = proposal.find_resume_checkpoint()) {
     lines.push_back(fmt::format("DISASTER RECOVERY: discard every entry after checkpoint {} with root {}",
                                 format_transaction_id(resume->id), to_base64(resume->root)));
+  }
+  if (const auto* uncertified = std::get_if<UncertifiedRecovery>(&proposal.recovery)) {
+    lines.push_back(
+        fmt::format("revoke every feed cursor above index {}, the last with a surviving certificate",
+                    uncertified->certified_index));
   }
   const Json before = describe_configuration(base);
   for (const Json& change : Json::diff(before, describe_configuration(proposal.configuration))) {

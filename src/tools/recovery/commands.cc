@@ -39,11 +39,14 @@ void run_prepare_command(const RecoveryOptions& options) {
   // The new replicas are checked before the copy, which can be long.
   Proposal proposal = start_proposal(ledger.history.get_latest());
   proposal.configuration.replicas = replicas;
-  proposal.resume_checkpoint = Checkpoint{.configuration_number = ledger.history.get_latest().number};
+  proposal.recovery = Checkpoint{.configuration_number = ledger.history.get_latest().number};
   ledger.history.validate_proposal(proposal);
   if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
 
-  proposal.resume_checkpoint = copy_ledger(ledger, sources, options.data_directory);
+  const Checkpoint resume = copy_ledger(ledger, sources, options.data_directory);
+  proposal.recovery = resume;
+  if (ledger.certified_index + 1 < resume.id.index)
+    proposal.recovery = UncertifiedRecovery{resume, ledger.certified_index};
   const ProposalFile file = make_proposal_file(ledger.history, {proposal});
   create_new_file(options.output_path, format_proposal_file(file));
   if (!options.use_json)
@@ -53,8 +56,8 @@ void run_prepare_command(const RecoveryOptions& options) {
 
 void run_finish_command(const RecoveryOptions& options) {
   ProposalFile file = load_signed_proposal_files(load_genesis(options.genesis_path), options.proposal_paths);
-  const std::optional<Checkpoint>& resume = file.steps.front().proposal.resume_checkpoint;
-  if (!resume)
+  const Checkpoint* resume = file.steps.front().proposal.find_resume_checkpoint();
+  if (resume == nullptr)
     throw_error(ErrorCode::invalid_argument,
                 "the proposal is not a recovery; use `lemark governance submit`");
   file.history.append_link(format_recovery_link(file.steps.front()));

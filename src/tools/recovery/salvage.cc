@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "receipt/merkle.h"
+#include "receipt/recovery.h"
 #include "tools/audit/ledger_replay.h"
 #include "tools/audit/record_source.h"
 
@@ -116,8 +117,16 @@ SalvagedLedger select_ledger(const Configuration& genesis, const std::vector<std
     throw_error(ErrorCode::corrupt_data, "{} is damaged next to a configuration change; leave it out",
                 selected.directory.string());
   }
-  for (const AuditedLedger& other : ledgers) check_branch(selected, other, warnings);
-  return {selected.directory, *selected.history, std::move(warnings), selected.last_index};
+  const std::vector<Recovery> recoveries = list_recoveries(*selected.history);
+  LogIndex certified_index = recoveries.empty() ? 0 : recoveries.back().resume_id.index;
+  for (const AuditedLedger& other : ledgers) {
+    check_branch(selected, other, warnings);
+    for (const auto& [checkpoint, signers] : other.checkpoints) {
+      if (signers != 0 && selected.holds_checkpoint(checkpoint))
+        certified_index = std::max(certified_index, checkpoint.id.index);
+    }
+  }
+  return {selected.directory, *selected.history, std::move(warnings), selected.last_index, certified_index};
 }
 
 Checkpoint copy_ledger(const SalvagedLedger& ledger, const std::vector<std::filesystem::path>& sources,

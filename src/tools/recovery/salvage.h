@@ -12,6 +12,8 @@ struct SalvagedLedger {
   // Why other entries are left out: damaged sources and abandoned branches.
   std::vector<std::string> warnings;
   LogIndex last_index = 0;
+  LogIndex certified_index =
+      0;  // The highest that a certificate in any source, or an earlier recovery, covers.
 };
 
 // Audits each of `sources`, and selects the one whose last verified entry is highest by (term, index).

@@ -59,20 +59,21 @@ BalanceEntry obtain_closing_balance(Client& client, const StatementRequest& requ
 void export_statement(Client& client, const StatementRequest& request) {
   const ClientContext& context = client.get_context();
   AtomicOutputFile output(request.output_path);
+  const CursorCodec cursor_codec(*context.get_history());
   const BalanceEntry opening = load_opening_balance(*context.get_history(), request);
   const BalanceEntry closing = obtain_closing_balance(client, request);
   StatementFormatter formatter;
   output.write_text(formatter.format_header(*context.get_history(), opening, closing));
 
   FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
-                           .cursor = opening.id.index,
+                           .cursor = cursor_codec.encode_index(opening.id.index),
                            .account = request.account,
                            .currency = request.currency,
                            .is_settled_only = true});
-  LogIndex cursor = opening.id.index;
+  LogIndex scanned_index = opening.id.index;
   ProgressLine progress;
   for (uint64_t entry_count = 0;
-       cursor < closing.id.index && opening.sequence + entry_count < closing.sequence;) {
+       scanned_index < closing.id.index && opening.sequence + entry_count < closing.sequence;) {
     const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       // No range spans the closing entry, since that is not a transfer.
@@ -81,7 +82,7 @@ void export_statement(Client& client, const StatementRequest& request) {
       output.write_text(formatter.format_entries(*context.get_history(), range));
       entry_count += range.leaves.size();
     }
-    cursor = page.next_cursor;
+    scanned_index = page.cursor_codec.decode_cursor(page.next_cursor);
     progress.update_text(
         fmt::format("{} of {} entries read", entry_count, closing.sequence - opening.sequence));
   }

@@ -77,6 +77,7 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
                 {"rejected_count", summary.rejected_count},
                 {"expired_count", summary.expired_count},
                 {"resumed_count", summary.resumed_count},
+                {"revoked_count", summary.revoked_count},
                 {"elapsed_seconds", elapsed_seconds},
                 {"report", summary.report_path},
                 {"receipt_journal", summary.journal_path},
@@ -87,6 +88,8 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
   fmt::print("{} transfers in {:.1f} s: {} settled, {} rejected, {} expired\n", summary.transfer_count,
              elapsed_seconds, summary.settled_count, summary.rejected_count, summary.expired_count);
   if (summary.resumed_count > 0) fmt::print("{} were answered in an earlier run\n", summary.resumed_count);
+  if (summary.revoked_count > 0)
+    fmt::print("{} were revoked by a disaster recovery, and sent again\n", summary.revoked_count);
   for (const std::string& failure : summary.first_failures) fmt::print("  {}\n", failure);
   fmt::print("Report:   {}\n", summary.report_path.string());
   if (summary.receipt_directory.empty()) {

@@ -5,6 +5,7 @@
 
 #include "common/codec.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "tools/common/progress_line.h"
 #include "tools/payments/status_report.h"
 #include "tools/submit/instruction_spool.h"
@@ -96,6 +97,38 @@ uint64_t compute_submitter_digest(const Configuration& configuration, const std:
   return XXH3_64bits(identity.data(), identity.size());
 }
 
+// A receipt that a disaster recovery has revoked still verifies under a history that lacks the recovery. Only
+// an answer of the history's replicas shows that they have not been replaced.
+void confirm_history(Client& client, const std::filesystem::path& journal_path) {
+  try {
+    client.get_consistency_proof({});
+  } catch (const Error& error) {
+    throw_error(
+        error.get_code(),
+        "the ledger did not confirm the receipts in {}: {}\nA disaster recovery may have revoked them. "
+        "After one, install its history.txt, and run the same command again.",
+        journal_path.string(), error.what());
+  }
+}
+
+// Names the revoked transfers and removes their receipt files. A copy of the journal keeps their receipts.
+void withdraw_revoked_receipts(ReceiptJournal& journal, SubmissionSummary& summary) {
+  journal.visit_revoked_entries([&summary](const Leaf& leaf) {
+    if (summary.revoked_count++ == 0) {
+      std::filesystem::copy_file(
+          summary.journal_path,
+          fmt::format("{}.revoked-{}", summary.journal_path.string(), format_transaction_id(leaf.id)),
+          std::filesystem::copy_options::overwrite_existing);
+    }
+    const auto& transfer = std::get<TransferBody>(leaf.body);
+    fmt::print(stderr,
+               "warning: a disaster recovery revoked transaction {}, reference {}; sending it again\n",
+               format_transaction_id(leaf.id), quote_text(transfer.fields.reference));
+    std::filesystem::remove(summary.journal_path.parent_path() / "receipts" /
+                            format_receipt_file_name(transfer));
+  });
+}
+
 // Returns the number of transfers that the journal answered.
 size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Client& client,
                          ResultWriter& results) {
@@ -171,6 +204,8 @@ SubmissionSummary submit_payment_file(const SubmissionOptions& options, Client& 
     std::filesystem::create_directories(summary.receipt_directory);
   }
   ReceiptJournal journal(summary.journal_path, ReceiptJournal::Access::read_write, client.get_context());
+  if (!std::filesystem::is_empty(summary.journal_path)) confirm_history(client, summary.journal_path);
+  withdraw_revoked_receipts(journal, summary);
   ResultWriter results(format, *configuration, summary);
   try {
     summary.resumed_count = send_instructions(spool, journal, client, results);

@@ -20,6 +20,7 @@ struct SubmissionSummary {
   size_t rejected_count = 0;
   size_t expired_count = 0;
   size_t resumed_count = 0;  // Answered from the journal of an earlier run.
+  size_t revoked_count = 0;  // Answered in an earlier run, but discarded by a disaster recovery.
   std::vector<std::string> first_failures;
   std::filesystem::path report_path;
   std::filesystem::path journal_path;

@@ -1,6 +1,7 @@
 #include "tools/submit/receipt_journal.h"
 
 #include "common/codec.h"
+#include "receipt/recovery.h"
 #include "rpc/conversions.h"
 
 namespace lemark {
@@ -8,7 +9,13 @@ namespace {
 
 constexpr uint8_t journal_version = 1;
 
-std::vector<Receipt> decode_run_in_reverse(ByteView record, ClientContext& context) {
+struct JournalRun {
+  ReceiptRange range;
+  uint32_t first_offset = 0;
+  uint32_t count = 0;
+};
+
+JournalRun decode_run(ByteView record) {
   ByteReader reader(record);
   uint8_t version = 0;
   uint32_t first_offset = 0;
@@ -22,7 +29,28 @@ std::vector<Receipt> decode_run_in_reverse(ByteView record, ClientContext& conte
     throw_error(ErrorCode::corrupt_data, "a record is not a receipt journal record of version {}",
                 journal_version);
   }
-  const auto range = context.verify_receipts(from_proto(message));
+  return {from_proto(message), first_offset, count};
+}
+
+// If a recovery discarded `certificate`, returns the first index under it that the ledger may not have kept.
+std::optional<LogIndex> find_first_revoked_index(const CommitCertificate& certificate,
+                                                 ClientContext& context) {
+  const auto history = context.get_history();
+  if (const auto recovery = find_discarding_recovery(*history, certificate.checkpoint))
+    return certificate.checkpoint.id.term > recovery->resume_id.term ? recovery->certified_index + 1
+                                                                     : recovery->resume_id.index;
+  if (describe_failure([&] { context.verify_certificate(certificate); }).empty()) return std::nullopt;
+  // The certificate was valid when it was saved, so its configuration was discarded too.
+  std::optional<LogIndex> index;
+  for (const Recovery& recovery : list_recoveries(*history)) {
+    if (recovery.certified_index < certificate.checkpoint.id.index) index = recovery.certified_index + 1;
+  }
+  return index.value_or(0);
+}
+
+std::vector<Receipt> decode_run_in_reverse(ByteView record, ClientContext& context) {
+  auto [unverified_range, first_offset, count] = decode_run(record);
+  const auto range = context.verify_receipts(std::move(unverified_range));
   std::vector<Receipt> receipts;
   receipts.reserve(count);
   while (count > 0) receipts.emplace_back(range, first_offset + --count);
@@ -36,6 +64,22 @@ ReceiptJournal::ReceiptJournal(const std::filesystem::path& path, Access access,
   if (access == Access::read_write && !file_.try_lock()) {
     throw_error(ErrorCode::unavailable, "another process is submitting this file: {} is locked",
                 path.string());
+  }
+  file_.seek_to(0);
+}
+
+void ReceiptJournal::visit_revoked_entries(const std::function<void(const Leaf&)>& visit_leaf) {
+  if (list_recoveries(*context_.get_history()).empty()) return;
+  while (const auto record = file_.read_record()) {
+    const auto result = capture_error([&] { return decode_run(*record); });
+    const auto* run = std::get_if<JournalRun>(&result);
+    if (run == nullptr) break;
+    const auto first_index = find_first_revoked_index(*run->range.certificate, context_);
+    for (uint32_t offset = run->first_offset; first_index && offset < run->first_offset + run->count;
+         ++offset) {
+      if (run->range.first_index + offset >= *first_index)
+        visit_leaf(parse_leaf(run->range.leaves.get_leaf(offset)));
+    }
   }
   file_.seek_to(0);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "client/context.h"
 #include "tools/common/buffered_file.h"
 
@@ -16,6 +18,10 @@ class ReceiptJournal {
   // With read_write, creates the file if needed, and throws if another process is writing it.
   // `context` must outlive the journal.
   ReceiptJournal(const std::filesystem::path& path, Access access, ClientContext& context);
+
+  // Calls `visit_leaf` for each saved entry that a disaster recovery has discarded. Call it before
+  // peek_receipt, which removes those.
+  void visit_revoked_entries(const std::function<void(const Leaf&)>& visit_leaf);
 
   // Returns the next saved receipt, or nullptr after the last one. With read_write, a damaged record
   // and all later ones are discarded, since a resubmission returns the same receipts.

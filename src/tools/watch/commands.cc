@@ -19,7 +19,7 @@ struct WatchOptions {
   std::string member;
   std::string account;
   std::string currency;
-  LogIndex cursor = 0;
+  FeedCursor cursor = 0;
   std::filesystem::path cursor_path;
   bool starts_at_end = false;
   bool stops_at_end = false;
@@ -28,7 +28,7 @@ struct WatchOptions {
   bool use_json = false;
 };
 
-std::optional<LogIndex> load_cursor(const WatchOptions& options) {
+std::optional<FeedCursor> load_cursor(const WatchOptions& options) {
   if (!options.cursor_path.empty() && std::filesystem::exists(options.cursor_path)) {
     std::string text = read_text_file(options.cursor_path, max_cursor_file_bytes);
     absl::StripAsciiWhitespace(&text);
@@ -37,20 +37,21 @@ std::optional<LogIndex> load_cursor(const WatchOptions& options) {
   return options.starts_at_end ? std::nullopt : std::optional(options.cursor);
 }
 
-void print_entry(const Receipt& receipt, const Leaf& leaf, ReceiptFormatter& formatter, bool use_json) {
+void print_entry(const Receipt& receipt, const Leaf& leaf, FeedCursor cursor, ReceiptFormatter& formatter,
+                 bool use_json) {
   Json report = describe_leaf(*receipt.get_range().configuration, leaf);
   if (!use_json) {
-    fmt::print("{}  {}  {}  reference {}\n", leaf.id.index, format_timestamp(leaf.ledger_time),
+    fmt::print("{}  {}  {}  reference {}\n", cursor, format_timestamp(leaf.ledger_time),
                format_headline(report), quote_text(std::get<TransferBody>(leaf.body).fields.reference));
     return;
   }
-  report["cursor"] = leaf.id.index;
+  report["cursor"] = cursor;
   report["receipt"] = formatter.format_receipt(receipt);
   fmt::print("{}\n", report.dump());
 }
 
 // The cursor is saved only after the output that it covers, so a crash never causes a gap.
-void save_cursor(const WatchOptions& options, LogIndex cursor) {
+void save_cursor(const WatchOptions& options, FeedCursor cursor) {
   if (std::fflush(stdout) != 0) throw_error(ErrorCode::io_failure, "cannot write to standard output");
   if (!options.cursor_path.empty()) replace_file(options.cursor_path, fmt::format("{}\n", cursor));
 }
@@ -66,17 +67,18 @@ void run_watch(const WatchOptions& options) {
                          .currency = options.currency,
                          .wait = options.stops_at_end ? Duration() : max_watch_wait};
   FeedReader feed(*client, query);
-  std::optional<LogIndex> saved_cursor = query.cursor;
+  std::optional<FeedCursor> saved_cursor = query.cursor;
   SequenceChecker sequence_checker(query);
   ReceiptFormatter formatter;
   for (uint64_t printed_count = 0;;) {
     const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       const Leaf leaf = receipt.get_leaf();
-      sequence_checker.check_entry(leaf);
+      const FeedCursor cursor = page.get_cursor(receipt);
+      sequence_checker.check_entry(leaf, cursor);
       if (options.is_incoming_only && !is_incoming_payment(query.member, leaf)) continue;
-      print_entry(receipt, leaf, formatter, options.use_json);
-      if (++printed_count == options.max_count) return save_cursor(options, leaf.id.index);
+      print_entry(receipt, leaf, cursor, formatter, options.use_json);
+      if (++printed_count == options.max_count) return save_cursor(options, cursor);
     }
     if (std::exchange(saved_cursor, page.next_cursor) != page.next_cursor)
       save_cursor(options, page.next_cursor);

@@ -20,7 +20,7 @@ class TransferPageTest : public testing::Test {
     return answer;
   }
   TransferPage verify_answer(const WatchAnswer& answer) const {
-    return verify_watch_answer(client_->get_context(), query_, answer);
+    return verify_watch_answer(client_->get_context(), query_, answer, {});
   }
 
   MockCluster cluster_;
@@ -55,8 +55,9 @@ TEST_F(TransferPageTest, PageBeyondLastIndexIsRejected) {
 
 TEST_F(TransferPageTest, OmittedEntryIsDetectedBySequenceNumbers) {
   SequenceChecker checker(query_);
-  checker.check_entry(receipts_[0].get_leaf());
-  EXPECT_ERROR(checker.check_entry(receipts_[2].get_leaf()), corrupt_data, "sequence 3 follows 1");
+  checker.check_entry(receipts_[0].get_leaf(), receipts_[0].get_index());
+  EXPECT_ERROR(checker.check_entry(receipts_[2].get_leaf(), receipts_[2].get_index()), corrupt_data,
+               "sequence 3 follows 1");
 }
 
 }  // namespace

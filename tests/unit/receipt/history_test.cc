@@ -115,7 +115,7 @@ TEST_F(HistoryTest, RejectsForbiddenTransitions) {
 
 TEST_F(HistoryTest, RecoveryDiscardsLaterCertificatesOfOldReplicas) {
   Proposal recovery = start_next_proposal();
-  recovery.resume_checkpoint = verify_receipt(history_, make_receipt(genesis_, 0b011)).certificate.checkpoint;
+  recovery.recovery = verify_receipt(history_, make_receipt(genesis_, 0b011)).certificate.checkpoint;
   EXPECT_ERROR(history_.append_link(format_recovery_link(sign_test_proposal(recovery))), invalid_argument,
                "keeps r0");
   recovery.configuration.replicas = {make_test_replica(3)};

@@ -1,0 +1,36 @@
+#pragma once
+
+// The disaster recoveries of a history. A recovered ledger reuses the indexes of the entries that it
+// discarded, so its terms and feed cursors are offset by values that only this recovery has.
+
+#include "receipt/history.h"
+
+namespace lemark {
+
+// Whether the ledger that resumed from `resume_id` lacks the entry `id` of the earlier replicas. A later term
+// can have replaced the salvaged tail, so its entries are discarded at any index.
+inline bool is_discarded(EntryId id, EntryId resume_id) {
+  return id.index >= resume_id.index || id.term > resume_id.term;
+}
+
+struct Recovery {
+  uint64_t configuration_number = 0;  // Of the configuration that the recovery created.
+  EntryId resume_id;
+  // Through this index, the ledger provably equals what the earlier replicas had committed.
+  LogIndex certified_index = 0;
+  // The first 8 bytes of the configuration's digest, big-endian. It also distinguishes the recovery from one
+  // that it discarded, and that the history therefore lacks.
+  uint64_t salt = 0;
+
+  // The new replicas hold their first election above this term.
+  Term get_base_term() const { return resume_id.term + (Term{1} << 20) + salt % (Term{1} << 26); }
+};
+
+// In ledger order.
+std::vector<Recovery> list_recoveries(const ConfigurationHistory& history);
+
+// Returns the first recovery that discarded `checkpoint`.
+std::optional<Recovery> find_discarding_recovery(const ConfigurationHistory& history,
+                                                 const Checkpoint& checkpoint);
+
+}  // namespace lemark
