@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <exception>
 
+#include "common/file.h"
 #include "tools/audit/commands.h"
 #include "tools/bench/commands.h"
 #include "tools/cluster/commands.h"
@@ -74,6 +75,7 @@ int run_command(int argument_count, char** arguments) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
+  lemark::set_private_umask();
   try {
     return run_command(argument_count, arguments);
   } catch (const std::exception& error) {

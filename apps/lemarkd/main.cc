@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "common/file.h"
 #include "server/certificate_source.h"
 #include "server/daemon.h"
 
@@ -38,6 +39,7 @@ int run_command(int argument_count, char** arguments) {
 }  // namespace lemark
 
 int main(int argument_count, char** arguments) {
+  lemark::set_private_umask();
   try {
     return lemark::run_command(argument_count, arguments);
   } catch (const std::exception& error) {

@@ -80,6 +80,29 @@ void check_replaceable_path(const std::filesystem::path& path) {
   }
 }
 
+void set_private_umask() { umask(S_IRWXG | S_IRWXO); }
+
+std::error_code restrict_directory_access(const std::filesystem::path& directory) {
+  namespace fs = std::filesystem;
+  constexpr fs::perms shared_permissions = fs::perms::group_all | fs::perms::others_all;
+  std::error_code last_error;
+  if ((fs::status(directory, last_error).permissions() & shared_permissions) == fs::perms::none) return {};
+  const auto restrict_access = [&](const fs::path& path) {
+    std::error_code error;
+    fs::permissions(path, shared_permissions, fs::perm_options::remove, error);
+    if (error) last_error = error;
+  };
+  std::error_code list_error;
+  fs::recursive_directory_iterator entry(directory, fs::directory_options::skip_permission_denied,
+                                         list_error);
+  for (; !list_error && entry != end(entry); entry.increment(list_error)) {
+    if (!entry->is_symlink(list_error)) restrict_access(entry->path());
+  }
+  // The directory is last, so that the next call completes an interrupted one.
+  restrict_access(directory);
+  return list_error ? list_error : last_error;
+}
+
 void replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
   check_replaceable_path(path);
   write_and_publish(path, content, mode, rename);

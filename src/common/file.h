@@ -21,10 +21,23 @@ std::ifstream open_input_file(const std::filesystem::path& path);
 // /dev/stdout, which a rename would itself replace.
 void check_replaceable_path(const std::filesystem::path& path);
 
+constexpr mode_t private_file_mode = 0600;
+constexpr mode_t private_directory_mode = 0700;
+// For content that every party may read, such as genesis.toml, a checkpoint or a certificate.
+constexpr mode_t public_file_mode = 0644;
+
+// Sets the process's umask to 077. It does not affect the `mode` of replace_file and create_new_file.
+void set_private_umask();
+// Removes the permissions of the group and of other users from `directory` and from everything under it,
+// unless `directory` already lacks them. Returns the last failure, as for a file of another owner.
+std::error_code restrict_directory_access(const std::filesystem::path& directory);
+
 // Both are atomic and durable: a crash leaves the previous state or all of `content`.
-void replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);
+void replace_file(const std::filesystem::path& path, std::string_view content,
+                  mode_t mode = private_file_mode);
 // Throws Error(invalid_argument) if `path` exists.
-void create_new_file(const std::filesystem::path& path, std::string_view content, mode_t mode = 0644);
+void create_new_file(const std::filesystem::path& path, std::string_view content,
+                     mode_t mode = private_file_mode);
 
 // Raises the limit on open file descriptors to its maximum, for a process with many connections.
 void raise_file_limit();

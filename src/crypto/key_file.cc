@@ -58,7 +58,7 @@ SigningKey load_signing_key(const std::filesystem::path& path) {
 }
 
 void save_signing_key(const std::filesystem::path& path, const SigningKey& key) {
-  create_new_file(path, format_signing_key(key), 0600);
+  create_new_file(path, format_signing_key(key));
 }
 
 }  // namespace lemark

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "common/codec.h"
+#include "common/file.h"
 #include "io/file_system.h"
 
 namespace lemark {
@@ -34,9 +35,9 @@ auto run_system_call(std::string_view operation, const path& target, SystemCall 
 
 class PosixFile final : public File {
  public:
-  PosixFile(path file_path, int flags, mode_t permissions)
+  PosixFile(path file_path, int flags)
       : path_(std::move(file_path)), descriptor_(run_system_call("open", path_, [&] {
-          return ::open(path_.c_str(), flags | O_CLOEXEC, permissions);
+          return ::open(path_.c_str(), flags | O_CLOEXEC, private_file_mode);
         })) {}
   PosixFile(const PosixFile&) = delete;
   PosixFile& operator=(const PosixFile&) = delete;
@@ -143,7 +144,7 @@ class PosixFileSystem final : public FileSystem {
     int flags = O_RDWR | O_CREAT | O_TRUNC;
     if (mode == OpenMode::read_only || mode == OpenMode::read_random) flags = O_RDONLY;
     if (mode == OpenMode::read_write) flags = O_RDWR;
-    auto file = std::make_shared<PosixFile>(target, flags, mode == OpenMode::create_private ? 0600 : 0666);
+    auto file = std::make_shared<PosixFile>(target, flags);
     if (mode == OpenMode::read_random) file->disable_readahead();
     return file;
   }
@@ -171,9 +172,12 @@ class PosixFileSystem final : public FileSystem {
   void create_directories(const path& target) override {
     const path parent = target.has_parent_path() ? target.parent_path() : ".";
     if (!has_path(parent)) create_directories(parent);
-    std::error_code code;
-    std::filesystem::create_directory(target, code);
-    throw_if_failed(code, "create directory", target);
+    if (::mkdir(target.c_str(), private_directory_mode) != 0) {
+      const std::error_code code(errno, std::generic_category());
+      if (std::error_code ignored; !std::filesystem::is_directory(target, ignored)) {
+        throw_if_failed(code, "create directory", target);
+      }
+    }
     sync_directory(parent);
   }
 
@@ -186,7 +190,7 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void sync_directory(const path& target) override {
-    PosixFile(target, O_RDONLY | O_DIRECTORY, 0).sync_metadata();
+    PosixFile(target, O_RDONLY | O_DIRECTORY).sync_metadata();
   }
 
   uint64_t get_available_bytes(const path& target) const override {

@@ -160,6 +160,9 @@ void lock_directories(const ServerConfig& config) {
   for (const auto& directory : {config.replica.data_directory, config.trace_directory}) {
     get_posix_file_system().create_directories(directory);
     lock_directory(directory);
+    if (const std::error_code error = restrict_directory_access(directory)) {
+      spdlog::warn("cannot restrict all of {} to its owner: {}", directory.string(), error.message());
+    }
   }
 }
 

@@ -17,7 +17,7 @@ namespace {
 }  // namespace
 
 MappedFile::MappedFile(std::filesystem::path path, size_t size) : path_(std::move(path)) {
-  const int descriptor = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0644);
+  const int descriptor = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600);
   if (descriptor < 0) throw_system_error("open", path_, errno);
   const int allocate_code = posix_fallocate(descriptor, 0, static_cast<off_t>(size));
   void* address = allocate_code == 0 ? mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0)

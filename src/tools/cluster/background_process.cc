@@ -21,9 +21,9 @@ constexpr int stop_timeout_ms = 15'000;
 void execute_child(char* const* arguments, const char* lock_path, const char* log_path) {
   if (setsid() < 0 || close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC) != 0) return;
   const int input = open("/dev/null", O_RDONLY | O_CLOEXEC);
-  const int output = open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  const int output = open(log_path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
   // This descriptor stays open across exec, and with it the lock.
-  const int lock_file = open(lock_path, O_WRONLY | O_CREAT, 0644);
+  const int lock_file = open(lock_path, O_WRONLY | O_CREAT, 0600);
   struct flock lock {
     .l_type = F_WRLCK
   };

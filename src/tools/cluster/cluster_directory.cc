@@ -138,7 +138,7 @@ void ClusterDirectory::write_files(const ClusterLayout& layout,
   }
   // On one host, sites are only labels, so one of them may hold a majority.
   genesis = assemble_genesis(std::move(genesis), true);
-  create_new_file(get_genesis_path(), format_genesis(genesis));
+  create_new_file(get_genesis_path(), format_genesis(genesis), public_file_mode);
   for (const ReplicaRecord& replica : genesis.replicas) apply_settings(replica.id, settings);
   create_new_file(get_config_path("validator"),
                   format_table(toml::table{{"listen_address", validator_address},

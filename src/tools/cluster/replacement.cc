@@ -63,7 +63,8 @@ ReplicaId replace_replica(const ClusterDirectory& directory, ReplicaId id, Durat
       if (error.get_code() == ErrorCode::invalid_argument) std::filesystem::remove(proposal_path);
       throw;
     }
-    replace_file(get_history_path(connection), format_history(*client->get_context().get_history()));
+    replace_file(get_history_path(connection), format_history(*client->get_context().get_history()),
+                 public_file_mode);
     if (!cluster.is_running(format_replica_name(new_id))) cluster.start_replica(new_id);
     // The predecessor's copy of the history is given up only once the successor has its own.
     if (&step == &file.steps.front()) LocalCluster(directory).wait_until_healthy(new_id, timeout);

@@ -26,7 +26,7 @@ void run_assemble_command(const AssembleOptions& options) {
   add_records(draft, load_public_files(options.public_paths));
   for (const std::string& text : options.debit_caps) set_debit_cap(draft, text);
   const Configuration genesis = assemble_genesis(std::move(draft));
-  create_new_file(options.output_path, format_genesis(genesis));
+  create_new_file(options.output_path, format_genesis(genesis), public_file_mode);
   if (options.use_json) return print_json(describe_configuration(genesis));
   fmt::print("Wrote {}. Every party confirms this digest with `lemark genesis show`:\n{}\n",
              options.output_path.string(), to_hex(compute_configuration_digest(genesis)));

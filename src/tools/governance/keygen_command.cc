@@ -19,7 +19,7 @@ struct KeygenOptions {
 // The public file comes first, so that a path that cannot be written leaves no key behind.
 void write_key_pair(const KeygenOptions& options, const Configuration& records,
                     const std::function<void()>& save_private_key) {
-  create_new_file(options.output_path, "version = 1\n" + format_record_tables(records));
+  create_new_file(options.output_path, "version = 1\n" + format_record_tables(records), public_file_mode);
   try {
     save_private_key();
   } catch (const Error&) {

@@ -35,7 +35,7 @@ ConfigurationHistory fetch_history(const ConnectionOptions& connection) {
 
 void save_and_report_history(const ConfigurationHistory& history, const std::filesystem::path& path,
                              bool use_json) {
-  replace_file(path, format_history(history));
+  replace_file(path, format_history(history), public_file_mode);
   const Configuration& latest = history.get_latest();
   if (!use_json)
     return fmt::print("The ledger is at configuration {}. Its history is in {}.\n", latest.number,
@@ -54,7 +54,7 @@ void run_sign_command(const CommandOptions& options) {
     }
     const Identity governor = load_identity(options.connection, "");
     sign_proposal_file(file, governor.name, governor.key);
-    replace_file(path, format_proposal_file(file));
+    replace_file(path, format_proposal_file(file), public_file_mode);
   }
   print_proposal_file(file, options.use_json);
 }
@@ -69,7 +69,7 @@ void run_submit_command(const CommandOptions& options) {
     governance.submit_proposal(step,
                                [](std::string_view reason) { fmt::print(stderr, "Waiting: {}\n", reason); });
     // A new replica needs the link that adds it before the next step can finish.
-    replace_file(history_path, format_history(*client->get_context().get_history()));
+    replace_file(history_path, format_history(*client->get_context().get_history()), public_file_mode);
   }
   save_and_report_history(*client->get_context().get_history(), history_path, options.use_json);
 }

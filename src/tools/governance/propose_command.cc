@@ -64,7 +64,7 @@ void run_propose_command(const ProposeOptions& options) {
   validate_configuration(target);
   if (target.get_voters() != base.get_voters() && !options.allow_site_majority) reject_site_majority(target);
   const ProposalFile file = make_proposal_file(history, plan_proposals(base, target));
-  create_new_file(options.output_path, format_proposal_file(file));
+  create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   print_proposal_file(file, options.use_json);
 }
 

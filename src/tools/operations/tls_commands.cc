@@ -7,8 +7,6 @@
 namespace lemark {
 namespace {
 
-constexpr mode_t private_file_mode = 0600;
-
 struct TlsOptions {
   ConnectionOptions connection;
   std::filesystem::path replica_config_path;
@@ -18,8 +16,8 @@ struct TlsOptions {
 
 void write_identity(const std::filesystem::path& directory, const TlsIdentity& identity) {
   std::filesystem::create_directories(directory);
-  replace_file(directory / "tls-key.pem", identity.private_key_pem, private_file_mode);
-  replace_file(directory / "certificate.pem", identity.certificate_pem);
+  replace_file(directory / "tls-key.pem", identity.private_key_pem);
+  replace_file(directory / "certificate.pem", identity.certificate_pem, public_file_mode);
 }
 
 void run_export(const TlsOptions& options) {
@@ -31,7 +29,7 @@ void run_export(const TlsOptions& options) {
   write_identity(options.output_directory, create_party_identity(load_identity(options.connection, "").key));
   std::string anchors;
   for (const ReplicaRecord& replica : replicas) anchors += create_trust_anchor(replica.public_key);
-  replace_file(options.output_directory / "ca.pem", anchors);
+  replace_file(options.output_directory / "ca.pem", anchors, public_file_mode);
   fmt::print(
       "Wrote ca.pem, certificate.pem and tls-key.pem, which is the party's private key. For example:\n"
       "grpcurl -cacert {0}/ca.pem -cert {0}/certificate.pem -key {0}/tls-key.pem -authority {1} {2} list\n",

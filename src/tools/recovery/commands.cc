@@ -48,7 +48,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   if (ledger.certified_index + 1 < resume.id.index)
     proposal.recovery = UncertifiedRecovery{resume, ledger.certified_index};
   const ProposalFile file = make_proposal_file(ledger.history, {proposal});
-  create_new_file(options.output_path, format_proposal_file(file));
+  create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   if (!options.use_json)
     fmt::print("Copied entries 1 to {} from {}\n", ledger.last_index, ledger.source.string());
   print_proposal_file(file, options.use_json);
@@ -61,7 +61,7 @@ void run_finish_command(const RecoveryOptions& options) {
     throw_error(ErrorCode::invalid_argument,
                 "the proposal is not a recovery; use `lemark governance submit`");
   file.history.append_link(format_recovery_link(file.steps.front()));
-  replace_file(options.output_path, format_history(file.history));
+  replace_file(options.output_path, format_history(file.history), public_file_mode);
   const uint64_t number = file.history.get_latest().number;
   if (options.use_json) {
     return print_json({{"configuration_number", number},

@@ -71,9 +71,9 @@ void run_get_command(const CheckpointOptions& options) {
   const CommitCertificate certificate = client->get_consistency_proof({}).certificate;
   const Checkpoint& checkpoint = certificate.checkpoint;
   const auto history = client->get_context().get_history();
-  replace_file(
-      options.output_path,
-      format_signed_note(*history->find_configuration(checkpoint.configuration_number), certificate));
+  replace_file(options.output_path,
+               format_signed_note(*history->find_configuration(checkpoint.configuration_number), certificate),
+               public_file_mode);
   if (options.use_json) {
     return print_json({{"tree_size", checkpoint.get_tree_size()},
                        {"root", to_base64(checkpoint.root)},
@@ -88,7 +88,7 @@ void run_prove_command(const CheckpointOptions& options) {
   client->get_consistency_proof({});  // Learns the configurations that the files may name.
   const CheckpointPair pair = load_checkpoints(*client->get_context().get_history(), options);
   const MerkleProof proof = client->get_consistency_proof({pair.older, pair.newer}).proof;
-  replace_file(options.output_path, format_proof(proof));
+  replace_file(options.output_path, format_proof(proof), public_file_mode);
   print_consistency(pair, options.use_json);
 }
 
