@@ -138,7 +138,8 @@ struct ReplicaStatus {
   LogIndex durable_index = 0;
   LogIndex commit_index = 0;
   uint64_t configuration_number = 0;
-  uint64_t trace_event_count = 0;  // Since the process started.
+  FormatVersion format_version = initial_format_version;  // The latest that every replica reads.
+  uint64_t trace_event_count = 0;                         // Since the process started.
   bool is_healthy = false;
   std::string health_detail;  // Why the replica is not healthy.
   HistoryStatus history;

@@ -110,6 +110,7 @@ void LeaderStream::open_stream(ReplicaId replica) {
 void LeaderStream::handle_response(const v1::SubmitResponse& response) {
   const ReplicaId replica = stream_->get_replica();
   silence_start_time_ = Clock::now();
+  format_version_ = std::max(response.format_version(), initial_format_version);
   if (response.is_final() && unanswered_count_ > 0) --unanswered_count_;
   try {
     SubmitUpdate update = from_proto(response);

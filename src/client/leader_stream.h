@@ -31,6 +31,8 @@ class LeaderStream {
   // These two require is_ready(). `request.id` is not 0.
   void send_batch(SubmitStream::Request request);
   ReplicaId get_replica() const { return stream_->get_replica(); }
+  // From the latest response.
+  FormatVersion get_format_version() const { return format_version_; }
   void record_receipt() { forwarding_.record_receipt(); }
   // What most recently kept requests from being answered.
   std::string describe_failure() const;
@@ -53,6 +55,7 @@ class LeaderStream {
   ForwardingPolicy forwarding_;
   std::shared_ptr<SubmitStream> stream_;
   bool is_ready_ = false;
+  FormatVersion format_version_ = initial_format_version;
   size_t unanswered_count_ = 0;
   uint64_t answer_count_ = 0;
   TimePoint connection_check_time_ = Clock::now();

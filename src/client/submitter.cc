@@ -54,6 +54,10 @@ TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const Transfer
   return std::move(answer);
 }
 
+bool has_unanswered_transfer(const std::vector<Callback<TransferAnswer>>& callbacks) {
+  return !std::ranges::all_of(callbacks, std::logical_not{});
+}
+
 // An exception of the callback must not pass for an error in the replica's response.
 void run_callback(Callback<TransferAnswer>& callback, Result<TransferAnswer> result) noexcept {
   if (callback) std::exchange(callback, nullptr)(std::move(result));
@@ -154,9 +158,10 @@ void Submitter::send_waiting_transfers(TimePoint now) {
 }
 
 void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
-  batch.signed_batch =
-      std::move(queued.builder)
-          .sign_batch(connections_.get_context().get_configuration()->origin, connections_.get_key());
+  batch.format_version = stream_.get_format_version();
+  batch.signed_batch = std::move(queued.builder)
+                           .sign_batch(connections_.get_context().get_configuration()->origin,
+                                       connections_.get_key(), batch.format_version);
   batch.callbacks = std::move(queued.callbacks);
   batch.condition = std::move(queued.condition);
   batch.deadline = queued.deadline;
@@ -166,6 +171,9 @@ void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
 
 void Submitter::send_batch(BatchMap::iterator position) {
   Batch& batch = position->second;
+  if (batch.format_version != stream_.get_format_version() && has_unanswered_transfer(batch.callbacks)) {
+    sign_unanswered_transfers(batch);
+  }
   batch.retry_time.reset();
   batch.send_time = Clock::now();
   stream_.send_batch({position->first, batch.signed_batch, batch.condition.lookup_index});
@@ -198,7 +206,7 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
       run_callback(batch.callbacks[offset], TransferAnswer{});
   }
 
-  if (std::ranges::none_of(batch.callbacks, [](const auto& callback) { return callback != nullptr; })) {
+  if (!has_unanswered_transfer(batch.callbacks)) {
     const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
     // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
     const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
@@ -262,23 +270,25 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
       });
 }
 
-void Submitter::prepare_retry(Batch& batch, const Error& error) {
-  if (std::ranges::any_of(batch.callbacks, std::logical_not{})) {
-    QueuedBatch remainder{.builder = {connections_.get_name(), batch.byte_count}, .deadline = batch.deadline};
-    for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
-      if (!batch.callbacks[offset]) continue;
-      const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
-      remainder.builder.add_transfer(transfer);
-      if (const auto& [offsets, lookup_index] = batch.condition;
-          lookup_index && std::ranges::binary_search(offsets, offset))
-        remainder.condition.add_transfer(remainder.callbacks.size(), *lookup_index);
-      remainder.callbacks.push_back(std::move(batch.callbacks[offset]));
-      remainder.byte_count += estimate_transfer_bytes(transfer);
-    }
-    in_flight_bytes_ -= batch.byte_count;
-    queue_.release_bytes(batch.byte_count - remainder.byte_count);
-    sign_queued_batch(batch, std::move(remainder));
+void Submitter::sign_unanswered_transfers(Batch& batch) {
+  QueuedBatch remainder{.builder = {connections_.get_name(), batch.byte_count}, .deadline = batch.deadline};
+  for (size_t offset = 0; offset < batch.callbacks.size(); ++offset) {
+    if (!batch.callbacks[offset]) continue;
+    const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
+    remainder.builder.add_transfer(transfer);
+    if (const auto& [offsets, lookup_index] = batch.condition;
+        lookup_index && std::ranges::binary_search(offsets, offset))
+      remainder.condition.add_transfer(remainder.callbacks.size(), *lookup_index);
+    remainder.callbacks.push_back(std::move(batch.callbacks[offset]));
+    remainder.byte_count += estimate_transfer_bytes(transfer);
   }
+  in_flight_bytes_ -= batch.byte_count;
+  queue_.release_bytes(batch.byte_count - remainder.byte_count);
+  sign_queued_batch(batch, std::move(remainder));
+}
+
+void Submitter::prepare_retry(Batch& batch, const Error& error) {
+  if (std::ranges::any_of(batch.callbacks, std::logical_not{})) sign_unanswered_transfers(batch);
   batch.retry_time = Clock::now() + batch.backoff.take_delay();
   next_check_time_ = std::min(next_check_time_, *batch.retry_time);
   schedule_wakeup(next_check_time_);

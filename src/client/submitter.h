@@ -29,6 +29,7 @@ class Submitter {
  private:
   struct Batch {
     SharedBatch signed_batch;
+    FormatVersion format_version = 0;                 // The ledger's, when the batch was signed.
     std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer; null once it is answered.
     size_t byte_count = 0;
     TimePoint deadline;
@@ -48,6 +49,7 @@ class Submitter {
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
   void sign_queued_batch(Batch& batch, QueuedBatch queued);
+  void sign_unanswered_transfers(Batch& batch);
   void send_batch(BatchMap::iterator position);
 
   void resend_batches();

@@ -47,8 +47,9 @@ std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Ch
 LeafList reexecute_frame(Ledger& ledger, const Frame& frame, std::span<const SharedBatch> batches,
                          std::span<const BatchLookup> lookups, const HashedRange* stated_nodes) {
   const FrameHeader& header = frame.header;
-  FrameOutput output = ledger.execute_frame({header.term, header.ledger_time, frame.control_entries, batches,
-                                             frame.proposal.has_value(), lookups, stated_nodes});
+  FrameOutput output =
+      ledger.execute_frame({header.term, header.ledger_time, frame.control_entries, batches,
+                            frame.proposal.has_value(), lookups, stated_nodes, frame.salt_key});
   const bool results_match = output.entry_count == header.entry_count &&
                              std::ranges::equal(encode_results(output.results), frame.results.get_view());
   if (results_match &&

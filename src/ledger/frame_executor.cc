@@ -170,8 +170,8 @@ TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer
 
 TransferResult FrameExecutor::append_transfer(const PreparedTransfer& transfer,
                                               const ExecutionResult& result) {
-  append_entry(EntryKind::transfer,
-               TransferBody{transfer.item->fields, transfer.batch->signature_commitment, result});
+  append_entry(EntryKind::transfer, make_transfer_body(*transfer.batch, *transfer.item, result,
+                                                       input_.salt_key, get_next_index()));
   return {Disposition::appended, result};
 }
 

@@ -25,6 +25,7 @@ struct FrameInput {
   // If set, the tree gets these nodes, and no leaf is encoded. They are those of the leaves that a frame's
   // stated results give, so the caller must roll back unless execution gives those results.
   const HashedRange* stated_nodes = nullptr;
+  std::optional<SaltKey> salt_key;
 };
 
 struct FrameOutput {

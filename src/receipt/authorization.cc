@@ -18,13 +18,11 @@ bool has_member_had_key(const ConfigurationHistory& history, std::string_view na
 
 Authorization build_authorization(const SignedBatch& batch, size_t offset) {
   MerkleTree tree;
-  for (const BatchItem& item : batch.items) tree.append_leaf_hash(item.transfer_digest);
-  return {batch.public_key,
-          batch.signature,
-          static_cast<uint32_t>(batch.items.size()),
-          static_cast<uint32_t>(offset),
-          batch.root,
-          build_inclusion_proof(tree.get_node_reader(), offset, tree.get_size())};
+  for (const Digest& leaf_hash : compute_tree_leaves(batch)) tree.append_leaf_hash(leaf_hash);
+  const auto leaf_offset = static_cast<uint32_t>(batch.salt_seed ? 2 * offset : offset);
+  return {batch.public_key, batch.signature,
+          batch.tree_size,  leaf_offset,
+          batch.root,       build_inclusion_proof(tree.get_node_reader(), leaf_offset, tree.get_size())};
 }
 
 void verify_authorization(const ConfigurationHistory& history, const TransferBody& transfer, ByteView payload,

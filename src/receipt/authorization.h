@@ -10,6 +10,7 @@ namespace lemark {
 struct Authorization {
   PublicKey public_key{};
   Signature signature{};
+  // The size of the batch's tree and the transfer's leaf in it. Both count the salts of the batch too.
   uint32_t transfer_count = 0;
   uint32_t offset = 0;
   Digest batch_root{};

@@ -9,10 +9,11 @@
 namespace lemark {
 namespace {
 
-constexpr uint8_t batch_version = 1;
 constexpr std::string_view transfer_tag = "lemark/transfer/v1";
 constexpr std::string_view batch_tag = "lemark/batch/v1";
 constexpr std::string_view signature_tag = "lemark/signature/v1";
+constexpr std::string_view salt_tag = "lemark/salt/v1";
+constexpr std::string_view salt_seed_tag = "lemark/salt-seed/v1";
 // Bounds the encoding of a transfer without its payload, since a string has at most 256 bytes.
 constexpr size_t max_encoded_fields_bytes = 1536;
 
@@ -23,8 +24,6 @@ void validate_transfer_count(size_t transfer_count) {
   }
 }
 
-uint32_t get_transfer_count(const SignedBatch& batch) { return static_cast<uint32_t>(batch.items.size()); }
-
 // Leaves both digests zero.
 BatchItem make_batch_item(std::string_view member, const Transfer& transfer) {
   return {{member, transfer.operation, transfer.reference, transfer.created_at, transfer.debtor_account,
@@ -32,7 +31,7 @@ BatchItem make_batch_item(std::string_view member, const Transfer& transfer) {
           transfer.payload};
 }
 
-// Fills every member except signature_commitment.
+// Fills every member except tree_size, root and signature_commitment.
 std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   if (encoded.size() > max_batch_bytes) {
     throw_error(ErrorCode::invalid_argument, "batch has {} bytes, the limit is {}", encoded.size(),
@@ -41,8 +40,10 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   auto batch = std::make_shared<SignedBatch>();
   batch->encoded = std::move(encoded);
   ByteReader reader(batch->encoded.get_view());
-  if (const auto version = reader.read_value<uint8_t>(); version != batch_version) {
-    throw_error(ErrorCode::invalid_argument, "batch version is {}, expected {}", version, batch_version);
+  const auto version = reader.read_value<uint8_t>();
+  if (version != initial_format_version && version != salted_format_version) {
+    throw_error(ErrorCode::invalid_argument, "batch version is {}, expected {} or {}", version,
+                initial_format_version, salted_format_version);
   }
   uint32_t transfer_count = 0;
   reader.read_fields(batch->member, batch->public_key, batch->signature, transfer_count);
@@ -57,15 +58,36 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
     validate_transfer(transfer);
     payloads[offset] = batch->items.emplace_back(make_batch_item(batch->member, transfer)).payload;
   }
+  if (version == salted_format_version) reader.read_fields(batch->salt_seed.emplace());
   reader.expect_end();
   compute_each_sha256(payloads, digests);
   for (uint32_t offset = 0; offset < transfer_count; ++offset) {
     BatchItem& item = batch->items[offset];
     item.fields.payload_digest = digests[offset];
-    digests[offset] = item.transfer_digest = compute_transfer_digest(item.fields);
+    item.transfer_digest = compute_transfer_digest(item.fields);
   }
-  batch->root = compute_merkle_root(std::span(digests).first(transfer_count));
   return batch;
+}
+
+void set_tree_root(SignedBatch& batch) {
+  const std::vector<Digest> leaves = compute_tree_leaves(batch);
+  batch.tree_size = static_cast<uint32_t>(leaves.size());
+  batch.root = compute_merkle_root(leaves);
+}
+
+// Like the nonce of an Ed25519 signature, the seed is a secret function of the key and the content.
+SaltSeed derive_salt_seed(const SigningKey& key, const SignedBatch& batch) {
+  Bytes digests;
+  digests.reserve(batch.items.size() * sizeof(Digest));
+  for (const BatchItem& item : batch.items) ByteWriter(digests).write_fields(item.transfer_digest);
+  const Digest digest = compute_sha256({to_byte_view(salt_seed_tag), key.get_seed(), digests});
+  return ByteReader(digest).read_value<SaltSeed>();
+}
+
+Digest compute_salt(const SaltSeed& salt_seed, uint32_t offset) {
+  FixedBuffer<64> buffer;
+  BasicByteWriter(buffer).write_fields(salt_tag, salt_seed, offset);
+  return compute_sha256({buffer.get_view()});
 }
 
 }  // namespace
@@ -115,17 +137,27 @@ Digest compute_transfer_digest(const TransferFields& fields) {
   return hash_leaf(buffer.get_view());
 }
 
-Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t transfer_count,
+std::vector<Digest> compute_tree_leaves(const SignedBatch& batch) {
+  std::vector<Digest> leaves;
+  leaves.reserve(2 * batch.items.size());
+  for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
+    leaves.push_back(batch.items[offset].transfer_digest);
+    if (batch.salt_seed) leaves.push_back(compute_salt(*batch.salt_seed, offset));
+  }
+  return leaves;
+}
+
+Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t tree_size,
                              const Digest& root) {
   FixedBuffer<max_encoded_fields_bytes> buffer;
-  BasicByteWriter(buffer).write_fields(batch_tag, origin, member, transfer_count, root);
+  BasicByteWriter(buffer).write_fields(batch_tag, origin, member, tree_size, root);
   return to_bytes(buffer.get_view());
 }
 
-Digest compute_signature_commitment(const PublicKey& public_key, uint32_t transfer_count, const Digest& root,
+Digest compute_signature_commitment(const PublicKey& public_key, uint32_t tree_size, const Digest& root,
                                     const Signature& signature) {
   FixedBuffer<max_encoded_fields_bytes> buffer;
-  BasicByteWriter(buffer).write_fields(signature_tag, public_key, transfer_count, root, signature);
+  BasicByteWriter(buffer).write_fields(signature_tag, public_key, tree_size, root, signature);
   return compute_sha256({buffer.get_view()});
 }
 
@@ -133,7 +165,7 @@ BatchBuilder::BatchBuilder(std::string_view member, size_t reserved_bytes) {
   validate_party_name("member", member);
   encoded_.reserve(max_encoded_fields_bytes + reserved_bytes);
   ByteWriter writer(encoded_);
-  writer.write_fields(batch_version, member);
+  writer.write_fields(uint8_t{initial_format_version}, member);
   key_offset_ = encoded_.size();
   writer.write_fields(PublicKey{}, Signature{}, transfer_count_);
 }
@@ -143,42 +175,54 @@ void BatchBuilder::add_transfer(const Transfer& transfer) {
   ++transfer_count_;
 }
 
-SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key) && {
+SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key,
+                                     FormatVersion format_version) && {
+  // The proof of a single transfer has no hashes.
+  if (format_version >= salted_format_version && transfer_count_ > 1) {
+    encoded_.front() = salted_format_version;
+    ByteWriter(encoded_).write_fields(SaltSeed{});
+  }
   const auto buffer = std::make_shared<Bytes>(std::move(encoded_));
   const auto write_header = [&](const Signature& signature) {
     std::ranges::copy(encode_fields(key.get_public_key(), signature, transfer_count_),
                       &(*buffer)[key_offset_]);
   };
-  // The signature covers the root, so it is filled in after decoding.
+  // The salt seed and the signature depend on the digests, so they are filled in after decoding.
   write_header({});
   const auto batch = decode_batch(SharedBytes(buffer, *buffer));
+  if (batch->salt_seed) {
+    batch->salt_seed = derive_salt_seed(key, *batch);
+    std::ranges::copy_backward(*batch->salt_seed, buffer->end());
+  }
+  set_tree_root(*batch);
   batch->signature =
-      key.sign_message(encode_batch_statement(origin, batch->member, transfer_count_, batch->root));
+      key.sign_message(encode_batch_statement(origin, batch->member, batch->tree_size, batch->root));
   write_header(batch->signature);
   batch->signature_commitment =
-      compute_signature_commitment(batch->public_key, transfer_count_, batch->root, batch->signature);
+      compute_signature_commitment(batch->public_key, batch->tree_size, batch->root, batch->signature);
   return batch;
 }
 
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
-                       std::span<const Transfer> transfers) {
+                       std::span<const Transfer> transfers, FormatVersion format_version) {
   BatchBuilder builder(member, 0);
   for (const Transfer& transfer : transfers) {
     validate_transfer(transfer);
     builder.add_transfer(transfer);
   }
-  return std::move(builder).sign_batch(origin, key);
+  return std::move(builder).sign_batch(origin, key, format_version);
 }
 
 SharedBatch parse_batch(SharedBytes encoded) {
   const auto batch = decode_batch(std::move(encoded));
-  batch->signature_commitment = compute_signature_commitment(batch->public_key, get_transfer_count(*batch),
-                                                             batch->root, batch->signature);
+  set_tree_root(*batch);
+  batch->signature_commitment =
+      compute_signature_commitment(batch->public_key, batch->tree_size, batch->root, batch->signature);
   return batch;
 }
 
 void verify_batch_signature(std::string_view origin, const SignedBatch& batch) {
-  const Bytes statement = encode_batch_statement(origin, batch.member, get_transfer_count(batch), batch.root);
+  const Bytes statement = encode_batch_statement(origin, batch.member, batch.tree_size, batch.root);
   if (!is_signature_valid(batch.public_key, statement, batch.signature)) {
     throw_error(ErrorCode::bad_signature, "the batch signature of member {} does not verify for origin {}",
                 batch.member, origin);

@@ -2,18 +2,21 @@
 
 // Member-signed batches of transfers.
 //
-// Encoding: u8 version, member, public key, signature, u32 count, then each Transfer.
-// Transfer digest: hash_leaf of the fields "lemark/transfer/v1" and TransferFields.
-// Signed message: the fields "lemark/batch/v1", origin, member, u32 count, Merkle root of the digests.
-// Signature commitment: SHA-256 of the fields "lemark/signature/v1", public key, u32 count, root, signature.
+// Encoding: u8 version, member, public key, signature, u32 count, each Transfer, and in version 2 a salt
+// seed. Transfer digest: hash_leaf of the fields "lemark/transfer/v1" and TransferFields. Tree: the transfer
+// digests. In version 2, a salt follows each, so that no proof allows guessing a transfer. Signed message:
+// the fields "lemark/batch/v1", origin, member, u32 tree size, root. Signature commitment: SHA-256 of
+// "lemark/signature/v1", public key, u32 tree size, root, signature.
 
 #include <memory>
+#include <optional>
 #include <string_view>
 #include <vector>
 
 #include "common/types.h"
 #include "crypto/hash.h"
 #include "crypto/signature.h"
+#include "receipt/format_version.h"
 
 namespace lemark {
 
@@ -75,6 +78,8 @@ struct BatchItem {
   Digest transfer_digest{};
 };
 
+using SaltSeed = std::array<uint8_t, 16>;
+
 // A parsed batch. Every view points into `encoded`.
 struct SignedBatch {
   SharedBytes encoded;
@@ -82,8 +87,12 @@ struct SignedBatch {
   PublicKey public_key{};  // Execution checks that it is the member's current key.
   Signature signature{};
   std::vector<BatchItem> items;
+  std::optional<SaltSeed> salt_seed;
+  uint32_t tree_size = 0;
   Digest root{};
   Digest signature_commitment{};
+
+  FormatVersion get_version() const { return salt_seed ? salted_format_version : initial_format_version; }
 };
 using SharedBatch = std::shared_ptr<const SignedBatch>;
 
@@ -92,10 +101,12 @@ void validate_text_field(std::string_view field_name, std::string_view text, siz
 // Throws Error(invalid_argument) if a field breaks a syntax or size limit.
 void validate_transfer(const Transfer& transfer);
 Digest compute_transfer_digest(const TransferFields& fields);
+// The leaf hashes of the batch's tree.
+std::vector<Digest> compute_tree_leaves(const SignedBatch& batch);
 // The message that a member signs.
-Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t transfer_count,
+Bytes encode_batch_statement(std::string_view origin, std::string_view member, uint32_t tree_size,
                              const Digest& root);
-Digest compute_signature_commitment(const PublicKey& public_key, uint32_t transfer_count, const Digest& root,
+Digest compute_signature_commitment(const PublicKey& public_key, uint32_t tree_size, const Digest& root,
                                     const Signature& signature);
 
 // Encodes a batch one transfer at a time.
@@ -106,7 +117,8 @@ class BatchBuilder {
 
   // Copies `transfer`, which must have passed validate_transfer.
   void add_transfer(const Transfer& transfer);
-  SharedBatch sign_batch(std::string_view origin, const SigningKey& key) &&;
+  // `format_version` is the latest that the ledger accepts.
+  SharedBatch sign_batch(std::string_view origin, const SigningKey& key, FormatVersion format_version) &&;
 
  private:
   Bytes encoded_;
@@ -115,7 +127,8 @@ class BatchBuilder {
 };
 
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
-                       std::span<const Transfer> transfers);
+                       std::span<const Transfer> transfers,
+                       FormatVersion format_version = max_format_version);
 // Validates every transfer and computes the digests, without checking the signature.
 SharedBatch parse_batch(SharedBytes encoded);
 // Throws Error(bad_signature) unless batch.public_key signed the batch for `origin`.

@@ -8,6 +8,7 @@
 #include "common/types.h"
 #include "io/file_system.h"
 #include "receipt/configuration.h"
+#include "receipt/format_version.h"
 #include "trace/event.h"
 
 namespace lemark {
@@ -47,6 +48,8 @@ class Environment {
   virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) = 0;
   // Announces the peers and clients to accept: once at start, and after each change.
   virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;
+  // The latest version that `replica` reads, as of its last connection, or 0 if it has not connected.
+  virtual FormatVersion get_announced_version(ReplicaId replica) = 0;
 
   virtual Duration get_monotonic_time() = 0;
   virtual Timestamp get_wall_time() = 0;

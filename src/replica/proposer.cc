@@ -38,6 +38,11 @@ SubmitUpdate create_stale_lookup_update() {
 
 std::optional<Error> Proposer::find_admission_error(const Submission& submission) const {
   if (auto error = find_member_error(*context_.ledger.get_configuration(), *submission.batch)) return error;
+  if (const FormatVersion version = submission.batch->get_version();
+      version > context_.log->get_format_version()) {
+    return Error(ErrorCode::unavailable,
+                 fmt::format("not every replica reads batch version {} yet", version));
+  }
   if (!context_.leadership->has_disk_space()) {
     context_.environment.increment_counter("write_refused_for_full_disk");
     return Error(ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full");

@@ -142,6 +142,8 @@ void Replica::handle_disconnect(ReplicaId peer) {
 
 bool Replica::accepts_batches() const { return context_->proposer->accepts_batches(); }
 
+FormatVersion Replica::get_format_version() const { return context_->log->get_format_version(); }
+
 void Replica::submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward,
                            std::optional<LogIndex> lookup_index) {
   const auto& interceptor = context_->options.interceptor;
@@ -206,6 +208,7 @@ ReplicaStatus Replica::get_status() const {
           .durable_index = consensus.get_durable_id().index,
           .commit_index = consensus.get_commit_id().index,
           .configuration_number = context_->get_configuration()->number,
+          .format_version = get_format_version(),
           .trace_event_count = consensus.get_stamp().sequence,
           .is_healthy = health_detail.empty(),
           .health_detail = health_detail,

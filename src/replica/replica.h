@@ -30,6 +30,7 @@ class Replica {
 
   // True for the leader, and for its successor during a handover.
   bool accepts_batches() const;
+  FormatVersion get_format_version() const;
   // The caller has run verify_batch_signature on `batch`. With `may_forward`, a follower passes it to the
   // leader instead of redirecting the client. With `lookup_index`, it is refused once
   // Ledger::is_lookup_stale.

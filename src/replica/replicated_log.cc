@@ -1,6 +1,7 @@
 #include "replica/replicated_log.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/codec.h"
 #include "ledger/frame_check.h"
@@ -23,6 +24,11 @@ uint64_t get_end_offset(const LogFrame& frame) { return frame.memory_offset + es
 
 const Checkpoint* find_frame_checkpoint(const Frame& frame) {
   return frame.proposal ? &frame.proposal->checkpoint : nullptr;
+}
+
+SaltKey draw_salt_key(Environment& environment) {
+  return std::bit_cast<SaltKey>(
+      std::array{environment.draw_random_number(), environment.draw_random_number()});
 }
 
 }  // namespace
@@ -64,6 +70,10 @@ uint64_t ReplicatedLog::count_bytes_after(LogIndex index) const {
   return first == nullptr ? 0 : get_end_offset(frames_.back()) - first->memory_offset;
 }
 
+FormatVersion ReplicatedLog::get_format_version() const {
+  return format_activation_.get_active_version(context_.environment, *context_.get_configuration());
+}
+
 void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {
   context_.consensus.become_leader(collect_replicas(election.votes), cause);
   discard_frames_after(context_.consensus.get_last_id().index);
@@ -81,16 +91,19 @@ std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft) {
 std::vector<TransferResult> ReplicatedLog::append_frame(FrameDraft draft, SharedElection election) {
   Consensus& consensus = context_.consensus;
   const Timestamp ledger_time = std::max(draft.ledger_time, context_.ledger.get_time());
+  std::optional<SaltKey> salt_key;
+  if (get_format_version() >= salted_format_version) salt_key = draw_salt_key(context_.environment);
   FrameOutput output =
       context_.ledger.execute_frame({consensus.get_term(), ledger_time, draft.control_entries, draft.batches,
-                                     draft.ends_with_checkpoint, draft.lookups});
+                                     draft.ends_with_checkpoint, draft.lookups, nullptr, salt_key});
   if (output.leaves.size() == 0) return std::move(output.results);
 
   FrameContent content{.header = {consensus.get_term(), consensus.get_last_id().term, output.first_index,
                                   static_cast<uint32_t>(output.leaves.size()), ledger_time},
                        .control_entries = std::move(draft.control_entries),
                        .results = SharedBytes(encode_results(output.results)),
-                       .batches = std::move(draft.compressed_batches)};
+                       .batches = std::move(draft.compressed_batches),
+                       .salt_key = salt_key};
   const EntryId last_id = content.header.get_last_id();
   if (draft.ends_with_checkpoint) {
     const Checkpoint checkpoint = compute_checkpoint(context_.ledger, last_id);
@@ -196,6 +209,7 @@ void ReplicatedLog::commit_checkpoint(SharedCertificate certificate, ReplicaSet 
   context_.consensus.advance_commit(certificate->checkpoint, signers, cause);
   context_.ledger.commit_through(commit_index);
   const LogFrame& frame = *find_frame(commit_index);
+  format_activation_.record_committed_version(frame.frame->get_version());
   committed_proposal_ = {*frame.frame->proposal, frame.election};
   certificate_ = std::move(certificate);
   commit_signers_ = signers;

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "replica/context.h"
+#include "replica/format_activation.h"
 
 namespace lemark {
 
@@ -72,6 +73,8 @@ class ReplicatedLog {
   uint64_t count_uncommitted_entries() const;
   // The memory of the frames after `index`, which is at or above the commit index.
   uint64_t count_bytes_after(LogIndex index) const;
+  // The latest version that every replica reads.
+  FormatVersion get_format_version() const;
 
  private:
   SharedElection verify_leadership(const Frame& frame) const;
@@ -87,6 +90,7 @@ class ReplicatedLog {
   SharedCertificate certificate_;
   ReplicaSet commit_signers_ = 0;
   LogIndex embedded_certificate_index_ = 0;
+  FormatActivation format_activation_;
   bool is_replaying_ = false;
 };
 

@@ -98,6 +98,7 @@ void Monitor::update_status_metrics() {
   set_gauge("durable_index", "The index of the last synced entry.", status.durable_index);
   set_gauge("commit_index", "The index of the last committed entry.", status.commit_index);
   set_gauge("configuration_number", "The number of the current configuration.", status.configuration_number);
+  set_gauge("format_version", "The latest format version that every replica reads.", status.format_version);
   set_gauge("voters", "Voting replicas in the current configuration.",
             std::popcount(context_.host.get_configuration()->get_voters()));
   set_gauge("connected_peers", "Peers to which every channel is open.",

@@ -38,6 +38,9 @@ class ReplicaHost : private Environment {
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   Duration get_monotonic_time() override;
   Timestamp get_wall_time() override;
+  FormatVersion get_announced_version(ReplicaId replica) override {
+    return transport_.get_announced_version(replica);
+  }
   uint64_t draw_random_number() override;
   FileSystem& get_file_system() override { return get_posix_file_system(); }
   TraceSink& get_trace_sink() override { return trace_sink_; }

@@ -18,6 +18,8 @@ struct ServiceContext {
   std::atomic<bool> is_draining = false;
   // Batches and reads that were accepted and are not yet answered.
   std::atomic<size_t> active_request_count = 0;
+  // The replica's, as of its latest Submit request.
+  std::atomic<FormatVersion> format_version = initial_format_version;
 
   // Throws Error(unavailable) while the replica is draining.
   void require_serving() const;

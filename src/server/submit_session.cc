@@ -135,6 +135,7 @@ void SubmitSession::admit_request(const SubmitMetadata& metadata, SharedBytes en
 void SubmitSession::answer_probe(const SubmitMetadata& metadata) {
   context_.host.post_request([self = shared_from_this(), metadata](Replica& replica) {
     const ReplicaStatus status = replica.get_status();
+    self->context_.format_version = status.format_version;
     SubmitUpdate update{.leader_hint = status.leader, .is_final = true};
     if (!replica.accepts_batches() && (!metadata.may_forward || status.leader == no_replica)) {
       update.error = Error(ErrorCode::not_leader, fmt::format("r{} is not the leader", status.id));
@@ -170,8 +171,10 @@ void SubmitSession::submit_verified_batches() {
                                                                       : nullptr](SubmitUpdate update) {
       if (update.is_final || !metadata.omit_pending) self->queue_response(metadata, std::move(update), batch);
     };
-    context_.host.post_request([batch = std::move(next.batch), callback = std::move(callback),
+    context_.host.post_request([&context = context_, batch = std::move(next.batch),
+                                callback = std::move(callback),
                                 metadata = next.metadata](Replica& replica) mutable {
+      context.format_version.store(replica.get_format_version(), std::memory_order_relaxed);
       replica.submit_batch(std::move(batch), std::move(callback), metadata.may_forward,
                            metadata.lookup_index);
     });
@@ -222,6 +225,7 @@ void SubmitSession::write_outputs() {
     v1::SubmitResponse& target = std::exchange(is_first, false) ? message : *message.add_further_responses();
     target = to_proto(response.update);
     target.set_request_id(response.metadata.request_id);
+    target.set_format_version(context_.format_version);
   }
   write_message(serialize_response(message),
                 [self = shared_from_this(), completed](bool is_ok) { self->handle_write(completed, is_ok); });

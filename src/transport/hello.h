@@ -10,7 +10,7 @@ namespace lemark {
 // The peer protocol versions that this build speaks. Two builds connect if their ranges overlap, so a
 // release that changes the protocol keeps the previous version for the duration of a rolling upgrade.
 constexpr uint16_t min_peer_protocol_version = 1;
-constexpr uint16_t max_peer_protocol_version = 1;
+constexpr uint16_t max_peer_protocol_version = max_format_version;
 
 constexpr size_t channel_count = 3;
 

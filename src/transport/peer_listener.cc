@@ -83,6 +83,7 @@ PeerListener::ChannelKey PeerListener::register_session(Connection& connection, 
                                                         ByteView encoded_hello) {
   const std::scoped_lock lock(mutex_);
   const Hello hello = verify_hello(*configuration_, peer_key, encoded_hello);
+  announced_versions_.at(hello.sender) = hello.max_version;
   const ChannelKey key{hello.sender, hello.channel};
   Session& session = sessions_[key];
   if (session.connection) session.connection->post_close("the peer opened a newer connection");

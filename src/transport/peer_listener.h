@@ -18,6 +18,7 @@ class PeerListener {
 
   // The first call starts accepting.
   void apply_configuration(std::shared_ptr<const Configuration> configuration, Connection::Options options);
+  FormatVersion get_announced_version(ReplicaId peer) const { return announced_versions_.at(peer); }
 
  private:
   using ChannelKey = std::pair<ReplicaId, Channel>;
@@ -39,6 +40,7 @@ class PeerListener {
   const TransportHandlers handlers_;
   TransportCounters& counters_;
   std::atomic<size_t> handshake_count_ = 0;
+  std::array<std::atomic<FormatVersion>, max_replica_count> announced_versions_{};
 
   std::mutex mutex_;
   std::shared_ptr<const Configuration> configuration_;

@@ -56,6 +56,10 @@ class PeerTransport::State {
     return peers;
   }
 
+  FormatVersion get_announced_version(ReplicaId replica) const {
+    return replica == id_ ? max_format_version : listener_.get_announced_version(replica);
+  }
+
   const TransportCounters& get_counters() const { return counters_; }
 
  private:
@@ -120,6 +124,10 @@ void PeerTransport::send_message(ReplicaId peer, Channel channel, Bytes head, Sh
 }
 
 ReplicaSet PeerTransport::get_connected_peers() const { return state_->get_connected_peers(); }
+
+FormatVersion PeerTransport::get_announced_version(ReplicaId replica) const {
+  return state_->get_announced_version(replica);
+}
 
 const TransportCounters& PeerTransport::get_counters() const { return state_->get_counters(); }
 

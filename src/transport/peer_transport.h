@@ -55,6 +55,8 @@ class PeerTransport {
 
   // The peers to which every channel is open.
   ReplicaSet get_connected_peers() const;
+  // See Environment::get_announced_version.
+  FormatVersion get_announced_version(ReplicaId replica) const;
   const TransportCounters& get_counters() const;
 
  private:

@@ -1,4 +1,4 @@
-// Frame: u8 version, then FrameContent.
+// Frame: u8 version, the fields of FrameContent, and from version 2 the salt key.
 // Batches: one zstd frame that states its content size. The content is each batch with a u32 length.
 // Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if the
 // detail is not 0), both sequence numbers as varints, and a nonzero detail as a zigzag varint.
@@ -11,7 +11,6 @@
 namespace lemark {
 namespace {
 
-constexpr uint8_t frame_version = 1;
 constexpr int compression_level = 1;
 // A batch has more than 64 bytes, so the u32 lengths add less than 1/16.
 constexpr size_t max_decompressed_bytes = max_frame_batch_bytes + max_frame_batch_bytes / 16;
@@ -61,10 +60,13 @@ SharedFrame decode_frame(SharedBytes encoded) {
   auto frame = std::make_shared<Frame>();
   frame->encoded = std::move(encoded);
   ByteReader reader(frame->encoded);
-  if (const auto version = reader.read_value<uint8_t>(); version != frame_version) {
-    throw_error(ErrorCode::invalid_argument, "frame version is {}, expected {}", version, frame_version);
+  const auto version = reader.read_value<uint8_t>();
+  if (version != initial_format_version && version != salted_format_version) {
+    throw_error(ErrorCode::invalid_argument, "frame version is {}, expected {} or {}", version,
+                initial_format_version, salted_format_version);
   }
   reader.read_fields(static_cast<FrameContent&>(*frame));
+  if (version == salted_format_version) reader.read_fields(frame->salt_key.emplace());
   reader.expect_end();
   return frame;
 }
@@ -88,7 +90,8 @@ SharedFrame encode_frame(const FrameContent& content) {
   constexpr size_t header_allowance_bytes = 256;
   Bytes encoded;
   encoded.reserve(header_allowance_bytes + content.results.size() + content.batches.size());
-  ByteWriter(encoded).write_fields(frame_version, content);
+  ByteWriter(encoded).write_fields(static_cast<uint8_t>(content.get_version()), content);
+  if (content.salt_key) ByteWriter(encoded).write_fields(*content.salt_key);
   // Decoding makes `results` and `batches` slices of the encoding, so the frame holds them once.
   return decode_frame(SharedBytes(std::move(encoded)));
 }
@@ -174,7 +177,8 @@ LeafList build_frame_leaves(const Frame& frame, std::span<const SharedBatch> bat
       const size_t offset = transfer_count++;
       if (offset >= results.size() || results[offset].disposition != Disposition::appended) continue;
       append_entry(EntryKind::transfer,
-                   TransferBody{item.fields, batch->signature_commitment, results[offset].result});
+                   make_transfer_body(*batch, item, results[offset].result, frame.salt_key,
+                                      header.first_index + leaves.size()));
     }
   }
   if (frame.proposal) append_entry(EntryKind::checkpoint, ByteView());

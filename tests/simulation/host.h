@@ -59,6 +59,8 @@ class SimulatedHost final : private Environment, private TraceSink {
   void limit_available_bytes(uint64_t available_bytes);
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void advance_monotonic_clock(Duration amount) { monotonic_clock_offset_ += amount; }
+  // To this host, `peers` announce only the initial format version.
+  void set_outdated_peers(ReplicaSet peers) { outdated_peers_ = peers; }
 
   // These alter the directories of a stopped process. An empty image empties the directory.
   void restore_data_directory(const DirectoryImage& image);
@@ -88,6 +90,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   void schedule_callback(Duration delay, Completion callback) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
+  FormatVersion get_announced_version(ReplicaId replica) override {
+    return contains_replica(outdated_peers_, replica) ? initial_format_version : max_format_version;
+  }
   Duration get_monotonic_time() override { return context_.get_time() + monotonic_clock_offset_; }
   Timestamp get_wall_time() override { return context_.get_wall_time() + wall_clock_offset_.count(); }
   uint64_t draw_random_number() override { return context_.get_random().draw_number(); }
@@ -108,6 +113,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   Duration monotonic_clock_offset_{};
   std::optional<ScheduledCrash> scheduled_crash_;
   ReplicaSet peers_ = 0;
+  ReplicaSet outdated_peers_ = 0;
   bool is_damaged_ = false;
   bool was_disk_limited_ = false;
   bool was_data_corrupted_ = false;

@@ -91,6 +91,7 @@ class Connections:
 
     def __init__(self, verifier: Verifier, key: Ed25519PrivateKey) -> None:
         self.verifier = verifier
+        self.format_version = 1  # The latest that the ledger accepts, as a replica last reported it.
         self.is_closed = threading.Event()
         # The highest index that a verified certificate covers. Every read is at least this fresh.
         self.commit_index = 0
@@ -173,6 +174,7 @@ class Connections:
             if call.code() == grpc.StatusCode.OK:
                 self._update_history(replica, call.result().configuration_number)
                 if call.result().role == "leader":
+                    self.format_version = call.result().format_version
                     return replica
             elif _PERMANENT_ERRORS.get(call.code()) is PermissionDeniedError:
                 denials.append(call.details())

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from datetime import datetime
 from enum import IntEnum
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from .encoding import DIGEST_SIZE, ByteReader, encode_string
 from .errors import InvalidArgumentError
@@ -90,10 +90,24 @@ def _read_enumerator(reader: ByteReader, enumeration: type[Enumeration]) -> Enum
         raise InvalidArgumentError(f"the leaf has the unknown {enumeration.__name__} {value}") from None
 
 
+def _read_result(reader: ByteReader, operation: Operation) -> dict[str, Any]:
+    """Omits the leaf's salt, which occupies the field that the entry does not use."""
+    outcome = _read_enumerator(reader, Outcome)
+    uses_detail = outcome == Outcome.DUPLICATE or operation == Operation.CLOSE_STATEMENT
+    return {
+        "outcome": outcome,
+        "debtor_sequence": reader.read_integer(8),
+        "creditor_sequence": reader.read_integer(8),
+        "detail": reader.read_integer(8, signed=True),
+    } | {"creditor_sequence" if uses_detail else "detail": 0}
+
+
 def _read_transfer(reader: ByteReader) -> ExecutedTransfer:
+    member = reader.read_string()
+    operation = _read_enumerator(reader, Operation)
     return ExecutedTransfer(
-        member=reader.read_string(),
-        operation=_read_enumerator(reader, Operation),
+        member=member,
+        operation=operation,
         reference=reader.read_string(),
         created_at=reader.read_time(),
         debtor_account=reader.read_string(),
@@ -102,10 +116,7 @@ def _read_transfer(reader: ByteReader) -> ExecutedTransfer:
         currency=reader.read_string(),
         payload_digest=reader.read_raw(DIGEST_SIZE),
         signature_commitment=reader.read_raw(DIGEST_SIZE),
-        outcome=_read_enumerator(reader, Outcome),
-        debtor_sequence=reader.read_integer(8),
-        creditor_sequence=reader.read_integer(8),
-        detail=reader.read_integer(8, signed=True),
+        **_read_result(reader, operation),
     )
 
 

@@ -204,14 +204,16 @@ class Submitter:
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final response."""
         origin = self._connections.verifier.configuration.origin
+        transfers = [(item.record, item.fields) for item in batch]
         request = ledger_pb2.SubmitRequest(
             request_id=1,
             forward=should_forward,
-            batch=sign_batch(origin, self._member, self._key, [(item.record, item.fields) for item in batch]),
+            batch=sign_batch(origin, self._member, self._key, transfers, self._connections.format_version),
         )
         submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
         for response in submit(iter([request]), timeout, self._connections.get_metadata()):
+            self._connections.format_version = response.format_version
             if not response.HasField("error"):
                 send_guard.release_lock()
             if response.is_final:

@@ -1,6 +1,7 @@
 """Transfers, and the signed batches that carry them."""
 
 import re
+import secrets
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -20,7 +21,10 @@ MAX_BATCH_TRANSFER_COUNT = 1024
 MAX_BATCH_BYTES = 2 << 20
 MAX_PAYLOAD_BYTES = 60 * 1024
 MAX_AMOUNT_MINOR = 10**18 - 1
+SALTED_FORMAT_VERSION = 2
 
+_SALT_SEED_BYTES = 16
+_SALT_TAG = encode_string("lemark/salt/v1")
 _TRANSFER_TAG = encode_string("lemark/transfer/v1")
 _match_currency = re.compile("[A-Z]{3}").fullmatch
 _pack_u32 = struct.Struct("<I").pack
@@ -112,25 +116,38 @@ def compute_transfer_digest(fields: bytes) -> bytes:
     return hash_leaf(_TRANSFER_TAG + fields)
 
 
-def encode_batch_statement(origin: str, member: str, transfer_count: int, root: bytes) -> bytes:
+def encode_batch_statement(origin: str, member: str, tree_size: int, root: bytes) -> bytes:
     """Returns the message that a member signs."""
     return b"".join(
-        [*map(encode_string, ("lemark/batch/v1", origin, member)), encode_integer(transfer_count, 4), root]
+        [*map(encode_string, ("lemark/batch/v1", origin, member)), encode_integer(tree_size, 4), root]
     )
 
 
 def sign_batch(
-    origin: str, member: str, key: Ed25519PrivateKey, transfers: Sequence[EncodedTransfer]
+    origin: str,
+    member: str,
+    key: Ed25519PrivateKey,
+    transfers: Sequence[EncodedTransfer],
+    format_version: int = SALTED_FORMAT_VERSION,
 ) -> bytes:
-    root = compute_root([compute_transfer_digest(fields) for _, fields in transfers])
-    signature = key.sign(encode_batch_statement(origin, member, len(transfers), root))
+    """`format_version` is the latest that the ledger accepts."""
+    # The proof of a single transfer has no hashes that a salt could protect.
+    is_salted = format_version >= SALTED_FORMAT_VERSION and len(transfers) > 1
+    salt_seed = secrets.token_bytes(_SALT_SEED_BYTES) if is_salted else b""
+    leaf_hashes = []
+    for offset, (_, fields) in enumerate(transfers):
+        leaf_hashes.append(compute_transfer_digest(fields))
+        if is_salted:
+            leaf_hashes.append(sha256(_SALT_TAG + salt_seed + _pack_u32(offset)).digest())
+    signature = key.sign(encode_batch_statement(origin, member, len(leaf_hashes), compute_root(leaf_hashes)))
     return b"".join(
         [
-            b"\x01",
+            b"\x02" if is_salted else b"\x01",
             encode_string(member),
             get_public_key(key),
             signature,
             encode_integer(len(transfers), 4),
             *(record for record, _ in transfers),
+            salt_seed,
         ]
     )

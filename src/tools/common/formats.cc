@@ -1,11 +1,13 @@
 #include "tools/common/formats.h"
 
+#include "receipt/leaf_salt.h"
+
 namespace lemark {
 namespace {
 
 void describe_transfer(const Configuration& configuration, const TransferBody& transfer, Json& output) {
   const TransferFields& fields = transfer.fields;
-  const ExecutionResult& result = transfer.result;
+  const ExecutionResult result = remove_salt(transfer);
   output["outcome"] = result.outcome == Outcome::settled ? "settled" : "rejected";
   if (result.outcome != Outcome::settled) {
     output["reason_code"] = get_reason_code(result.outcome);

@@ -87,10 +87,11 @@ class GetReplicaStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetReplicaStatusResponse(_message.Message):
-    __slots__ = ["commit_index", "configuration_number", "durable_index", "health_detail", "is_healthy", "last_checkpoint_index", "last_index", "leader_id", "replica_id", "role", "term", "trace_event_count"]
+    __slots__ = ["commit_index", "configuration_number", "durable_index", "format_version", "health_detail", "is_healthy", "last_checkpoint_index", "last_index", "leader_id", "replica_id", "role", "term", "trace_event_count"]
     COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     CONFIGURATION_NUMBER_FIELD_NUMBER: _ClassVar[int]
     DURABLE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
     HEALTH_DETAIL_FIELD_NUMBER: _ClassVar[int]
     IS_HEALTHY_FIELD_NUMBER: _ClassVar[int]
     LAST_CHECKPOINT_INDEX_FIELD_NUMBER: _ClassVar[int]
@@ -103,6 +104,7 @@ class GetReplicaStatusResponse(_message.Message):
     commit_index: int
     configuration_number: int
     durable_index: int
+    format_version: int
     health_detail: str
     is_healthy: bool
     last_checkpoint_index: int
@@ -112,7 +114,7 @@ class GetReplicaStatusResponse(_message.Message):
     role: str
     term: int
     trace_event_count: int
-    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ...) -> None: ...
+    def __init__(self, replica_id: _Optional[int] = ..., role: _Optional[str] = ..., term: _Optional[int] = ..., leader_id: _Optional[int] = ..., last_index: _Optional[int] = ..., last_checkpoint_index: _Optional[int] = ..., durable_index: _Optional[int] = ..., commit_index: _Optional[int] = ..., configuration_number: _Optional[int] = ..., trace_event_count: _Optional[int] = ..., is_healthy: bool = ..., health_detail: _Optional[str] = ..., format_version: _Optional[int] = ...) -> None: ...
 
 class GetSignedTransferRequest(_message.Message):
     __slots__ = ["index", "min_commit_index"]
@@ -269,12 +271,13 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "omit_pending", "request_id", "uncompressed_size"]
+    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "lookup_index", "omit_pending", "request_id", "uncompressed_size"]
     BATCH_FIELD_NUMBER: _ClassVar[int]
     COMPACT_RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     FORWARD_FIELD_NUMBER: _ClassVar[int]
     FURTHER_REQUESTS_FIELD_NUMBER: _ClassVar[int]
     GROUP_RESPONSES_FIELD_NUMBER: _ClassVar[int]
+    LOOKUP_INDEX_FIELD_NUMBER: _ClassVar[int]
     OMIT_PENDING_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
@@ -283,13 +286,14 @@ class SubmitRequest(_message.Message):
     forward: bool
     further_requests: _containers.RepeatedCompositeFieldContainer[SubmitRequest]
     group_responses: bool
+    lookup_index: int
     omit_pending: bool
     request_id: int
     uncompressed_size: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ["error", "expired_offsets", "further_responses", "is_final", "pending", "receipts", "request_id"]
+    __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "receipts", "request_id"]
     class CompactLeaves(_message.Message):
         __slots__ = ["creditor_sequences", "debtor_sequences", "details", "ledger_time", "outcomes", "term"]
         CREDITOR_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
@@ -306,38 +310,46 @@ class SubmitResponse(_message.Message):
         term: int
         def __init__(self, term: _Optional[int] = ..., ledger_time: _Optional[int] = ..., outcomes: _Optional[_Iterable[int]] = ..., debtor_sequences: _Optional[_Iterable[int]] = ..., creditor_sequences: _Optional[_Iterable[int]] = ..., details: _Optional[_Iterable[int]] = ...) -> None: ...
     class PendingRun(_message.Message):
-        __slots__ = ["count", "first_id", "first_offset"]
+        __slots__ = ["count", "first_id", "first_offset", "is_replay"]
         COUNT_FIELD_NUMBER: _ClassVar[int]
         FIRST_ID_FIELD_NUMBER: _ClassVar[int]
         FIRST_OFFSET_FIELD_NUMBER: _ClassVar[int]
+        IS_REPLAY_FIELD_NUMBER: _ClassVar[int]
         count: int
         first_id: TransactionId
         first_offset: int
-        def __init__(self, first_offset: _Optional[int] = ..., count: _Optional[int] = ..., first_id: _Optional[_Union[TransactionId, _Mapping]] = ...) -> None: ...
+        is_replay: bool
+        def __init__(self, first_offset: _Optional[int] = ..., count: _Optional[int] = ..., first_id: _Optional[_Union[TransactionId, _Mapping]] = ..., is_replay: bool = ...) -> None: ...
     class ReceiptRun(_message.Message):
-        __slots__ = ["compact_leaves", "first_offset", "receipts"]
+        __slots__ = ["compact_leaves", "first_offset", "is_replay", "receipts"]
         COMPACT_LEAVES_FIELD_NUMBER: _ClassVar[int]
         FIRST_OFFSET_FIELD_NUMBER: _ClassVar[int]
+        IS_REPLAY_FIELD_NUMBER: _ClassVar[int]
         RECEIPTS_FIELD_NUMBER: _ClassVar[int]
         compact_leaves: SubmitResponse.CompactLeaves
         first_offset: int
+        is_replay: bool
         receipts: ReceiptRange
-        def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ..., compact_leaves: _Optional[_Union[SubmitResponse.CompactLeaves, _Mapping]] = ...) -> None: ...
+        def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ..., compact_leaves: _Optional[_Union[SubmitResponse.CompactLeaves, _Mapping]] = ..., is_replay: bool = ...) -> None: ...
     ERROR_FIELD_NUMBER: _ClassVar[int]
     EXPIRED_OFFSETS_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
     FURTHER_RESPONSES_FIELD_NUMBER: _ClassVar[int]
     IS_FINAL_FIELD_NUMBER: _ClassVar[int]
+    IS_LOOKUP_STALE_FIELD_NUMBER: _ClassVar[int]
     PENDING_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     error: SubmitError
     expired_offsets: _containers.RepeatedScalarFieldContainer[int]
+    format_version: int
     further_responses: _containers.RepeatedCompositeFieldContainer[SubmitResponse]
     is_final: bool
+    is_lookup_stale: bool
     pending: _containers.RepeatedCompositeFieldContainer[SubmitResponse.PendingRun]
     receipts: _containers.RepeatedCompositeFieldContainer[SubmitResponse.ReceiptRun]
     request_id: int
-    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ..., format_version: _Optional[int] = ..., is_lookup_stale: bool = ...) -> None: ...
 
 class TransactionId(_message.Message):
     __slots__ = ["index", "term"]

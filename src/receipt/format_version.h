@@ -1,0 +1,18 @@
+#pragma once
+
+// One number orders all formats that replicas exchange: batches, frames and peer messages. A build reads
+// every version up to its maximum, and writes a version only once each replica reads it
+// (replica/format_activation.h).
+
+#include <cstdint>
+
+namespace lemark {
+
+using FormatVersion = uint32_t;
+
+constexpr FormatVersion initial_format_version = 1;
+// Batches and leaves have salts, so that the hashes in a proof do not disclose other parties' transfers.
+constexpr FormatVersion salted_format_version = 2;
+constexpr FormatVersion max_format_version = salted_format_version;
+
+}  // namespace lemark

@@ -1,0 +1,33 @@
+// A format version activates once every replica announces it, and then stays active.
+
+#include "scenario/scripts/script.h"
+
+namespace lemark::simulation {
+
+LEMARK_SCENARIO(format_version_waits_for_the_last_replica, 3) {
+  script.start_replicas(5);
+  for (ReplicaId replica = 0; replica < 5; ++replica)
+    script.get_host(replica).set_outdated_peers(make_set({4}));
+  script.elect_leader(0);
+  script.commit_transfer();
+  LEMARK_REQUIRE(script.get_status(0).format_version == initial_format_version);
+  const SharedBatch salted_batch = script.make_batch(2);
+  const auto refusal = script.submit_batch(0, salted_batch);
+  script.wait_until([&] { return refusal->final_update.has_value(); });
+  LEMARK_REQUIRE(refusal->pending.empty() &&
+                 refusal->final_update->error->get_code() == ErrorCode::unavailable);
+
+  script.get_host(0).set_outdated_peers(0);
+  const SubmitUpdate update = script.commit_batch(salted_batch);
+  LEMARK_REQUIRE(std::get<TransferBody>(get_first_leaf(update).body).result.detail != 0);
+
+  // r1 never hears the announcement of r4, so it can learn the version only from its log.
+  script.wait_until_converged();
+  script.crash_replicas(all_replicas);
+  script.start_processes(make_set({1, 2, 3}));
+  script.elect_leader(1);
+  script.commit_batch(script.make_batch(2), make_set({1, 2, 3}));
+  LEMARK_REQUIRE(script.get_status(1).format_version == max_format_version);
+}
+
+}  // namespace lemark::simulation
