@@ -71,7 +71,11 @@ uint64_t ReplicatedLog::count_bytes_after(LogIndex index) const {
 }
 
 FormatVersion ReplicatedLog::get_format_version() const {
-  return format_activation_.get_active_version(context_.environment, *context_.get_configuration());
+  // Followers must read the frames of this log before any later one, also those that have not committed.
+  const FormatVersion log_version =
+      frames_.empty() ? initial_format_version : frames_.back().frame->get_version();
+  return std::max(log_version,
+                  format_activation_.get_active_version(context_.environment, *context_.get_configuration()));
 }
 
 void ReplicatedLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {

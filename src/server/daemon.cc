@@ -9,6 +9,7 @@
 #include "model/checked_trace_sink.h"
 #include "server/certificate_source.h"
 #include "server/monitor.h"
+#include "server/private_directories.h"
 #include "server/process.h"
 #include "server/services.h"
 #include "trace_stream/trace_streamer.h"
@@ -160,9 +161,6 @@ void lock_directories(const ServerConfig& config) {
   for (const auto& directory : {config.replica.data_directory, config.trace_directory}) {
     get_posix_file_system().create_directories(directory);
     lock_directory(directory);
-    if (const std::error_code error = restrict_directory_access(directory)) {
-      spdlog::warn("cannot restrict all of {} to its owner: {}", directory.string(), error.message());
-    }
   }
 }
 
@@ -191,6 +189,7 @@ void run_daemon(const ServerConfig& config) {
   run_or_exit([&] {
     const SigningKey key = load_replica_key(config);
     lock_directories(config);
+    restrict_replica_directories(config);
     Daemon daemon(config, key);
     // Threads use the daemon from here on, so the process must end without unwinding.
     run_or_exit([&] {
