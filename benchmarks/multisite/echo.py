@@ -3,69 +3,64 @@
 Each path carries a message every 5 ms, whose header the receiver echoes. The latency is a round trip.
 """
 
-import socket
+import asyncio
 import struct
 import time
-from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
 
 from harness.common import Report
 from multisite.layout import Port
 from multisite.run import Run
 
-HEADER = struct.Struct("<dI")  # The scheduled send time, and the size of the body.
+HEADER = struct.Struct("<dI")  # The send time, and the size of the body.
 MESSAGE_INTERVAL_SECONDS = 0.005
-SOCKET_TIMEOUT_SECONDS = 120
+TIMEOUT_SECONDS = 120
+RECEIVE_BUFFER_BYTES = 16 << 20
+# A path that carried less than this share of the busiest path's bytes is not measured.
+MIN_PATH_SHARE = 0.02
 
 
-def configure_connection(connection: socket.socket) -> socket.socket:
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    connection.settimeout(SOCKET_TIMEOUT_SECONDS)
-    return connection
+async def echo_headers(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    with closing(writer), suppress(asyncio.IncompleteReadError):
+        while header := await reader.readexactly(HEADER.size):
+            await reader.readexactly(HEADER.unpack(header)[1])
+            writer.write(header)
 
 
-def echo_headers(listener: socket.socket) -> None:
-    with configure_connection(listener.accept()[0]) as connection, connection.makefile("rb") as stream:
-        while header := stream.read(HEADER.size):
-            stream.read(HEADER.unpack(header)[1])
-            connection.sendall(header)
-
-
-def send_messages(connection: socket.socket, bytes_per_second: float, seconds: float) -> None:
-    body = bytes(int(bytes_per_second * MESSAGE_INTERVAL_SECONDS))
+async def send_messages(writer: asyncio.StreamWriter, message_count: int, body: bytes) -> None:
+    """A write never blocks, so the time in a backlog counts as latency."""
     start_time = time.monotonic()
-    for index in range(int(seconds / MESSAGE_INTERVAL_SECONDS)):
-        send_time = start_time + index * MESSAGE_INTERVAL_SECONDS
-        time.sleep(max(send_time - time.monotonic(), 0))
-        connection.sendall(HEADER.pack(send_time, len(body)) + body)
-    connection.shutdown(socket.SHUT_WR)
+    for index in range(message_count):
+        await asyncio.sleep(start_time + index * MESSAGE_INTERVAL_SECONDS - time.monotonic())
+        writer.write(HEADER.pack(time.monotonic(), len(body)) + body)
 
 
-def measure_path(run: Run, address: str, bytes_per_second: float) -> Report:
-    connection = socket.create_connection((address, int(Port.ECHO)), source_address=(run.host.address, 0))
-    with configure_connection(connection), connection.makefile("rb") as stream, ThreadPoolExecutor() as pool:
-        sender = pool.submit(send_messages, connection, bytes_per_second, run.options.echo_duration)
-        latencies = []
-        while header := stream.read(HEADER.size):
-            latencies.append(round(1000 * (time.monotonic() - HEADER.unpack(header)[0]), 1))
-        sender.result()
+async def measure_path(run: Run, address: str, bytes_per_second: float) -> Report:
+    reader, writer = await asyncio.open_connection(address, Port.ECHO, local_addr=(run.host.address, 0))
+    message_count = int(run.options.echo_duration / MESSAGE_INTERVAL_SECONDS)
+    body = bytes(int(bytes_per_second * MESSAGE_INTERVAL_SECONDS))
+    latencies = []
+    with closing(writer):
+        sender = asyncio.create_task(send_messages(writer, message_count, body))
+        for _ in range(message_count):
+            send_time, _ = HEADER.unpack(await reader.readexactly(HEADER.size))
+            latencies.append(round(1000 * (time.monotonic() - send_time), 1))
+        await sender
     # The first tenth includes TCP's slow start.
     latencies = sorted(latencies[len(latencies) // 10:])
     return {"mb_per_second": round(bytes_per_second / 1e6, 2), "p50_ms": latencies[len(latencies) // 2],
             "p99_ms": latencies[len(latencies) * 99 // 100]}
 
 
-def measure_echo(run: Run, rates_by_address: dict[str, float]) -> Report:
-    """Returns the latency to each other host with which this one can exchange the ledger's traffic."""
-    layout = run.layout
-    candidates = layout.list_hosts() if run.host in layout.replica_hosts else layout.replica_hosts
-    peers = [host for host in candidates if host != run.host]
-    with socket.create_server((run.host.address, Port.ECHO)) as listener:
-        listener.settimeout(SOCKET_TIMEOUT_SECONDS)
-        run.exchange.share_value("echo")
-        with ThreadPoolExecutor(2 * len(peers)) as pool:
-            servers = [pool.submit(echo_headers, listener) for _ in peers]
-            paths = list(pool.map(
-                lambda peer: measure_path(run, peer.address, rates_by_address.get(peer.address, 0)), peers))
-            for server in servers:
-                server.result()
+async def measure_echo(run: Run, rates_by_address: dict[str, float]) -> Report:
+    """Returns the latency of each path from this host, by the name of its destination."""
+    rates = {host: rates_by_address.get(host.address, 0) for host in run.layout.list_hosts()}
+    del rates[run.host]
+    async with await asyncio.start_server(echo_headers, run.host.address, Port.ECHO,
+                                          limit=RECEIVE_BUFFER_BYTES):
+        max_rate = max(run.exchange.share_value("echo", max(rates.values())).values())
+        peers = [host for host, rate in rates.items() if rate >= MIN_PATH_SHARE * max_rate]
+        measurements = asyncio.gather(*(measure_path(run, peer.address, rates[peer]) for peer in peers))
+        paths = await asyncio.wait_for(measurements, run.options.echo_duration + TIMEOUT_SECONDS)
+        await asyncio.to_thread(run.exchange.share_value, "echoed")
     return {peer.name: path for peer, path in zip(peers, paths)}

@@ -1,6 +1,7 @@
 """The sequence of runs that every host derives from its command line."""
 
 import argparse
+import asyncio
 import json
 import os
 import shutil
@@ -16,9 +17,6 @@ from multisite.lemark_run import LOAD_BARRIERS, run_lemark
 from multisite.reports import merge_lemark_results
 from multisite.run import Point, Run
 from multisite.summary import Results
-
-# The echo's p99 is that of the worst path that carried at least this share of the busiest path's bytes.
-MIN_ECHO_PATH_SHARE = 0.02
 
 
 def list_points(options: argparse.Namespace) -> list[Point]:
@@ -39,13 +37,11 @@ def measure_point(run: Run, is_resumed: bool) -> Report:
             run.directory.mkdir(mode=0o700)
         run.resources.callback(shutil.rmtree, run.directory)
         result = run_etcd(run) if is_etcd else run_lemark(run, is_resumed)
-    result["echo"] = measure_echo(run, result.get("byte_rates", {}))
+    result["echo"] = asyncio.run(measure_echo(run, result.get("byte_rates", {})))
     if not (results := run.exchange.report_value("results", result)):
         return {}
     report = merge_etcd_results(results) if is_etcd else merge_lemark_results(run.point.case, results)
     paths = {f"{name}>{peer}": path for name, part in results.items() for peer, path in part["echo"].items()}
-    min_rate = MIN_ECHO_PATH_SHARE * max(path["mb_per_second"] for path in paths.values())
-    paths = {name: path for name, path in paths.items() if path["mb_per_second"] >= min_rate}
     return report | {"echo_p99_ms": max(path["p99_ms"] for path in paths.values()), "echo": paths,
                      "busy_cores": {name: part.get("busy_cores") for name, part in results.items()}}
 
