@@ -34,7 +34,7 @@ void CheckedTraceSink::record_event(const TraceEvent& event) {
                                  format_event(event), format_failure(failure));
     }
   }
-  throw Error(ErrorCode::corrupt_data, halt_reason_);
+  throw LocalFailure(Error(ErrorCode::corrupt_data, halt_reason_));
 }
 
 TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key)
@@ -42,13 +42,13 @@ TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningK
       writer_({options.directory, options.anchor_path, options.replica}, key),
       checked_sink_(options.replica, writer_) {}
 
-void TraceRecorder::record_event(const TraceEvent& event) {
+void TraceRecorder::write_and_check_event(const TraceEvent& event) {
   if (!options_.check_steps) return writer_.record_event(event);
   const bool was_halted = !checked_sink_.get_halt_reason().empty();
   try {
     checked_sink_.record_event(event);
-  } catch (const Error&) {
-    if (!was_halted && !checked_sink_.get_halt_reason().empty()) {
+  } catch (const LocalFailure&) {
+    if (!was_halted) {
       replace_file(get_halt_path(options_.directory), checked_sink_.get_halt_reason());
       writer_.close_trace();
       if (options_.before_halt) options_.before_halt();

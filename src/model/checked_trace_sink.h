@@ -4,12 +4,13 @@
 
 #include <functional>
 
+#include "common/local_failure.h"
 #include "model/replica_checker.h"
 #include "trace/trace_writer.h"
 
 namespace lemark {
 
-// Passes each event to `next_sink`, and then checks it. Throws Error(corrupt_data) for an illegal step,
+// Passes each event to `next_sink`, and then checks it. Throws LocalFailure for an illegal step,
 // and for every event after it.
 class CheckedTraceSink : public TraceSink {
  public:
@@ -36,7 +37,7 @@ struct TraceRecorderOptions {
   // because the replica thread then waits for the disk before each send (journal/lost-trace-tails.md). Turn
   // it on where traces must be complete evidence and the load is light.
   bool sync_before_send = false;
-  // Called when a step is illegal, after the trace is closed and before the Error is thrown.
+  // Called when a step is illegal, after the trace is closed and before the LocalFailure is thrown.
   std::function<void()> before_halt;
 };
 
@@ -46,13 +47,18 @@ class TraceRecorder : public TraceSink {
   // Throws Error(corrupt_data) if the replica has halted and no operator has acknowledged that.
   TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key);
 
-  void record_event(const TraceEvent& event) override;
+  // Both throw LocalFailure if the trace cannot be written.
+  void record_event(const TraceEvent& event) override {
+    escalate_error([&] { write_and_check_event(event); });
+  }
   void prepare_send() override {
-    if (options_.sync_before_send) writer_.sync_events();
+    if (options_.sync_before_send) escalate_error([&] { writer_.sync_events(); });
   }
   void close_trace() { writer_.close_trace(); }
 
  private:
+  void write_and_check_event(const TraceEvent& event);
+
   TraceRecorderOptions options_;
   TraceWriter writer_;
   CheckedTraceSink checked_sink_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/local_failure.h"
 #include "replica/components.h"
 #include "replica/message_interceptor.h"
 
@@ -114,6 +115,8 @@ void ReplicaContext::broadcast_message(const PeerMessage& message) {
 }
 
 void ReplicaContext::reject_message(const Cause& cause, std::string_view message_name, const Error& error) {
+  // No message can cause this code, so the sender is not at fault.
+  if (error.get_code() == ErrorCode::io_failure) throw LocalFailure(error);
   if (cause.sender != no_replica) peer_throttle->charge_rejection(cause.sender);
   // The message names a configuration that this replica lacks, which is no fault of the sender.
   if (error.get_code() == ErrorCode::not_found && cause.sender != no_replica)

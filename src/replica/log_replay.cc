@@ -73,6 +73,7 @@ class LogReplay {
       }
       context_.log->accept_frame(frame, *parsed_batches, lookups, {});
     } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::io_failure) throw;
       spdlog::error("the stored frame at index {} is invalid, so the log ends before it: {}",
                     frame->header.first_index, error.what());
       context_.environment.increment_counter("stored_frame_invalid");

@@ -158,6 +158,8 @@ void SimulatedHost::run_task(const Completion& task) {
     task();
   } catch (const Error& error) {
     failure = error;
+  } catch (const LocalFailure& local_failure) {
+    failure = local_failure.get_cause();
   } catch (const ProcessCrash&) {
     has_crashed = true;
   }

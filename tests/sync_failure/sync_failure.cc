@@ -1,5 +1,6 @@
 // A library for LD_PRELOAD. While the file $LEMARK_FAILING_DIRECTORY.fail exists, fdatasync of a file below
-// $LEMARK_FAILING_DIRECTORY fails with EIO.
+// $LEMARK_FAILING_DIRECTORY fails with EIO. If the file $LEMARK_FAILING_DIRECTORY.fail_msync exists, one
+// msync removes it and fails with EIO.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -24,6 +25,15 @@ bool is_failing(int descriptor) {
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
   if (!is_failing(descriptor)) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  errno = EIO;
+  return -1;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" int msync(void* address, size_t size, int flags) {
+  const char* directory = std::getenv("LEMARK_FAILING_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  if (directory == nullptr || !std::filesystem::remove(std::string(directory) + ".fail_msync"))
+    return static_cast<int>(syscall(SYS_msync, address, size, flags));
   errno = EIO;
   return -1;
 }

@@ -22,8 +22,10 @@ TEST_F(RecorderTest, HaltsAtAnIllegalStepUntilAnOperatorAcknowledges) {
   {
     TraceRecorder recorder(options, make_replica_key(3));
     recorder.record_event(restart_event);
-    EXPECT_ERROR(recorder.record_event(illegal_event), corrupt_data, "replicas[3].role = FOLLOWER");
-    EXPECT_ERROR(recorder.record_event(restart_event), corrupt_data, "step_down()");
+    EXPECT_THAT([&] { recorder.record_event(illegal_event); },
+                ::testing::ThrowsMessage<LocalFailure>(::testing::HasSubstr("replicas[3].role = FOLLOWER")));
+    EXPECT_THAT([&] { recorder.record_event(restart_event); },
+                ::testing::ThrowsMessage<LocalFailure>(::testing::HasSubstr("step_down()")));
   }
   EXPECT_EQ(halt_count, 1);
   EXPECT_EQ(read_trace().events.back().step, Step::step_down);
