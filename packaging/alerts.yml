@@ -64,6 +64,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not healthy."
           runbook: operations.md#lemarkreplicaunhealthy
+      - alert: LemarkClockWrong
+        expr: abs(lemark_clock_seconds - timestamp(lemark_clock_seconds)) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong by {{ $value }} s."
+          runbook: operations.md#lemarkclockwrong
+      - alert: LemarkLedgerTimeAhead
+        expr: max(lemark_ledger_time_seconds) - time() > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "Ledger time is {{ $value }} s in the future."
+          runbook: operations.md#lemarkledgertimeahead
       - alert: LemarkDiskFillingUp
         expr: >-
           predict_linear(lemark_disk_available_bytes[1h], 24 * 3600) < lemark_disk_reserve_bytes

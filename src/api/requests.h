@@ -140,6 +140,7 @@ struct ReplicaStatus {
   uint64_t configuration_number = 0;
   FormatVersion format_version = initial_format_version;  // The latest that every replica reads.
   uint64_t trace_event_count = 0;                         // Since the process started.
+  Timestamp ledger_time = 0;
   bool is_healthy = false;
   std::string health_detail;  // Why the replica is not healthy.
   HistoryStatus history;

@@ -5,7 +5,9 @@
 #include "api/requests.h"
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
+#include "replica/commit_lag.h"
 #include "replica/environment.h"
+#include "replica/ledger_clock.h"
 #include "replica/options.h"
 #include "replica/running_clock.h"
 #include "wire/messages.h"
@@ -85,8 +87,10 @@ struct ReplicaContext {
   const ReplicaOptions options;
   Environment& environment;
   RunningClock clock;
+  LedgerClock ledger_clock{environment.get_wall_time(), get_time()};
   Ledger ledger;
   Consensus consensus;
+  CommitLag commit_lag;
 
   std::unique_ptr<ConfigurationKeeper> configuration_keeper;
   std::unique_ptr<SignerKeeper> signer;

@@ -154,8 +154,10 @@ FrameReceiver::IncomingFrame* FrameReceiver::find_next_frame() const {
 // Ledger time never falls, so a frame from the future would expire references for good. It waits until
 // this replica's clock, or a majority's certificate, supports it.
 bool FrameReceiver::is_time_acceptable(const FrameHeader& header) const {
+  const Timestamp own_time =
+      std::max(context_.environment.get_wall_time(), context_.ledger_clock.get_own_time(context_.get_time()));
   return header.ledger_time <= context_.ledger.get_time() ||
-         header.ledger_time <= context_.environment.get_wall_time() + max_clock_skew.count() ||
+         header.ledger_time <= own_time + max_clock_skew.count() ||
          header.get_last_id() <= context_.certifier->get_highest_certified_id();
 }
 

@@ -35,7 +35,7 @@ void Leadership::start_term(const ElectionCertificate& election, const Cause& ca
   relay_plan_ = RelayPlan(context_.options.topology, context_.options.election_timeout * min_relay_duration);
   announced_indexes_.clear();
   successor_ = no_replica;
-  context_.log->start_term(election, get_supported_time(), cause);
+  context_.log->start_term(election, select_frame_time({}), cause);
   send_heartbeats();
 }
 
@@ -43,6 +43,17 @@ void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
   Follower& follower = followers_.at(peer);
   follower.wall_time = std::min(wall_time, max_wall_time);
   follower.wall_time_arrival = context_.environment.get_monotonic_time();
+}
+
+Timestamp Leadership::select_frame_time(std::span<const SharedBatch> batches) {
+  const Duration now = context_.get_time();
+  context_.ledger_clock.observe_times(context_.ledger.get_time(), context_.environment.get_wall_time(), now);
+  const Timestamp majority_time = get_supported_time();
+  const Timestamp time = context_.ledger_clock.select_frame_time(
+      majority_time, batches, context_.ledger.get_configuration()->duplicate_window_seconds, now);
+  if (time + max_clock_skew.count() < majority_time)
+    context_.environment.increment_counter("clock_step_ignored");
+  return time;
 }
 
 Timestamp Leadership::get_supported_time() const {

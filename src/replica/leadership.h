@@ -18,8 +18,8 @@ class Leadership {
   }
   void observe_clock(ReplicaId peer, Timestamp wall_time);
 
-  // The latest time that the clocks of a majority have reached, or 0 if too few are known.
-  Timestamp get_supported_time() const;
+  // Returns the ledger time for a frame with `batches`, or an earlier time if it must not advance.
+  Timestamp select_frame_time(std::span<const SharedBatch> batches);
   // The followers that are not recovering and lag by at most a few heartbeats. Requires leadership.
   ReplicaSet get_caught_up_followers() const;
   bool is_backfilling(ReplicaId peer) const { return followers_.at(peer).reply.is_backfilling; }
@@ -51,6 +51,8 @@ class Leadership {
   ReplicaSet get_responsive_followers(Duration max_silence) const;
   // Of those among them whose logs have reached this term.
   FollowerLags measure_lags(Duration max_silence) const;
+  // The latest time that the clocks of a majority have reached, or 0 if too few are known.
+  Timestamp get_supported_time() const;
   ReplicaId select_successor() const;
   void send_heartbeats();
   void check_health();

@@ -78,7 +78,7 @@ void Proposer::append_control_entry(ControlEntry entry) {
 }
 
 std::vector<TransferResult> Proposer::append_draft(FrameDraft draft) {
-  draft.ledger_time = context_.leadership->get_supported_time();
+  draft.ledger_time = context_.leadership->select_frame_time(draft.batches);
   if (draft.ends_with_checkpoint)
     next_checkpoint_time_ = context_.get_time() + context_.options.checkpoint_interval;
   return context_.log->append_frame(std::move(draft));

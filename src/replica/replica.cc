@@ -9,6 +9,8 @@ namespace lemark {
 namespace {
 
 constexpr int ticks_per_heartbeat = 4;
+// In multiples of max_uncommitted_entry_count.
+constexpr uint64_t max_healthy_lag_factor = 8;
 
 // Passes `message` to the component that has a handler for its type.
 template <typename Message, typename Component, typename... Others>
@@ -20,9 +22,17 @@ void dispatch_message(const Cause& cause, const Message& message, Component& com
   }
 }
 
+LogIndex get_known_index(const ReplicaContext& context) {
+  return std::max(context.consensus.get_last_id().index, context.certifier->get_highest_certified_id().index);
+}
+
 void schedule_tick(ReplicaContext& context) {
   context.schedule_callback(context.options.heartbeat_interval / ticks_per_heartbeat, [&context] {
     context.clock.record_tick(context.environment.get_monotonic_time());
+    context.ledger_clock.observe_times(context.ledger.get_time(), context.environment.get_wall_time(),
+                                       context.get_time());
+    context.commit_lag.record_sample(get_known_index(context), context.consensus.get_commit_id().index,
+                                     context.get_time());
     context.leader_monitor->handle_tick();
     context.configuration_keeper->handle_tick();
     context.election->handle_tick();
@@ -80,6 +90,17 @@ std::string describe_health_problem(const ReplicaContext& context) {
   if (context.leader_monitor->get_leader() == no_replica) return "no leader is known";
   if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
     return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());
+  }
+  // A replica that has just started has not known of its lag for long, but needs long to catch up.
+  const uint64_t lag_entry_count = get_known_index(context) - consensus.get_commit_id().index;
+  if (context.commit_lag.get_duration(context.get_time()) > context.options.read_timeout ||
+      lag_entry_count / max_healthy_lag_factor > context.options.max_uncommitted_entry_count) {
+    return fmt::format("the commit index is {} entries behind", lag_entry_count);
+  }
+  const Timestamp wall_time = context.environment.get_wall_time();
+  if (context.ledger.get_retention_horizon() > wall_time) {
+    return fmt::format("ledger time is {} s ahead of this replica's clock, by which new transfers expire",
+                       Duration(context.ledger.get_time() - wall_time) / std::chrono::seconds(1));
   }
   if (context.snapshot_keeper->is_repairing()) return "repairing the duplicate window from a peer";
   if (!context.snapshot_keeper->get_replay_check().is_finished()) return "loading the duplicate window";
@@ -210,6 +231,7 @@ ReplicaStatus Replica::get_status() const {
           .configuration_number = context_->get_configuration()->number,
           .format_version = get_format_version(),
           .trace_event_count = consensus.get_stamp().sequence,
+          .ledger_time = context_->ledger.get_time(),
           .is_healthy = health_detail.empty(),
           .health_detail = health_detail,
           .history = context_->history->get_status()};

@@ -3,10 +3,13 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include "common/clock.h"
+
 namespace lemark {
 namespace {
 
 constexpr auto stall_timeout = std::chrono::seconds(5);
+constexpr uint64_t microseconds_per_second = 1'000'000;
 
 Page build_check_page(const std::string& failure_reason) {
   if (failure_reason.empty()) return {.body = "ok\n"};
@@ -97,6 +100,10 @@ void Monitor::update_status_metrics() {
   set_gauge("last_index", "The index of the last entry.", status.last_index);
   set_gauge("durable_index", "The index of the last synced entry.", status.durable_index);
   set_gauge("commit_index", "The index of the last committed entry.", status.commit_index);
+  set_gauge("ledger_time_seconds", "The ledger time of the last entry, as Unix time.",
+            status.ledger_time / microseconds_per_second);
+  set_gauge("clock_seconds", "The Unix time of this replica's clock.",
+            get_current_timestamp() / microseconds_per_second);
   set_gauge("configuration_number", "The number of the current configuration.", status.configuration_number);
   set_gauge("format_version", "The latest format version that every replica reads.", status.format_version);
   set_gauge("voters", "Voting replicas in the current configuration.",

@@ -32,6 +32,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
                                      {"fault.blocked_channel", &FaultInjector::block_channel},
                                      {"fault.degraded_network", &FaultInjector::degrade_network},
                                      {"fault.clock_jump", &FaultInjector::jump_clock},
+                                     {"fault.shared_clock_step", &FaultInjector::step_shared_clock},
                                      {"fault.stalled_lane", &FaultInjector::stall_lane},
                                      {"fault.late_completions", &FaultInjector::delay_completions},
                                      {"fault.full_disk", &FaultInjector::fill_disk},
@@ -233,7 +234,19 @@ void FaultInjector::degrade_network(ReplicaId /*replica*/) {
   schedule_repair([this] { cluster_.get_network().set_conditions(cluster_.get_options().network); });
 }
 
-// A majority of wrong clocks may move ledger time, so only replica 0 jumps far ahead.
+// A time source that most replicas share. Nothing can confirm the time of the first entry.
+void FaultInjector::step_shared_clock(ReplicaId replica) {
+  const SimulatedHost& host = cluster_.get_host(replica);
+  if (!host.is_running() || host.get_status().commit_index == 0) return;
+  const Duration offset = random_.draw_percent(75) ? 8760h : -8760h;
+  for (const ReplicaId peer : list_replica_ids(cluster_.get_replicas())) {
+    if (peer != 0 && !random_.draw_percent(75)) continue;
+    cluster_.get_host(peer).set_wall_clock_offset(offset);
+    schedule_host_repair(peer);
+  }
+}
+
+// Ledger time follows a short step of a majority's clocks, so only replica 0 makes steps of every size.
 void FaultInjector::jump_clock(ReplicaId replica) {
   SimulatedHost& host = cluster_.get_host(replica);
   const bool is_forward = random_.draw_percent(50);

@@ -52,6 +52,7 @@ class FaultInjector {
   void block_channel(ReplicaId replica);
   void degrade_network(ReplicaId replica);
   void jump_clock(ReplicaId replica);
+  void step_shared_clock(ReplicaId replica);
   void stall_lane(ReplicaId replica);
   void delay_completions(ReplicaId replica);
   void fill_disk(ReplicaId replica);

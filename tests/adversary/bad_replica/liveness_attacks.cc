@@ -42,7 +42,10 @@ bool freeze_ledger_time(Interception& interception) {
   auto* reply = interception.find_incoming<HeartbeatReply>();
   if (reply == nullptr) return false;
   reply->wall_time = 1;
-  interception.context.leadership->handle_message({.sender = interception.peer}, *reply);
+  ReplicaContext& context = interception.context;
+  context.ledger_clock = LedgerClock(1, context.get_time());
+  context.ledger_clock.observe_times(context.ledger.get_time(), 1, context.get_time());
+  context.leadership->handle_message({.sender = interception.peer}, *reply);
   return interception.is_withheld = true;
 }
 
