@@ -12,6 +12,7 @@ from multisite.deployment import find_leader
 
 # A second is normal if its p99 is at most this multiple of the p99 before the fault.
 NORMAL_P99_FACTOR = 2
+MAX_NORMAL_P99_MS = 1000
 FINAL_SECONDS = 5
 SUMMED_KEYS = ("offered_count", "receipted_count", "rejected_count", "missed_count", "missed_read_count",
                "resubmission_count", "connection_count", "open_connection_count", "account_count")
@@ -62,8 +63,9 @@ def summarize_fault(case: Case, generators: list[Report], site_timelines: list[T
 
     # A fault also delays the transfers that were due just before it.
     initial_p99_ms = get_p99_ms(min(1, case.fault_start // 3), max(case.fault_start - 1, 1))
+    normal_p99_ms = min(NORMAL_P99_FACTOR * initial_p99_ms, MAX_NORMAL_P99_MS)
     recovery_second = max((second + 1 for second in range(case.fault_start, case.duration)
-                           if get_p99_ms(second, second + 1) > NORMAL_P99_FACTOR * initial_p99_ms),
+                           if get_p99_ms(second, second + 1) > normal_p99_ms),
                           default=case.fault_start)
     fault_range = case.fault_start + 1, case.get_fault_end()
     figures = {

@@ -37,7 +37,8 @@ def measure_point(run: Run, is_resumed: bool) -> Report:
             run.directory.mkdir(mode=0o700)
         run.resources.callback(shutil.rmtree, run.directory)
         result = run_etcd(run) if is_etcd else run_lemark(run, is_resumed)
-    result["echo"] = asyncio.run(measure_echo(run, result.get("byte_rates", {})))
+        # Deleting the run's data would stall the hosts during the echo.
+        result["echo"] = asyncio.run(measure_echo(run, result.get("byte_rates", {})))
     if not (results := run.exchange.report_value("results", result)):
         return {}
     report = merge_etcd_results(results) if is_etcd else merge_lemark_results(run.point.case, results)
