@@ -11,6 +11,7 @@ var
     open: ReplicaSet;       -- The replicas that may have sent anything.
     -- What each replica may have sent in gaps that have ended, from its signer state at the restart.
     ended: array [Replica] of record term: Term; signed_term: Term; signed_index: Index; end;
+    -- The sender of the message being rebuilt, if that message cites an event in a lost tail.
     ended_replicas: ReplicaSet;
     -- The checkpoint through which a lost signer state was restored after a gap. It bounds the ballots of the
     -- gap's votes, but not their terms: an election may have begun that the restoring majority never saw.
@@ -23,14 +24,14 @@ var
     terms: array [Term] of record is_base_guessed: boolean; end;
   end;
 
-procedure set_open_gaps(members: ReplicaSet);
+procedure set_gaps(open_replicas: ReplicaSet; ended_replicas: ReplicaSet);
 begin
-  gaps.open := members;
+  gaps.open := open_replicas;
+  gaps.ended_replicas := ended_replicas;
 end;
 
 procedure end_gap(replica: Replica; term: Term; signed_term: Term; signed_index: Index);
 begin
-  gaps.ended_replicas := add_replica(gaps.ended_replicas, replica);
   if term > gaps.ended[replica].term then
     gaps.ended[replica].term := term;
   end;
@@ -114,6 +115,12 @@ function assume_vote_requested(term: Term; candidate: Replica; checkpoint_term: 
                                checkpoint_index: Index): boolean;
 begin
   return assume_voted(term, candidate, checkpoint_term, checkpoint_index, 1 << candidate);
+end;
+
+function assume_ballot_requested(voter: Replica; term: Term; candidate: Replica; checkpoint_term: Term;
+                                 checkpoint_index: Index): boolean;
+begin
+  return assume_vote_requested(term, candidate, checkpoint_term, checkpoint_index);
 end;
 
 function assume_appended(term: Term; previous_term: Term; first_index: Index; last_index: Index;
@@ -203,7 +210,8 @@ begin
   return has_leader_gap(term);
 end;
 
--- An answer can name a mark that was never saved, so the signer state at the restart does not bound it.
+-- An answer can name a mark that was never saved, so the signer state at the restart does not bound it. But it
+-- cites its own event, so an ended gap hides only the answers that cite the lost tail.
 function assume_barrier_answered(requester: Replica; responder: Replica; nonce: Nonce; term: Term;
                                  index: Index): boolean;
 begin
@@ -214,4 +222,14 @@ begin
   -- Without the answer, nothing orders the barrier's start before the responder's later co-signatures.
   forget_barrier_start(requester);
   return true;
+end;
+
+-- No missing event can make these guards true.
+function assume_genesis_shared(voters: ReplicaSet): boolean; begin return false; end;
+function assume_recovery_shared(term: Term; index: Index): boolean; begin return false; end;
+function assume_recovery_reached(index: Index): boolean; begin return false; end;
+function assume_nonce_unused(requester: Replica; nonce: Nonce): boolean; begin return false; end;
+function assume_status_in_snapshot(replica: Replica; term: Term; index: Index; status: Status): boolean;
+begin
+  return false;
 end;

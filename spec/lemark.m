@@ -5,7 +5,8 @@
 -- One rule is one trace event. A rule reads and writes only replicas[self], except that:
 --   was_*          functions read `history` and say that a consumed message was really sent;
 --   record_*       procedures write `history`, and assert the promises with constant work per event;
---   is_explored_*  functions restrict the model checker's search and do not apply to traces.
+--   is_explored_*  functions bound the model checker's search and do not apply to traces. The ENABLE_*
+--                  constants lift every one of these bounds, so safety never depends on them.
 --
 -- An entry is identified by (term, index), and entries compare in that order. Entry (0, 0) is the
 -- genesis checkpoint. The data directory is untrusted, so a restart empties the log, and reading the
@@ -31,6 +32,8 @@ const
   ENABLE_READS: false;
   ENABLE_RECOVERY: false;
   ENABLE_DENIALS: false;
+  ENABLE_ALL_QUORUMS: false;    -- Changes to any voters, not only to TARGET_VOTERS.
+  ENABLE_ALL_ARGUMENTS: false;  -- Frames of any length, and terms, nonces and answers that nobody requested.
   ENABLE_SYMMETRY_BREAKING: false;
 
   NO_REPLICA: REPLICA_COUNT;
@@ -85,6 +88,12 @@ type
     nonce: Nonce;               -- While the signer state is lost: the nonce, and its entry once found.
     nonce_term: Term;
     nonce_index: Index;
+    is_loss_pending: boolean;   -- From lose_signer until an intact state is known to be on disk.
+    restored_signer: SignerState;  -- While the loss is pending: the state that restore_signer set.
+    -- While the loss is pending: the state that a running process gave up, whose discard may not be durable.
+    has_discarded_signer: boolean;
+    discarded_signer: SignerState;
+    discarded_saved_signer: SignerState;
 
     resume_index: Index;        -- The checkpoint from which the latest disaster recovery resumed, or 0.
     base_index: Index;          -- The log starts at this snapshot.
@@ -108,7 +117,9 @@ type
   History: record
     genesis_voters: ReplicaSet;
     resume_term: Term;          -- The traces begin after this term's disaster recovery, unless it is 0.
+    resume_index: Index;        -- Also 0 if the validator resumed from a checkpoint of state version 1.
     staged_quorums: array [Replica] of Quorum;
+    snapshot_indexes: array [Replica] of Index;  -- Of the latest snapshot that each replica installed.
     -- Signed votes by term, candidate and the index of the candidate's last checkpoint.
     ballots: array [Term] of array [Replica] of array [Index] of record
       checkpoint_term: Term;
@@ -214,6 +225,23 @@ begin
   return left.voters = right.voters & left.next_voters = right.next_voters;
 end;
 
+-- Whether a signer can have had the given state on its way from `oldest` to `newest`.
+function is_signer_between(oldest: SignerState; newest: SignerState; term: Term; vote: OptionalReplica;
+                           mark_term: Term; mark_index: Index; signed_term: Term; signed_index: Index): boolean;
+begin
+  return oldest.term <= term & term <= newest.term
+    & (term > oldest.term | oldest.vote = NO_REPLICA | vote = oldest.vote)
+    & (term < newest.term | vote = NO_REPLICA | vote = newest.vote)
+    & (is_at_least(mark_term, mark_index, oldest.mark_term, oldest.mark_index)
+       | (term > oldest.mark_term & is_at_least(mark_term, mark_index, newest.mark_term, newest.mark_index)))
+    & is_at_least(signed_term, signed_index, oldest.signed_term, oldest.signed_index)
+    & is_at_least(newest.signed_term, newest.signed_index, signed_term, signed_index)
+    & is_at_least(signed_term, signed_index, mark_term, mark_index)
+    & signed_term <= term
+    & (mark_term = 0) = (mark_index = 0)
+    & (signed_term = 0) = (signed_index = 0);
+end;
+
 ----------------------------------------------------------------------------------------------------
 -- The state of one replica
 ----------------------------------------------------------------------------------------------------
@@ -254,14 +282,26 @@ begin
   return holds_entry(self, term, index) ? PENDING : UNKNOWN;
 end;
 
--- A change of the voters begins with a joint quorum, and ends only once a joint checkpoint has committed.
+-- Whether the checkpoints from the one at first_index on all have the quorum of the last.
+function has_one_quorum_from(self: Replica; first_index: Index): boolean;
+begin
+  return is_same_quorum(replicas[self].checkpoints[first_index].quorum, replicas[self].quorum)
+    & forall index: Index do
+        first_index <= index & index < replicas[self].checkpoint_index ->
+          replicas[self].checkpoints[index].term = 0
+          | is_same_quorum(replicas[self].checkpoints[index].quorum, replicas[self].quorum)
+      end;
+end;
+
+-- A change of the voters begins with a joint quorum, and ends only once one of its own joint checkpoints has
+-- committed.
 function can_change_quorum(self: Replica; voters: ReplicaSet; next_voters: ReplicaSet): boolean;
 begin
   if replicas[self].quorum.voters = replicas[self].quorum.next_voters then
     return voters = replicas[self].quorum.voters;
   end;
   return voters = replicas[self].quorum.next_voters & next_voters = voters
-    & is_same_quorum(replicas[self].checkpoints[replicas[self].commit_index].quorum, replicas[self].quorum);
+    & has_one_quorum_from(self, replicas[self].commit_index);
 end;
 
 -- A learner's answer from before its promotion proves nothing, so a change of quorum voids the barrier.
@@ -355,6 +395,21 @@ begin
   replicas[self].absent_reference := 0;
 end;
 
+procedure forget_discarded_signer(self: Replica);
+begin
+  replicas[self].has_discarded_signer := false;
+  clear replicas[self].discarded_signer;
+  clear replicas[self].discarded_saved_signer;
+end;
+
+procedure mark_signer_saved(self: Replica);
+begin
+  replicas[self].saved_signer := replicas[self].signer;
+  replicas[self].is_loss_pending := false;
+  clear replicas[self].restored_signer;
+  forget_discarded_signer(self);
+end;
+
 procedure set_mark(self: Replica; term: Term; index: Index);
 begin
   replicas[self].signer.mark_term := term;
@@ -373,6 +428,35 @@ end;
 function precedes_recovery(term: Term): boolean;
 begin
   return term > 0 & term <= history.resume_term;
+end;
+
+-- The entries that governors vouch for end with the checkpoint from which they resumed.
+function is_vouched_for(term: Term; index: Index; is_checkpoint: boolean): boolean;
+begin
+  return index < history.resume_index | history.resume_index = 0
+    | (index = history.resume_index & term = history.resume_term & is_checkpoint);
+end;
+
+function was_genesis_shared(voters: ReplicaSet): boolean;
+begin
+  return history.genesis_voters = 0 | history.genesis_voters = voters;
+end;
+
+-- All replicas resume from one checkpoint, and the traces exclude those from before the recovery.
+function was_recovery_shared(term: Term; index: Index): boolean;
+begin
+  if history.resume_term = term then
+    return history.resume_index = index | history.resume_index = 0;
+  end;
+  return history.resume_term = 0
+    & forall ballot_term: Term do forall candidate: Replica do forall checkpoint_index: Index do
+        history.ballots[ballot_term][candidate][checkpoint_index].voters = 0
+      end end end;
+end;
+
+function was_recovery_reached(index: Index): boolean;
+begin
+  return index >= history.resume_index;
 end;
 
 -- Whether the log that ends with (last_term, last_index) contains the entry (term, index).
@@ -411,30 +495,46 @@ begin
   return was_voted(term, candidate, checkpoint_term, checkpoint_index, 1 << candidate);
 end;
 
-function was_proposed(term: Term; index: Index; root: Root): boolean;
+function was_ballot_requested(voter: Replica; term: Term; candidate: Replica; checkpoint_term: Term;
+                              checkpoint_index: Index): boolean;
 begin
-  return precedes_recovery(term)
-    | (history.proposals[term][index].is_proposed & history.proposals[term][index].root = root);
+  return voter = candidate | was_vote_requested(term, candidate, checkpoint_term, checkpoint_index);
 end;
 
+function was_proposed(term: Term; index: Index; root: Root): boolean;
+begin
+  if precedes_recovery(term) then
+    return is_vouched_for(term, index, true);
+  end;
+  return history.proposals[term][index].is_proposed & history.proposals[term][index].root = root;
+end;
+
+-- Only the last entry of a frame can be a checkpoint.
 function was_appended(term: Term; previous_term: Term; first_index: Index; last_index: Index;
                       is_checkpoint: boolean; root: Root): boolean;
 begin
   if precedes_recovery(term) then
-    return true;
+    return is_vouched_for(term, last_index, is_checkpoint);
   end;
   return history.terms[term].has_leader
     & first_index > history.terms[term].base_index
     & last_index <= history.terms[term].last_index
     & previous_term = (first_index = history.terms[term].base_index + 1 ? history.terms[term].base_term : term)
-    & (is_checkpoint ? was_proposed(term, last_index, root) : !history.proposals[term][last_index].is_proposed);
+    & (is_checkpoint ? was_proposed(term, last_index, root) : !history.proposals[term][last_index].is_proposed)
+    & forall index: Index do
+        first_index <= index & index < last_index -> !history.proposals[term][index].is_proposed
+      end;
 end;
 
 -- Whether the leader gave the checkpoint the quorum that `replica` has staged.
 function was_quorum_proposed(replica: Replica; term: Term; index: Index; is_checkpoint: boolean): boolean;
 begin
-  return !is_checkpoint | precedes_recovery(term)
-    | is_same_quorum(history.proposals[term][index].quorum, history.staged_quorums[replica]);
+  if !is_checkpoint | (precedes_recovery(term) & index != history.resume_index) then
+    return true;
+  elsif precedes_recovery(term) & history.proposals[term][index].quorum.voters = 0 then
+    return history.staged_quorums[replica].voters = history.staged_quorums[replica].next_voters;
+  end;
+  return is_same_quorum(history.proposals[term][index].quorum, history.staged_quorums[replica]);
 end;
 
 function was_cosigned(term: Term; index: Index; signers: ReplicaSet): boolean;
@@ -451,7 +551,7 @@ end;
 -- Whether the leader of leader_term was elected with a log that lacks the entry (term, index).
 function was_superseded(term: Term; index: Index; leader_term: Term): boolean;
 begin
-  return history.terms[leader_term].has_leader
+  return history.terms[leader_term].has_leader & !precedes_recovery(term)
     & !was_entry_in_log(term, index, history.terms[leader_term].base_term, history.terms[leader_term].base_index);
 end;
 
@@ -464,6 +564,22 @@ function was_nonce_appended(requester: Replica; nonce: Nonce; term: Term; index:
 begin
   return contains_replica(history.nonce_entries[term][index].requesters, requester)
     & history.nonce_entries[term][index].nonce = nonce;
+end;
+
+-- A nonce is random, so no entry holds it before it is drawn.
+function was_nonce_unused(requester: Replica; nonce: Nonce): boolean;
+begin
+  return forall term: Term do forall index: Index do
+    !contains_replica(history.nonce_entries[term][index].requesters, requester)
+    | history.nonce_entries[term][index].nonce != nonce
+  end end;
+end;
+
+-- A snapshot lists the terms of the committed entries that it replaces.
+function was_status_in_snapshot(replica: Replica; term: Term; index: Index; status: Status): boolean;
+begin
+  return index >= history.snapshot_indexes[replica] | precedes_recovery(term)
+    | index < history.first_known_index | (status = COMMITTED) = was_committed(term, index);
 end;
 
 function was_barrier_answered(requester: Replica; responder: Replica; nonce: Nonce; term: Term;
@@ -487,7 +603,6 @@ end;
 
 procedure record_configuration(replica: Replica; voters: ReplicaSet);
 begin
-  assert history.genesis_voters = 0 | history.genesis_voters = voters "all replicas start from one configuration";
   history.genesis_voters := voters;
   record_staged_quorum(replica, voters, voters);
 end;
@@ -502,11 +617,24 @@ end;
 procedure record_recovery(term: Term; index: Index);
 begin
   if history.resume_term != term then
-    assert history.certified_index = 0 "the traces of a recovered ledger exclude those from before the recovery";
     history.resume_term := term;
+    history.resume_index := index;
     history.certified_term := term;
     history.certified_index := index;
   end;
+end;
+
+-- The first replica that takes the resume checkpoint shows which voters the governors chose.
+procedure record_resume_quorum(replica: Replica; term: Term; index: Index);
+begin
+  if precedes_recovery(term) & index = history.resume_index then
+    record_proposed_quorum(replica, term, index, true);
+  end;
+end;
+
+procedure record_snapshot(replica: Replica; index: Index);
+begin
+  history.snapshot_indexes[replica] := index;
 end;
 
 procedure record_restart();
@@ -634,22 +762,26 @@ begin
   return history.restart_count < MAX_RESTART_COUNT;
 end;
 
-function is_explored_candidate(term: Term; candidate: Replica): boolean;
+-- Whether the search tries these arguments although no other replica's step prompts them.
+function is_explored_argument(is_prompted: boolean): boolean;
 begin
-  return exists index: Index do history.ballots[term][candidate][index].voters != 0 end;
+  return ENABLE_ALL_ARGUMENTS | is_prompted;
 end;
 
 -- A term spreads once a candidate has asked for votes in it.
-function is_explored_term(term: Term): boolean;
+function is_term_announced(term: Term): boolean;
 begin
-  return precedes_recovery(term) | exists candidate: Replica do is_explored_candidate(term, candidate) end;
+  return precedes_recovery(term)
+    | exists candidate: Replica do exists index: Index do
+        history.ballots[term][candidate][index].voters != 0
+      end end;
 end;
 
 -- Without split votes, each term has one candidate, which wins before the next term starts.
 function is_explored_election(term: Term): boolean;
 begin
   return ENABLE_SPLIT_VOTES
-    | (!is_explored_term(term) & (term <= history.resume_term + 1 | history.terms[term - 1].has_leader));
+    | (!is_term_announced(term) & (term <= history.resume_term + 1 | history.terms[term - 1].has_leader));
 end;
 
 function is_explored_vote(term: Term): boolean;
@@ -665,21 +797,23 @@ begin
 end;
 
 -- The search resumes a ledger from the checkpoint (1, 1), which each new replica loads before anything else.
-function is_explored_recovery(self: Replica; term: Term; index: Index): boolean;
+function is_explored_recovery(self: Replica): boolean;
 begin
-  return !ENABLE_RECOVERY | (replicas[self].resume_index > 0 & (term > 1 | index <= 1));
+  return is_explored_argument(!ENABLE_RECOVERY | replicas[self].resume_index > 0);
 end;
 
 -- A longer frame is a sequence of one-entry frames.
 function is_explored_frame(first_index: Index; last_index: Index; is_checkpoint: boolean): boolean;
 begin
-  return first_index = last_index & (is_checkpoint | ENABLE_UNSIGNED_TAILS);
+  return is_explored_argument(first_index = last_index) & (is_checkpoint | ENABLE_UNSIGNED_TAILS);
 end;
 
 -- A leader moves toward TARGET_VOTERS. Any replica stages the quorum of a checkpoint that it can take next.
 function is_explored_quorum(self: Replica; voters: ReplicaSet; next_voters: ReplicaSet): boolean;
 begin
-  if TARGET_VOTERS = GENESIS_VOTERS then
+  if ENABLE_ALL_QUORUMS then
+    return true;
+  elsif TARGET_VOTERS = GENESIS_VOTERS then
     return false;
   elsif replicas[self].role = LEADER then
     return (voters = replicas[self].quorum.voters & next_voters = replicas[self].quorum.next_voters)
@@ -692,26 +826,27 @@ begin
   end end;
 end;
 
--- Nonces are random in the code. Here they count up, so that each is fresh.
+-- Nonces are random in the code. Here they count up.
 function is_explored_nonce(nonce: Nonce; previous_nonce: Nonce): boolean;
 begin
-  return nonce = previous_nonce + 1;
+  return is_explored_argument(nonce = previous_nonce + 1);
 end;
 
 function is_explored_nonce_request(requester: Replica; nonce: Nonce): boolean;
 begin
-  return nonce > 0 & nonce <= replicas[requester].nonce;
+  return is_explored_argument(nonce > 0 & nonce <= replicas[requester].nonce);
 end;
 
 -- Barriers of different replicas do not interact, so only one replica reads.
 function is_explored_reader(self: Replica): boolean;
 begin
-  return forall replica: Replica do replica = self | history.barriers[replica].nonce = 0 end;
+  return is_explored_argument(forall replica: Replica do replica = self | history.barriers[replica].nonce = 0 end);
 end;
 
 function is_explored_barrier_request(requester: Replica; nonce: Nonce): boolean;
 begin
-  return replicas[requester].barrier_phase = WAITING & replicas[requester].barrier_nonce = nonce;
+  return is_explored_argument(replicas[requester].barrier_phase = WAITING
+                              & replicas[requester].barrier_nonce = nonce);
 end;
 
 ----------------------------------------------------------------------------------------------------
@@ -732,27 +867,21 @@ startstate begin
 end;
 
 -- A process starts with intact signer state. That is the saved state, or a later one if a save was in
--- progress. It never forgets a saved term, vote or co-signature, and has no mark that was never set.
+-- progress. After a loss it is the restored state or a later one, or the state before the loss if the process
+-- ended before it had discarded that.
 ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_index: Index;
         signed_term: Term; signed_index: Index do
   rule "restart"
     is_explored_restart()
-    & is_explored_feature(!replicas[self].is_signer_lost)
-    & is_explored_feature(term = replicas[self].saved_signer.term)
-    & is_explored_feature(vote = replicas[self].saved_signer.vote)
-    & is_explored_feature(mark_term = replicas[self].saved_signer.mark_term)
-    & is_explored_feature(mark_index = replicas[self].saved_signer.mark_index)
-    & is_explored_feature(signed_term = replicas[self].saved_signer.signed_term)
-    & is_explored_feature(signed_index = replicas[self].saved_signer.signed_index)
-    & term >= replicas[self].saved_signer.term
-    & (term > replicas[self].saved_signer.term | replicas[self].saved_signer.vote = NO_REPLICA
-       | vote = replicas[self].saved_signer.vote)
-    & (reaches_mark(self, mark_term, mark_index)
-       | is_at_least(mark_term, mark_index, replicas[self].saved_signer.mark_term,
-                     replicas[self].saved_signer.mark_index))
-    & is_at_least(signed_term, signed_index, replicas[self].saved_signer.signed_term,
-                  replicas[self].saved_signer.signed_index)
-    & is_at_least(signed_term, signed_index, mark_term, mark_index)
+    & ((!replicas[self].is_loss_pending
+        & is_signer_between(replicas[self].saved_signer, replicas[self].signer,
+                            term, vote, mark_term, mark_index, signed_term, signed_index))
+       | (replicas[self].is_loss_pending & !replicas[self].is_signer_lost
+          & is_signer_between(replicas[self].restored_signer, replicas[self].signer,
+                              term, vote, mark_term, mark_index, signed_term, signed_index))
+       | (replicas[self].has_discarded_signer
+          & is_signer_between(replicas[self].discarded_saved_signer, replicas[self].discarded_signer,
+                              term, vote, mark_term, mark_index, signed_term, signed_index)))
   ==> begin
     reset_volatile_state(self);
     reset_log(self, 0, 0, 0);
@@ -763,7 +892,7 @@ ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_
     replicas[self].signer.mark_index := mark_index;
     replicas[self].signer.signed_term := signed_term;
     replicas[self].signer.signed_index := signed_index;
-    replicas[self].saved_signer := replicas[self].signer;
+    mark_signer_saved(self);
     record_restart();
   end;
 end;
@@ -776,11 +905,19 @@ ruleset self: Replica; nonce: Nonce; is_restart: boolean do
     & is_explored_restart()
     & is_explored_nonce(nonce, replicas[self].nonce)
     & nonce != replicas[self].nonce
+    & was_nonce_unused(self, nonce)
   ==> begin
     reset_volatile_state(self);
     if is_restart then
       reset_log(self, 0, 0, 0);
+      forget_discarded_signer(self);
+    elsif !replicas[self].is_loss_pending then
+      replicas[self].has_discarded_signer := true;
+      replicas[self].discarded_signer := replicas[self].signer;
+      replicas[self].discarded_saved_signer := replicas[self].saved_signer;
     end;
+    replicas[self].is_loss_pending := true;
+    clear replicas[self].restored_signer;
     clear replicas[self].signer;
     replicas[self].signer.vote := NO_REPLICA;
     replicas[self].saved_signer := replicas[self].signer;
@@ -796,9 +933,9 @@ end;
 -- The replica reads its voters from the genesis configuration.
 ruleset self: Replica; voters: ReplicaSet do
   rule "load_configuration"
-    is_explored_feature(voters = GENESIS_VOTERS)
-    & voters != 0
+    voters != 0
     & replicas[self].last_index = 0
+    & was_genesis_shared(voters)
   ==> begin
     replicas[self].genesis_voters := voters;
     adopt_genesis_quorum(self);
@@ -811,8 +948,11 @@ end;
 -- one. That decision may discard committed entries, so the promises hold only from it on.
 ruleset self: Replica; term: Term; index: Index do
   rule "load_recovery"
-    is_explored_feature(ENABLE_RECOVERY & term = 1 & index = 1)
+    is_explored_feature(ENABLE_RECOVERY)
+    & is_explored_argument(term = 1 & index = 1)
+    & (term = 0) = (index = 0)
     & replicas[self].last_index = 0
+    & was_recovery_shared(term, index)
   ==> begin
     replicas[self].resume_index := index;
     record_recovery(term, index);
@@ -822,8 +962,8 @@ end;
 -- The replica has executed a frame or loaded a snapshot whose checkpoint has another quorum than the staged one.
 ruleset self: Replica; voters: ReplicaSet; next_voters: ReplicaSet do
   rule "stage_quorum"
-    is_explored_feature(voters = GENESIS_VOTERS | voters = TARGET_VOTERS)
-    & is_explored_feature(next_voters = GENESIS_VOTERS | next_voters = TARGET_VOTERS)
+    is_explored_feature(ENABLE_ALL_QUORUMS | voters = GENESIS_VOTERS | voters = TARGET_VOTERS)
+    & is_explored_feature(ENABLE_ALL_QUORUMS | next_voters = GENESIS_VOTERS | next_voters = TARGET_VOTERS)
     & is_explored_quorum(self, voters, next_voters)
     & voters != 0
     & next_voters != 0
@@ -840,7 +980,7 @@ ruleset self: Replica do
   rule "save_signer"
     !replicas[self].is_signer_lost
   ==> begin
-    replicas[self].saved_signer := replicas[self].signer;
+    mark_signer_saved(self);
   end;
 end;
 
@@ -887,6 +1027,7 @@ ruleset self: Replica; term: Term; index: Index; signers: ReplicaSet do
     replicas[self].is_signer_lost := false;
     replicas[self].signer.vote := self;
     set_mark(self, term, index);
+    replicas[self].restored_signer := replicas[self].signer;
   end;
 end;
 
@@ -898,8 +1039,8 @@ end;
 ruleset self: Replica; term: Term do
   rule "observe_term"
     is_explored_order(self)
-    & is_explored_recovery(self, term, 0)
-    & is_explored_term(term)
+    & is_explored_recovery(self)
+    & is_explored_argument(is_term_announced(term))
     & term > replicas[self].signer.term
   ==> begin
     replicas[self].role := FOLLOWER;
@@ -921,7 +1062,7 @@ end;
 ruleset self: Replica; term: Term do
   rule "start_election"
     is_explored_order(self)
-    & is_explored_recovery(self, term, 0)
+    & is_explored_recovery(self)
     & is_explored_election(term)
     & term = replicas[self].signer.term + 1
     & replicas[self].role != LEADER
@@ -964,7 +1105,8 @@ ruleset self: Replica; term: Term; candidate: Replica; checkpoint_term: Term; ch
     & (candidate != self
        | (replicas[self].role = CANDIDATE & checkpoint_term = replicas[self].checkpoint_term
           & checkpoint_index = replicas[self].checkpoint_index))
-    & is_explored_feature(candidate = self | was_vote_requested(term, candidate, checkpoint_term, checkpoint_index))
+    & was_ballot_requested(self, term, candidate, checkpoint_term, checkpoint_index)
+    & was_recovery_reached(checkpoint_index)
   ==> begin
     record_vote(self, term, candidate, checkpoint_term, checkpoint_index);
   end;
@@ -1015,7 +1157,7 @@ end;
 ruleset self: Replica; term: Term; previous_term: Term; first_index: Index; last_index: Index;
         is_checkpoint: boolean; root: Root do
   rule "accept_frame"
-    is_explored_recovery(self, term, last_index)
+    is_explored_recovery(self)
     & is_explored_frame(first_index, last_index, is_checkpoint)
     & replicas[self].role = FOLLOWER
     & term <= replicas[self].signer.term
@@ -1029,6 +1171,7 @@ ruleset self: Replica; term: Term; previous_term: Term; first_index: Index; last
     & was_quorum_proposed(self, term, last_index, is_checkpoint)
   ==> begin
     extend_log(self, term, last_index, is_checkpoint, root);
+    record_resume_quorum(self, term, last_index);
   end;
 end;
 
@@ -1036,7 +1179,7 @@ end;
 -- latest sync covered.
 ruleset self: Replica; term: Term; index: Index; stored_index: Index do
   rule "sync_log"
-    is_explored_feature(stored_index = index)
+    is_explored_argument(stored_index = index)
     & index <= stored_index
     & index > replicas[self].durable_index
     & holds_entry(self, term, index)
@@ -1069,7 +1212,8 @@ end;
 -- the checkpoint or of a successor in its term.
 ruleset self: Replica; term: Term; index: Index; root: Root do
   rule "deny_checkpoint"
-    is_explored_feature(ENABLE_DENIALS & was_proposed(term, index, root))
+    is_explored_feature(ENABLE_DENIALS)
+    & is_explored_argument(was_proposed(term, index, root))
     & term < replicas[self].saved_signer.term
     & index >= replicas[self].commit_index
     & !is_recovering(self)
@@ -1094,7 +1238,7 @@ ruleset self: Replica; term: Term; index: Index; next_term: Term; next_index: In
     & next_index > index
     & holds_checkpoint(self, next_term, next_index)
     & index = replicas[self].checkpoints[next_index].previous_index
-    & is_same_quorum(replicas[self].checkpoints[next_index].quorum, replicas[self].quorum)
+    & has_one_quorum_from(self, next_index)
     & !contains_quorum(ALL_REPLICAS - witnesses, replicas[self].quorum)
     & was_denied(next_term, next_index, witnesses)
   ==> begin
@@ -1138,6 +1282,8 @@ ruleset self: Replica; term: Term; index: Index; root: Root do
     & was_committed(term, index)
   ==> begin
     reset_log(self, term, index, root);
+    record_resume_quorum(self, term, index);
+    record_snapshot(self, index);
   end;
 end;
 
@@ -1245,6 +1391,7 @@ ruleset self: Replica; commit_index: Index do
     replicas[self].barrier_phase = WAITING
     & commit_index = replicas[self].commit_index
     & contains_quorum(replicas[self].barrier_responders, replicas[self].quorum)
+    & was_recovery_reached(commit_index)
   ==> begin
     replicas[self].barrier_phase := FINISHED;
     replicas[self].barrier_responders := 0;
@@ -1263,16 +1410,16 @@ ruleset self: Replica; commit_index: Index do
   end;
 end;
 
--- The replica reports the status of a transaction ID. Only a final status needs no barrier. Before its
--- snapshot, the replica's term history is checked against the global history alone.
+-- The replica reports the status of a transaction ID. Only a final status needs no barrier.
 ruleset self: Replica; term: Term; index: Index; status: Status do
   rule "answer_status"
-    is_explored_feature(ENABLE_READS & index >= replicas[self].base_index)
+    is_explored_feature(ENABLE_READS)
     & !is_recovering(self)
     & (index < replicas[self].base_index
        ? (status = COMMITTED | status = INVALID)
        : status = get_entry_status(self, term, index))
     & (status = COMMITTED | status = INVALID | replicas[self].barrier_phase = FINISHED)
+    & was_status_in_snapshot(self, term, index, status)
   ==> begin
     record_status(term, index, status);
   end;

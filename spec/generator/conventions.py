@@ -112,6 +112,32 @@ def check_history_call(analysis: EffectAnalysis, call: Call, location: str) -> N
     )
 
 
+def fold_lifted(model: syntax.Model, code: object, scope: dict[str, bool | None]) -> bool | None:
+    """Returns the value of an expression or a function body with every bound lifted, if that is a constant."""
+    match code:
+        case syntax.Constant(text) if text.startswith("ENABLE_"):
+            return text != "ENABLE_SYMMETRY_BREAKING"
+        case syntax.Constant("true") | syntax.Operation("lt", (_, syntax.Constant("MAX_RESTART_COUNT"))):
+            return True
+        case syntax.Variable(name):
+            return scope.get(name)
+        case syntax.Operation("not", (operand,)):
+            return fold_lifted(model, operand, scope) is False or None
+        case syntax.Operation("and" | "or" as operator, operands):
+            combine = all if operator == "and" else any
+            return combine(fold_lifted(model, operand, scope) for operand in operands) or None
+        case Call(name, arguments):
+            function = model.functions[name]
+            values = (fold_lifted(model, argument, scope) for argument in arguments)
+            names = (parameter.name for parameter in function.parameters)
+            return fold_lifted(model, function.body, dict(zip(names, values)))
+        case (syntax.Return(value), *_):
+            return fold_lifted(model, value, scope)
+        case (syntax.If(((condition, body), *_)), *_) if fold_lifted(model, condition, scope):
+            return fold_lifted(model, body, scope)
+    return None
+
+
 def split_rule(analysis: EffectAnalysis, rule: syntax.Rule) -> SplitRule:
     location = f'rule "{rule.name}"'
     require(is_self(rule.parameters[0]), location, "the first parameter must be self")
@@ -128,7 +154,14 @@ def split_rule(analysis: EffectAnalysis, rule: syntax.Rule) -> SplitRule:
     )
     history_conjuncts = select_calls(rule.conjuncts, "was_")
     history_statements = select_calls(rule.body, "record_")
-    skipped_conjuncts = history_conjuncts + select_calls(rule.conjuncts, "is_explored_")
+    search_bounds = select_calls(rule.conjuncts, "is_explored_")
+    for bound in search_bounds:
+        require(
+            fold_lifted(analysis.model, bound, {}) is True,
+            location,
+            f"no ENABLE_* constant lifts {syntax.format_expression(bound)}, so it must be a guard of traces too",
+        )
+    skipped_conjuncts = history_conjuncts + search_bounds
     local_conjuncts = tuple(conjunct for conjunct in rule.conjuncts if conjunct not in skipped_conjuncts)
     local_statements = tuple(statement for statement in rule.body if statement not in history_statements)
     check_local_part(analysis, local_conjuncts + local_statements, location)

@@ -1,12 +1,12 @@
 """Emits the C++ for types, expressions, statements and functions. src/model/runtime.h has its helpers."""
 
 import json
-from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field, replace
 
 from generator import syntax
 from generator.conventions import LOCAL_VARIABLE, EffectAnalysis
-from generator.syntax import Expression, format_expression
+from generator.syntax import Expression, Operation, format_expression
 
 MAX_VALUE = (1 << 64) - 1
 MAX_DENSE_INDEX = 255
@@ -48,9 +48,13 @@ def emit_name(variable: syntax.Variable) -> str:
     return variable.name + "_"
 
 
+def is_sparse(variable: syntax.Variable) -> bool:
+    return syntax.get_scalar_type(variable).maximum > MAX_DENSE_INDEX
+
+
 def emit_loop_head(variable: syntax.Variable) -> str:
     maximum, name = syntax.get_scalar_type(variable).maximum, emit_name(variable)
-    if maximum > MAX_DENSE_INDEX:
+    if is_sparse(variable):
         raise syntax.SpecificationError(f"the loop over {variable.name} has {maximum + 1} iterations")
     return f"for (Value {name} = 0; {name} <= {maximum}U; ++{name})"
 
@@ -74,6 +78,7 @@ class Emitter:
     is_for_traces: bool
     is_explaining: bool = False  # Each read of state is added to `observations`.
     is_observing_locals: bool = False
+    field_versions: Mapping[str, Mapping[str, int]] = field(default_factory=dict)  # By record and member.
 
     def emit_type(self, value_type: syntax.Type, is_in_table: bool = False) -> str:
         if isinstance(value_type, syntax.RecordType):
@@ -93,6 +98,11 @@ class Emitter:
         lines = [f"{self.emit_type(member.type)} {member.name}{{}};" for member in members]
         tied_members = ", ".join("self." + member.name for member in members)
         lines.append(f"static auto tie_fields(auto& self) {{ return std::tie({tied_members}); }}")
+        if name in self.field_versions:
+            versions = ", ".join(f"{self.field_versions[name].get(member.name, 1)}U" for member in members)
+            lines.append(
+                f"static uint32_t get_field_version(size_t index) {{ return std::array{{{versions}}}[index]; }}"
+            )
         return emit_block(f"struct {name}{base and ' : ' + base}", lines, "};")
 
     def emit_records(self) -> list[str]:
@@ -158,6 +168,23 @@ class Emitter:
             return f"explain_{call.name}({', '.join(['state', 'observations', *arguments])})"
         return f"{call.name}({', '.join(['state', *arguments])})"
 
+    def emit_sparse_forall(self, expression: syntax.Quantified) -> str:
+        """Visits the keys of the one table that the variable indexes, within `first <= key & key < end ->`."""
+        key, condition, bounds = expression.variable, expression.condition, []
+        match condition:
+            case Operation(
+                "implication",
+                (Operation("and", (Operation("leq", (first, left)), Operation("lt", (right, end)))), body),
+            ) if left == right == key:
+                condition, bounds = body, [first, end]
+        nodes = list(syntax.walk_nodes(condition))
+        tables = [node.array for node in nodes if isinstance(node, syntax.Element) and node.index == key]
+        if len(set(tables)) != 1 or len(tables) != nodes.count(key):
+            raise syntax.SpecificationError(f"a forall may use {key.name} only as the index of one array")
+        predicate = f"[&](Value {emit_name(key)}) {{ return {self.emit_expression(condition)}; }}"
+        arguments = ", ".join([predicate, *map(self.emit_expression, bounds)])
+        return f"{self.emit_designator(tables[0], is_written=False)}.is_true_for_keys({arguments})"
+
     def emit_expression(self, expression: Expression) -> str:
         match expression:
             case syntax.Constant(value=value):
@@ -166,6 +193,8 @@ class Emitter:
                 return self.emit_call(expression)
             case syntax.Operation(operator, operands):
                 return OPERATOR_FORMATS[operator].format(*map(self.emit_expression, operands))
+            case syntax.Quantified("forall", variable) if is_sparse(variable):
+                return self.emit_sparse_forall(expression)
             case syntax.Quantified(quantifier, variable, condition):
                 negation, result = ("!", "false") if quantifier == "forall" else ("", "true")
                 test = f"if ({negation}{self.emit_expression(condition)}) return {result};"

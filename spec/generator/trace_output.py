@@ -5,10 +5,13 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from generator import syntax
+from generator.configuration import load_toml
 from generator.conventions import LOCAL_VARIABLE, EffectAnalysis, SplitRule, require, split_rule
 from generator.emitter import Emitter, emit_argument_bindings, emit_block
 
 STEP_PARAMETERS = "Step step, Value self, const Value* arguments"
+FIELD_VERSIONS = load_toml("configurations.toml")["field_versions"]
+STATE_VERSION = max(max(versions.values()) for versions in FIELD_VERSIONS.values())
 
 
 def get_assumption(call: syntax.Call) -> syntax.Call:
@@ -34,25 +37,36 @@ class TraceOutput:
             if function.return_type is None and function.name not in called_names
         ]
 
-    def emit_header(self) -> list[str]:
+    def emit_state_types(self, emitter: Emitter, version: int) -> list[str]:
         lines = [
             "#pragma once",
             '#include "model/runtime.h"',
             '#include "model/table.h"',
             "namespace lemark::model {",
-            *self.emitter.emit_records(),
         ]
+        for record in self.model.records:
+            versions = FIELD_VERSIONS.get(record.name, {})
+            members = [member for member in record.members if versions.get(member.name, 1) <= version]
+            lines += emitter.emit_record(record.name, members) if members else []
         local_type = next(
             variable.type for variable in self.model.variables if variable.name == LOCAL_VARIABLE
         )
         assert isinstance(local_type, syntax.ArrayType)
-        lines += self.emitter.emit_record(
+        lines += emitter.emit_record(
             "LocalState", [syntax.Variable("replica", local_type.element_type)], "CheckContext"
         )
         history_variables = [variable for variable in self.model.variables if variable.name != LOCAL_VARIABLE]
-        lines += self.emitter.emit_record("HistoryState", history_variables, "CheckContext")
-        layout_digest = hashlib.sha256("".join(lines).encode()).hexdigest()[:16]
-        lines.append(f'constexpr std::string_view state_layout_digest = "{layout_digest}";')
+        return lines + emitter.emit_record("HistoryState", history_variables, "CheckContext")
+
+    def compute_layout_digest(self, version: int) -> str:
+        """A validator checkpoint names its state version by this digest."""
+        return hashlib.sha256("".join(self.emit_state_types(self.emitter, version)).encode()).hexdigest()[:16]
+
+    def emit_header(self) -> list[str]:
+        lines = self.emit_state_types(replace(self.emitter, field_versions=FIELD_VERSIONS), STATE_VERSION)
+        digests = ", ".join(f'"{self.compute_layout_digest(index + 1)}"' for index in range(STATE_VERSION))
+        lines.append(f"constexpr uint32_t state_version = {STATE_VERSION};")
+        lines.append(f"constexpr std::array<std::string_view, state_version> state_layout_digests{{{digests}}};")
         lines += [self.emitter.emit_signature(function) + ";" for function in self.exported_functions]
         return [*lines, "}"]
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "model/runtime.h"
 
 namespace lemark::model {
@@ -23,6 +25,20 @@ class Table {
       elements_.emplace(elements_.begin() + static_cast<ptrdiff_t>(index));
     }
     return elements_[index];
+  }
+
+  // Whether `predicate` holds for each key in [first_key, end_key) that is not pruned. It must depend on the
+  // key's element alone, so that one absent key stands for all.
+  bool is_true_for_keys(auto predicate, Value first_key = 0, std::optional<Value> end_key = {}) const {
+    const auto is_in_range = [&](Value key) { return !end_key || key < *end_key; };
+    Value absent_key = std::max(first_key, floor_);
+    if (!is_in_range(absent_key)) return true;
+    for (size_t index = find_lower_bound(absent_key); index < keys_.size() && is_in_range(keys_[index]);
+         ++index) {
+      if (!predicate(keys_[index])) return false;
+      if (keys_[index] == absent_key) ++absent_key;
+    }
+    return !is_in_range(absent_key) || predicate(absent_key);
   }
 
   // Removes the elements for log indexes below `floor`, also from nested tables.

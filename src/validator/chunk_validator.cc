@@ -11,7 +11,7 @@ constexpr std::string_view checkpoint_tag = "lemark validator checkpoint v1";
 struct CheckpointFile {
   std::string_view tag = checkpoint_tag;
   // The layout of the state follows the specification's variables.
-  std::string_view state_layout = model::state_layout_digest;
+  std::string_view state_layout = model::state_layout_digests.back();
   ByteView state;
   PublicKey public_key{};
   Signature signature{};
@@ -22,12 +22,19 @@ struct CheckpointFile {
   }
 };
 
-void verify_checkpoint(const CheckpointFile& file, const std::vector<PublicKey>& validator_keys) {
-  if (file.tag != checkpoint_tag || file.state_layout != model::state_layout_digest) {
-    throw_error(ErrorCode::corrupt_data, "it has the format {}, layout {}; this program reads {}, layout {}",
+uint32_t get_state_version(const CheckpointFile& file) {
+  const auto& digests = model::state_layout_digests;
+  const auto index = static_cast<uint32_t>(std::ranges::find(digests, file.state_layout) - digests.begin());
+  if (file.tag != checkpoint_tag || index == digests.size()) {
+    throw_error(ErrorCode::corrupt_data,
+                "it has the format {}, layout {}; this program reads {}, layout {} and earlier",
                 quote_text(file.tag), quote_text(file.state_layout), quote_text(checkpoint_tag),
-                quote_text(model::state_layout_digest));
+                quote_text(digests.back()));
   }
+  return index + 1;
+}
+
+void verify_checkpoint(const CheckpointFile& file, const std::vector<PublicKey>& validator_keys) {
   const bool is_trusted = validator_keys.empty() || std::ranges::count(validator_keys, file.public_key) > 0;
   if (!is_trusted || !is_signature_valid(file.public_key, file.encode_signed_message(), file.signature)) {
     throw_error(ErrorCode::corrupt_data, "it has no valid signature by a validator of this ledger");
@@ -122,7 +129,7 @@ void ChunkValidator::load_checkpoint(const std::filesystem::path& path) {
     const auto file = decode_value<CheckpointFile>(content);
     verify_checkpoint(file, keys_.validator_keys);
     ByteReader reader(file.state);
-    validator_.restore_state(reader.read_value<ByteView>());
+    validator_.restore_state(reader.read_value<ByteView>(), get_state_version(file));
     while (!reader.get_remaining().empty()) {
       TraceDecoder& decoder = decoders_[reader.read_value<ReplicaId>()];
       reader.read_fields(decoder);

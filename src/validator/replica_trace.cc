@@ -11,13 +11,22 @@ constexpr size_t max_unknown_incarnation_count = 1024;
 void ReplicaTrace::add_lost_tail() {
   if (!incarnations.empty()) incarnations.back().is_tail_lost = true;
   has_lost_tail = true;
+  extend_gap();
   if (lost_tails.empty() || lost_tails.back().next_signer) lost_tails.push_back({queue.get_received_count()});
 }
 
+void ReplicaTrace::add_unconfirmed_tail() {
+  has_unconfirmed_tail = true;
+  extend_gap();
+}
+
+bool ReplicaTrace::is_after_unbounded_tail() const {
+  return !lost_tails.empty() && !lost_tails.back().next_signer &&
+         lost_tails.back().next_event_number <= queue.get_replayed_count();
+}
+
 bool ReplicaTrace::has_open_gap() const {
-  const bool is_after_unbounded_tail = !lost_tails.empty() && !lost_tails.back().next_signer &&
-                                       lost_tails.back().next_event_number <= queue.get_replayed_count();
-  return is_after_unbounded_tail || is_charged || (is_silent && queue.get_pending_count() == 0);
+  return is_after_unbounded_tail() || is_charged || (is_silent && queue.get_pending_count() == 0);
 }
 
 void ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_poll) {

@@ -57,6 +57,13 @@ struct ReplicaTrace {
   // Those that can precede it are then late.
   void mark_events_late(uint64_t arrival_poll);
   void add_lost_tail();
+  void add_unconfirmed_tail();
+  // Declares that the latest gap does not end before the next event to arrive.
+  void extend_gap() { gap_end_number = queue.get_received_count() + 1; }
+  // Whether the replay has yet to pass the end of the latest lost or unconfirmed tail.
+  bool is_in_gap() const { return queue.get_replayed_count() < gap_end_number; }
+  // Whether the replay has reached a lost tail that no intact signer state follows yet.
+  bool is_after_unbounded_tail() const;
   // Whether, at the position of the replay, the replica may have sent anything without a trace of it.
   bool has_open_gap() const;
   // Appends an event that has passed its local check.
@@ -91,12 +98,14 @@ struct ReplicaTrace {
   bool is_silent = false;
   bool is_charged = false;   // A violation is charged to the replica.
   bool is_rejected = false;  // Its own trace is illegal, and its later events are ignored.
+  uint64_t gap_end_number = 0;
 
+  static uint32_t get_field_version(size_t index) { return index < 15 ? 1 : 2; }
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
                     self.event_count, self.last_order_time, self.late_end_number, self.late_end_poll,
                     self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
-                    self.is_charged, self.is_rejected);
+                    self.is_charged, self.is_rejected, self.gap_end_number);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/text.h"
 #include "model/event_text.h"
 #include "receipt/configuration.h"
 
@@ -62,6 +63,13 @@ std::string_view ValidationReport::get_verdict() const {
   return std::ranges::all_of(replicas, &ReplicaVerdict::is_complete) ? "valid" : "partial";
 }
 
+std::string_view ValidationReport::get_period_verdict() const {
+  if (get_verdict() != "partial") return get_verdict();
+  const bool has_open_gap = std::ranges::any_of(
+      replicas, [](const ReplicaVerdict& verdict) { return verdict.is_in_gap && !verdict.is_replaced; });
+  return has_open_gap || period.event_count == 0 ? "partial" : "valid";
+}
+
 std::string format_violation(const Violation& violation) {
   if (violation.is_unattributed()) {
     return "unattributed violation: the traces do not show which replica caused it\n  failed condition: " +
@@ -100,6 +108,10 @@ std::string format_report(const ValidationReport& report) {
     text +=
         "No step is illegal, but some cannot be checked. A power loss, a stopped replica or a missing anchor "
         "causes that, and so can a host that hides steps.\n";
+    text += report.get_period_verdict() == "valid"
+                ? fmt::format("Current period: valid. All {} events since {} are fully checked.\n",
+                              report.period.event_count, format_timestamp(report.period.start_time))
+                : "Current period: partial. A gap has not ended yet.\n";
   }
   for (const Violation& violation : report.violations) text += format_violation(violation) + "\n";
   return text;
@@ -108,6 +120,11 @@ std::string format_report(const ValidationReport& report) {
 Json describe_report(const ValidationReport& report) {
   Json json{{"valid", report.is_valid()},
             {"verdict", report.get_verdict()},
+            {"current_period",
+             {{"verdict", report.get_period_verdict()},
+              {"start_time",
+               report.period.event_count == 0 ? Json() : Json(format_timestamp(report.period.start_time))},
+              {"event_count", report.period.event_count}}},
             {"event_count", report.event_count},
             {"lost_event_count", report.lost_event_count},
             {"awaited_event_count", report.awaited_event_count},

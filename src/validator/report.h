@@ -54,6 +54,16 @@ struct ReplicaVerdict {
   uint64_t event_count = 0;
   uint64_t pending_event_count = 0;  // Checked locally, but not yet against the history.
   bool is_suspected = false;         // A violation is unattributed, so any replica may have caused it.
+  bool is_replaced = false;          // It no longer votes, and its trace may never continue.
+  bool is_in_gap = false;            // Its latest steps may be missing from its trace.
+};
+
+// The events that were replayed after the latest one that a gap in a trace kept from a full check.
+struct CheckedPeriod {
+  Timestamp start_time = 0;  // Of its first event, by that replica's clock.
+  uint64_t event_count = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.start_time, self.event_count); }
 };
 
 struct ValidationReport {
@@ -64,6 +74,8 @@ struct ValidationReport {
   // True for "valid" and "partial". A host can feign a power loss, so only a caller that knows of a real one
   // may settle for this.
   bool is_valid_or_partial() const { return violations.empty() && awaited_event_count == 0; }
+  // As get_verdict, except that a gap which has ended before `period` does not count.
+  std::string_view get_period_verdict() const;
 
   uint64_t event_count = 0;
   uint64_t lost_event_count = 0;
@@ -72,6 +84,7 @@ struct ValidationReport {
   uint64_t late_event_count = 0;     // Replayed after their effects, so that only local checks applied.
   Term certified_term = 0;
   LogIndex certified_index = 0;
+  CheckedPeriod period;
   std::vector<ReplicaVerdict> replicas;
   std::vector<LostWindow> lost_windows;
   std::vector<Violation> violations;  // In the order found. At most one is charged to each replica.

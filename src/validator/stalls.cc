@@ -10,10 +10,11 @@ constexpr uint64_t preceding_step_count_per_replica = 16;
 
 const TraceRecord& get_next_record(const ReplicaTrace& trace) { return trace.queue.get_next_event().record; }
 
-bool assume_messages(model::HistoryState& history, ReplicaSet open_gaps, const ReplicaTrace& trace) {
-  const TraceEvent& event = get_next_record(trace).event;
-  model::set_open_gaps(history, open_gaps);
-  return model::assume_history_guard(history, event.step, trace.id, event.arguments.data());
+// A vote answers its candidate's request, but leaves after a sync, so its event cites no message.
+ReplicaId get_sender(const TraceEvent& event) {
+  constexpr size_t candidate_index = 1;
+  return event.step == Step::send_vote ? static_cast<ReplicaId>(event.arguments[candidate_index])
+                                       : event.cause.sender;
 }
 
 void end_replayed_gaps(model::HistoryState& history, ReplicaTrace& trace) {
@@ -138,10 +139,29 @@ std::optional<bool> Validator::can_gaps_explain(const ReplicaTrace& trace, Repli
   }
 }
 
+bool Validator::assume_messages(model::HistoryState& history, ReplicaSet open_gaps,
+                                const ReplicaTrace& trace) const {
+  const TraceEvent& event = get_next_record(trace).event;
+  const ReplicaId sender = event.cause.sender;
+  const bool is_cause_lost = sender != no_replica && traces_by_id_[sender] &&
+                             traces_by_id_[sender]->match_citation(event.cause.stamp) == CitationStatus::lost;
+  model::set_gaps(history, open_gaps, is_cause_lost ? to_replica_set(sender) : 0);
+  return model::assume_history_guard(history, event.step, trace.id, event.arguments.data());
+}
+
 // A new voter's signature can be in a certificate before its stream connects.
 void Validator::add_silent_voters() {
+  LogIndex resume_index = 0;
+  for (const ReplicaTrace* trace : traces_)
+    resume_index = std::max(resume_index, trace->checker.get_state().resume_index);
   ReplicaSet voters = 0;
   for (const ReplicaTrace* trace : traces_) {
+    // A replica that reads back the log before a disaster recovery stages voters that no longer exist.
+    const uint64_t replayed_count = trace->queue.get_replayed_count();
+    if (replayed_count == 0 ||
+        trace->queue.get_event(replayed_count - 1).record.event.state.last_index < resume_index) {
+      continue;
+    }
     const model::Quorum& quorum = history_.history.staged_quorums[trace->id];
     voters |= quorum.voters | quorum.next_voters;
   }
@@ -165,7 +185,7 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
   for (ReplicaTrace* other : traces_) {
     if (other->is_silent) other->mark_events_late(trace.queue.get_next_event().arrival_poll);
   }
-  replay_next_event(trace);
+  replay_next_event(trace, /*is_cause_checked=*/false);
   return true;
 }
 
@@ -198,12 +218,12 @@ void Validator::reject_next_event(ReplicaTrace& trace) {
       if (try_rebuild(trace)) return;
     }
   }
-  replay_next_event(trace);
+  replay_next_event(trace, /*is_cause_checked=*/false);
 }
 
 // The message came from the sender of the cause, unless only another replica's trace could explain it.
 ReplicaId Validator::find_sender_to_charge(const ReplicaTrace& trace) const {
-  const ReplicaId sender = get_next_record(trace).event.cause.sender;
+  const ReplicaId sender = get_sender(get_next_record(trace).event);
   if (sender == no_replica) return trace.id;
   ReplicaSet suspects = 0;
   for (const ReplicaTrace* other : traces_) {

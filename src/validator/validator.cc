@@ -1,5 +1,7 @@
 #include "validator/validator.h"
 
+#include "model/state_reader.h"
+
 namespace lemark {
 
 void Validator::add_event(ReplicaId replica, const TraceEvent& event) {
@@ -51,6 +53,7 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
   }
   if (trace.lost_tails.empty() || trace.lost_tails.back().next_signer) return;
   LostTail& tail = trace.lost_tails.back();
+  trace.extend_gap();
   tail.was_signer_lost |= state.is_signer_lost;
   if (!state.is_signer_lost) tail.next_signer = state.signer;
 }
@@ -93,7 +96,7 @@ void Validator::replay_history() {
     const CitationStatus status = match_cause(event);
     if (status != CitationStatus::replayed && status != CitationStatus::lost) break;
     if (!is_history_guard_true(trace, event)) break;
-    replay_next_event(trace);
+    replay_next_event(trace, status == CitationStatus::replayed);
   }
   return trace.queue.get_replayed_count() != initial_count;
 }
@@ -114,7 +117,7 @@ bool Validator::is_history_guard_true(const ReplicaTrace& trace, const TraceEven
   }
 }
 
-void Validator::replay_next_event(ReplicaTrace& trace) {
+void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
   const TraceRecord& record = trace.queue.get_next_event().record;
   const TraceEvent& event = record.event;
   const bool is_late = trace.is_next_event_late();
@@ -129,6 +132,11 @@ void Validator::replay_next_event(ReplicaTrace& trace) {
   if (is_late) {
     model::mark_late_step(history_, trace.id);
     ++late_event_count_;
+  }
+  if (is_late || !is_cause_checked || trace.is_in_gap()) {
+    period_ = {};
+  } else if (period_.event_count++ == 0) {
+    period_.start_time = record.wall_time;
   }
   if (options_.observe_replay) options_.observe_replay(record.wall_time);
   trace.queue.pop_event();
@@ -180,6 +188,7 @@ ValidationReport Validator::get_report() const {
                           .late_event_count = late_event_count_,
                           .certified_term = history_.history.certified_term,
                           .certified_index = history_.history.certified_index,
+                          .period = period_,
                           .violations = violations_};
   if (std::ranges::any_of(traces_, [this](const ReplicaTrace* trace) {
         return trace->is_charged && contains_replica(unread_senders_, trace->id);
@@ -193,6 +202,8 @@ ValidationReport Validator::get_report() const {
     ReplicaVerdict& verdict = report.replicas.emplace_back(ReplicaVerdict{
         trace->id, trace->is_charged, trace->is_silent, !trace->has_lost_tail && !trace->has_unconfirmed_tail,
         trace->event_count, trace->queue.get_pending_count(), is_suspected});
+    verdict.is_replaced = is_replaced(trace->id);
+    verdict.is_in_gap = trace->is_in_gap() || trace->is_after_unbounded_tail();
     for (const LostWindow& window : trace->list_awaited_windows()) {
       verdict.is_complete = false;
       if (!is_replaced(trace->id)) {
@@ -218,19 +229,24 @@ Bytes Validator::encode_state() const {
   std::vector<Bytes> violations;
   for (const Violation& violation : violations_) violations.push_back(violation.encode_violation());
   Bytes state = encode_fields(history_, pruning_, violations, unread_senders_, latest_poll_,
-                              rebuilt_step_count_, late_event_count_);
+                              rebuilt_step_count_, late_event_count_, period_);
   for (const ReplicaTrace* trace : traces_) ByteWriter(state).write_fields(*trace);
   return state;
 }
 
-void Validator::restore_state(ByteView state) {
-  ByteReader reader(state);
+void Validator::restore_state(ByteView state, uint32_t version) {
+  model::StateReader reader(state, version);
   std::vector<Bytes> violations;
   reader.read_fields(history_, pruning_, violations, unread_senders_, latest_poll_, rebuilt_step_count_,
                      late_event_count_);
+  if (version >= 2) reader.read_fields(period_);
   for (const Bytes& violation : violations) violations_.push_back(Violation::decode_violation(violation));
-  while (!reader.get_remaining().empty()) {
-    auto trace = reader.read_value<ReplicaTrace>();
+  while (!reader.is_at_end()) {
+    ReplicaTrace trace;
+    reader.read_fields(trace);
+    // Version 1 can list the voters from before a disaster recovery, which never stream a trace.
+    const bool is_unused = trace.event_count == 0 && trace.open_citations.empty() && !trace.is_charged;
+    if (version == 1 && is_unused && history_.history.resume_term > 0 && is_replaced(trace.id)) continue;
     ReplicaTrace& target = get_trace(trace.id);
     target = std::move(trace);
   }

@@ -37,7 +37,7 @@ class Validator {
   void report_lost_tail(ReplicaId replica);
   // Declares that no anchor confirms the end of one of the replica's processes, so that the host may have
   // edited its unsealed events or removed uncited ones.
-  void report_unconfirmed_tail(ReplicaId replica) { get_trace(replica).has_unconfirmed_tail = true; }
+  void report_unconfirmed_tail(ReplicaId replica) { get_trace(replica).add_unconfirmed_tail(); }
   // Declares that every event so far has arrived, and judges those that wait. More may be added later.
   void finish_validation();
 
@@ -70,7 +70,7 @@ class Validator {
 
   Bytes encode_state() const;
   // The validator must be new.
-  void restore_state(ByteView state);
+  void restore_state(ByteView state, uint32_t version = model::state_version);
 
  private:
   ReplicaTrace& get_trace(ReplicaId replica) {
@@ -85,7 +85,8 @@ class Validator {
   bool replay_ready_events(ReplicaTrace& trace);
   CitationStatus match_cause(const TraceEvent& event);
   bool is_history_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const;
-  void replay_next_event(ReplicaTrace& trace);
+  // `is_cause_checked` is false if the event consumes a message that its sender's trace does not show.
+  void replay_next_event(ReplicaTrace& trace, bool is_cause_checked);
 
   // These are in stalls.cc. A result of true means that the replay can go on.
   bool resolve_stall();
@@ -101,6 +102,8 @@ class Validator {
   // Whether unknown events of `replicas` could make the next event's history guard true. Empty if a value is
   // out of range, which no events explain.
   std::optional<bool> can_gaps_explain(const ReplicaTrace& trace, ReplicaSet replicas) const;
+  // Rebuilds the messages of the next event in `history`, and returns whether the gaps explain them all.
+  bool assume_messages(model::HistoryState& history, ReplicaSet open_gaps, const ReplicaTrace& trace) const;
   void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
   bool try_accept_cause(ReplicaTrace& trace);
@@ -125,6 +128,7 @@ class Validator {
   uint64_t latest_poll_ = 0;
   uint64_t rebuilt_step_count_ = 0;
   uint64_t late_event_count_ = 0;
+  CheckedPeriod period_;
 };
 
 }  // namespace lemark

@@ -148,7 +148,11 @@ def test_tail_lost_with_the_page_cache_is_reported_and_rebuilt(cluster):
         assert report["lost_event_count"] > 0 and report["rebuilt_step_count"] > 0, report
         assert [window["replica"] for window in report["lost_windows"]] == [leader]
         assert [replica["id"] for replica in report["replicas"] if not replica["valid"]] == [leader]
+        assert report["current_period"]["verdict"] == "valid", report
+        assert 0 < report["current_period"]["event_count"] < report["event_count"]
     assert cluster.run_command("validator", "status", check=False).returncode == 3
+    cluster.run_command("validator", "status", "--current-period")
+    assert cluster.get_metric("validator", "lemark_validator_current_period_valid") == 1
     cluster.run_command("validator", "status", "--allow-partial")
     for name, value in {"valid": 0, "violations": 0, "lost_windows": 1, "replica_charged": 0}.items():
         assert cluster.get_metric("validator", f"lemark_validator_{name}") == value

@@ -12,6 +12,10 @@ MAX_STATE_COUNTS = {"rumur": 1_000_000, "explorer": 25_000_000}
 WALK_COUNT = 5_000
 # A mutant's walks stop at the first failure.
 MAX_MUTANT_WALK_COUNT = 200_000
+EXTRA_WALK_RULES = {
+    "reconfiguration": {"stage_quorum"},
+    "all_arguments": {"load_recovery"},
+}
 
 
 def load_configuration(kind, name):
@@ -51,12 +55,11 @@ def test_rumur_finds_no_failure_and_agrees_with_the_generated_code(name):
 
 @pytest.mark.parametrize("name", CONFIGURATIONS["walk"])
 def test_guided_walks_find_no_failure_and_fire_every_rule(name):
-    """The rule load_recovery fires in the search `recovery` instead."""
     specification = load_configuration("walk", name)
     result = run_explorer(specification, "walk", WALK_COUNT)
     assert_no_failure(name, result)
     unfired_rules = {rule.name for rule in parse_specification(specification).rules} - result.fired_rules
-    assert unfired_rules == {"load_recovery"} | (set() if name == "reconfiguration" else {"stage_quorum"})
+    assert unfired_rules == {"load_recovery", "stage_quorum"} - EXTRA_WALK_RULES.get(name, set())
 
 
 @pytest.mark.parametrize("name", MUTANTS)

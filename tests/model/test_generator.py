@@ -43,6 +43,9 @@ REFUSALS = {
     "the function assume_extra is missing": format_rule(
         "was_extra()", declarations="function was_extra(): boolean; begin return true; end;"
     ),
+    "only as the index of one array": format_rule("forall other: Term do other = term end"),
+    "no ENABLE_* constant lifts is_explored_feature(!": format_rule("is_explored_feature(!is_recovering(self))"),
+    "no ENABLE_* constant lifts is_explored_feature(E": format_rule("is_explored_feature(ENABLE_READS & term > 0)"),
     "the first parameter must be self": 'ruleset term: Term do rule "extra" true ==> begin end; end;',
 }
 
@@ -55,5 +58,5 @@ def test_generator_refuses(message):
 
 
 def test_search_bounds_do_not_apply_to_traces():
-    source = generate_source(format_rule("is_explored_feature(term = 77) & term != 78"))
+    source = generate_source(format_rule("is_explored_argument(term = 77) & term != 78"))
     assert '"term != 78"' in source and "77" not in source and "is_explored" not in source

@@ -2,13 +2,21 @@
 
 // The exit status of the commands that print a verdict.
 
+#include <nlohmann/json_fwd.hpp>
+
 #include "tools/common/options.h"
 
 namespace lemark {
 
-// Adds --allow-partial, and a footer that explains the exit statuses.
-void add_allow_partial_option(CLI::App& command, bool& allow_partial);
-// Throws CLI::RuntimeError unless `verdict` is accepted.
-void require_accepted_verdict(std::string_view verdict, bool allow_partial);
+struct VerdictOptions {
+  bool allow_partial = false;
+  bool use_current_period = false;
+};
+
+// Also documents the exit statuses in the command's help.
+void add_verdict_options(CLI::App& command, VerdictOptions& options);
+// Ends the command with the exit status of the verdict in `report`, a result of describe_report, unless that
+// is 0.
+void require_accepted_verdict(const nlohmann::ordered_json& report, const VerdictOptions& options);
 
 }  // namespace lemark

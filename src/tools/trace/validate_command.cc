@@ -17,7 +17,7 @@ struct ValidateOptions {
   std::filesystem::path signers_directory;
   std::filesystem::path diagram_path;
   std::vector<std::string> lost_replica_names;
-  bool allow_partial = false;
+  VerdictOptions verdict;
   bool use_json = false;
 };
 
@@ -81,7 +81,7 @@ void run_validate_command(const ValidateOptions& options) {
   if (!options.diagram_path.empty() && !report.violations.empty()) {
     replace_file(options.diagram_path, format_diagram(report.violations));
   }
-  require_accepted_verdict(report.get_verdict(), options.allow_partial);
+  require_accepted_verdict(describe_report(report), options.verdict);
 }
 
 }  // namespace
@@ -112,7 +112,7 @@ void add_trace_validate_command(CLI::App& parent) {
   add_output_option(command, "--diagram", options->diagram_path,
                     "HTML file to draw the steps before a violation to");
   add_json_option(command, options->use_json);
-  add_allow_partial_option(command, options->allow_partial);
+  add_verdict_options(command, options->verdict);
   command.callback([options] {
     try {
       run_validate_command(*options);

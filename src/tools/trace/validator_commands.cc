@@ -23,7 +23,7 @@ struct RunOptions {
 struct StatusOptions {
   ConnectionOptions connection;
   std::string validator_address;
-  bool allow_partial = false;
+  VerdictOptions verdict;
   bool use_json = false;
 };
 
@@ -75,7 +75,7 @@ void print_status(const StatusOptions& options) {
   } else {
     fmt::print("{}", status.report_text);
   }
-  require_accepted_verdict(status.report.at("verdict").get<std::string>(), options.allow_partial);
+  require_accepted_verdict(status.report, options.verdict);
 }
 
 void add_status_command(CLI::App& parent) {
@@ -85,7 +85,7 @@ void add_status_command(CLI::App& parent) {
   add_connection_options(command, options->connection);
   add_validator_option(command, options->validator_address);
   add_json_option(command, options->use_json);
-  add_allow_partial_option(command, options->allow_partial);
+  add_verdict_options(command, options->verdict);
   command.callback([options] { print_status(*options); });
 }
 

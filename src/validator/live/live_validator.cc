@@ -156,9 +156,10 @@ LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
   const Timestamp checked_time = get_checked_time();
   ValidationReport report = validator_.get_report();
   for (ReplicaVerdict& verdict : report.replicas) {
+    if (!verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == SegmentEnd::stopped) continue;
     // The host may be withholding the stream.
-    verdict.is_complete &=
-        !verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == SegmentEnd::stopped;
+    verdict.is_complete = false;
+    verdict.is_in_gap = true;
   }
   return {std::move(report), Duration(std::max(get_current_timestamp(), checked_time) - checked_time),
           lag_counts_};

@@ -24,6 +24,11 @@ std::string format_metrics(const LiveStatus& status) {
   add_gauge("valid",
             "1 if every event is present and legal; 0 if the verdict is partial, incomplete or invalid",
             report.is_valid());
+  add_gauge("current_period_valid",
+            "1 if there is no violation, every gap has ended and all later events are checked",
+            report.get_period_verdict() == "valid");
+  add_gauge("current_period_events", "Events that were fully checked since the latest gap",
+            report.period.event_count);
   add_gauge("violations", "Violations found", report.violations.size());
   add_gauge("lost_windows", "Trace tails that may be lost", report.lost_windows.size());
   add_gauge("lag_seconds", "Age of the oldest unchecked event of a replica that is not silent",

@@ -1,0 +1,76 @@
+// A gap in a trace excuses only the messages that it can hide, and only until it has ended.
+
+#include <gmock/gmock.h>
+
+#include "unit/validator/scripted_run.h"
+
+namespace lemark {
+namespace {
+
+// r0 and r1 have co-signed entry 1, which r2 lacks.
+class GapTest : public ::testing::Test {
+ protected:
+  GapTest() {
+    run_.elect_leader(0, 1, {1});
+    run_.cosign_checkpoint(run_.append_checkpoint(0, {1}), {0, 1});
+    run_[0].advance_commit(run_[0].get_last_checkpoint(), 0b011, {});
+  }
+
+  // Returns the cause of r1's answer.
+  Cause request_barrier_answer(ReplicaId requester) {
+    run_[requester].start_barrier(1);
+    run_[1].answer_barrier(requester, 1, run_.cite_latest_event(requester));
+    return run_.cite_latest_event(1);
+  }
+
+  ValidationReport validate_run() const { return validate_recording(run_.get_recording()); }
+
+  ScriptedRun run_{0b111};
+};
+
+TEST_F(GapTest, RefusesAStaleBarrierAnswerAfterAPowerLoss) {
+  run_.cut_power(1, 0);
+  const Cause answer = request_barrier_answer(2);
+  run_[2].confirm_barrier(1, {}, answer);
+  const ValidationReport report = validate_run();
+  ASSERT_EQ(report.get_period_verdict(), "invalid");
+  EXPECT_THAT(report.violations[0].condition, ::testing::HasSubstr("was_barrier_answered"));
+  EXPECT_EQ(report.violations[0].charged_replica, 1);
+}
+
+TEST_F(GapTest, StartsThePeriodAfterTheLastMessageFromALostTail) {
+  const Cause answer = request_barrier_answer(0);
+  run_.cut_power(1, 1);
+  run_[0].confirm_barrier(1, {1, 1}, answer);
+  EXPECT_EQ(validate_run().get_period_verdict(), "partial");
+  run_.append_checkpoint(0, {});
+  const ValidationReport report = validate_run();
+  EXPECT_EQ(report.get_verdict(), "partial");
+  EXPECT_EQ(report.get_period_verdict(), "valid");
+  EXPECT_EQ(report.period.event_count, 1);
+}
+
+TEST_F(GapTest, PeriodIsPartialUntilTheReplicaHasRestarted) {
+  Recording recording = run_.get_recording();
+  recording.push_back({1, std::nullopt});
+  run_.append_checkpoint(0, {});
+  recording.push_back(run_.get_recording().back());
+  EXPECT_EQ(validate_recording(recording).get_period_verdict(), "partial");
+}
+
+TEST(RecoveredLedgerTest, LiveValidatorDoesNotAwaitTheVotersFromBeforeTheRecovery) {
+  ScriptedRun run(0b00111);
+  for (const ReplicaId replica : ScriptedRun::Replicas{3, 4}) run[replica].load_recovery({1, 5});
+  run[3].reject_message(run.cite_latest_event(4));
+  Validator validator({.is_live = true});
+  // The replay of r3 stalls until the trace of r4 arrives.
+  for (const ReplicaId replica : ScriptedRun::Replicas{3, 4}) {
+    for (const RecordedEvent& recorded : run.get_recording()) {
+      if (recorded.replica == replica) add_recorded_event(validator, recorded);
+    }
+  }
+  EXPECT_EQ(validator.get_known_replicas(), 0b11000);
+}
+
+}  // namespace
+}  // namespace lemark
