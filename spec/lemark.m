@@ -1316,6 +1316,7 @@ ruleset self: Replica; term: Term; index: Index; root: Root do
     & root = replicas[self].checkpoints[index].root
     & index <= replicas[self].durable_index
     & is_at_least(replicas[self].saved_signer.mark_term, replicas[self].saved_signer.mark_index, term, index)
+    & was_recovery_reached(index - 1)
   ==> begin
     record_cosignature(self, term, index, root);
   end;

@@ -30,6 +30,8 @@ class GapTest : public ::testing::Test {
 
 TEST_F(GapTest, RefusesAStaleBarrierAnswerAfterAPowerLoss) {
   run_.cut_power(1, 0);
+  run_[1].accept_frame({}, {1, 1}, &run_[0].get_last_checkpoint(), {});
+  run_[1].sync_log({1, 1}, 1);
   const Cause answer = request_barrier_answer(2);
   run_[2].confirm_barrier(1, {}, answer);
   const ValidationReport report = validate_run();
