@@ -1,7 +1,7 @@
 """The whole bounded model, as the header that the explorer in tests/model includes."""
 
 from generator import syntax
-from generator.conventions import EffectAnalysis, split_rule
+from generator.conventions import EffectAnalysis
 from generator.emitter import Emitter, emit_argument_bindings, emit_block, emit_loop_head, emit_name
 
 
@@ -35,8 +35,6 @@ def emit_switch(bodies: list[list[str]]) -> list[str]:
 def emit_search_header(model: syntax.Model) -> list[str]:
     analysis = EffectAnalysis(model)
     emitter = Emitter(analysis, is_for_traces=False)
-    for rule in model.rules:
-        split_rule(analysis, rule)
     lines = [
         "#pragma once",
         "#pragma GCC system_header",

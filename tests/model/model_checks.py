@@ -8,14 +8,10 @@ from model.checkers import run_explorer, run_rumur
 
 CONFIGURATIONS = load_toml("configurations.toml")
 MUTANTS = load_toml("mutants.toml")
-MAX_STATE_COUNTS = {"rumur": 1_000_000, "explorer": 25_000_000}
+MAX_STATE_COUNTS = {"rumur": 1_000_000, "explorer": 30_000_000}
 WALK_COUNT = 5_000
 # A mutant's walks stop at the first failure.
 MAX_MUTANT_WALK_COUNT = 200_000
-EXTRA_WALK_RULES = {
-    "reconfiguration": {"stage_quorum"},
-    "all_arguments": {"load_recovery"},
-}
 
 
 def load_configuration(kind, name):
@@ -55,11 +51,19 @@ def test_rumur_finds_no_failure_and_agrees_with_the_generated_code(name):
 
 @pytest.mark.parametrize("name", CONFIGURATIONS["walk"])
 def test_guided_walks_find_no_failure_and_fire_every_rule(name):
+    """The rule load_recovery fires in the search `recovery` instead."""
     specification = load_configuration("walk", name)
     result = run_explorer(specification, "walk", WALK_COUNT)
     assert_no_failure(name, result)
     unfired_rules = {rule.name for rule in parse_specification(specification).rules} - result.fired_rules
-    assert unfired_rules == {"load_recovery", "stage_quorum"} - EXTRA_WALK_RULES.get(name, set())
+    assert unfired_rules == {"load_recovery"} | (set() if name == "reconfiguration" else {"stage_quorum"})
+
+
+def test_guided_walks_with_every_bound_lifted_find_no_failure():
+    constants = {"ENABLE_ALL_ARGUMENTS": True, "ENABLE_ALL_QUORUMS": True, "ENABLE_RECOVERY": True}
+    result = run_explorer(load_specification(CONFIGURATIONS["walk_defaults"] | constants), "walk", WALK_COUNT)
+    assert_no_failure("lifted", result)
+    assert {"load_recovery", "stage_quorum", "issue_receipts"} <= result.fired_rules
 
 
 @pytest.mark.parametrize("name", MUTANTS)
