@@ -40,3 +40,6 @@ int crypto_sign_verify_detached(const unsigned char* sig, const unsigned char* m
   return std::ranges::equal(compute_test_signature(pk, {m, mlen}), std::span(sig, crypto_sign_BYTES)) ? 0
                                                                                                       : -1;
 }
+
+// These public keys are digests, not points of the curve.
+int crypto_core_ed25519_is_valid_point(const unsigned char* /*p*/) { return 1; }
