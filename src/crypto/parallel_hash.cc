@@ -18,11 +18,22 @@ constexpr ptrdiff_t min_parallel_count = 8;
 
 bool has_parallel_size(ByteView message) { return message.size() >= 256 && message.size() <= 16'384; }
 
+// The library has no code for other CPUs, even for SHA-256.
+bool is_cpu_supported() {
+  return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
+         __builtin_cpu_supports("sse4.2");
+}
+
 IMB_MGR* get_job_manager() {
   thread_local const auto manager = [] {
     std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> created(alloc_mb_mgr(0), free_mb_mgr);
     LEMARK_CHECK(created != nullptr, "alloc_mb_mgr failed");
-    init_mb_mgr_auto(created.get(), nullptr);
+    // The library's own detection would use AVX although the kernel has disabled it.
+    if (__builtin_cpu_supports("avx")) {
+      init_mb_mgr_auto(created.get(), nullptr);
+    } else {
+      init_mb_mgr_sse(created.get());
+    }
     return created;
   }();
   return manager.get();
@@ -60,7 +71,7 @@ void compute_in_parallel(std::span<const ByteView> messages, std::span<Digest> d
 
 void compute_each_sha256(std::span<const ByteView> messages, std::span<Digest> digests) {
 #ifdef __x86_64__
-  if (std::ranges::count_if(messages, has_parallel_size) >= min_parallel_count) {
+  if (is_cpu_supported() && std::ranges::count_if(messages, has_parallel_size) >= min_parallel_count) {
     return compute_in_parallel(messages, digests);
   }
 #endif

@@ -1,6 +1,7 @@
 #include "http/page_server.h"
 
 #include "common/error.h"
+#include "transport/connection_limiter.h"
 #include "transport/io_threads.h"
 
 // These need the headers above.
@@ -12,7 +13,7 @@ namespace {
 
 namespace http = boost::beast::http;
 
-constexpr size_t max_connection_count = 256;
+constexpr size_t max_connection_count = 128;
 constexpr auto request_timeout = std::chrono::seconds(10);
 constexpr auto accept_retry_delay = std::chrono::milliseconds(100);
 
@@ -21,6 +22,7 @@ struct Exchange {
   explicit Exchange(Tcp::socket socket) : stream(std::move(socket)) {}
 
   boost::beast::tcp_stream stream;
+  ConnectionLimiter::Key key;
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   http::response<http::string_body> response;
@@ -39,7 +41,7 @@ class PageServer::State {
  private:
   void accept_next() {
     acceptor_.async_accept([this](const SocketError& error, Tcp::socket socket) {
-      if (!error && connection_count_ < max_connection_count) {
+      if (!error) {
         read_request(std::make_shared<Exchange>(std::move(socket)));
         return accept_next();
       }
@@ -49,7 +51,8 @@ class PageServer::State {
   }
 
   void read_request(const std::shared_ptr<Exchange>& exchange) {
-    ++connection_count_;
+    exchange->key = connections_.create_key(exchange->stream.socket());
+    connections_.add_connection(exchange->key, [exchange] { exchange->stream.close(); });
     exchange->stream.expires_after(request_timeout);
     http::async_read(exchange->stream, exchange->buffer, exchange->request,
                      [this, exchange](const SocketError& error, size_t /*byte_count*/) {
@@ -83,16 +86,17 @@ class PageServer::State {
     response.keep_alive(false);
     response.content_length(page.body.size());
     if (exchange->request.method() != http::verb::head) response.body() = std::move(page.body);
-    http::async_write(
-        exchange->stream, response,
-        [this, exchange](const SocketError& /*error*/, size_t /*size*/) { --connection_count_; });
+    http::async_write(exchange->stream, response,
+                      [this, exchange](const SocketError& /*error*/, size_t /*size*/) {
+                        connections_.remove_connection(exchange->key);
+                      });
   }
 
   const PageTable pages_;
   IoThreads thread_{"http", 1};
   Tcp::acceptor acceptor_;
   asio::steady_timer retry_timer_{thread_.get_context(0)};
-  size_t connection_count_ = 0;
+  ConnectionLimiter connections_{max_connection_count};
 };
 
 PageServer::PageServer(const std::string& address, PageTable pages)

@@ -163,7 +163,8 @@ ConfigurationHistory parse_history(Configuration genesis, std::string_view text)
   for (std::string_view rest = reader.get_remaining(); !rest.empty();) {
     const size_t link_size = get_link_size(rest);
     try {
-      history.append_link(rest.substr(0, link_size));
+      const std::string_view link = strip_white_space(rest.substr(0, link_size));
+      if (!link.empty()) history.append_link(link);
     } catch (const Error& error) {
       throw_error(error.get_code(), "history link to configuration {}: {}", history.get_latest().number + 1,
                   error.what());

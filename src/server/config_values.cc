@@ -1,19 +1,15 @@
 #include "server/config_values.h"
 
 namespace lemark {
-namespace {
-
-constexpr uint64_t max_duration_ms = 3'600'000;
-
-}  // namespace
 
 void read_integer(TomlReader& file, std::string_view key, uint64_t min_value, uint64_t max_value,
                   uint64_t& value) {
   value = file.get_integer(key, min_value, max_value, value);
 }
 
-void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_value, Duration& value) {
-  if (file.has_key(key)) value = std::chrono::milliseconds(file.get_integer(key, min_value, max_duration_ms));
+void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_value, Duration& value,
+                       uint64_t max_value) {
+  if (file.has_key(key)) value = std::chrono::milliseconds(file.get_integer(key, min_value, max_value));
 }
 
 std::filesystem::path read_path(TomlReader& file, std::string_view key, const std::filesystem::path& base) {

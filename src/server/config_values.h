@@ -10,7 +10,8 @@ namespace lemark {
 // Both keep the default in `value` if the file lacks `key`.
 void read_integer(TomlReader& file, std::string_view key, uint64_t min_value, uint64_t max_value,
                   uint64_t& value);
-void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_value, Duration& value);
+void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_value, Duration& value,
+                       uint64_t max_value = 3'600'000);
 
 // Returns a canonical path. A relative one is relative to `base`.
 std::filesystem::path read_path(TomlReader& file, std::string_view key, const std::filesystem::path& base);

@@ -85,14 +85,22 @@ void read_addresses(TomlReader& file, ServerConfig& config) {
   overrides.reject_unknown_keys();
 }
 
-void read_replica_options(TomlReader& file, ReplicaOptions& options) {
-  read_milliseconds(file, "heartbeat_interval_ms", 1, options.heartbeat_interval);
-  read_milliseconds(file, "election_timeout_ms", 1, options.election_timeout);
+// Shorter timeouts expire during an ordinary sync or handshake. Longer ones outlast the timeouts of clients.
+void read_timing_options(TomlReader& file, ReplicaOptions& options) {
+  read_milliseconds(file, "heartbeat_interval_ms", 1, options.heartbeat_interval, 3'000);
+  read_milliseconds(file, "election_timeout_ms", 50, options.election_timeout, 10'000);
   if (options.election_timeout < 3 * options.heartbeat_interval) {
     file.throw_key_error("election_timeout_ms", "must be at least 3 times heartbeat_interval_ms");
   }
-  read_milliseconds(file, "checkpoint_interval_ms", 0, options.checkpoint_interval);
-  read_milliseconds(file, "read_timeout_ms", 1, options.read_timeout);
+  read_milliseconds(file, "checkpoint_interval_ms", 0, options.checkpoint_interval, 1'500);
+  if (options.checkpoint_interval > 5 * options.election_timeout) {
+    file.throw_key_error("checkpoint_interval_ms", "must be at most 5 times election_timeout_ms");
+  }
+  read_milliseconds(file, "read_timeout_ms", 100, options.read_timeout);
+}
+
+void read_replica_options(TomlReader& file, ReplicaOptions& options) {
+  read_timing_options(file, options);
   read_integer(file, "segment_bytes", 4096, uint64_t{1} << 30, options.log.segment_bytes);
   read_integer(file, "frame_target_bytes", 1, max_frame_batch_bytes - max_batch_bytes,
                options.frame_target_bytes);
@@ -130,7 +138,7 @@ void read_process_options(TomlReader& file, ServerConfig& config) {
   config.worker_thread_count = file.get_integer("worker_thread_count", 1, max_thread_count,
                                                 std::clamp<uint64_t>(core_count / 2, 2, 8));
   read_integer(file, "transport_thread_count", 1, max_thread_count, config.transport.thread_count);
-  read_milliseconds(file, "peer_timeout_ms", 80, config.transport.peer_timeout);
+  read_milliseconds(file, "peer_timeout_ms", 80, config.transport.peer_timeout, 60'000);
   config.check_steps = file.get_boolean("check_steps", config.check_steps);
   config.sync_trace_before_send = file.get_boolean("sync_trace_before_send", config.sync_trace_before_send);
   read_integer(file, "trace_retention_bytes", 0, max_size, config.trace_retention_bytes);

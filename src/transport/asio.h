@@ -8,13 +8,19 @@
 
 #include <string>
 
+#include "transport/socket_address.h"
+
 namespace lemark {
 
 namespace asio = boost::asio;
 using Tcp = asio::ip::tcp;
 using SocketError = boost::system::error_code;
 
-// Listens on `address` (host:port). Throws Error(io_failure) that names the address and the cause.
+// Waits for the name server. Throws boost::system::system_error.
+Tcp::resolver::results_type resolve_address(const SocketAddress& address);
+
+// Listens on the first IP address of `address` (host:port) that this machine has. Throws Error(io_failure)
+// that names the address and the cause.
 Tcp::acceptor create_acceptor(asio::io_context& context, const std::string& address);
 
 }  // namespace lemark

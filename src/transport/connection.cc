@@ -28,7 +28,6 @@ void append_message_prefix(Bytes& output, ByteView head, size_t tail_size) {
 Connection::Connection(Tcp::socket socket, asio::ssl::context& tls_context, Options options,
                        Handlers handlers)
     : socket_(std::move(socket)),
-      resolver_(socket_.get_executor()),
       tick_timer_(socket_.get_executor()),
       resume_timer_(socket_.get_executor()),
       options_(std::move(options)),
@@ -50,14 +49,9 @@ auto Connection::continue_with(Continuation continuation) {
   };
 }
 
-void Connection::start_client(const SocketAddress& address) {
-  const auto connect = [this](const Tcp::resolver::results_type& endpoints) {
-    schedule_tick();
-    asio::async_connect(socket_, endpoints, continue_with([this](const Tcp::endpoint&) {
-                          start_handshake(asio::ssl::stream_base::client);
-                        }));
-  };
-  resolver_.async_resolve(address.host, std::to_string(address.port), {}, continue_with(connect));
+void Connection::start_client(const Tcp::endpoint& endpoint) {
+  schedule_tick();
+  socket_.async_connect(endpoint, continue_with([this] { start_handshake(asio::ssl::stream_base::client); }));
 }
 
 void Connection::start_server() {
@@ -236,7 +230,6 @@ void Connection::close_connection(const std::string& reason) {
   SocketError ignored_error;
   socket_.set_option(Tcp::socket::linger(true, 0), ignored_error);
   socket_.close(ignored_error);
-  resolver_.cancel();
   tick_timer_.cancel();
   resume_timer_.cancel();
   handlers_.handle_close(*this, reason);

@@ -8,7 +8,6 @@
 
 #include "common/bytes.h"
 #include "common/types.h"
-#include "transport/socket_address.h"
 #include "transport/tls_session.h"
 
 namespace lemark {
@@ -35,7 +34,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Connection(Tcp::socket socket, asio::ssl::context& tls_context, Options options, Handlers handlers);
 
-  void start_client(const SocketAddress& address);
+  void start_client(const Tcp::endpoint& endpoint);
   void start_server();
   // Queues `head` and `tail` as one message, also before the start. Returns false if the queue is full.
   bool send_message(ByteView head, SharedBytes tail);
@@ -71,7 +70,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void flush_queue();
 
   Tcp::socket socket_;
-  Tcp::resolver resolver_;
   asio::steady_timer tick_timer_;
   asio::steady_timer resume_timer_;
   const Options options_;

@@ -8,6 +8,9 @@ namespace {
 constexpr auto connect_retry_delay = std::chrono::milliseconds(50);
 // A refused handshake costs both sides signatures, and lasts until a configuration changes.
 constexpr auto handshake_retry_delay = std::chrono::milliseconds(200);
+// A series of failures logs each reason once. A connection that outlasts its timeout by this much ends it.
+constexpr auto log_reset_interval = std::chrono::seconds(1);
+constexpr size_t max_logged_reason_count = 16;
 
 }  // namespace
 
@@ -19,8 +22,8 @@ PeerLink::PeerLink(asio::io_context& context, asio::ssl::context& tls_context, C
       options_(std::move(options)),
       configuration_(std::move(configuration)),
       target_(std::move(target)),
-      address_(parse_socket_address(target_.address)),
       counters_(counters),
+      endpoints_(parse_socket_address(target_.address)),
       retry_timer_(context) {}
 
 void PeerLink::start_link() {
@@ -78,8 +81,15 @@ void PeerLink::schedule_connection(Duration delay) {
       std::make_shared<Connection>(Tcp::socket(context_), tls_context_, options_, std::move(handlers));
   retry_timer_.expires_after(delay);
   retry_timer_.async_wait([self = shared_from_this()](const SocketError& /*error*/) {
-    if (self->connection_) self->connection_->start_client(self->address_);
+    if (self->connection_) self->start_connection();
   });
+}
+
+void PeerLink::start_connection() {
+  // The copy keeps the connection alive while handle_close replaces connection_.
+  const std::shared_ptr<Connection> connection = connection_;
+  if (const auto endpoint = endpoints_.select_next_endpoint()) return connection->start_client(*endpoint);
+  connection->close_connection(endpoints_.get_lookup_status());
 }
 
 size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
@@ -87,6 +97,7 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
   if (hello.sender != target_.peer) {
     throw_error(ErrorCode::permission_denied, "the address belongs to r{}", hello.sender);
   }
+  endpoints_.confirm_endpoint();
   set_established_connection(connection_);
   // The accepting side sends only keepalives.
   return 0;
@@ -95,7 +106,12 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
 void PeerLink::handle_close(const Connection& connection, const std::string& reason) {
   set_established_connection(nullptr);
   if (!connection_) return;
-  if (std::exchange(last_close_reason_, reason) != reason && target_.channel == Channel::control) {
+  if (const auto now = std::chrono::steady_clock::now();
+      now - std::exchange(last_close_time_, now) > options_.timeout + log_reset_interval) {
+    logged_close_reasons_.clear();
+  }
+  if (target_.channel == Channel::control && logged_close_reasons_.size() < max_logged_reason_count &&
+      logged_close_reasons_.insert(reason).second) {
     spdlog::info("no connection to r{} at {}: {}", target_.peer, target_.address, reason);
   }
   if (connection.is_established()) ++counters_.lost_connection_count;

@@ -2,6 +2,7 @@
 
 #include "transport/connection.h"
 #include "transport/hello.h"
+#include "transport/peer_endpoints.h"
 #include "transport/peer_transport.h"
 
 namespace lemark {
@@ -36,6 +37,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   std::shared_ptr<Connection> get_established_connection() const;
   void set_established_connection(std::shared_ptr<Connection> connection);
   void schedule_connection(Duration delay);
+  void start_connection();
   size_t accept_hello(const PublicKey& peer_key, ByteView encoded);
   void handle_close(const Connection& connection, const std::string& reason);
 
@@ -44,7 +46,6 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   const Connection::Options options_;
   const std::shared_ptr<const Configuration> configuration_;
   const Target target_;
-  const SocketAddress address_;
   TransportCounters& counters_;
   std::atomic<size_t> posted_message_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_send_time_{};
@@ -52,9 +53,11 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   std::shared_ptr<Connection> established_connection_;
 
   // Only the io_context's thread uses these.
+  PeerEndpoints endpoints_;
   asio::steady_timer retry_timer_;
   std::shared_ptr<Connection> connection_;
-  std::string last_close_reason_;
+  std::set<std::string> logged_close_reasons_;
+  std::chrono::steady_clock::time_point last_close_time_;
 };
 
 }  // namespace lemark

@@ -5,7 +5,6 @@
 namespace lemark {
 namespace {
 
-constexpr size_t max_handshake_count = 512;
 constexpr auto accept_retry_delay = std::chrono::milliseconds(50);
 constexpr auto refusal_log_interval = std::chrono::seconds(5);
 
@@ -43,39 +42,41 @@ void PeerListener::accept_next() {
       retry_timer_.async_wait([this](const SocketError& /*error*/) { accept_next(); });
       return;
     }
-    if (handshake_count_ < max_handshake_count) {
-      start_connection(std::move(socket));
-    } else {
-      report_refusal(fmt::format("{} handshakes are in progress", max_handshake_count));
-    }
-    accept_next();
+    start_connection(std::move(socket));
   });
 }
 
 void PeerListener::start_connection(Tcp::socket socket) {
   const auto key = std::make_shared<ChannelKey>();
+  const ConnectionLimiter::Key handshake_key = handshakes_.create_key(socket);
   Connection::Handlers handlers;
-  handlers.accept_hello = [this, key](Connection& connection, const PublicKey& peer_key, ByteView hello) {
+  handlers.accept_hello = [this, key, handshake_key](Connection& connection, const PublicKey& peer_key,
+                                                     ByteView hello) {
     *key = register_session(connection, peer_key, hello);
-    --handshake_count_;
+    handshakes_.remove_connection(handshake_key);
     return get_max_message_bytes(key->second);
   };
   handlers.handle_message = [this, key](SharedBytes message, std::shared_ptr<void> credit) {
     counters_.received_bytes += message.size();
     handlers_.handle_message(key->first, key->second, std::move(message), std::move(credit));
   };
-  handlers.handle_close = [this, key](Connection& connection, const std::string& reason) {
+  handlers.handle_close = [this, key, handshake_key](Connection& connection, const std::string& reason) {
     if (connection.is_established()) return remove_session(*key, connection);
-    --handshake_count_;
+    handshakes_.remove_connection(handshake_key);
     report_refusal(reason);
   };
 
-  ++handshake_count_;
   const auto executor = socket.get_executor();
   const std::scoped_lock lock(mutex_);
-  asio::post(executor, [connection = std::make_shared<Connection>(std::move(socket), tls_context_, options_,
-                                                                  std::move(handlers))] {
+  const auto connection =
+      std::make_shared<Connection>(std::move(socket), tls_context_, options_, std::move(handlers));
+  handshakes_.add_connection(handshake_key,
+                             [connection] { connection->post_close("too many handshakes are in progress"); });
+  // Accepting waits for the connection's thread, so that no thread accumulates sockets that it has yet to
+  // close.
+  asio::post(executor, [this, connection] {
     connection->start_server();
+    asio::post(acceptor_.get_executor(), [this] { accept_next(); });
   });
 }
 

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "transport/connection.h"
+#include "transport/connection_limiter.h"
 #include "transport/hello.h"
 #include "transport/io_threads.h"
 #include "transport/peer_transport.h"
@@ -39,7 +40,7 @@ class PeerListener {
   asio::steady_timer retry_timer_;
   const TransportHandlers handlers_;
   TransportCounters& counters_;
-  std::atomic<size_t> handshake_count_ = 0;
+  ConnectionLimiter handshakes_{max_replica_count * channel_count};
   std::array<std::atomic<FormatVersion>, max_replica_count> announced_versions_{};
 
   std::mutex mutex_;

@@ -1,4 +1,5 @@
 #include "common/file.h"
+#include "receipt/weak_keys.h"
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/configuration_report.h"
@@ -30,6 +31,13 @@ void run_assemble_command(const AssembleOptions& options) {
   if (options.use_json) return print_json(describe_configuration(genesis));
   fmt::print("Wrote {}. Every party confirms this digest with `lemark genesis show`:\n{}\n",
              options.output_path.string(), to_hex(compute_configuration_digest(genesis)));
+}
+
+void run_show_command(const ShowOptions& options) {
+  const Configuration genesis = load_genesis(options.genesis_path);
+  // An existing ledger's digest is needed even if it has a weak key.
+  print_configuration(genesis, options.use_json);
+  reject_weak_keys(genesis);
 }
 
 }  // namespace
@@ -70,8 +78,7 @@ void add_genesis_show_command(CLI::App& parent) {
       *parent.add_subcommand("show", "Validate genesis.toml, and print its digest and records");
   command.add_option("file", options->genesis_path, "The genesis file")->required();
   add_json_option(command, options->use_json);
-  command.callback(
-      [options] { print_configuration(load_genesis(options->genesis_path), options->use_json); });
+  command.callback([options] { run_show_command(*options); });
 }
 
 }  // namespace lemark

@@ -9,6 +9,7 @@
 #include "testing/test_genesis.h"
 #include "transport/connection.h"
 #include "transport/hello.h"
+#include "unit/transport/mock_name_server.h"
 
 namespace lemark {
 namespace {
@@ -185,6 +186,72 @@ TEST(SocketAddressTest, ParsesHostAndPort) {
   for (const char* text : {"", "80", "host", ":80", "host:", "host:0", "host:65536", "host:80x"}) {
     EXPECT_ERROR(parse_socket_address(text), invalid_argument, "host:port");
   }
+}
+
+class NameResolutionTest : public PeerTransportTest {
+ protected:
+  // Starts r0, which knows each other replica by the name "<replica>.test".
+  std::unique_ptr<TestPeer> start_sender() {
+    Configuration configuration = configuration_;
+    for (ReplicaRecord& replica : std::span(configuration.replicas).subspan(1)) {
+      replica.peer_address = fmt::format("r{}.test:{}", replica.id, get_port(replica.id));
+    }
+    return std::make_unique<TestPeer>(configuration, 0, make_replica_key(0), timeout);
+  }
+
+  std::unique_ptr<TestPeer> start_receiver(const std::string& host) {
+    Configuration configuration = configuration_;
+    configuration.replicas[1].peer_address = fmt::format("{}:{}", host, get_port(1));
+    return std::make_unique<TestPeer>(configuration, 1, make_replica_key(1), timeout);
+  }
+
+  uint16_t get_port(ReplicaId id) const {
+    return parse_socket_address(configuration_.replicas[id].peer_address).port;
+  }
+
+  static constexpr Duration timeout = std::chrono::seconds(1);
+};
+
+TEST_F(NameResolutionTest, TriesEveryAddressWhileAnotherLookupHangs) {
+  block_mock_lookups("r2.test");
+  set_mock_addresses("r1.test", {"127.0.0.2", "127.0.0.3", "127.0.0.1"});
+  asio::io_context context;
+  const Tcp::acceptor unresponsive_server =
+      create_acceptor(context, fmt::format("127.0.0.2:{}", get_port(1)));
+  const auto receiver = start_receiver("127.0.0.1");
+  const auto sender = start_sender();
+  EXPECT_TRUE(wait_until([&] { return sender->is_connected_to(1); }));
+}
+
+TEST_F(NameResolutionTest, FollowsMovedPeerAndKeepsItsLastAddress) {
+  set_mock_addresses("r1.test", {});
+  const auto sender = start_sender();
+  const auto expect_connection = [&](const std::string& host) {
+    ASSERT_TRUE(wait_until([&] { return !sender->is_connected_to(1); }));
+    const auto receiver = start_receiver(host);
+    ASSERT_TRUE(wait_until([&] { return sender->is_connected_to(1); }));
+  };
+  for (const std::string host : {"127.0.0.1", "127.0.0.2"}) {
+    set_mock_addresses("r1.test", {host});
+    expect_connection(host);
+  }
+  set_mock_addresses("r1.test", {});
+  expect_connection("127.0.0.2");
+  set_mock_addresses("r1.test", {"127.0.0.3"});
+  expect_connection("127.0.0.2");
+  block_mock_lookups("r1.test");
+  expect_connection("127.0.0.2");
+}
+
+TEST_F(PeerTransportTest, IdleConnectionsDoNotLockOutPeer) {
+  const TestPeer receiver(configuration_, 1, make_replica_key(1), std::chrono::hours(1));
+  const auto endpoints = resolve_address(parse_socket_address(configuration_.replicas[1].peer_address));
+  asio::io_context context;
+  std::vector<Tcp::socket> sockets;
+  while (sockets.size() < 520) asio::connect(sockets.emplace_back(context), endpoints);
+  const auto sender = start_peer(0);
+  EXPECT_TRUE(wait_until([&] { return sender->is_connected_to(1); }));
+  EXPECT_TRUE(wait_until([&] { return receiver.transport.get_counters().refused_connection_count >= 300; }));
 }
 
 }  // namespace
