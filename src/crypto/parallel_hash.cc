@@ -16,7 +16,7 @@ namespace {
 // With fewer messages, or with a long one among them, most lanes would idle.
 constexpr ptrdiff_t min_parallel_count = 8;
 
-bool has_parallel_size(ByteView message) { return message.size() >= 1 && message.size() <= 16'384; }
+bool has_parallel_size(ByteView message) { return message.size() >= 256 && message.size() <= 16'384; }
 
 // The library has no code for other CPUs, even for SHA-256.
 bool is_cpu_supported() {

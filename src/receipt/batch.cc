@@ -69,35 +69,10 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   return batch;
 }
 
-// Returns the SHA-256 of `count` messages of `message_bytes`, which write_message(index, writer) encodes.
-// Hashing them together is faster than one at a time (journal/proof-confidentiality.md).
-template <size_t message_bytes>
-std::vector<Digest> hash_messages(size_t count, const auto& write_message) {
-  std::vector<FixedBuffer<message_bytes>> buffers(count);
-  std::vector<ByteView> messages(count);
-  for (uint32_t index = 0; index < count; ++index) {
-    write_message(index, BasicByteWriter(buffers[index]));
-    messages[index] = buffers[index].get_view();
-  }
-  std::vector<Digest> digests(count);
-  compute_each_sha256(messages, digests);
-  return digests;
-}
-
 void set_tree_root(SignedBatch& batch) {
-  constexpr size_t min_parallel_node_count = 32;
-  constexpr uint8_t node_prefix = 1;
-  std::vector<Digest> nodes = compute_tree_leaves(batch);
-  batch.tree_size = static_cast<uint32_t>(nodes.size());
-  while (nodes.size() >= min_parallel_node_count) {
-    std::vector<Digest> parents =
-        hash_messages<1 + 2 * sizeof(Digest)>(nodes.size() / 2, [&](size_t index, auto writer) {
-          writer.write_fields(node_prefix, nodes[2 * index], nodes[2 * index + 1]);
-        });
-    if (nodes.size() % 2 == 1) parents.push_back(nodes.back());
-    nodes = std::move(parents);
-  }
-  batch.root = compute_merkle_root(nodes);
+  const std::vector<Digest> leaves = compute_tree_leaves(batch);
+  batch.tree_size = static_cast<uint32_t>(leaves.size());
+  batch.root = compute_merkle_root(leaves);
 }
 
 // Like the nonce of an Ed25519 signature, the seed is a secret function of the key and the content.
@@ -109,9 +84,10 @@ SaltSeed derive_salt_seed(const SigningKey& key, const SignedBatch& batch) {
   return ByteReader(digest).read_value<SaltSeed>();
 }
 
-std::vector<Digest> compute_salts(const SaltSeed& salt_seed, size_t count) {
-  return hash_messages<1 + salt_tag.size() + sizeof salt_seed + sizeof(uint32_t)>(
-      count, [&](uint32_t offset, auto writer) { writer.write_fields(salt_tag, salt_seed, offset); });
+Digest compute_salt(const SaltSeed& salt_seed, uint32_t offset) {
+  FixedBuffer<64> buffer;
+  BasicByteWriter(buffer).write_fields(salt_tag, salt_seed, offset);
+  return compute_sha256({buffer.get_view()});
 }
 
 }  // namespace
@@ -162,13 +138,11 @@ Digest compute_transfer_digest(const TransferFields& fields) {
 }
 
 std::vector<Digest> compute_tree_leaves(const SignedBatch& batch) {
-  const auto salts =
-      batch.salt_seed ? compute_salts(*batch.salt_seed, batch.items.size()) : std::vector<Digest>();
   std::vector<Digest> leaves;
   leaves.reserve(2 * batch.items.size());
   for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
     leaves.push_back(batch.items[offset].transfer_digest);
-    if (batch.salt_seed) leaves.push_back(salts[offset]);
+    if (batch.salt_seed) leaves.push_back(compute_salt(*batch.salt_seed, offset));
   }
   return leaves;
 }
