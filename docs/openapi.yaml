@@ -147,6 +147,29 @@ paths:
                   next_cursor: {type: integer, format: int64}
                   is_at_end: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: 200 if a majority of the replicas answered in the last 5 s and the member is not suspended, or else 503
+      security: []
+      responses:
+        "200":
+          description: Healthy
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics. A request from a loopback address needs no token
+      responses:
+        "200":
+          description: The text exposition format
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: The content of the gateway's token file}
@@ -184,11 +207,17 @@ components:
       required: [reference, creditor_account, amount, currency]
       additionalProperties: false
       properties:
-        reference: {type: string, pattern: "^[ -~]{1,64}$", description: Executes at most once per member}
+        reference:
+          type: string
+          description: >-
+            1 to 64 printable ASCII characters. Executes at most once per member. Surrounding white space is ignored,
+            and so is the letter case of a UUID
         created_at:
           type: string
           format: date-time
-          description: Defaults to the time of the reference's first use, which costs a lookup, or else to now
+          description: >-
+            Defaults to the time of the reference's latest use, which costs a lookup, or else to now. Required if that
+            use precedes the duplicate window
         debtor_account: {type: string, description: Defaults to the settlement account}
         creditor_account: {type: string, examples: [bank02]}
         amount: {type: [string, number], description: A decimal that is read exactly, examples: ["12.50"]}
@@ -201,6 +230,9 @@ components:
       additionalProperties: false
       properties:
         status: {enum: [unknown, pending, committed, invalid, expired]}
+        is_replay:
+          type: boolean
+          description: Of a submission. An earlier request has executed the transfer, and this one has moved no money
         outcome: {enum: [settled, rejected]}
         reason_code: {type: string, description: ISO 20022, examples: [AM04]}
         reason: {type: string}

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "api/requests.h"
+
 namespace lemark {
 
 // True for the 8-4-4-4-12 hexadecimal digits of a UUID, such as a UETR, in any letter case.
@@ -36,6 +38,14 @@ inline std::string normalize_reference(std::string_view text) {
   }
   std::string reference(text);
   if (is_uuid(reference)) std::ranges::transform(reference, reference.begin(), absl::ascii_tolower);
+  return reference;
+}
+
+// Runs validate_transfer with the normalised reference, and returns that.
+inline std::string validate_normalized_transfer(Transfer transfer) {
+  std::string reference = normalize_reference(transfer.reference);
+  transfer.reference = reference;
+  validate_transfer(transfer);
   return reference;
 }
 

@@ -81,7 +81,7 @@ struct BalanceAnswer {
 struct ReferenceKey {
   std::string member;
   std::string reference;
-  std::optional<Timestamp> created_at;  // Only a transfer with this time matches. Permits `expired`.
+  std::optional<Timestamp> created_at;  // Names one use of the reference, and permits `expired`.
   std::optional<uint32_t> created_day;  // UTC days since the Unix epoch. The first use on that date.
 };
 

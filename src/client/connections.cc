@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration history_refresh_interval = std::chrono::milliseconds(100);
 constexpr Duration poll_timeout = std::chrono::seconds(1);
+constexpr Duration connection_check_timeout = std::chrono::seconds(3);
 
 }  // namespace
 
@@ -43,15 +44,17 @@ void Connections::reset_channel(ReplicaId replica) {
 
 Connections::Endpoint Connections::get_endpoint(ReplicaId replica) {
   const std::lock_guard lock(mutex_);
-  if (const auto found = endpoints_.find(replica); found != endpoints_.end()) return found->second;
   const auto configuration = context_.get_configuration();
   const ReplicaRecord* record = configuration->find_replica(replica);
+  const auto found = endpoints_.find(replica);
+  if (found != endpoints_.end() && (record == nullptr || record->public_key == found->second.replica_key))
+    return found->second;
   if (record == nullptr) {
     throw_error(ErrorCode::invalid_argument, "configuration {} has no replica {}", configuration->number,
                 format_replica_name(replica));
   }
   const auto channel = create_replica_channel(*record, key_);
-  return endpoints_[replica] = {channel, v1::Ledger::NewStub(channel)};
+  return endpoints_[replica] = {channel, v1::Ledger::NewStub(channel), record->public_key};
 }
 
 void Connections::request_replica_status(ReplicaId replica, TimePoint deadline,
@@ -91,6 +94,53 @@ void Connections::refresh_history(ReplicaId replica) {
   };
   start_call<HistoryPage>(replica, &Stub::AsyncGetHistory, request, now + poll_timeout,
                           std::move(adopt_page));
+}
+
+void Connections::confirm_refusal(uint64_t configuration_number, std::function<void(bool)> callback) {
+  refusal_check_.callbacks.emplace_back(configuration_number, std::move(callback));
+  if (refusal_check_.callbacks.size() > 1) return;
+  const ReplicaSet voters = refusal_check_.voters = context_.get_tracker().get_voters();
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (!contains_replica(voters, replica)) continue;
+    request_replica_status(
+        replica, Clock::now() + poll_timeout,
+        [this, replica](const Result<ReplicaStatus>& result) { advance_refusal_check(replica, result); });
+  }
+}
+
+void Connections::advance_refusal_check(ReplicaId replica, const Result<ReplicaStatus>& result) {
+  const auto* status = std::get_if<ReplicaStatus>(&result);
+  if (status != nullptr || std::get<Error>(result).get_code() == ErrorCode::permission_denied)
+    refusal_check_.answering_replicas |= to_replica_set(replica);
+  if (status != nullptr) {
+    uint64_t& max_number = refusal_check_.max_configuration_number;
+    max_number = std::max(max_number, status->configuration_number);
+    if (status->configuration_number > context_.get_configuration()->number) refresh_history(replica);
+  }
+  if ((refusal_check_.finished_replicas |= to_replica_set(replica)) != refusal_check_.voters) return;
+  const RefusalCheck check = std::exchange(refusal_check_, {});
+  for (const auto& [number, callback] : check.callbacks)
+    callback(contains_majority(check.answering_replicas, check.voters) &&
+             check.max_configuration_number <= number);
+}
+
+void Connections::check_connections() {
+  if (Clock::now() < next_connection_check_time_) return;
+  const TimePoint deadline = next_connection_check_time_ = Clock::now() + connection_check_timeout;
+  const ReplicaSet voters = context_.get_tracker().get_voters();
+  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
+    if (!contains_replica(voters, replica)) continue;
+    request_replica_status(replica, deadline, [this, replica](const Result<ReplicaStatus>& result) {
+      const auto* error = std::get_if<Error>(&result);
+      if (error == nullptr || error->get_code() != ErrorCode::unavailable) return;
+      const std::lock_guard lock(mutex_);
+      // A handshake in progress is left alone, or a backlog of them would never end.
+      const auto found = endpoints_.find(replica);
+      if (found != endpoints_.end() &&
+          found->second.channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY)
+        endpoints_.erase(found);
+    });
+  }
 }
 
 void Connections::close_connections() {

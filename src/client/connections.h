@@ -51,6 +51,11 @@ class Connections {
   // Asks `replica` for configurations that the context lacks, unless a request to it is in progress or
   // recent.
   void refresh_history(ReplicaId replica);
+  // A lagging replica refuses a new key unless the request names a later configuration. The refusal of a
+  // request with `configuration_number` is final if a majority answers, and no replica reports a later one.
+  void confirm_refusal(uint64_t configuration_number, std::function<void(bool is_final)> callback);
+  // Resets each established connection that does not answer a status request, since it may be half-open.
+  void check_connections();
 
   // Cancels every call, and fails later ones.
   void close_connections();
@@ -61,9 +66,18 @@ class Connections {
   struct Endpoint {
     std::shared_ptr<grpc::Channel> channel;
     std::shared_ptr<Stub> stub;
+    PublicKey replica_key{};  // A disaster recovery can reassign the IDs of a discarded configuration.
+  };
+  struct RefusalCheck {
+    std::vector<std::pair<uint64_t, std::function<void(bool)>>> callbacks;  // With configuration numbers.
+    ReplicaSet voters = 0;
+    ReplicaSet finished_replicas = 0;
+    ReplicaSet answering_replicas = 0;
+    uint64_t max_configuration_number = 0;
   };
 
   Endpoint get_endpoint(ReplicaId replica);
+  void advance_refusal_check(ReplicaId replica, const Result<ReplicaStatus>& result);
 
   ClientContext& context_;
   const std::string name_;
@@ -75,6 +89,8 @@ class Connections {
   std::list<grpc::ClientContext*> active_calls_;
   std::array<TimePoint, max_replica_count> next_refresh_times_;
   size_t connection_check_count_ = 0;
+  RefusalCheck refusal_check_;
+  TimePoint next_connection_check_time_;
   bool is_closed_ = false;
 };
 

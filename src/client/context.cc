@@ -7,13 +7,28 @@
 #include "rpc/credentials.h"
 
 namespace lemark {
+namespace {
 
-ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count,
-                             std::shared_ptr<std::atomic<LogIndex>> commit_index)
-    : history_(std::make_shared<const ConfigurationHistory>(std::move(history))),
-      commit_index_(std::move(commit_index)),
-      certificates_(std::make_unique<CertificateCache>()),
-      tracker_(std::make_unique<ReplicaTracker>(history_->get_latest().get_voters())) {
+constexpr Duration history_reload_interval = std::chrono::milliseconds(10);
+constexpr Duration history_retry_interval = std::chrono::seconds(1);
+
+// True if `history` has a disaster recovery that `known` lacks.
+bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHistory& known) {
+  for (uint64_t number = history.get_latest().number; number > 0; --number) {
+    if (history.find_resume_checkpoint(number - 1) == nullptr) continue;
+    return number > known.get_latest().number ||
+           compute_configuration_digest(*history.find_configuration(number)) !=
+               compute_configuration_digest(*known.find_configuration(number));
+  }
+  return false;
+}
+
+}  // namespace
+
+ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count, SharedIndex commit_index)
+    : view_{std::make_shared<const ConfigurationHistory>(std::move(history)), std::move(commit_index),
+            std::make_shared<CertificateCache>()},
+      tracker_(std::make_unique<ReplicaTracker>(view_.history->get_latest().get_voters())) {
   if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
   configure_grpc_runtime();
   while (event_loops_.size() < thread_count) event_loops_.push_back(std::make_unique<EventLoop>());
@@ -23,7 +38,7 @@ ClientContext::~ClientContext() = default;
 
 std::shared_ptr<const ConfigurationHistory> ClientContext::get_history() const {
   const std::lock_guard lock(history_mutex_);
-  return history_;
+  return view_.history;
 }
 
 std::shared_ptr<const Configuration> ClientContext::get_configuration() const {
@@ -33,31 +48,76 @@ std::shared_ptr<const Configuration> ClientContext::get_configuration() const {
 
 void ClientContext::extend_history(uint64_t first_number, const HistoryPage& page) {
   const std::lock_guard lock(history_mutex_);
-  if (first_number + page.links.size() <= history_->get_latest().number + 1) return;
-  auto history = std::make_shared<ConfigurationHistory>(*history_);
-  history->append_page(first_number, page);
-  tracker_->set_voters(history->get_latest().get_voters());
-  history_ = std::move(history);
+  if (first_number + page.links.size() <= view_.history->get_latest().number + 1) return;
+  ConfigurationHistory history = *view_.history;
+  history.append_page(first_number, page);
+  adopt_history(std::move(history));
+}
+
+void ClientContext::adopt_history(ConfigurationHistory history) {
+  if (has_new_recovery(history, *view_.history)) {
+    view_.commit_index = create_index_ ? create_index_(history) : std::make_shared<std::atomic<LogIndex>>(0);
+    view_.certificates = std::make_shared<CertificateCache>();
+  }
+  tracker_->set_voters(history.get_latest().get_voters());
+  view_.history = std::make_shared<const ConfigurationHistory>(std::move(history));
+}
+
+void ClientContext::follow_history_file(std::filesystem::path path, IndexFactory create_index) {
+  const std::lock_guard lock(history_mutex_);
+  history_path_ = std::move(path);
+  create_index_ = std::move(create_index);
+  next_reload_time_ = TimePoint();
+}
+
+void ClientContext::reload_history_file() {
+  const TimePoint now = Clock::now();
+  if (now < next_reload_time_.load()) return;
+  next_reload_time_ = now + history_reload_interval;
+  const std::lock_guard lock(history_mutex_);
+  std::error_code error;
+  const std::pair version{std::filesystem::last_write_time(history_path_, error),
+                          std::filesystem::file_size(history_path_, error)};
+  if (error || version == history_file_version_) return;
+  auto result = capture_error([&] { return load_history_file(view_.history->get_genesis(), history_path_); });
+  auto* history = std::get_if<ConfigurationHistory>(&result);
+  if (history == nullptr) {  // The file may be incomplete, or not yet readable.
+    next_reload_time_ = now + history_retry_interval;
+    return;
+  }
+  history_file_version_ = version;
+  if (has_new_recovery(*history, *view_.history)) adopt_history(std::move(*history));
+}
+
+ClientContext::LedgerView ClientContext::get_view() const {
+  const std::lock_guard lock(history_mutex_);
+  return view_;
 }
 
 std::shared_ptr<const CommitCertificate> ClientContext::verify_certificate(
     const CommitCertificate& certificate) {
+  const auto [history, commit_index, certificates] = get_view();
   auto verified =
-      certificates_->verify_certificate(get_history()->get_certifying_configuration(certificate.checkpoint),
-                                        std::make_shared<const CommitCertificate>(certificate));
-  raise_commit_index(verified->checkpoint.id.index);
+      certificates->verify_certificate(history->get_certifying_configuration(certificate.checkpoint),
+                                       std::make_shared<const CommitCertificate>(certificate));
+  store_max(*commit_index, verified->checkpoint.id.index);
   return verified;
 }
 
-void ClientContext::raise_commit_index(LogIndex index) { store_max(*commit_index_, index); }
+LogIndex ClientContext::get_commit_index() const {
+  const std::lock_guard lock(history_mutex_);
+  return *view_.commit_index;
+}
+
+void ClientContext::raise_commit_index(LogIndex index) { store_max(*get_view().commit_index, index); }
 
 std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange range) {
-  const auto history = get_history();
+  const auto [history, commit_index, certificates] = get_view();
   std::shared_ptr<const Configuration> configuration(
       history, &history->get_certifying_configuration(range.certificate->checkpoint));
-  range.certificate = certificates_->verify_certificate(*configuration, range.certificate);
+  range.certificate = certificates->verify_certificate(*configuration, range.certificate);
   verify_receipt_range(range);
-  raise_commit_index(range.certificate->checkpoint.id.index);
+  store_max(*commit_index, range.certificate->checkpoint.id.index);
   return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});
 }
 

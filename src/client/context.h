@@ -1,6 +1,8 @@
 #pragma once
 
 #include <atomic>
+#include <filesystem>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -17,11 +19,13 @@ class ReplicaTracker;
 // receipted index and the location of the leader. Thread-safe.
 class ClientContext {
  public:
+  using SharedIndex = std::shared_ptr<std::atomic<LogIndex>>;
+  using IndexFactory = std::function<SharedIndex(const ConfigurationHistory&)>;
+
   // Each client runs on one of `thread_count` threads, assigned in turn.
   // `commit_index` stores the value of get_commit_index. It may be in memory that processes share.
-  explicit ClientContext(
-      ConfigurationHistory history, size_t thread_count = 1,
-      std::shared_ptr<std::atomic<LogIndex>> commit_index = std::make_shared<std::atomic<LogIndex>>(0));
+  explicit ClientContext(ConfigurationHistory history, size_t thread_count = 1,
+                         SharedIndex commit_index = std::make_shared<std::atomic<LogIndex>>(0));
   ~ClientContext();
 
   // The latest known configuration.
@@ -30,26 +34,45 @@ class ClientContext {
   std::shared_ptr<const ConfigurationHistory> get_history() const;
   // Verifies and adopts the new links of `page`. Throws an Error if one does not verify.
   void extend_history(uint64_t first_number, const HistoryPage& page);
+  // From now on, adopts a disaster recovery as soon as the history file at `path` has it. No replica can
+  // report one, since all get new keys. `create_index` replaces the constructor's `commit_index` then.
+  void follow_history_file(std::filesystem::path path, IndexFactory create_index = {});
 
   // Returns a verified certificate of the same checkpoint. Throws an Error if there is none.
   std::shared_ptr<const CommitCertificate> verify_certificate(const CommitCertificate& certificate);
   // Verifies the certificate, unless it is cached, and the range proof. Throws an Error if either fails.
   std::shared_ptr<const VerifiedRange> verify_receipts(ReceiptRange range);
   // The highest index that a verified certificate covers. Every read is at least this fresh.
-  LogIndex get_commit_index() const { return *commit_index_; }
+  LogIndex get_commit_index() const;
   // Takes the index of a receipt that this context has not seen, such as one from an earlier process.
   void raise_commit_index(LogIndex index);
 
   // For the library's own use.
   EventLoop& assign_event_loop();
+  // Reads the followed file if it has changed. Most calls return at once.
+  void reload_history_file();
   ReplicaTracker& get_tracker() { return *tracker_; }
 
  private:
-  mutable std::mutex history_mutex_;
-  std::shared_ptr<const ConfigurationHistory> history_;
-  std::shared_ptr<std::atomic<LogIndex>> commit_index_;
+  // A disaster recovery replaces these together.
+  struct LedgerView {
+    std::shared_ptr<const ConfigurationHistory> history;
+    SharedIndex commit_index;
+    std::shared_ptr<CertificateCache> certificates;
+  };
+
+  LedgerView get_view() const;
+  // Requires the lock.
+  void adopt_history(ConfigurationHistory history);
+
+  std::atomic<std::chrono::steady_clock::time_point> next_reload_time_ =
+      std::chrono::steady_clock::time_point::max();
+  mutable std::mutex history_mutex_;  // Guards the next four.
+  LedgerView view_;
+  std::filesystem::path history_path_;
+  std::pair<std::filesystem::file_time_type, uintmax_t> history_file_version_;  // Its time and size.
+  IndexFactory create_index_;
   std::atomic<size_t> client_count_ = 0;
-  std::unique_ptr<CertificateCache> certificates_;
   std::unique_ptr<ReplicaTracker> tracker_;
   std::vector<std::unique_ptr<EventLoop>> event_loops_;  // Last, so that the threads stop first.
 };

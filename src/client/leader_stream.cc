@@ -97,6 +97,7 @@ void LeaderStream::close_stream() {
 }
 
 void LeaderStream::open_stream(ReplicaId replica) {
+  configuration_number_ = connections_.get_context().get_configuration()->number;
   stream_ = std::make_shared<SubmitStream>(
       connections_, replica, forwarding_.is_forwarding(),
       SubmitStream::Handlers{[this](const v1::SubmitResponse& response) { handle_response(response); },

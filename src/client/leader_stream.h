@@ -34,6 +34,8 @@ class LeaderStream {
   // From the latest response.
   FormatVersion get_format_version() const { return format_version_; }
   void record_receipt() { forwarding_.record_receipt(); }
+  // The latest one that the client knew when it last opened a stream.
+  uint64_t get_configuration_number() const { return configuration_number_; }
   // What most recently kept requests from being answered.
   std::string describe_failure() const;
   void close_stream();
@@ -54,6 +56,7 @@ class LeaderStream {
   const Handlers handlers_;
   ForwardingPolicy forwarding_;
   std::shared_ptr<SubmitStream> stream_;
+  uint64_t configuration_number_ = 0;
   bool is_ready_ = false;
   FormatVersion format_version_ = initial_format_version;
   size_t unanswered_count_ = 0;

@@ -79,6 +79,8 @@ struct Reader::Read {
   Duration attempt_timeout = initial_attempt_timeout;
   Backoff backoff{2ms, 100ms};
   std::optional<CursorCodec> cursor_codec;  // Of a feed's current attempt.
+  LogIndex requested_commit_index = 0;      // The caller's own min_commit_index.
+  uint64_t configuration_number = 0;        // The latest known one at the start of the attempt.
 };
 
 void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback) {
@@ -112,6 +114,8 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
                                     fmt::format("the client has {} unanswered reads", max_read_count)));
   }
   read->deadline = Clock::now() + connections_.get_options().timeout;
+  connections_.get_context().reload_history_file();
+  read->requested_commit_index = read->query.min_commit_index;
   read->query.min_commit_index =
       std::max(read->query.min_commit_index, connections_.get_context().get_commit_index());
   connections_.get_executor().post_task([this, read] { start_attempt(read); });
@@ -120,6 +124,7 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
 template <typename ReadType>
 void Reader::start_attempt(std::shared_ptr<ReadType> read) {
   using Query = decltype(ReadType::query);
+  read->configuration_number = connections_.get_context().get_configuration()->number;
   if constexpr (std::is_convertible_v<Query, ReadQuery>) {
     using Answer = std::conditional_t<std::is_same_v<Query, BalanceQuery>, BalanceAnswer, StatusAnswer>;
     auto handle_answer = [this, read, deadline = Clock::now() + read->attempt_timeout](ReplicaId replica,
@@ -178,7 +183,10 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
   const auto& error = std::get<Error>(result);
   if (!is_retryable(error)) {
     if (replica != no_replica) tracker.record_success(replica);
-    return finish_read(*read, error);
+    if (error.get_code() != ErrorCode::permission_denied) return finish_read(*read, error);
+    return connections_.confirm_refusal(read->configuration_number, [this, read, error](bool is_final) {
+      is_final ? finish_read(*read, error) : retry_read(read, error);
+    });
   }
   if (error.get_code() == ErrorCode::unavailable && replica != no_replica) {
     tracker.record_failure(replica, Clock::now());
@@ -186,8 +194,10 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
     connections_.refresh_history(replica);
     connections_.refresh_history(tracker.select_replica(replica, Clock::now()));
   }
-  if (Clock::now() >= attempt_deadline)
+  if (Clock::now() >= attempt_deadline) {
     read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
+    connections_.check_connections();
+  }
   retry_read(read, error);
 }
 
@@ -198,6 +208,12 @@ void Reader::retry_read(std::shared_ptr<ReadType> read, const Error& error) {
   if (retry_time >= read->deadline) {
     return finish_read(*read, create_timeout_error(connections_.get_options().timeout, error.what()));
   }
+  // A disaster recovery lowers the context's commit index.
+  ClientContext& context = connections_.get_context();
+  context.reload_history_file();
+  LogIndex& min_commit_index = read->query.min_commit_index;
+  min_commit_index =
+      std::max(read->requested_commit_index, std::min(min_commit_index, context.get_commit_index()));
   connections_.get_executor().schedule_task(retry_time, [this, read] { start_attempt(read); });
 }
 

@@ -39,7 +39,11 @@ void ReferenceResolver::read_status(StatusQuery query, Reader::StatusOptions opt
       std::move(query), options,
       [this, normalized, options, callback = std::move(callback)](Result<TransferAnswer> result) {
         const auto* answer = std::get_if<TransferAnswer>(&result);
-        if (answer == nullptr || answer->id) return callback(std::move(result));
+        // Another member's unused reference gives `permission_denied`.
+        const bool is_unused = answer != nullptr
+                                   ? !answer->id
+                                   : std::get<Error>(result).get_code() == ErrorCode::permission_denied;
+        if (!is_unused) return callback(std::move(result));
         reader_.read_status(normalized, options, callback);
       });
 }
@@ -68,6 +72,11 @@ void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callbac
 }
 
 void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback) {
+  try {
+    validate_normalized_transfer(transfer.get_view());
+  } catch (const Error& error) {
+    return callback(error);
+  }
   start_lookup(std::make_shared<Call>(
       Call{std::move(transfer), std::move(callback), Clock::now() + connections_.get_options().timeout}));
 }

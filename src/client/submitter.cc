@@ -51,6 +51,7 @@ TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const Transfer
     throw_error(ErrorCode::unavailable, "a second replica did not confirm that transfer '{}' expired",
                 fields.reference);
   }
+  answer.is_replay = answer.receipt.has_value();
   return std::move(answer);
 }
 
@@ -99,6 +100,7 @@ void Submitter::advance_state() {
   if (connections_.is_closed()) return fail_transfers(Connections::create_closed_error());
   if (batches_.empty() && queue_.is_empty()) return;
   const TimePoint now = Clock::now();
+  connections_.get_context().reload_history_file();
   stream_.maintain_stream(now);
   if (now >= next_check_time_) {
     check_deadlines(now);
@@ -188,7 +190,13 @@ void Submitter::resend_batches() {
 }
 
 void Submitter::handle_stream_failure(const Error& error) {
-  if (!is_retryable(error)) fail_transfers(error);
+  if (error.get_code() == ErrorCode::permission_denied) {
+    connections_.confirm_refusal(stream_.get_configuration_number(), [this, error](bool is_final) {
+      if (is_final && !stream_.is_ready()) fail_transfers(error);
+    });
+  } else if (!is_retryable(error)) {
+    fail_transfers(error);
+  }
   next_check_time_ = {};
   advance_state();
 }
@@ -263,8 +271,10 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
   const ReferenceKey key{std::string(fields.member), std::string(fields.reference), fields.created_at};
   reader_.read_status(
       {.key = key, .include_receipt = true}, {.unconfirmed_replica = stream_.get_replica()},
-      [signed_batch = batch.signed_batch, offset,
+      [signed_batch = batch.signed_batch, offset, has_lookup = batch.condition.contains_offset(offset),
        callback = std::exchange(batch.callbacks[offset], nullptr)](Result<TransferAnswer> result) {
+        const auto* answer = std::get_if<TransferAnswer>(&result);
+        if (has_lookup && answer != nullptr && answer->receipt) return callback(TransferAnswer{});
         callback(capture_error(
             [&] { return check_expiry_answer(std::move(result), signed_batch->items[offset].fields); }));
       });
@@ -276,9 +286,8 @@ void Submitter::sign_unanswered_transfers(Batch& batch) {
     if (!batch.callbacks[offset]) continue;
     const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
     remainder.builder.add_transfer(transfer);
-    if (const auto& [offsets, lookup_index] = batch.condition;
-        lookup_index && std::ranges::binary_search(offsets, offset))
-      remainder.condition.add_transfer(remainder.callbacks.size(), *lookup_index);
+    if (batch.condition.contains_offset(offset))
+      remainder.condition.add_transfer(remainder.callbacks.size(), batch.condition.lookup_index.value_or(0));
     remainder.callbacks.push_back(std::move(batch.callbacks[offset]));
     remainder.byte_count += estimate_transfer_bytes(transfer);
   }

@@ -17,6 +17,7 @@ struct LookupCondition {
   std::vector<uint32_t> offsets;         // In increasing order.
   std::optional<LogIndex> lookup_index;  // The lowest commit index of the lookups.
 
+  bool contains_offset(size_t offset) const { return std::ranges::binary_search(offsets, offset); }
   void add_transfer(size_t offset, LogIndex commit_index) {
     offsets.push_back(static_cast<uint32_t>(offset));
     lookup_index = std::min(lookup_index.value_or(commit_index), commit_index);

@@ -31,8 +31,10 @@ bool is_refusal_unfounded(const SignedBatch& batch, std::span<const TransferResu
   return false;
 }
 
-PeerMessage create_forwarding_message(const Submission& submission) {
-  if (submission.lookup_index) return ConditionalBatch{*submission.lookup_index, submission.batch->encoded};
+// A replica of format version 1 knows neither ConditionalBatch nor lookup_index.
+PeerMessage create_forwarding_message(const ReplicaContext& context, const Submission& submission) {
+  if (submission.lookup_index && context.log->get_format_version() > initial_format_version)
+    return ConditionalBatch{*submission.lookup_index, submission.batch->encoded};
   return ForwardedBatch{submission.batch->encoded};
 }
 
@@ -135,7 +137,7 @@ void BatchForwarder::send_waiting_batches() {
     window_.push_back({queue_.pop_submission(), context_.environment.get_wall_time()});
     const Submission& submission = window_.back().submission;
     window_bytes_ += submission.batch->encoded.size();
-    context_.send_message(leader_, create_forwarding_message(submission));
+    context_.send_message(leader_, create_forwarding_message(context_, submission));
   }
 }
 
@@ -145,13 +147,13 @@ void BatchForwarder::resend_batches() {
   const Submission& oldest = window_.front().submission;
   const bool should_broadcast =
       oldest.forwarder == no_replica && wait_time_ >= context_.options.election_timeout * broadcast_timeout;
-  if (should_broadcast) context_.broadcast_message(create_forwarding_message(oldest));
+  if (should_broadcast) context_.broadcast_message(create_forwarding_message(context_, oldest));
   // A busy leader probably still has the batches, and each copy would cost it a signature check.
   const size_t batch_count = context_.get_time() < busy_deadline_ ? 1 : window_.size();
   for (size_t offset = should_broadcast ? 1 : 0; offset < batch_count; ++offset) {
     const SentBatch& sent = window_[offset];
     if (!sent.is_finished && !sent.execution)
-      context_.send_message(leader_, create_forwarding_message(sent.submission));
+      context_.send_message(leader_, create_forwarding_message(context_, sent.submission));
   }
 }
 

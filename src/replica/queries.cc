@@ -38,6 +38,33 @@ bool matches_time(const ReferenceKey& key, ByteView encoded_leaf) {
   return get_created_at_range(key).overlaps_range({created_at, created_at});
 }
 
+Timestamp get_window_length(const Configuration& configuration) {
+  return Duration(std::chrono::seconds(configuration.duplicate_window_seconds)).count();
+}
+
+// The shortest duplicate window of the ledger through `index`.
+Timestamp find_min_window_length(const ConfigurationHistory& history, LogIndex index) {
+  Timestamp length = get_window_length(history.get_genesis());
+  for (uint64_t number = 1; number <= history.get_latest().number; ++number) {
+    const Timestamp new_length = get_window_length(*history.find_configuration(number));
+    if (new_length >= length) continue;
+    const Checkpoint* resumed = history.find_resume_checkpoint(number - 1);
+    const EntryId start_id = resumed != nullptr
+                                 ? resumed->id
+                                 : parse_leaf(verify_receipt(history, history.get_link(number)).leaf).id;
+    if (start_id.index <= index) length = new_length;
+  }
+  return length;
+}
+
+// True if `created_at` is within the window of `use`, and had not expired when that executed. No later entry
+// changes the result, so neither `committed` nor `expired` ever changes.
+bool is_conflicting_use(const ConfigurationHistory& history, const Leaf& use, Timestamp created_at) {
+  const Timestamp length = find_min_window_length(history, use.id.index);
+  return created_at <= std::get<TransferBody>(use.body).fields.created_at + length &&
+         created_at + length >= use.ledger_time;
+}
+
 }  // namespace
 
 struct Queries::ReferenceRead {
@@ -45,11 +72,16 @@ struct Queries::ReferenceRead {
   Callback<StatusAnswer> callback;
   BatchLookup lookup;
   bool has_passed_barrier = false;
-  // The committed state at the start of the search in progress.
+  // The committed state for which the search in progress answers.
   LogIndex commit_index = 0;
   Timestamp horizon = 0;
 
   const ReferenceKey& get_key() const { return std::get<ReferenceKey>(query.key); }
+
+  void capture_state(const ReplicaContext& context) {
+    commit_index = context.consensus.get_commit_id().index;
+    horizon = context.ledger.get_committed_retention_horizon();
+  }
 
   void answer_with_receipt(ReceiptRange receipt) const {
     const EntryId id = parse_leaf(receipt.leaves.get_leaf(0)).id;
@@ -131,6 +163,7 @@ void Queries::resolve_reference(const SharedRead& read) {
   if (!has_time(read->get_key()) || !can_answer_final_status(read->query)) return resolve_after_barrier(read);
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
+  read->capture_state(context_);
   find_committed_match(read, std::get<0>(entry), [this, read] { resolve_after_barrier(read); });
 }
 
@@ -147,11 +180,12 @@ void Queries::resolve_current_reference(const SharedRead& read) {
   Consensus& consensus = context_.consensus;
   const ReferenceKey& key = read->get_key();
   read->has_passed_barrier = true;
+  read->capture_state(context_);
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
   const std::optional<EntryId> id = std::get<0>(entry);
   consensus.answer_read();
-  StatusAnswer answer{.commit_index = consensus.get_commit_id().index};
+  StatusAnswer answer{.commit_index = read->commit_index};
   if (id && id->index > answer.commit_index) {
     const LogFrame& frame = *context_.log->find_frame(id->index);
     if (matches_time(key, frame.leaves->get_leaf(id->index - frame.frame->header.first_index))) {
@@ -161,20 +195,49 @@ void Queries::resolve_current_reference(const SharedRead& read) {
   } else if (key.created_at && precedes_window(key)) {
     answer.status = TransferStatus::expired;
   }
-  find_committed_match(read, id, [this, read, answer] {
-    if (answer.status == TransferStatus::expired) {
-      const auto& [member, reference, created_at, created_day] = read->get_key();
-      context_.receipt_lookup->record_expiry(member, reference, created_at.value_or(0));
-    }
-    read->callback(answer);
-  });
+  auto find_match = [this, read, id, answer](const std::optional<ReceiptRange>& conflicting_use) {
+    find_committed_match(read, id, [this, read, answer, conflicting_use] {
+      if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
+      if (answer.status == TransferStatus::expired) {
+        const auto& [member, reference, created_at, created_day] = read->get_key();
+        context_.receipt_lookup->record_expiry(member, reference, created_at.value_or(0));
+      }
+      read->callback(answer);
+    });
+  };
+  if (!key.created_at) return find_match(std::nullopt);
+  find_conflicting_use(read, 1, std::move(find_match));
+}
+
+void Queries::find_conflicting_use(const SharedRead& read, Timestamp min_created_at,
+                                   std::function<void(std::optional<ReceiptRange>)> handle_result) {
+  const ReferenceKey& key = read->get_key();
+  const Timestamp created_at = std::min(key.created_at.value_or(0), max_timestamp);
+  const Timestamp length = get_window_length(context_.options.genesis);
+  const TimeRange range{std::max(min_created_at + length, created_at) - length,
+                        created_at + length + max_clock_skew.count()};
+  context_.receipt_lookup->find_reference(
+      {key.member, key.reference, range}, [this, read, created_at, handle_result = std::move(handle_result)](
+                                              Result<std::optional<ReceiptRange>> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& receipt = std::get<std::optional<ReceiptRange>>(result);
+        if (!receipt) return handle_result(std::nullopt);
+        const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
+        const auto& transfer = std::get<TransferBody>(leaf.body);
+        if (transfer.result.outcome == Outcome::duplicate) return handle_result(std::nullopt);
+        const Result<bool> is_conflict = capture_error([&] {
+          return is_conflicting_use(context_.ledger.get_committed_configuration_state()->history, leaf,
+                                    created_at);
+        });
+        if (const auto* error = std::get_if<Error>(&is_conflict)) return read->callback(*error);
+        if (std::get<bool>(is_conflict)) return handle_result(std::move(receipt));
+        find_conflicting_use(read, transfer.fields.created_at + 1, handle_result);
+      });
 }
 
 void Queries::find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
                                    std::function<void()> handle_absence) {
   const ReferenceKey& key = read->get_key();
-  read->commit_index = context_.consensus.get_commit_id().index;
-  read->horizon = context_.ledger.get_committed_retention_horizon();
   const bool is_committed = retained_id && retained_id->index <= read->commit_index;
   if (is_committed && !has_time(key))
     return answer_entry_status(*retained_id, read->commit_index, read->query.include_receipt, read->callback);

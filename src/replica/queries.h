@@ -28,6 +28,9 @@ class Queries {
   void resolve_current_reference(const SharedRead& read);
   // Returns the ID of the use that the duplicate window retains, which may be uncommitted.
   Result<std::optional<EntryId>> find_retained_entry(const ReferenceRead& read) const;
+  // Passes on the first use from `min_created_at` on with which a transfer of the key's created_at conflicts.
+  void find_conflicting_use(const SharedRead& read, Timestamp min_created_at,
+                            std::function<void(std::optional<ReceiptRange>)> handle_result);
   // These two answer `read` with a committed match, or call `handle_absence`.
   void find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
                             std::function<void()> handle_absence);

@@ -145,11 +145,12 @@ void Submissions::resolve_run(const SharedTrackedBatch& tracked, const PendingRu
           return finish_lookup(tracked);
         }
         const auto count = static_cast<uint32_t>(receipts->leaves.size());
-        tracked->final_update.receipts.push_back({run.first_offset, std::move(*receipts)});
+        tracked->final_update.receipts.push_back({run.first_offset, std::move(*receipts), {}, run.is_replay});
         if (count == run.count) return finish_lookup(tracked);
-        resolve_run(
-            tracked,
-            {run.first_offset + count, run.count - count, {run.first_id.term, run.first_id.index + count}});
+        resolve_run(tracked, {run.first_offset + count,
+                              run.count - count,
+                              {run.first_id.term, run.first_id.index + count},
+                              run.is_replay});
       });
 }
 

@@ -1,9 +1,12 @@
 """`lemark gateway` against a running cluster. Every JSON response is checked against docs/openapi.yaml."""
 
 import json
+import os
 import re
+import resource
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from urllib.parse import quote
 from xml.etree import ElementTree
 
@@ -14,7 +17,7 @@ import yaml
 from lemark import Verifier
 from support.gateway import Gateway
 from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
-from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS
+from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
 
 OPENAPI = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
 
@@ -67,6 +70,7 @@ def test_repeated_request_pays_once_and_has_a_valid_receipt(gateway, shared_clus
     transfer = create_transfer(reference, currency="GBP", payload="<b>é</b>")
     with ThreadPoolExecutor(8) as executor:
         answer, *other_answers = executor.map(gateway.post_transfers, [transfer] * 16)
+    assert sum(item.pop("is_replay") for item in [answer, *other_answers]) == 15
     assert answer["outcome"] == "settled" and other_answers == [answer] * 15
     assert gateway.read_resource("/v1/balances/GBP")["balance"] == "-12.50"
     assert gateway.read_resource(f"/v1/transfers/{quote(reference, '')}") == answer
@@ -243,3 +247,45 @@ def test_requests_survive_the_loss_of_the_leader_but_not_of_the_majority(cluster
     cluster.kill_replicas(cluster.wait_for_leader([leader]))
     short_timeout_gateway = CheckedGateway(cluster, "bank01", tmp_path / "token", "--timeout", 0.2)
     assert short_timeout_gateway.send_request("POST", "/v1/transfers", create_transfer("late"))[0] == 503
+
+
+def test_idle_connections_without_a_token_do_not_lock_out_the_caller(shared_cluster, tmp_path):
+    gateway = CheckedGateway(shared_cluster, "bank01", tmp_path / "token")
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    with ExitStack() as stack:
+        caller = stack.enter_context(closing(gateway.open_connection()))
+        for _ in range(2):
+            caller.request("GET", "/v1/balances/EUR", headers={"Authorization": f"Bearer {gateway.token}"})
+            assert "balance" in json.load(caller.getresponse())
+            for _ in range(min(2100, hard_limit // 3)):
+                stack.enter_context(closing(gateway.open_connection())).connect()
+        gateway.read_resource("/v1/balances/EUR")
+        descriptor_directory = f"/proc/{gateway.process.pid}/fd"
+        wait_until(lambda: len(os.listdir(descriptor_directory)) < 1200, "idle connections are evicted")
+
+
+def test_accepting_resumes_after_file_descriptors_ran_out(shared_cluster, tmp_path):
+    gateway = CheckedGateway(shared_cluster, "bank01", tmp_path / "token")
+    gateway.read_resource("/v1/balances/EUR")
+    limits = resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    with ThreadPoolExecutor() as pool:
+        balance = pool.submit(gateway.read_resource, "/v1/balances/EUR")
+        with pytest.raises(TimeoutError):
+            balance.result(timeout=0.5)
+        resource.prlimit(gateway.process.pid, resource.RLIMIT_NOFILE, limits)
+        assert balance.result()["account"] == "bank01"
+
+
+def test_health_and_metrics_follow_the_majority_and_need_no_token(cluster, tmp_path):
+    gateway = CheckedGateway(cluster, "bank01", tmp_path / "token")
+    gateway.token = "wrong"
+    wait_until(lambda: gateway.send_request("GET", "/healthz")[0] == 200, "the gateway is healthy")
+    assert gateway.send_request("GET", "/v1/balances/EUR")[0] == 401
+    assert 'lemark_gateway_responses_total{code="401"} 1\n' in gateway.read_resource("/metrics")
+    cluster.kill_replicas("r0", "r1")
+    wait_until(lambda: gateway.send_request("GET", "/healthz")[0] == 503, "the gateway is unhealthy")
+    assert "\nlemark_gateway_healthy 0\n" in gateway.read_resource("/metrics")
+    cluster.start_all()
+    wait_until(lambda: gateway.send_request("GET", "/healthz")[0] == 200, "the gateway is healthy again")

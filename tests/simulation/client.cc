@@ -159,8 +159,14 @@ StatusQuery SimulatedClient::draw_status_query() {
     return query;
   }
   const TestTransfer transfer = draw_recent(transfers_);
-  query.key = ReferenceKey{member_, transfer.reference,
-                           random_.draw_percent(70) ? std::optional(transfer.created_at) : std::nullopt};
+  ReferenceKey key{member_, transfer.reference};
+  if (random_.draw_percent(70)) {
+    key.created_at = transfer.created_at;
+    if (random_.draw_percent(20)) key.created_at = transfer.created_at + (random_.draw_percent(50) ? 1 : -1);
+  } else if (random_.draw_percent(25)) {
+    key.created_day = Duration(transfer.created_at) / 24h;
+  }
+  query.key = std::move(key);
   return query;
 }
 

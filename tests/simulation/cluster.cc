@@ -93,7 +93,7 @@ void SimulatedCluster::send_request(ReplicaId replica, std::function<void(Replic
 }
 
 void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
-                                    bool may_forward) {
+                                    bool may_forward, std::optional<LogIndex> lookup_index) {
   const SubmitCallback handle_update = [=, this, callback = std::move(callback)](SubmitUpdate update) {
     context_.log_line("r{} answers the batch of {}: {} pending, {} receipt runs, {} expired, error: {}",
                       replica, batch->items.front().fields.reference, update.pending.size(),
@@ -102,7 +102,9 @@ void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch,
     checker_.record_submit_update(batch, update);
     callback(std::move(update));
   };
-  send_request(replica, [=](Replica& target) { target.submit_batch(batch, handle_update, may_forward); });
+  send_request(replica, [=](Replica& target) {
+    target.submit_batch(batch, handle_update, may_forward, lookup_index);
+  });
 }
 
 void SimulatedCluster::read_balance(ReplicaId replica, const BalanceQuery& query,

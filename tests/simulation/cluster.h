@@ -63,7 +63,7 @@ class SimulatedCluster final : private HostObserver {
 
   // Client requests. A request arrives after a network delay, and its callback may never run.
   void submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
-                    bool may_forward = false);
+                    bool may_forward = false, std::optional<LogIndex> lookup_index = {});
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
   void read_status(ReplicaId replica, const StatusQuery& query, Callback<StatusAnswer> callback);
   void read_feed(ReplicaId replica, const WatchQuery& query, Callback<WatchAnswer> callback);

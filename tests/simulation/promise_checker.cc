@@ -1,11 +1,17 @@
 #include "simulation/promise_checker.h"
 
+#include <set>
+
 namespace lemark::simulation {
 namespace {
 
 bool has_fields(const Leaf& leaf, const TransferFields& fields) {
   const auto* body = std::get_if<TransferBody>(&leaf.body);
   return body != nullptr && body->fields == fields;
+}
+
+bool is_final_status(TransferStatus status) {
+  return status != TransferStatus::pending && status != TransferStatus::unknown;
 }
 
 void check_status(const LedgerModel& model, EntryId id, const StatusAnswer& answer) {
@@ -29,6 +35,16 @@ void check_status(const LedgerModel& model, const ReferenceKey& key, const Statu
                           model.get_leaf(answer.id->index).id == *answer.id,
                       "P4: reference {} had status committed under an ID that is not its entry",
                       key.reference);
+    for (const LogIndex index : entries) {
+      const auto& body = std::get<TransferBody>(model.get_leaf(index).body);
+      if (index > answer.commit_index || body.result.outcome == Outcome::duplicate || key.created_day)
+        continue;
+      require_condition(
+          key.created_at ? body.fields.created_at != key.created_at || index == answer.id->index
+                         : index <= answer.id->index,
+          "P3: reference {} had the status of index {} at commit index {}, expected that of index {}",
+          key.reference, answer.id->index, answer.commit_index, index);
+    }
     return;
   }
   const bool is_expired = answer.status == TransferStatus::expired;
@@ -38,14 +54,30 @@ void check_status(const LedgerModel& model, const ReferenceKey& key, const Statu
   for (const LogIndex index : entries) {
     const Timestamp created_at = std::get<TransferBody>(model.get_leaf(index).body).fields.created_at;
     if (key.created_at.value_or(created_at) != created_at) continue;
-    // Without created_at, the answer may concern a reuse of the reference after the duplicate window.
-    if (!key.created_at && answer.status == TransferStatus::pending &&
-        model.is_outside_window(created_at, model.get_last_index())) {
-      continue;
-    }
+    if (key.created_day && *key.created_day != Duration(created_at) / 24h) continue;
     require_condition(!is_expired && index > answer.commit_index,
                       "P4: reference {} had status {} at commit index {}, but is committed at index {}",
                       key.reference, static_cast<int>(answer.status), answer.commit_index, index);
+  }
+}
+
+void check_final_statuses(const std::vector<std::pair<StatusQuery, StatusAnswer>>& reads) {
+  using Key = std::tuple<std::string, std::string, std::optional<Timestamp>, std::optional<uint32_t>>;
+  std::map<Key, std::set<std::pair<LogIndex, TransferStatus>>> answers_by_key;
+  for (const auto& [query, answer] : reads) {
+    if (const auto* key = std::get_if<ReferenceKey>(&query.key))
+      answers_by_key[{key->member, key->reference, key->created_at, key->created_day}].emplace(
+          answer.commit_index, answer.status);
+  }
+  for (const auto& [key, answers] : answers_by_key) {
+    TransferStatus previous_status = TransferStatus::unknown;
+    for (const auto& [commit_index, status] : answers) {
+      require_condition(!is_final_status(previous_status) || status == previous_status,
+                        "P4: the status of reference {} changed from {} to {} at commit index {}",
+                        std::get<1>(key), static_cast<int>(previous_status), static_cast<int>(status),
+                        commit_index);
+      previous_status = status;
+    }
   }
 }
 
@@ -87,15 +119,15 @@ void PromiseChecker::record_balance(const BalanceQuery& query, LogIndex required
 
 void PromiseChecker::record_status(const StatusQuery& query, LogIndex required_index,
                                    const StatusAnswer& answer) {
-  // A final status is the same at every later commit index, so it cannot be stale.
-  const bool is_final = answer.status != TransferStatus::pending && answer.status != TransferStatus::unknown;
-  record_read_index(is_final ? 0 : required_index, answer.commit_index);
+  // A final answer may come from an older state, but must hold at `required_index` too.
+  record_read_index(is_final_status(answer.status) ? 0 : required_index, answer.commit_index);
   if (answer.receipt) record_receipts(*answer.receipt);
   if (query.include_receipt && answer.status == TransferStatus::committed &&
       !(answer.receipt && answer.id && answer.receipt->first_index == answer.id->index)) {
     context_.report_failure("P2: a committed status lacks the requested receipt");
   }
-  status_reads_.emplace_back(query, StatusAnswer{answer.status, answer.id, {}, answer.commit_index});
+  status_reads_.emplace_back(
+      query, StatusAnswer{answer.status, answer.id, {}, std::max(required_index, answer.commit_index)});
 }
 
 void PromiseChecker::record_feed_page(const WatchQuery& query, const WatchAnswer& answer) {
@@ -180,6 +212,7 @@ void PromiseChecker::check_history(LogIndex last_index) const {
     if (read.second.commit_index > last_index) continue;
     std::visit([&](const auto& key) { check_status(model, key, read.second); }, read.first.key);
   }
+  check_final_statuses(status_reads_);
 }
 
 void PromiseChecker::check_submit_answers(const LedgerModel& model) const {

@@ -8,6 +8,7 @@ from .errors import (
     LemarkError,
     NotFoundError,
     PermissionDeniedError,
+    ReusedReferenceError,
     RevokedCursorError,
     UnavailableError,
     UnknownConfigurationError,
@@ -18,7 +19,7 @@ from .feed import TransferPage
 from .keys import load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
 from .receipt import Receipt
-from .transfer import Operation, Transfer
+from .transfer import Operation, Transfer, normalize_reference
 from .verifier import Verifier
 
 __all__ = [
@@ -37,6 +38,7 @@ __all__ = [
     "Outcome",
     "PermissionDeniedError",
     "Receipt",
+    "ReusedReferenceError",
     "RevokedCursorError",
     "Status",
     "TransactionId",
@@ -47,5 +49,6 @@ __all__ = [
     "VerificationError",
     "Verifier",
     "load_signing_key",
+    "normalize_reference",
     "verify_evidence",
 ]

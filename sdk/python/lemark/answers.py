@@ -1,6 +1,6 @@
 """The results of requests."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum
 
 from .leaf import TransactionId
@@ -20,6 +20,9 @@ class Answer:
     status: Status
     receipt: Receipt | None = None  # Set exactly if the status is COMMITTED.
     pending_id: TransactionId | None = None
+    # Of a submission: an earlier call has executed the transfer, and this one has moved no money.
+    is_replay: bool = False
+    commit_index: int = field(default=0, compare=False)  # Of a status query: the state that it has read.
 
     @property
     def is_settled(self) -> bool:

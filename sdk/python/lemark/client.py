@@ -4,8 +4,7 @@ import time
 import tomllib
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
-from dataclasses import replace
-from datetime import datetime, timezone
+from datetime import datetime
 from pathlib import Path
 from queue import SimpleQueue
 
@@ -14,14 +13,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from .answer_future import AnswerFuture
 from .answers import Answer, Balance, Status
 from .configuration import Configuration
-from .connections import Connections, RetrySchedule
+from .connections import Connections
 from .encoding import parse_decimal, to_microseconds
-from .errors import InvalidArgumentError
+from .errors import InvalidArgumentError, LemarkError, PermissionDeniedError, UnavailableError
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .keys import load_signing_key
-from .leaf import Outcome, TransactionId
+from .leaf import TransactionId
 from .reader import read_balance, read_status
 from .receipt import Receipt
+from .references import ResolvedTransfer, list_spellings, resolve_transfers
 from .submitter import ResultCallback, Submission, Submitter
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
 from .v1 import ledger_pb2
@@ -34,15 +34,21 @@ _WATCH_WAIT_MS = 1000
 class Client:
     """Finds the leader, batches, signs, retries and verifies every receipt. Thread-safe.
 
-    Each request is retried for `timeout` seconds, and then raises UnavailableError.
+    Each request is retried for `timeout` seconds, and then raises UnavailableError. The client adopts a
+    disaster recovery as soon as the file at `history_path` has it.
     """
 
     def __init__(
-        self, verifier: Verifier, name: str, key: Ed25519PrivateKey, timeout: float = DEFAULT_TIMEOUT_SECONDS
+        self,
+        verifier: Verifier,
+        name: str,
+        key: Ed25519PrivateKey,
+        timeout: float = DEFAULT_TIMEOUT_SECONDS,
+        history_path: str | Path | None = None,
     ) -> None:
         self.name = name
         self._timeout = timeout
-        self._connections = Connections(verifier, key)
+        self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
         self._submitter = Submitter(self._connections, name, key, timeout)
 
     @classmethod
@@ -51,7 +57,8 @@ class Client:
     ) -> "Client":
         """Connects as the party `name` to the local cluster in `directory`."""
         verifier = Verifier.load_files(Path(directory, "genesis.toml"))
-        return cls(verifier, name, load_signing_key(Path(directory, "keys", f"{name}.pem")), timeout)
+        key = load_signing_key(Path(directory, "keys", f"{name}.pem"))
+        return cls(verifier, name, key, timeout, Path(directory, "history.txt"))
 
     @classmethod
     def from_config(cls, path: str | Path, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> "Client":
@@ -63,12 +70,14 @@ class Client:
         if missing_names := {"genesis", "key", "name"} - fields.keys():
             raise InvalidArgumentError(f"{path} has no key {', '.join(sorted(missing_names))}")
         directory = Path(path).parent
-        history_path = directory / fields["history"] if "history" in fields else None
-        # A client needs no history file, since it fetches missing links from the replicas.
-        verifier = Verifier.load_files(
-            directory / fields["genesis"], history_path if history_path and history_path.exists() else None
+        genesis_path = directory / fields["genesis"]
+        history_path = (
+            directory / fields["history"] if "history" in fields else genesis_path.with_name("history.txt")
         )
-        return cls(verifier, fields["name"], load_signing_key(directory / fields["key"]), timeout)
+        # A client needs no history file, since it fetches missing links from the replicas.
+        verifier = Verifier.load_files(genesis_path, history_path if history_path.exists() else None)
+        key = load_signing_key(directory / fields["key"])
+        return cls(verifier, fields["name"], key, timeout, history_path)
 
     def __enter__(self) -> "Client":
         return self
@@ -100,12 +109,16 @@ class Client:
         return self.submit_transfers([transfer])[0]
 
     def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
-        """Requires created_at. Blocks only while the queue is full. The future's callbacks must not block."""
+        """Requires created_at. The future's callbacks must not block.
+
+        Blocks only while the queue is full, or to look up a reference that normalize_reference changes.
+        """
         if transfer.created_at is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
         validate_transfer(transfer)
         future = AnswerFuture()
-        self._submitter.add_submissions([self._create_submission(transfer, AnswerFuture.set_outcome, future)])
+        (resolved,) = self._resolve_transfers([transfer], were_unused=False)
+        self._submitter.add_submissions([self._create_submission(resolved, AnswerFuture.set_outcome, future)])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -116,36 +129,22 @@ class Client:
         transfers = list(transfers)
         for transfer in transfers:
             validate_transfer(transfer)
-        answers = [Answer(Status.UNKNOWN)] * len(transfers)
-        errors: list[Exception] = []
-        completions: SimpleQueue[None] = SimpleQueue()
-
-        def deliver_result(index: int, result: Answer | Exception) -> None:
-            if isinstance(result, Exception):
-                errors.append(result)
-            else:
-                answers[index] = result
-            completions.put(None)
-
-        sent_count = 0
-        while sent_count < len(transfers) and not errors:
-            self._submitter.add_submissions(
-                [
-                    self._create_submission(transfer, deliver_result, index)
-                    for index, transfer in enumerate(
-                        transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT], sent_count
-                    )
-                ]
-            )
-            sent_count = min(sent_count + MAX_BATCH_TRANSFER_COUNT, len(transfers))
-        for _ in range(sent_count):
-            completions.get()
-        if errors:
-            raise errors[0]
-        return [
-            answer if transfer.created_at else self._repeat_after_race(transfer, answer)
-            for transfer, answer in zip(transfers, answers)
+        answers = self._send_transfers(transfers, were_unused=False)
+        deadline = self._get_deadline()
+        # A concurrent call has used the reference first, or the time that this call chose has expired.
+        indexes = [
+            index
+            for index, answer in enumerate(answers)
+            if transfers[index].created_at is None and answer.receipt is None
         ]
+        while indexes:
+            if time.monotonic() >= deadline:
+                raise UnavailableError("the request timed out; it reached the leader too late to execute")
+            repeated_transfers = [transfers[index] for index in indexes]
+            for index, answer in zip(indexes, self._send_transfers(repeated_transfers, were_unused=True)):
+                answers[index] = answer
+            indexes = [index for index in indexes if answers[index].status == Status.UNKNOWN]
+        return answers
 
     def get_balance(self, account: str, currency: str) -> Balance:
         return read_balance(self._connections, account, currency, self._get_deadline())
@@ -154,14 +153,22 @@ class Client:
         self, reference: str, created_at: datetime | None = None, member: str | None = None
     ) -> Answer:
         """`member` defaults to this client. `created_at` narrows the search and permits EXPIRED."""
-        key = ledger_pb2.GetStatusRequest.Reference(
-            member=member or self.name,
-            reference=reference,
-            created_at=to_microseconds(created_at) if created_at else None,
-        )
-        return read_status(
-            self._connections, ledger_pb2.GetStatusRequest(reference=key), self._get_deadline()
-        )
+        for spelling in list_spellings(reference):
+            key = ledger_pb2.GetStatusRequest.Reference(
+                member=member or self.name,
+                reference=spelling,
+                created_at=to_microseconds(created_at) if created_at else None,
+            )
+            request = ledger_pb2.GetStatusRequest(reference=key)
+            try:
+                answer = read_status(self._connections, request, self._get_deadline())
+            except PermissionDeniedError:  # Also the answer for another member's unused reference.
+                if spelling == list_spellings(reference)[-1]:
+                    raise
+            else:
+                if answer.receipt or answer.pending_id:
+                    break
+        return answer
 
     def get_transaction_status(self, transaction_id: TransactionId | str) -> Answer:
         term, _, index = str(transaction_id).partition(".")
@@ -208,32 +215,52 @@ class Client:
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout
 
+    def _resolve_transfers(self, transfers: list[Transfer], were_unused: bool) -> list[ResolvedTransfer]:
+        return resolve_transfers(self._connections, self.name, transfers, self._get_deadline(), were_unused)
+
     def _create_submission(
-        self, transfer: Transfer, deliver_result: ResultCallback, key: object
+        self, resolved: ResolvedTransfer, deliver_result: ResultCallback, key: object
     ) -> Submission:
-        created_at = transfer.created_at or self._resolve_created_at(transfer.reference)
+        transfer, lookup_index = resolved
+        assert transfer.created_at is not None
         return Submission(
             transfer.reference,
-            created_at,
-            *encode_transfer(self.name, transfer, created_at),
+            transfer.created_at,
+            *encode_transfer(self.name, transfer, transfer.created_at),
             deliver_result,
             key,
+            lookup_index,
         )
 
-    def _repeat_after_race(self, transfer: Transfer, answer: Answer) -> Answer:
-        """A concurrent retry can use the reference first with another time, which causes a spurious AM05."""
-        if answer.receipt is None or answer.receipt.transfer.outcome != Outcome.DUPLICATE:
-            return answer
-        created_at = self._resolve_created_at(transfer.reference)
-        if created_at == answer.receipt.transfer.created_at:
-            return answer
-        return self.submit_transfer(replace(transfer, created_at=created_at))
+    def _send_transfers(self, transfers: list[Transfer], were_unused: bool) -> list[Answer]:
+        answers = [Answer(Status.UNKNOWN)] * len(transfers)
+        errors: list[Exception] = []
+        completions: SimpleQueue[None] = SimpleQueue()
 
-    def _resolve_created_at(self, reference: str) -> datetime:
-        """A retry must repeat the original's time, or it would be rejected as a different transfer."""
-        schedule = RetrySchedule(self._get_deadline(), self._connections.is_closed)
-        schedule.last_failure = f"the earlier transfer with reference {reference!r} is still pending"
-        for _ in schedule:
-            if (answer := self.get_status(reference)).status != Status.PENDING:
+        def deliver_result(index: int, result: Answer | Exception) -> None:
+            if isinstance(result, Exception):
+                errors.append(result)
+            else:
+                answers[index] = result
+            completions.put(None)
+
+        sent_count = 0
+        while sent_count < len(transfers) and not errors:
+            group = transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT]
+            try:
+                resolved_transfers = self._resolve_transfers(group, were_unused)
+            except LemarkError as error:
+                errors.append(error)
                 break
-        return answer.receipt.transfer.created_at if answer.receipt else datetime.now(timezone.utc)
+            self._submitter.add_submissions(
+                [
+                    self._create_submission(resolved, deliver_result, index)
+                    for index, resolved in enumerate(resolved_transfers, sent_count)
+                ]
+            )
+            sent_count += len(group)
+        for _ in range(sent_count):
+            completions.get()
+        if errors:
+            raise errors[0]
+        return answers

@@ -5,6 +5,7 @@ import os
 import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, TypeVar
 
@@ -41,6 +42,10 @@ _CHANNEL_OPTIONS = (
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # These close a half-open connection. Between calls, gRPC reads the answer to a ping only every 5 s.
+    ("grpc.keepalive_time_ms", 1000),
+    ("grpc.keepalive_timeout_ms", 6000),
+    ("grpc.http2.max_pings_without_data", 0),
 )
 _PERMANENT_ERRORS = {
     grpc.StatusCode.INVALID_ARGUMENT: InvalidArgumentError,
@@ -53,6 +58,10 @@ _STATUS_TIMEOUT_SECONDS = 0.25
 _MIN_BACKOFF_SECONDS = 0.002
 _MAX_BACKOFF_SECONDS = 0.1
 _MAX_CACHED_CERTIFICATE_COUNT = 256
+
+
+def _is_denial(call: Any) -> bool:
+    return _PERMANENT_ERRORS.get(call.code()) is PermissionDeniedError
 
 
 class RetrySchedule:
@@ -89,7 +98,7 @@ class RetrySchedule:
 class Connections:
     """Thread-safe."""
 
-    def __init__(self, verifier: Verifier, key: Ed25519PrivateKey) -> None:
+    def __init__(self, verifier: Verifier, key: Ed25519PrivateKey, history_path: Path | None = None) -> None:
         self.verifier = verifier
         self.format_version = 1  # The latest that the ledger accepts, as a replica last reported it.
         self.is_closed = threading.Event()
@@ -101,6 +110,8 @@ class Connections:
         self._channels: dict[Replica, grpc.Channel] = {}
         self._certificates: dict[Checkpoint, Certificate] = {}
         self._read_counter = itertools.count()
+        self._history_path = history_path
+        self._history_file_version = (0, 0)
 
     def close_channels(self) -> None:
         self.is_closed.set()
@@ -111,6 +122,23 @@ class Connections:
     def raise_commit_index(self, index: int) -> None:
         with self._lock:
             self.commit_index = max(self.commit_index, index)
+
+    def reload_history_file(self) -> None:
+        """Adopts a disaster recovery that the file has gained. No replica can report one."""
+        if self._history_path is None:
+            return
+        try:
+            file_status = self._history_path.stat()
+            if (version := (file_status.st_mtime_ns, file_status.st_size)) == self._history_file_version:
+                return
+            verifier = Verifier(self.verifier.configurations[0])
+            verifier.add_history(self._history_path.read_text("utf-8", errors="replace"))
+        except (OSError, LemarkError):  # The file may be missing or incomplete.
+            return
+        with self._history_lock, self._lock:
+            self._history_file_version = version
+            if verifier.has_new_recovery(self.verifier):
+                self.verifier, self.commit_index, self._certificates = verifier, 0, {}
 
     def get_method(self, replica: Replica, call_type: str, method: str, response_type: Any) -> Any:
         """`call_type` names a method of grpc.Channel, such as "unary_unary"."""
@@ -151,8 +179,8 @@ class Connections:
             if replica != excluded or len(replicas) == 1:
                 yield replica
 
-    def find_leader(self) -> Replica | None:
-        """Asks all replicas at once, and returns the first that claims to lead."""
+    def _poll_replicas(self, timeout: float) -> Iterator[tuple[Replica, Any]]:
+        """Asks all replicas for their status at once, and yields each finished call."""
         replicas = self.verifier.configuration.replicas
         finished_calls: SimpleQueue[tuple[Replica, Any]] = SimpleQueue()
 
@@ -161,26 +189,46 @@ class Connections:
                 replica, "unary_unary", "GetReplicaStatus", ledger_pb2.GetReplicaStatusResponse
             )
             # gRPC reconnects a failed channel promptly only while a call waits on it.
-            call = method.future(
-                ledger_pb2.GetReplicaStatusRequest(), _STATUS_TIMEOUT_SECONDS, wait_for_ready=True
-            )
+            call = method.future(ledger_pb2.GetReplicaStatusRequest(), timeout, wait_for_ready=True)
             call.add_done_callback(lambda finished: finished_calls.put((replica, finished)))
 
         for replica in replicas:
             start_call(replica)
-        denials = []
         for _ in replicas:
             replica, call = finished_calls.get()
             if call.code() == grpc.StatusCode.OK:
                 self._update_history(replica, call.result().configuration_number)
-                if call.result().role == "leader":
-                    self.format_version = call.result().format_version
-                    return replica
-            elif _PERMANENT_ERRORS.get(call.code()) is PermissionDeniedError:
+            yield replica, call
+
+    def find_leader(self) -> Replica | None:
+        """Returns the first replica that claims to lead."""
+        configuration = self.verifier.configuration
+        denials = []
+        for replica, call in self._poll_replicas(_STATUS_TIMEOUT_SECONDS):
+            if call.code() == grpc.StatusCode.OK and call.result().role == "leader":
+                self.format_version = call.result().format_version
+                return replica
+            if _is_denial(call):
                 denials.append(call.details())
-        if 2 * len(denials) > len(replicas):
+        if 2 * len(denials) > len(configuration.replicas) and configuration is self.verifier.configuration:
             raise PermissionDeniedError(denials[0])
         return None
+
+    def review_error(self, error: Any, configuration_number: int) -> Any:
+        """Returns `error`, or a retryable one instead of a denial that may be a lagging replica's.
+
+        The denial of a request with `configuration_number` stands if a majority answers, and no replica
+        reports a later configuration.
+        """
+        if isinstance(error, LemarkError) or not _is_denial(error):
+            return error
+        answer_count = 0
+        for _, call in self._poll_replicas(_INITIAL_ATTEMPT_SECONDS):
+            if self.verifier.configuration.number > configuration_number:
+                return UnavailableError(error.details())
+            answer_count += call.code() == grpc.StatusCode.OK or _is_denial(call)
+        has_majority = 2 * answer_count > len(self.verifier.configuration.replicas)
+        return error if has_majority else UnavailableError(error.details())
 
     def verify_range(self, source: Replica, message: ledger_pb2.ReceiptRange) -> list[Receipt]:
         """Verifies the receipts that the replica `source` returned."""
@@ -207,7 +255,8 @@ class Connections:
     def _verify_certificate(self, source: Replica, message: ledger_pb2.Certificate) -> Certificate:
         checkpoint = Checkpoint(message.tree_size, message.root, message.term, message.configuration_number)
         self._update_history(source, checkpoint.configuration_number)
-        configuration = self.verifier.get_signing_configuration(checkpoint)
+        verifier = self.verifier
+        configuration = verifier.get_signing_configuration(checkpoint)
         if certificate := self._certificates.get(checkpoint):
             return certificate
         replicas = {replica.id: replica for replica in configuration.replicas}
@@ -220,8 +269,10 @@ class Connections:
                 if entry.replica_id in replicas
             },
         )
-        self.raise_commit_index(checkpoint.tree_size - 1)
         with self._lock:
+            if verifier is not self.verifier:
+                raise UnavailableError("a disaster recovery has replaced the history")
+            self.commit_index = max(self.commit_index, checkpoint.tree_size - 1)
             if len(self._certificates) >= _MAX_CACHED_CERTIFICATE_COUNT:
                 self._certificates.clear()
             self._certificates[checkpoint] = certificate

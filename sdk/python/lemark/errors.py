@@ -9,6 +9,10 @@ class InvalidArgumentError(LemarkError, ValueError):
     """The input is malformed or exceeds a limit. A retry fails in the same way."""
 
 
+class ReusedReferenceError(InvalidArgumentError):
+    """A transfer without created_at has the reference of one from before the duplicate window."""
+
+
 class RevokedCursorError(InvalidArgumentError):
     """A disaster recovery revoked entries at or before a feed cursor.
 

@@ -77,9 +77,8 @@ def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadli
 
 
 def read_payload(connections: Connections, index: int, deadline: float) -> bytes:
-    request = ledger_pb2.GetSignedTransferRequest(index=index, min_commit_index=connections.commit_index)
-
     def read_replica(replica: Replica, timeout: float) -> bytes:
+        request = ledger_pb2.GetSignedTransferRequest(index=index, min_commit_index=connections.commit_index)
         response = connections.call_replica(
             replica, "GetSignedTransfer", request, ledger_pb2.GetSignedTransferResponse, timeout
         )

@@ -15,6 +15,8 @@ from .v1 import ledger_pb2
 
 Value = TypeVar("Value")
 
+MAX_QUERY_COUNT = 256
+
 
 def read_with_retries(
     connections: Connections,
@@ -24,24 +26,25 @@ def read_with_retries(
 ) -> Value:
     """Calls `read_replica(replica, timeout)` until it succeeds."""
     schedule = RetrySchedule(deadline, connections.is_closed)
-    for attempt_count, (timeout, replica) in enumerate(
-        zip(schedule, connections.rotate_replicas(excluded)), 1
-    ):
+    replicas = connections.rotate_replicas(excluded)
+    for attempt_count, timeout in enumerate(schedule, 1):
+        connections.reload_history_file()
+        replica = next(replicas)
+        configuration_number = connections.verifier.configuration.number
         try:
             return read_replica(replica, timeout)
         except (grpc.RpcError, LemarkError) as error:
-            schedule.record_failure(replica, error)
+            schedule.record_failure(replica, connections.review_error(error, configuration_number))
         if attempt_count % len(connections.verifier.configuration.replicas) == 0:
             connections.find_leader()  # Reconnects the channels, and learns of new replicas.
     raise AssertionError("RetrySchedule ends only by raising")
 
 
 def read_balance(connections: Connections, account: str, currency: str, deadline: float) -> Balance:
-    request = ledger_pb2.GetBalanceRequest(
-        account=account, currency=currency, min_commit_index=connections.commit_index
-    )
-
     def read_replica(replica: Replica, timeout: float) -> Balance:
+        request = ledger_pb2.GetBalanceRequest(
+            account=account, currency=currency, min_commit_index=connections.commit_index
+        )
         response = connections.call_replica(
             replica, "GetBalance", request, ledger_pb2.GetBalanceResponse, timeout
         )
@@ -68,6 +71,54 @@ def _matches_request(receipt: Receipt, request: ledger_pb2.GetStatusRequest) -> 
     )
 
 
+def _verify_status(
+    connections: Connections,
+    replica: Replica,
+    request: ledger_pb2.GetStatusRequest,
+    response: ledger_pb2.GetStatusResponse,
+) -> Answer:
+    if response.status not in range(len(Status)) or response.commit_index < request.min_commit_index:
+        raise UnavailableError(
+            f"status {response.status} at commit_index {response.commit_index} is unusable"
+        )
+    answer = Answer(Status(response.status), commit_index=response.commit_index)
+    if answer.status == Status.COMMITTED:
+        answer.receipt = connections.verify_range(replica, response.receipt)[0]
+        if not _matches_request(answer.receipt, request):
+            raise VerificationError(f"the receipt of entry {answer.receipt.index} is for another transfer")
+    elif answer.status == Status.PENDING:
+        answer.pending_id = TransactionId(response.transaction_id.term, response.transaction_id.index)
+    return answer
+
+
+def read_references(
+    connections: Connections, member: str, references: list[str], deadline: float
+) -> list[Answer]:
+    """Reads the status of up to MAX_QUERY_COUNT references in one call."""
+
+    def read_replica(replica: Replica, timeout: float) -> list[Answer]:
+        request = ledger_pb2.ReadRequest()
+        for reference in references:
+            query = request.queries.add().status
+            query.reference.member, query.reference.reference = member, reference
+            query.include_receipt, query.min_commit_index = True, connections.commit_index
+        read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
+        responses = read(iter([request]), timeout, connections.get_metadata())
+        messages = {message.query_id: message for response in responses for message in response.answers}
+        answers = []
+        for query_id, query in enumerate(entry.status for entry in request.queries):
+            if query_id in messages and messages[query_id].HasField("status"):
+                status = messages[query_id].status
+            else:  # If the query fails again, the call raises its error.
+                status = connections.call_replica(
+                    replica, "GetStatus", query, ledger_pb2.GetStatusResponse, timeout
+                )
+            answers.append(_verify_status(connections, replica, query, status))
+        return answers
+
+    return read_with_retries(connections, deadline, read_replica)
+
+
 def read_status(
     connections: Connections,
     request: ledger_pb2.GetStatusRequest,
@@ -76,28 +127,13 @@ def read_status(
 ) -> Answer:
     """No receipt proves INVALID or EXPIRED, so two replicas must give them. `first_source` has already."""
     request.include_receipt = True
-    request.min_commit_index = connections.commit_index
 
     def read_replica(replica: Replica, timeout: float) -> tuple[Answer, Replica]:
+        request.min_commit_index = connections.commit_index
         response = connections.call_replica(
             replica, "GetStatus", request, ledger_pb2.GetStatusResponse, timeout
         )
-        if response.status == Status.COMMITTED.value:
-            receipt = connections.verify_range(replica, response.receipt)[0]
-            if not _matches_request(receipt, request):
-                raise VerificationError(f"the receipt of entry {receipt.index} is for another transfer")
-            return Answer(Status.COMMITTED, receipt), replica
-        if response.status not in range(len(Status)) or response.commit_index < request.min_commit_index:
-            raise UnavailableError(
-                f"status {response.status} at commit_index {response.commit_index} is unusable"
-            )
-        pending_id = TransactionId(response.transaction_id.term, response.transaction_id.index)
-        return (
-            Answer(
-                Status(response.status), None, pending_id if response.status == Status.PENDING.value else None
-            ),
-            replica,
-        )
+        return _verify_status(connections, replica, request, response), replica
 
     answer, source = read_with_retries(connections, deadline, read_replica, first_source)
     if answer.status in (Status.INVALID, Status.EXPIRED) and first_source is None:

@@ -5,7 +5,7 @@ import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import datetime
+from datetime import datetime, timezone
 from typing import Any
 
 import grpc
@@ -22,7 +22,7 @@ from .errors import (
     UnavailableError,
     VerificationError,
 )
-from .leaf import BODY_OFFSET, LEAF_TAG, EntryKind
+from .leaf import BODY_OFFSET, LEAF_TAG, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
 from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, sign_batch
@@ -54,6 +54,8 @@ class Submission:
     fields: bytes
     deliver_result: ResultCallback
     key: object
+    # The commit index at which the reference was unused. After a possible later use, the answer is UNKNOWN.
+    lookup_index: int | None = None
     deadline: float = 0.0
     is_answered: bool = False
 
@@ -159,7 +161,10 @@ class Submitter:
         start_time = time.monotonic()
         followers = self._connections.rotate_replicas()
         refusing_replica = None
+        first_send_time = datetime.now(timezone.utc)
+        lost_attempt_time = None  # Set once an attempt has ended with its outcome unknown.
         for timeout in schedule:
+            self._connections.reload_history_file()
             leader = self._leader = self._leader or self._connections.find_leader()
             if leader is None:
                 schedule.last_failure = "no reachable replica is the leader"
@@ -171,13 +176,16 @@ class Submitter:
             target = next(followers) if should_forward else leader
             if should_forward and target in (leader, refusing_replica):
                 target = next(followers)
+            configuration_number = self._connections.verifier.configuration.number
             try:
                 response = self._send_batch(target, batch, timeout, send_guard, should_forward)
-                self._deliver_answers(target, batch, response, deadline)
+                self._deliver_answers(target, batch, response, deadline, lost_attempt_time)
             except (grpc.RpcError, LemarkError) as error:
                 self._leader = None
+                lost_attempt_time = first_send_time
+                failure = self._connections.review_error(error, configuration_number)
                 try:
-                    schedule.record_failure(target, error)
+                    schedule.record_failure(target, failure)
                 except LemarkError:
                     if refusing_replica is not None:
                         raise
@@ -189,6 +197,7 @@ class Submitter:
                         raise error_type(response.error.message)
                     refusing_replica = target
                 if response.error.code == ledger_pb2.SubmitError.NOT_LEADER:
+                    lost_attempt_time = first_send_time
                     self._leader = None
                 schedule.last_failure = f"{target.name}: {response.error.message}"
             if not (batch := [submission for submission in batch if not submission.is_answered]):
@@ -208,6 +217,9 @@ class Submitter:
         request = ledger_pb2.SubmitRequest(
             request_id=1,
             forward=should_forward,
+            lookup_index=min(
+                (item.lookup_index for item in batch if item.lookup_index is not None), default=None
+            ),
             batch=sign_batch(origin, self._member, self._key, transfers, self._connections.format_version),
         )
         submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
@@ -223,14 +235,25 @@ class Submitter:
         return final_response
 
     def _deliver_answers(
-        self, source: Replica, batch: list[Submission], response: ledger_pb2.SubmitResponse, deadline: float
+        self,
+        source: Replica,
+        batch: list[Submission],
+        response: ledger_pb2.SubmitResponse,
+        deadline: float,
+        lost_attempt_time: datetime | None,
     ) -> None:
         for run in response.receipts:
             for submission, receipt in zip(
                 batch[run.first_offset :], self._connections.verify_range(source, run.receipts)
             ):
-                if submission.matches_receipt(receipt):
-                    submission.set_result(Answer(Status.COMMITTED, receipt))
+                if submission.lookup_index is not None and receipt.transfer.outcome == Outcome.DUPLICATE:
+                    submission.set_result(Answer(Status.UNKNOWN))
+                elif submission.matches_receipt(receipt):
+                    # To the caller, the library's own retry is no replay.
+                    is_replay = run.is_replay and not (
+                        lost_attempt_time and receipt.leaf.ledger_time >= lost_attempt_time
+                    )
+                    submission.set_result(Answer(Status.COMMITTED, receipt, None, is_replay))
                 elif receipt.transfer.reference == submission.reference:
                     # A transfer from before the duplicate window gets the original's receipt, not AM05.
                     self._confirm_expiry(source, submission, deadline)
@@ -241,6 +264,10 @@ class Submitter:
         for offset in response.expired_offsets:
             if offset < len(batch):
                 self._confirm_expiry(source, batch[offset], deadline)
+        if response.is_lookup_stale:
+            for submission in batch:
+                if submission.lookup_index is not None:
+                    submission.set_result(Answer(Status.UNKNOWN))
 
     def _confirm_expiry(self, source: Replica, submission: Submission, deadline: float) -> None:
         request = ledger_pb2.GetStatusRequest(
@@ -251,7 +278,10 @@ class Submitter:
             )
         )
         answer = read_status(self._connections, request, deadline, source)
-        if answer.receipt and not submission.matches_receipt(answer.receipt):
+        answer.is_replay = answer.receipt is not None
+        if answer.receipt and submission.lookup_index is not None:
+            submission.set_result(Answer(Status.UNKNOWN))
+        elif answer.receipt and not submission.matches_receipt(answer.receipt):
             submission.set_result(
                 InvalidArgumentError(
                     f"reference {submission.reference!r} belongs to transaction "

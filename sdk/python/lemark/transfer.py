@@ -27,6 +27,12 @@ _SALT_SEED_BYTES = 16
 _SALT_TAG = encode_string("lemark/salt/v1")
 _TRANSFER_TAG = encode_string("lemark/transfer/v1")
 _match_currency = re.compile("[A-Z]{3}").fullmatch
+_match_uuid = re.compile("[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}").fullmatch
+# Unicode's White_Space, and then the zero-width characters and direction marks.
+_BLANKS = (
+    " \t\n\v\f\r\u0085\u00a0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a"
+    "\u2028\u2029\u202f\u205f\u3000\u200b\u200c\u200d\u200e\u200f\u2060\ufeff"
+)
 _pack_u32 = struct.Struct("<I").pack
 _pack_u64 = struct.Struct("<Q").pack
 
@@ -46,7 +52,7 @@ class Transfer:
     creditor_account: str
     amount_minor: int
     currency: str
-    # If None, the client looks the reference up, and uses the time of its first use or the current time.
+    # If None, the client looks the reference up, and uses the time of the original or the current time.
     created_at: datetime | None = None
     payload: bytes = b""
     operation: Operation = Operation.TRANSFER
@@ -68,13 +74,23 @@ def _encode_accounts(operation: Operation, debtor_account: str, creditor_account
     return encode_string(debtor_account) + encode_string(creditor_account)
 
 
+def is_valid_name(name: str) -> bool:
+    return 0 < len(name) <= 64 and name.isascii() and name.isprintable()
+
+
 def _validate_name(field_name: str, name: str) -> None:
-    if not (0 < len(name) <= 64 and name.isascii() and name.isprintable()):
+    if not is_valid_name(name):
         raise InvalidArgumentError(f"{field_name} {name[:80]!r} must have 1 to 64 printable ASCII characters")
 
 
+def normalize_reference(reference: str) -> str:
+    """Returns the spelling under which a new transfer is stored: trimmed, and in lower case if a UUID."""
+    reference = reference.strip(_BLANKS)
+    return reference.lower() if len(reference) == 36 and _match_uuid(reference) else reference
+
+
 def validate_transfer(transfer: Transfer) -> None:
-    _validate_name("reference", transfer.reference)
+    _validate_name("reference", normalize_reference(transfer.reference))
     _encode_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account)
     if not transfer.creditor_account and transfer.amount_minor:
         raise InvalidArgumentError(f"{transfer.operation.name} requires amount_minor 0")

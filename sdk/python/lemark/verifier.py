@@ -63,6 +63,11 @@ class Verifier:
         verifier.cursor_codec = self.cursor_codec
         return verifier
 
+    def has_new_recovery(self, known: "Verifier") -> bool:
+        """Whether the latest disaster recovery of this history is one that `known` lacks."""
+        recoveries = [proposal for proposal in self._proposals if proposal.resume_checkpoint]
+        return bool(recoveries) and recoveries[-1] not in known._proposals
+
     def add_history(self, text: str) -> None:
         """Requires that no link has been added yet."""
         header, *links = _LINK_START.split(normalize_text_file(text))

@@ -1,6 +1,7 @@
 #include "tools/common/connect.h"
 
 #include "tools/common/commit_index_file.h"
+#include "tools/common/formats.h"
 
 namespace lemark {
 namespace {
@@ -23,6 +24,7 @@ std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::st
   const ConfigurationHistory history = load_history(options);
   const Identity identity = load_identity(options, default_party);
   auto context = std::make_shared<ClientContext>(history, 1, open_commit_index(options, history));
+  context->follow_history_file(get_history_path(options), std::bind_front(open_commit_index, options));
   return std::make_unique<Client>(std::move(context), identity.name, identity.key,
                                   ClientOptions{.timeout = options.get_timeout()});
 }
@@ -36,10 +38,17 @@ std::unique_ptr<Client> connect_member(const ConnectionOptions& options, const s
   if (!member.empty() && name != member) {
     throw_error(ErrorCode::invalid_argument, "--member is {}, but the key is that of {}", member, name);
   }
-  if (client->get_context().get_configuration()->find_member(name) == nullptr) {
+  if (client->get_context().get_configuration()->find_member(name) == nullptr &&
+      client->refresh_configuration()->find_member(name) == nullptr) {
     throw_error(ErrorCode::invalid_argument, "{} is not a member of the ledger", name);
   }
   return client;
+}
+
+uint8_t fetch_minor_digits(Client& client, std::string_view currency) {
+  auto configuration = client.get_context().get_configuration();
+  if (configuration->find_currency(currency) == nullptr) configuration = client.refresh_configuration();
+  return get_minor_digits(*configuration, currency);
 }
 
 }  // namespace lemark

@@ -14,5 +14,7 @@ std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::st
 // Connects as `member`, the value of --member, which may be empty if another option names the party.
 // Throws unless that party is `member` and is a member of the ledger.
 std::unique_ptr<Client> connect_member(const ConnectionOptions& options, const std::string& member);
+// get_minor_digits, also for a currency that governance has added since the client's configuration.
+uint8_t fetch_minor_digits(Client& client, std::string_view currency);
 
 }  // namespace lemark

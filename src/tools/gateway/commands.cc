@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <CLI/CLI.hpp>
+#include <thread>
 
 #include "common/file.h"
 #include "common/text.h"
@@ -47,10 +48,14 @@ std::string load_or_create_token(const std::filesystem::path& path) {
 void run_gateway(GatewayOptions& options) {
   raise_file_limit();
   options.server.bearer_token = load_or_create_token(options.token_path);
+  GatewayMonitor monitor;
+  options.server.count_response = std::bind_front(&GatewayMonitor::count_response, &monitor);
   // The server outlives the client, whose destructor answers the requests in progress.
   HttpServer server(options.server);
   const auto client = connect_member(options.connection, options.file.member);
-  const GatewayApi api(*client, options.file);
+  const GatewayApi api(*client, monitor, options.file);
+  const std::jthread prober(
+      [&](const std::stop_token& stop_token) { monitor.probe_until_stopped(stop_token, *client); });
   fmt::print("Gateway of {} listens on {}, with the token in {}\n", client->get_name(), server.get_url(),
              options.token_path.string());
   std::fflush(stdout);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <sstream>
 
+#include "api/reference.h"
 #include "common/text.h"
 #include "receipt/amount.h"
 #include "tools/common/created_at.h"
@@ -16,7 +17,7 @@ namespace lemark {
 struct GatewayApi::Call {
   HttpRequest request;
   RequestTarget target;
-  const HttpResponder& respond;
+  HttpResponder respond;
 
   // The variable segment of a route such as /v1/transfers/{reference}.
   const std::string& get_identifier() const { return target.segments[2]; }
@@ -142,8 +143,8 @@ void respond_with_error(const HttpResponder& respond, HttpStatus status, const s
 
 }  // namespace
 
-GatewayApi::GatewayApi(Client& client, PaymentFileOptions file_options)
-    : client_(client), file_options_(std::move(file_options)) {
+GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, PaymentFileOptions file_options)
+    : client_(client), monitor_(monitor), file_options_(std::move(file_options)) {
   file_options_.member = client.get_name();
 }
 
@@ -152,17 +153,20 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
     std::string_view method;
     std::vector<std::string_view> segments;  // "*" matches any segment.
     std::vector<std::string_view> parameter_names;
-    void (GatewayApi::*handle_call)(const Call&) const;
+    CallHandler handle_call;
+    bool uses_configuration = false;
   };
   static const std::vector<Route> routes = {
-      {"POST", {"v1", "transfers"}, {"receipt"}, &GatewayApi::post_transfers},
+      {"POST", {"v1", "transfers"}, {"receipt"}, &GatewayApi::post_transfers, true},
       {"GET",
        {"v1", "transfers", "*"},
        {"created_at", "receipt", "min_commit_index"},
        &GatewayApi::get_transfer},
       {"GET", {"v1", "transactions", "*"}, {"receipt", "min_commit_index"}, &GatewayApi::get_transaction},
       {"GET", {"v1", "receipts", "*"}, {"created_at", "min_commit_index"}, &GatewayApi::get_receipt},
-      {"GET", {"v1", "balances", "*"}, {"account", "min_commit_index"}, &GatewayApi::get_balance},
+      {"GET", {"v1", "balances", "*"}, {"account", "min_commit_index"}, &GatewayApi::get_balance, true},
+      {"GET", {health_target.substr(1)}, {}, &GatewayApi::get_health},
+      {"GET", {metrics_target.substr(1)}, {}, &GatewayApi::get_metrics},
       {"GET", {"v1", "transactions", "*", "payload"}, {}, &GatewayApi::get_payload},
       {"GET",
        {"v1", "incoming-payments"},
@@ -188,7 +192,34 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
                   fmt::join(route->parameter_names, ", "));
     }
   }
-  (this->*route->handle_call)({std::move(request), std::move(target), respond});
+  Call call{std::move(request), std::move(target), respond};
+  if (route->uses_configuration) return run_with_latest_configuration(route->handle_call, std::move(call));
+  (this->*route->handle_call)(call);
+}
+
+void GatewayApi::run_with_latest_configuration(CallHandler handle_call, Call call) const {
+  const uint64_t known_number = client_.get_context().get_configuration()->number;
+  try {
+    (this->*handle_call)(call);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::invalid_argument || monitor_.has_failed()) throw;
+    client_.refresh_configuration_async([=, this, call = std::move(call)](const auto& /*result*/) {
+      try {
+        if (client_.get_context().get_configuration()->number == known_number) throw error;
+        (this->*handle_call)(call);
+      } catch (const std::exception& exception) {
+        call.respond([response = make_error_response(exception)] { return response; });
+      }
+    });
+  }
+}
+
+void GatewayApi::get_health(const Call& call) const {
+  call.respond([this] { return monitor_.format_health(); });
+}
+
+void GatewayApi::get_metrics(const Call& call) const {
+  call.respond([this] { return monitor_.format_metrics(); });
 }
 
 void GatewayApi::post_transfers(const Call& call) const {
@@ -213,8 +244,9 @@ void GatewayApi::post_json_transfers(const Call& call) const {
     Json output = Json::array();
     ReceiptFormatter formatter;
     for (size_t index = 0; index < answers.size(); ++index) {
-      output.emplace_back(describe_answer(answers[index], include_receipt, formatter))["reference"] =
-          references[index];
+      Json& item = output.emplace_back(describe_answer(answers[index], include_receipt, formatter));
+      item["reference"] = references[index];
+      item["is_replay"] = answers[index].is_replay;
     }
     return make_json_response(is_array ? output : output.front());
   };
@@ -249,7 +281,7 @@ void GatewayApi::post_payment_file(const Call& call) const {
 
 ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
   const auto created_at = call.find_parameter("created_at");
-  if (!is_printable_ascii(call.get_identifier())) {
+  if (!is_printable_ascii(normalize_reference(call.get_identifier()))) {
     throw_error(ErrorCode::invalid_argument, "reference {} is not printable ASCII",
                 quote_text(call.get_identifier()));
   }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "client/client.h"
-#include "tools/gateway/http_message.h"
+#include "tools/gateway/gateway_monitor.h"
 #include "tools/payments/instruction.h"
 
 namespace lemark {
@@ -9,13 +8,17 @@ namespace lemark {
 // The routes of docs/openapi.yaml, for the member of `client`. Thread-safe.
 class GatewayApi {
  public:
-  // `client` must outlive the API.
-  GatewayApi(Client& client, PaymentFileOptions file_options);
+  // `client` and `monitor` must outlive the API.
+  GatewayApi(Client& client, const GatewayMonitor& monitor, PaymentFileOptions file_options);
 
   void handle_request(HttpRequest request, const HttpResponder& respond) const;
 
  private:
   struct Call;
+  using CallHandler = void (GatewayApi::*)(const Call&) const;
+
+  // Repeats a refused call if the ledger has a later configuration, which may have its member or currency.
+  void run_with_latest_configuration(CallHandler handle_call, Call call) const;
 
   void post_transfers(const Call& call) const;
   void post_json_transfers(const Call& call) const;
@@ -24,6 +27,8 @@ class GatewayApi {
   void get_transaction(const Call& call) const;
   void get_receipt(const Call& call) const;
   void get_balance(const Call& call) const;
+  void get_health(const Call& call) const;
+  void get_metrics(const Call& call) const;
   void get_payload(const Call& call) const;
   void get_incoming_payments(const Call& call) const;
 
@@ -31,6 +36,7 @@ class GatewayApi {
   void answer_status_query(const Call& call, StatusQuery query) const;
 
   Client& client_;
+  const GatewayMonitor& monitor_;
   PaymentFileOptions file_options_;
 };
 

@@ -31,6 +31,11 @@ struct HttpRequest {
   std::string body;
 };
 
+// These need no token, which would let a monitoring system spend money. Metrics need it unless the peer is
+// local.
+constexpr std::string_view health_target = "/healthz";
+constexpr std::string_view metrics_target = "/metrics";
+
 struct HttpResponse {
   HttpStatus status = HttpStatus::ok;
   std::string content_type;

@@ -14,7 +14,7 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-constexpr std::chrono::milliseconds accept_retry_delay{100};
+constexpr std::chrono::milliseconds accept_retry_delay{10};
 
 std::optional<asio::ssl::context> load_tls_context(const HttpServerOptions& options) {
   if (options.certificate_path.empty()) return std::nullopt;
@@ -49,6 +49,9 @@ class HttpServer::Implementation {
   explicit Implementation(const HttpServerOptions& options)
       : tls_context_(load_tls_context(options)), io_contexts_(options.thread_count) {
     session_context_.token_digest = compute_sha256({to_byte_view(options.bearer_token)});
+    session_context_.count_response = options.count_response;
+    // An io_context opens its descriptors with its first timer or socket, and throws if none is free.
+    for (asio::io_context& io_context : io_contexts_) const asio::steady_timer timer(io_context);
     try {
       acceptor_ = tcp::acceptor(io_contexts_.front(), parse_endpoint(options));
     } catch (const boost::system::system_error& error) {

@@ -15,10 +15,11 @@ struct HttpServerOptions {
   std::filesystem::path certificate_path;
   std::filesystem::path private_key_path;
   size_t thread_count = 4;
+  std::function<void(HttpStatus)> count_response;  // Called for every response, on any HTTP thread.
 };
 
-// An HTTP/1.1 server that passes only authenticated requests to its handler. Connections, request sizes
-// and the total size of the requests in progress are bounded.
+// An HTTP/1.1 server that passes only authenticated requests to its handler, apart from health_target and
+// metrics_target. Connections, request sizes and the total size of the requests in progress are bounded.
 class HttpServer {
  public:
   // Listens on return. Throws Error if the address or the TLS files are unusable.

@@ -12,13 +12,13 @@
 
 #include "common/error.h"
 #include "crypto/hash.h"
+#include "tools/gateway/connection_table.h"
 #include "tools/gateway/http_message.h"
 
 namespace lemark {
 
 namespace beast = boost::beast;
 
-constexpr size_t max_connection_count = 4096;
 constexpr size_t max_request_body_bytes = size_t{16} << 20;
 constexpr size_t max_total_body_bytes = size_t{256} << 20;
 constexpr std::chrono::seconds socket_timeout{60};
@@ -28,7 +28,8 @@ constexpr std::chrono::seconds drain_timeout{2};
 struct HttpSessionContext {
   HttpHandler handler;
   Digest token_digest{};
-  std::atomic<size_t> connection_count = 0;
+  std::function<void(HttpStatus)> count_response;
+  ConnectionTable connections;
   std::atomic<size_t> total_body_bytes = 0;
 };
 
@@ -40,19 +41,26 @@ using TlsStream = beast::ssl_stream<PlainStream>;
 template <typename Stream>
 class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
  public:
-  HttpSession(Stream stream, HttpSessionContext& context)
-      : stream_(std::move(stream)),
-        context_(context),
-        is_over_limit_(++context.connection_count > max_connection_count) {}
+  HttpSession(Stream stream, HttpSessionContext& context) : stream_(std::move(stream)), context_(context) {}
   HttpSession(const HttpSession&) = delete;
   HttpSession& operator=(const HttpSession&) = delete;
   ~HttpSession() {
     context_.total_body_bytes -= reserved_bytes_;
-    --context_.connection_count;
+    context_.connections.remove_connection(id_);
   }
 
   void start_session() {
-    beast::get_lowest_layer(stream_).expires_after(is_over_limit_ ? drain_timeout : socket_timeout);
+    auto& plain_stream = beast::get_lowest_layer(stream_);
+    beast::error_code error;
+    const auto peer = plain_stream.socket().remote_endpoint(error);
+    if (error) return;
+    id_ = context_.connections.add_connection(
+        peer.address(), [session = this->weak_from_this(), executor = stream_.get_executor()] {
+          boost::asio::post(executor, [session] {
+            if (const auto self = session.lock()) beast::get_lowest_layer(self->stream_).close();
+          });
+        });
+    plain_stream.expires_after(socket_timeout);
     if constexpr (std::is_same_v<Stream, TlsStream>) {
       stream_.async_handshake(boost::asio::ssl::stream_base::server, bind_step(&HttpSession::read_header));
     } else {
@@ -76,14 +84,14 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
 
   void check_header(beast::error_code error) {
     if (error) return refuse_unreadable_request(error);
-    if (is_over_limit_) {
-      return refuse_request(HttpStatus::too_many_requests,
-                            fmt::format("the gateway has {} connections, its limit", max_connection_count));
-    }
+    if (is_public_request()) return handle_request({});
     if (!is_authenticated()) {
       return refuse_request(HttpStatus::unauthorized,
                             "the header \"Authorization: Bearer TOKEN\" is missing or wrong");
     }
+    has_presented_token_ = has_presented_token_ || context_.connections.authenticate_connection(id_);
+    if (!has_presented_token_)
+      return refuse_request(HttpStatus::too_many_requests, "the gateway is at its limit of connections");
     if (parser_->is_done()) return handle_request({});
     reserved_bytes_ = parser_->content_length().value_or(max_request_body_bytes);
     if ((context_.total_body_bytes += reserved_bytes_) > max_total_body_bytes) {
@@ -93,6 +101,12 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     if (!beast::iequals(parser_->get()[beast::http::field::expect], "100-continue")) return read_body({});
     response_ = {beast::http::status::continue_, parser_->get().version()};
     beast::http::async_write(stream_, response_, bind_step(&HttpSession::read_body));
+  }
+
+  bool is_public_request() const {
+    const std::string_view target(parser_->get().target().data(), parser_->get().target().size());
+    return parser_->is_done() &&
+           (target == health_target || (target == metrics_target && id_.first.is_loopback()));
   }
 
   bool is_authenticated() const {
@@ -158,6 +172,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
 
   void write_response(HttpResponse response, bool keep_alive) {
     using beast::http::field;
+    context_.count_response(response.status);
     response_ = {static_cast<beast::http::status>(response.status), parser_->get().version(),
                  std::move(response.body)};
     response_.set(field::content_type, response.content_type);
@@ -196,7 +211,8 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
 
   Stream stream_;
   HttpSessionContext& context_;
-  bool is_over_limit_;
+  ConnectionTable::ConnectionId id_;
+  bool has_presented_token_ = false;
   size_t reserved_bytes_ = 0;
   beast::flat_buffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;

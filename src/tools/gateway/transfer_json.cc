@@ -2,6 +2,7 @@
 
 #include <unordered_set>
 
+#include "api/reference.h"
 #include "common/text.h"
 #include "receipt/amount.h"
 #include "tools/common/created_at.h"
@@ -95,8 +96,8 @@ class TransferParser final : public Json::json_sax_t {
     transfer.amount_minor =
         parse_amount(take_required_value(amount), get_minor_digits(configuration_, transfer.currency));
     if (values_[created_at]) transfer.created_at = parse_created_at(*values_[created_at]);
-    validate_transfer(transfer.get_view());
-    if (output_.is_array && !references_.insert(transfer.reference).second) {
+    const std::string normalized_reference = validate_normalized_transfer(transfer.get_view());
+    if (output_.is_array && !references_.insert(normalized_reference).second) {
       throw_error(ErrorCode::invalid_argument, "reference {} is repeated", quote_text(transfer.reference));
     }
     return {std::move(transfer), values_[created_at].has_value()};

@@ -128,7 +128,7 @@ void check_distinct_paths(const std::filesystem::path& statement_path, const Sta
 void run_export(const StatementOptions& options) {
   check_distinct_paths(options.request.output_path, options);
   const auto client = connect_client(options.connection, get_account_owner(options.request.account));
-  get_minor_digits(*client->get_context().get_configuration(), options.request.currency);
+  fetch_minor_digits(*client, options.request.currency);
   export_statement(*client, options.request);
   print_statement_report(verify_statement_file(*client->get_context().get_history(),
                                                options.request.output_path, options, client.get()),

@@ -15,7 +15,7 @@ struct BalanceOptions : ReadOptions {
 void run_balance_command(const BalanceOptions& options) {
   const auto& [account, currency, min_commit_index] = options.query;
   const auto client = connect_client(options.connection, get_account_owner(account));
-  const uint8_t minor_digits = get_minor_digits(*client->get_context().get_configuration(), currency);
+  const uint8_t minor_digits = fetch_minor_digits(*client, currency);
   const BalanceAnswer answer = client->get_balance(options.query, options.get_replica());
   if (options.use_json) return print_json(describe_balance(options.query, answer, minor_digits));
   fmt::print("{}: {} {} (debit cap {}, {} settled transfers, as of index {})\n", account,

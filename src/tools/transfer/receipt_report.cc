@@ -54,7 +54,9 @@ Json save_and_describe_receipt(const Receipt& receipt, const std::filesystem::pa
 
 void print_receipt_report(const Json& report, bool use_json) {
   if (use_json) return print_json(report);
-  fmt::print("{}\n", format_headline(report));
+  fmt::print(
+      "{}{}\n", format_headline(report),
+      report.value("is_replay", false) ? " (REPLAY of an earlier request; this one moved no money)" : "");
   for (const char* key : {"member", "reference", "created_at", "original_index", "balance_minor",
                           "transaction_id", "ledger_time", "origin", "receipt_file"}) {
     if (report.contains(key)) fmt::print("  {:<16}{}\n", key, get_text(report, key));

@@ -1,5 +1,7 @@
 #include "tools/transfer/write_commands.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "common/file.h"
 #include "crypto/random_text.h"
 #include "tools/common/connect.h"
@@ -22,13 +24,12 @@ struct WriteOptions {
 
 TransferRequest build_request(const WriteOptions& options, Client& client) {
   TransferRequest request = options.request;
-  const uint8_t minor_digits = get_minor_digits(*client.get_context().get_configuration(), request.currency);
+  const uint8_t minor_digits = fetch_minor_digits(client, request.currency);
   if (request.operation == Operation::transfer)
     request.amount_minor = parse_amount_option(options.amount, minor_digits);
   if (!options.payload_path.empty())
     request.payload = read_text_file(options.payload_path, max_payload_bytes);
   if (request.reference.empty()) request.reference = generate_random_hex(16);
-  validate_transfer(request.get_view());
   request.created_at =
       options.created_at.empty() ? get_current_timestamp() : parse_created_at(options.created_at);
   return request;
@@ -38,7 +39,8 @@ TransferAnswer submit_request(Client& client, const TransferRequest& request, bo
   try {
     return resolves_time ? client.submit_by_reference(request) : client.submit_transfer(request);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::unavailable) throw;
+    if (error.get_code() != ErrorCode::unavailable)
+      throw Error(error.get_code(), absl::StrReplaceAll(error.what(), {{" created_at ", " --created-at "}}));
     throw_error(error.get_code(),
                 "{}\nThe outcome is unknown. To retry safely, run the command with --reference '{}'{}",
                 error.what(), request.reference,
@@ -71,7 +73,9 @@ void run_write_command(const WriteOptions& options) {
   // The receipt of a duplicate must not replace that of the original.
   if (outcome == Outcome::duplicate && std::filesystem::is_regular_file(receipt_path))
     receipt_path += ".duplicate";
-  print_receipt_report(save_and_describe_receipt(*answer.receipt, receipt_path), options.use_json);
+  Json report = save_and_describe_receipt(*answer.receipt, receipt_path);
+  report["is_replay"] = answer.is_replay;
+  print_receipt_report(report, options.use_json);
   if (outcome != Outcome::settled) throw CLI::RuntimeError(rejected_exit_status);
 }
 
@@ -81,7 +85,7 @@ void add_write_options(CLI::App& command, const std::shared_ptr<WriteOptions>& o
       "--reference", options->request.reference,
       "The member's identifier of the operation, which executes at most once (default: random)");
   command.add_option("--created-at", options->created_at,
-                     "RFC 3339 time (default: that of the reference's first use, or now)");
+                     "RFC 3339 time (default: that of the reference's use in the duplicate window, or now)");
   add_output_option(command, "--receipt", options->receipt_path, "File to save the receipt to",
                     OutputKind::receipt);
   add_connection_options(command, options->connection);

@@ -31,7 +31,119 @@ Outcome get_outcome(const SubmitUpdate& update) {
   return std::get<TransferBody>(get_first_leaf(update).body).result.outcome;
 }
 
+ReferenceKey shift_time(ReferenceKey key, Duration offset) {
+  key.created_at = key.created_at.value() + offset.count();
+  return key;
+}
+
+std::optional<EntryId> read_committed_id(Script& script, ReplicaId replica, const ReferenceKey& key) {
+  const Result<StatusAnswer> result = query_status(script.get_cluster(), replica, {key, true});
+  const auto* answer = std::get_if<StatusAnswer>(&result);
+  return answer != nullptr && answer->status == TransferStatus::committed ? answer->id : std::nullopt;
+}
+
+SubmitUpdate submit_after_lookup(Script& script, ReplicaId replica, const SharedBatch& batch,
+                                 LogIndex lookup_index) {
+  const auto last_update = std::make_shared<SubmitUpdate>();
+  script.get_cluster().submit_batch(
+      replica, batch, [=](SubmitUpdate update) { *last_update = std::move(update); }, /*may_forward=*/true,
+      lookup_index);
+  script.wait_until([&] { return last_update->is_final; });
+  return *last_update;
+}
+
+// Two attempts find the reference unused. The second arrives after the first has left the window.
+void check_late_attempt(Script& script, const std::function<void()>& advance_ledger) {
+  start_cluster(script);
+  const SharedBatch first = make_batch(script, "invoice");
+  script.run_for(duplicate_window * 3 / 4);
+  const LogIndex lookup_index = script.get_status(0).commit_index;
+  const SharedBatch second = make_batch(script, "invoice");
+  LEMARK_REQUIRE(get_outcome(submit_after_lookup(script, 1, first, lookup_index)) == Outcome::settled);
+  script.run_for(duplicate_window / 3);
+  advance_ledger();
+  for (const ReplicaId replica : {0, 1}) {
+    const SubmitUpdate update = submit_after_lookup(script, replica, second, lookup_index);
+    LEMARK_REQUIRE(update.is_lookup_stale && update.receipts.empty());
+  }
+  const auto settled_count = script.read_settled_count(1);
+  LEMARK_REQUIRE(get_outcome(script.commit_batch(second)) == Outcome::settled);
+  LEMARK_REQUIRE(script.read_settled_count(1) == settled_count.value() + 1);
+}
+
 }  // namespace
+
+LEMARK_SCENARIO(late_attempt_with_stale_lookup_is_refused, 3) {
+  check_late_attempt(script, [] {});
+}
+
+LEMARK_SCENARIO(late_attempt_is_refused_after_snapshot_dropped_the_reference, 3) {
+  script.get_options().replica.snapshots.interval_entry_count = 200;
+  check_late_attempt(script, [&] {
+    for (int count = 0; count < 5; ++count) {
+      script.commit_batch(script.make_batch(100));
+      script.run_for(300ms);
+    }
+  });
+}
+
+LEMARK_SCENARIO(only_repeated_transfers_are_flagged_as_replays, 2) {
+  start_cluster(script);
+  const TestTransfer transfer{.created_at = script.get_cluster().get_context().get_wall_time(),
+                              .amount_minor = 1};
+  TestTransfer other = transfer;
+  other.reference = "other";
+  const SharedBatch batch = make_test_batch("bank01", {transfer, transfer, other});
+  const SubmitUpdate update = script.commit_batch(batch);
+  LEMARK_REQUIRE(update.receipts.size() == 3);
+  for (const ReceiptRun& run : update.receipts) LEMARK_REQUIRE(run.is_replay == (run.first_offset == 1));
+  pass_duplicate_window(script);
+  LEMARK_REQUIRE(std::ranges::count_if(script.commit_batch(batch).receipts, &ReceiptRun::is_replay) == 3);
+}
+
+LEMARK_SCENARIO(status_with_another_time_is_final, 2) {
+  start_cluster(script);
+  const SharedBatch batch = make_batch(script, "invoice");
+  const ReferenceKey key = get_reference_key(batch);
+  script.run_for(4s);
+  script.commit_transfer();
+  LEMARK_REQUIRE(script.read_status(1, shift_time(key, -8s)) == TransferStatus::expired);
+  const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
+  for (int count = 0; count < 4; ++count) {
+    LEMARK_REQUIRE(script.read_status(1, shift_time(key, -8s)) == TransferStatus::expired);
+    for (const Duration offset : {-1s, 0s, 1s})
+      LEMARK_REQUIRE(read_committed_id(script, 1, shift_time(key, offset)) == id);
+    LEMARK_REQUIRE(script.read_status(1, shift_time(key, duplicate_window + 1s)) ==
+                   (count < 2 ? TransferStatus::unknown : TransferStatus::expired));
+    LEMARK_REQUIRE(script.read_status(1, ReferenceKey{"bank01", "invoice", {}, 1}) ==
+                   TransferStatus::unknown);
+    pass_duplicate_window(script);
+  }
+}
+
+LEMARK_SCENARIO(reused_reference_is_never_stale_or_pending_again, 3) {
+  start_cluster(script);
+  const ReferenceKey key{"bank01", "rent"};
+  const SharedBatch first = make_batch(script, "rent");
+  const EntryId first_id = get_first_leaf(script.commit_batch(first)).id;
+  script.wait_until_converged();
+  script.get_network().isolate_group(make_set({2}));
+  script.run_for(duplicate_window + 1s);
+  script.commit_transfer(make_set({0, 1}));
+
+  const SharedBatch second = make_batch(script, "rent");
+  LEMARK_REQUIRE(read_committed_id(script, 0, key) == first_id);
+  script.get_host(0).get_lanes().set_stalled(Lane::log, true);
+  script.drop_messages<FrameDelivery>(make_set({0}));
+  const EntryId second_id = script.append_batch(0, second);
+  LEMARK_REQUIRE(read_committed_id(script, 0, key) == first_id);
+  script.get_host(0).clear_faults();
+  script.clear_message_rules();
+  script.commit_batch(second, make_set({0, 1}));
+  LEMARK_REQUIRE(read_committed_id(script, 1, key) == second_id);
+  LEMARK_REQUIRE(!script.read_status(2, key) && !script.read_status(2, get_reference_key(second)));
+  LEMARK_REQUIRE(read_committed_id(script, 2, get_reference_key(first)) == first_id);
+}
 
 // The original is pending on a leader that dies, and the retry is part of another batch.
 LEMARK_SCENARIO(rebatched_retry_gets_original_receipt, 5) {

@@ -1,0 +1,139 @@
+"""Clients keep working across governance changes, a disaster recovery and half-open connections."""
+
+import shutil
+import socket
+import socketserver
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from select import select
+
+import pytest
+
+from lemark import Client, PermissionDeniedError, Transfer
+from support.gateway import Gateway
+from support.governance import apply_change, generate_party_key, run_transfer
+from support.payments import CSV_HEADER, get_current_time
+from support.programs import find_free_ports, run_lemark
+from support.recovery import recover_ledger
+
+
+def post_transfer(gateway, reference, currency="EUR"):
+    body = {"reference": reference, "creditor_account": "bank02", "amount": "1.00", "currency": currency}
+    status, answer = gateway.send_request("POST", "/v1/transfers", body)
+    assert status == 200 and answer["outcome"] == "settled", answer
+    return answer
+
+
+def read_gateway_balance(gateway):
+    status, answer = gateway.send_request("GET", "/v1/balances/EUR")
+    assert status == 200, answer
+    return answer["balance_minor"]
+
+
+def start_without_peers(cluster, name):
+    listen_address, closed_address = (f"127.0.0.1:{port}" for port in find_free_ports(2))
+    routes = {f"peer_addresses.{peer}": closed_address for peer in {*cluster.get_replica_names()} - {name}}
+    cluster.start_replica(name, {"peer_listen_address": listen_address, **routes})
+
+
+def test_new_key_works_while_two_replicas_lack_its_rotation(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=5)
+    for name in ("r0", "r1"):
+        cluster.stop_replica(name)
+    _, public_path = generate_party_key(tmp_path, "member", "bank01", "new")
+    apply_change(cluster, "--rotate-key", public_path)
+    for name in ("r0", "r1"):
+        start_without_peers(cluster, name)
+    shutil.copy(cluster.genesis_path, tmp_path)
+    config_path = tmp_path / "client.toml"
+    config_path.write_text(
+        'genesis = "genesis.toml"\nkey = "new.pem"\nname = "bank01"\nstate_directory = "state"\n'
+    )
+    options = ["--config", config_path, "--currency", "EUR"]
+    for index in range(6):
+        run_lemark("transfer", *options, "--from", "bank01", "--to", "bank02", "--amount", "1.00")
+        run_lemark("balance", *options, "--account", "bank01")
+        with Client.from_config(config_path) as client:
+            assert client.get_balance("bank01", "EUR").sequence == index + 1
+    with pytest.raises(PermissionDeniedError):
+        cluster.connect_client("bank01").get_balance("bank01", "EUR")
+
+
+def test_new_member_and_currency_need_no_history_file(cluster, tmp_path):
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    key_path, public_path = generate_party_key(tmp_path, "member", "newbank")
+    shutil.copy(key_path, cluster.directory / "keys")
+    apply_change(cluster, "--add-currency", "CHF:2", "--debit-cap", "bank01:CHF=10.00")
+    post_transfer(gateway, "franc", "CHF")
+    apply_change(cluster, "--add", public_path)
+    body = f"{CSV_HEADER}welcome,{get_current_time()},bank01,newbank,2.00,CHF\n"
+    status, report = gateway.send_request("POST", "/v1/transfers", body, "text/csv")
+    assert status == 200, report
+    (cluster.directory / "history.txt").unlink(missing_ok=True)
+    new_gateway = Gateway(cluster, "newbank", tmp_path / "token")
+    run_transfer(cluster, "newbank", "bank02", currency="CHF", check=True)
+    assert new_gateway.send_request("GET", "/v1/balances/CHF")[1]["balance"] == "1.00"
+
+
+def test_running_clients_adopt_a_disaster_recovery(cluster, tmp_path):
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    client = cluster.connect_client("bank01")
+    post_transfer(gateway, "kept")
+    cluster.run_command("balance", "--account", "bank01", "--currency", "EUR", "--replica", "r0")
+    cluster.stop_replica("r0")
+    client.submit_transfers(Transfer(f"lost-{index}", "bank01", "bank02", 100, "EUR") for index in range(200))
+    post_transfer(gateway, "lost")
+    cluster.stop_all()
+    with ThreadPoolExecutor() as pool:
+        gateway_balance = pool.submit(read_gateway_balance, gateway)
+        client_balance = pool.submit(client.get_balance, "bank01", "EUR")
+        recover_ledger(cluster, [cluster.directory / "data" / "r0"], ["r3", "r4", "r5"])
+        assert gateway_balance.result() == client_balance.result().balance_minor == -100
+    assert not post_transfer(gateway, "lost")["is_replay"]
+    assert client.submit_transfer(Transfer("lost-0", "bank01", "bank02", 100, "EUR")).is_settled
+    assert read_gateway_balance(gateway) == -300
+
+
+class Firewall(socketserver.ThreadingTCPServer):
+    """A proxy that discards the bytes of all existing connections whenever `generation` changes."""
+
+    allow_reuse_address = daemon_threads = True
+    generation = 0
+
+    def __init__(self, address, target_port):
+        host, port = address.split(":")
+        super().__init__((host, int(port)), None)
+        self.target_port = target_port
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, source, _):
+        generation = self.generation
+        with suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
+            while data := (reader := select([source, target], [], [])[0][0]).recv(1 << 16):
+                if generation == self.generation:
+                    (target if reader is source else source).sendall(data)
+
+
+def test_clients_replace_half_open_connections(cluster, tmp_path):
+    client = cluster.connect_client("bank01")
+    with ExitStack() as stack:
+        firewalls = []
+        for replica, port in zip(client.configuration.replicas, find_free_ports(3)):
+            cluster.stop_replica(replica.name)
+            firewalls.append(stack.enter_context(Firewall(replica.client_address, port)))
+            stack.callback(firewalls[-1].shutdown)
+            cluster.start_replica(replica.name, {"client_listen_address": f"127.0.0.1:{port}"})
+        gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 15)
+        client = cluster.connect_client("bank01", timeout=18)
+        client.submit_transfer(Transfer("first", "bank01", "bank02", 100, "EUR"))
+        for _ in firewalls:
+            assert read_gateway_balance(gateway) == client.get_balance("bank01", "EUR").balance_minor
+        for firewall in firewalls:
+            firewall.generation += 1
+        with ThreadPoolExecutor() as pool:
+            gateway_answer = pool.submit(post_transfer, gateway, "second")
+            assert client.submit_transfer(Transfer("third", "bank01", "bank02", 100, "EUR")).is_settled
+            gateway_answer.result()
+        assert read_gateway_balance(gateway) == -300
+        cluster.stop_all()

@@ -1,0 +1,168 @@
+"""Replays, reused references and their spellings, on the command line, the gateway and the Python client."""
+
+import json
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+from urllib.parse import quote
+
+import pytest
+
+from lemark import InvalidArgumentError, Transfer, submitter
+from support.gateway import Gateway
+from support.governance import run_transfer
+from support.raw_client import RawClient
+
+WINDOW_SECONDS = 5
+
+
+class CommandInterface:
+    def __init__(self, cluster, directory):
+        self.cluster = cluster
+
+    def submit_transfer(self, reference, created_at=None):
+        """Pays 1.00 from bank01 to bank02. Returns the transaction ID and is_replay."""
+        options = ["--created-at", created_at.isoformat()] if created_at else []
+        result = run_transfer(self.cluster, "bank01", "bank02", "--reference", reference, "--json", *options)
+        if result.returncode:
+            raise InvalidArgumentError(result.stderr)
+        report = json.loads(result.stdout)
+        return report["transaction_id"], report["is_replay"]
+
+    def find_transaction(self, reference):
+        report = self.cluster.run_json("status", "--member", "bank01", "--reference", reference)
+        return report["transaction_id"]
+
+
+class GatewayInterface:
+    def __init__(self, cluster, directory):
+        self.gateway = Gateway(cluster, "bank01", directory / "token")
+
+    def submit_transfer(self, reference, created_at=None):
+        body = {"reference": reference, "creditor_account": "bank02", "amount": "1.00", "currency": "EUR"}
+        body["created_at"] = created_at and created_at.isoformat()
+        status, answer = self.gateway.send_request("POST", "/v1/transfers", body)
+        if status == 400:
+            raise InvalidArgumentError(answer["error"]["message"])
+        assert answer["outcome"] == "settled"
+        return answer["transaction_id"], answer["is_replay"]
+
+    def find_transaction(self, reference):
+        return self.gateway.send_request("GET", f"/v1/transfers/{quote(reference)}")[1]["transaction_id"]
+
+
+class PythonInterface:
+    def __init__(self, cluster, directory):
+        self.client = cluster.connect_client("bank01")
+
+    def submit_transfer(self, reference, created_at=None):
+        answer = self.client.submit_transfer(Transfer(reference, "bank01", "bank02", 100, "EUR", created_at))
+        assert answer.is_settled
+        return str(answer.receipt.leaf.transaction_id), answer.is_replay
+
+    def find_transaction(self, reference):
+        return str(self.client.get_status(reference).receipt.leaf.transaction_id)
+
+
+INTERFACE_TYPES = [CommandInterface, GatewayInterface, PythonInterface]
+
+
+@pytest.fixture(params=INTERFACE_TYPES)
+def interface(request, shared_cluster, tmp_path):
+    return request.param(shared_cluster, tmp_path)
+
+
+def count_payments(cluster):
+    return cluster.run_json("balance", "--account", "bank02", "--currency", "EUR")["sequence"]
+
+
+@pytest.mark.parametrize("has_created_at", [False, True])
+def test_repeated_request_says_that_it_is_a_replay(interface, has_created_at):
+    arguments = (str(uuid.uuid4()), datetime.now(timezone.utc) if has_created_at else None)
+    transaction_id, is_replay = interface.submit_transfer(*arguments)
+    assert not is_replay
+    assert interface.submit_transfer(*arguments) == (transaction_id, True)
+
+
+def test_text_output_says_that_it_is_a_replay(shared_cluster):
+    results = [run_transfer(shared_cluster, "bank01", "bank02", "--reference", "text") for _ in range(2)]
+    assert ["REPLAY" in result.stdout.splitlines()[0] for result in results] == [False, True]
+
+
+@pytest.mark.parametrize("has_created_at", [False, True])
+def test_spellings_of_one_reference_are_one_payment(interface, has_created_at):
+    uetr = str(uuid.uuid4())
+    created_at = datetime.now(timezone.utc) if has_created_at else None
+    transaction_id, _ = interface.submit_transfer(f"{uetr.upper()} ", created_at)
+    unicode_spaces = "".join(chr(code) for code in range(32, 0x10000) if chr(code).isspace())
+    for spelling in (uetr, uetr.upper(), f" {uetr}", f"\ufeff{uetr}\r\n", f"\t{uetr}\u200b{unicode_spaces}"):
+        assert interface.submit_transfer(spelling, created_at) == (transaction_id, True)
+        assert interface.find_transaction(spelling) == transaction_id
+
+
+def test_letter_case_distinguishes_other_references_and_a_blank_one_is_refused(interface):
+    reference = f"rent-{uuid.uuid4()}"
+    assert interface.submit_transfer(reference)[0] != interface.submit_transfer(reference.upper())[0]
+    with pytest.raises(InvalidArgumentError, match="reference"):
+        interface.submit_transfer("  ")
+
+
+@pytest.mark.parametrize("edit_spelling", [str.upper, "{} ".format])
+def test_reference_stored_under_another_spelling_is_found(shared_cluster, interface, edit_spelling):
+    reference = edit_spelling(str(uuid.uuid4()))
+    raw_client = RawClient(shared_cluster, shared_cluster.wait_for_leader(), "bank01")
+    assert raw_client.submit_batches(raw_client.sign_transfer(reference, amount_minor=100))[0].receipts
+    original = shared_cluster.connect_client("bank02").get_status(reference, member="bank01").receipt
+    assert original.transfer.reference == reference
+    transaction_id = str(original.leaf.transaction_id)
+    assert interface.find_transaction(reference) == transaction_id
+    for created_at in (None, original.transfer.created_at):
+        assert interface.submit_transfer(reference, created_at) == (transaction_id, True)
+
+
+def test_reference_from_before_the_window_is_an_error_with_both_ways_forward(start_cluster, tmp_path):
+    cluster = start_cluster("--duplicate-window", WINDOW_SECONDS)
+    interfaces = {kind.__name__: kind(cluster, tmp_path) for kind in INTERFACE_TYPES}
+    ids = {reference: interface.submit_transfer(reference)[0] for reference, interface in interfaces.items()}
+    time.sleep(WINDOW_SECONDS + 1)
+    client = cluster.connect_client("bank01")
+    for reference, interface in interfaces.items():
+        created_at = client.get_status(reference).receipt.transfer.created_at
+        message = f"transaction {ids[reference]},.*created.at {created_at:%FT%T}.*new reference"
+        with pytest.raises(InvalidArgumentError, match=message):
+            interface.submit_transfer(reference)
+        assert interface.submit_transfer(reference, created_at) == (ids[reference], True)
+        new_id, is_replay = interface.submit_transfer(reference, datetime.now(timezone.utc))
+        assert not is_replay and interface.find_transaction(reference) == new_id != ids[reference]
+    assert count_payments(cluster) == 2 * len(interfaces)
+
+
+def test_python_list_without_times_pays_each_reference_once(shared_cluster):
+    transfers = [Transfer(f"list-{index}", "bank01", "bank02", 1, "EUR") for index in range(1500)]
+    clients = [shared_cluster.connect_client("bank01") for _ in range(3)]
+    payment_count = count_payments(shared_cluster)
+    with ThreadPoolExecutor() as pool:
+        results = list(pool.map(lambda client: client.submit_transfers(transfers), clients))
+    for answers in zip(*results):
+        assert answers[0].is_settled and len({answer.receipt.index for answer in answers}) == 1
+    assert count_payments(shared_cluster) == payment_count + len(transfers)
+
+
+def test_python_attempt_that_is_delayed_beyond_the_window_of_another_pays_once(start_cluster, monkeypatch):
+    cluster = start_cluster("--duplicate-window", 60)
+    interface = PythonInterface(cluster, None)
+    expiry_time = time.time() + WINDOW_SECONDS
+    original_ids = []
+    sign_batch = submitter.sign_batch
+
+    def sign_after_delay(*arguments):
+        if not original_ids:
+            created_at = datetime.fromtimestamp(expiry_time - 60, timezone.utc)
+            original_ids.append(CommandInterface(cluster, None).submit_transfer("late", created_at)[0])
+            time.sleep(expiry_time + 1 - time.time())
+        return sign_batch(*arguments)
+
+    monkeypatch.setattr(submitter, "sign_batch", sign_after_delay)
+    assert interface.submit_transfer("late") == (*original_ids, True)
+    assert count_payments(cluster) == 1
