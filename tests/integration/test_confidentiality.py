@@ -1,4 +1,4 @@
-"""A creditor's proofs do not disclose other payments, and no other user of the host can read business data."""
+"""A creditor's proofs do not disclose other payments, and no other local user can read business data."""
 
 import base64
 import os
@@ -35,8 +35,8 @@ def submit_file(cluster, transfers, directory):
     path.write_text(
         "reference,created_at,debtor_account,creditor_account,amount,currency\n"
         + "".join(
-            f"{transfer.reference},{transfer.created_at.isoformat()},bank01,{transfer.creditor_account},1,EUR\n"
-            for transfer in transfers
+            f"{row.reference},{row.created_at.isoformat()},bank01,{row.creditor_account},1,EUR\n"
+            for row in transfers
         )
     )
     cluster.run_command("submit", path, "--member", "bank01")
