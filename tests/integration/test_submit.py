@@ -2,14 +2,16 @@
 
 import csv
 import re
+import shutil
 from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
 
 from lemark import Verifier
+from support.governance import apply_change, generate_party_key
 from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
-from support.programs import run_lemark_json, wait_until
+from support.programs import run_lemark, run_lemark_json, wait_until
 
 
 def submit_file(cluster, path, *options, **run_options):
@@ -23,6 +25,11 @@ def get_balance(cluster, account, currency="EUR"):
 def read_report(summary):
     with open(summary["report"], newline="") as report:
         return list(csv.DictReader(report))
+
+
+def mark_as_replays(report):
+    assert {row["is_replay"] for row in report} == {"false"}
+    return [row | {"is_replay": "true"} for row in report]
 
 
 def write_rows(path, prefix, row_count, creditor="bank02"):
@@ -50,7 +57,7 @@ def test_spreadsheet_copy_of_a_file_gets_the_same_receipts_and_pays_nothing(shar
     summary = submit_file(shared_cluster, clean_path)
     report = read_report(summary)
     assert [(row["reference"], row["status"]) for row in report] == [("a/1", "settled"), ("'=1+2", "settled")]
-    assert read_report(submit_file(shared_cluster, spreadsheet_path)) == report
+    assert read_report(submit_file(shared_cluster, spreadsheet_path)) == mark_as_replays(report)
     assert get_balance(shared_cluster, "bank03", "GBP") == 123455
     receipt_path = Path(summary["receipt_directory"], "a%2F1.tlog-proof")
     assert (
@@ -90,6 +97,48 @@ def test_rejected_expired_and_changed_transfers_are_reported(shared_cluster, tmp
     assert get_balance(shared_cluster, "bank04", "USD") == 200
     original_receipt = Path(summary["receipt_directory"], "small.tlog-proof").read_text()
     assert Verifier.load_files(shared_cluster.genesis_path).verify_receipt(original_receipt).is_settled
+
+
+@pytest.mark.parametrize("second_text", [CSV_HEADER + "x\n", "<Document/>", None])
+def test_refused_or_missing_file_leaves_no_earlier_output(shared_cluster, tmp_path, second_text):
+    path, results = write_rows(tmp_path / "payments", tmp_path.name, 1), tmp_path / "payments.results"
+    submit_file(shared_cluster, path)
+    names = ["status.csv", f"receipts/{tmp_path.name}0.tlog-proof"]
+    expected_texts = [(results / name).read_text() for name in names]
+    path.write_text(second_text) if second_text else path.unlink()
+    assert shared_cluster.run_command("submit", path, "--member", "bank01", check=False).returncode == 1
+    assert not any((results / name).exists() for name in names)
+    assert [(results / "previous" / name).read_text() for name in names] == expected_texts
+
+
+def test_report_never_replaces_the_input(shared_cluster, tmp_path):
+    path = write_rows(tmp_path / "status.csv", "input", 1)
+    text, options = path.read_text(), ("--member", "bank01", "--output-directory", tmp_path)
+    result = shared_cluster.run_command("submit", path, *options, check=False)
+    assert "the report would replace" in result.stderr and path.read_text() == text
+
+
+def test_check_names_the_transfers_that_cannot_settle(shared_cluster, tmp_path):
+    time, path = get_current_time().isoformat(), tmp_path / "payments.csv"
+    path.write_text(
+        f"{CSV_HEADER}own,{time},bank01,bank01,1,EUR\nzero,{time},bank01,bank02,0,EUR\n"
+        f"old,2020-01-01,bank01,bank02,1,EUR\nvalid,{time},bank01,bank02,1,EUR\n"
+    )
+    result = shared_cluster.run_command("submit", path, "--member", "bank01", "--check", check=False)
+    assert result.returncode == 3
+    assert re.findall(r'transfer "(\w+)" cannot settle', result.stderr) == ["own", "zero", "old"]
+
+
+def test_file_pays_a_member_that_the_local_genesis_lacks(cluster, tmp_path):
+    apply_change(cluster, "--add", generate_party_key(tmp_path, "member", "bank09")[1])
+    shutil.copy(cluster.genesis_path, tmp_path)
+    config_path, key_path = tmp_path / "config.toml", cluster.directory / "keys/bank01.pem"
+    config_path.write_text(
+        f'genesis = "genesis.toml"\nkey = "{key_path}"\nname = "bank01"\nstate_directory = "state"\n'
+    )
+    path = write_rows(tmp_path / "payments.csv", "new", 1, creditor="bank09")
+    summaries = [run_lemark_json("submit", path, "--config", config_path) for _ in range(2)]
+    assert [(summary["settled_count"], summary["resumed_count"]) for summary in summaries] == [(1, 0), (1, 1)]
 
 
 def test_pacs008_is_answered_with_pacs002(shared_cluster, tmp_path):
@@ -168,8 +217,25 @@ def test_damaged_journal_is_rebuilt_from_the_ledger(shared_cluster, tmp_path):
     report, journal_path = read_report(summary), Path(summary["receipt_journal"])
     journal_path.write_bytes(journal_path.read_bytes().replace(b"journal2500", b"journal250X"))
     summary = submit_file(shared_cluster, path)
-    assert 0 < summary["resumed_count"] < 5000 and read_report(summary) == report
+    assert 0 < summary["resumed_count"] < 5000 and read_report(summary) == mark_as_replays(report)
+    assert summary["replayed_count"] == 5000
     assert submit_file(shared_cluster, path)["resumed_count"] == 5000
+
+
+def test_results_directory_verifies_in_bulk(shared_cluster, cluster, tmp_path):
+    path = write_rows(tmp_path / "payments.csv", "bulk", 1500)
+    path.write_text(path.read_text().replace("0.01", "0.00", 1))
+    journal_path = Path(submit_file(shared_cluster, path, check=False)["receipt_journal"])
+    journal = journal_path.read_bytes()
+    arguments = ("receipt", "verify", journal_path.parent, "--genesis")
+    report = run_lemark_json(*arguments, shared_cluster.genesis_path)
+    assert report == {"valid": True, "receipt_count": 1500, "settled_count": 1499, "rejected_count": 1}
+
+    refusal = run_lemark(*arguments, cluster.genesis_path, check=False)
+    assert refusal.returncode == 1 and f"{journal_path} does not verify" in refusal.stderr
+    for damaged_journal in (journal.replace(b"bulk700", b"bulk70X"), journal[:-1]):
+        journal_path.write_bytes(damaged_journal)
+        assert not run_lemark_json(*arguments, shared_cluster.genesis_path, check=False)["valid"]
 
 
 def test_file_pays_once_across_kills_of_the_client_and_the_leader(cluster, tmp_path):

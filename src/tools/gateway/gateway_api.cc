@@ -9,6 +9,7 @@
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
+#include "tools/payments/instruction_submitter.h"
 #include "tools/payments/payment_reader.h"
 #include "tools/payments/status_report.h"
 
@@ -40,6 +41,8 @@ struct GatewayApi::Call {
 namespace {
 
 using Answers = std::vector<TransferAnswer>;
+using Instructions = std::vector<PaymentInstruction>;
+using InstructionAnswers = std::vector<InstructionAnswer>;
 
 HttpResponse make_json_response(const Json& body) {
   return {HttpStatus::ok, "application/json", body.dump() + "\n"};
@@ -73,33 +76,36 @@ void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAns
   client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
 }
 
-Result<Answers> collect_answers(std::vector<Result<TransferAnswer>>& results) {
-  Answers answers;
+template <typename Answer>
+Result<std::vector<Answer>> collect_answers(std::vector<Result<Answer>>& results) {
+  std::vector<Answer> answers;
   answers.reserve(results.size());
-  for (Result<TransferAnswer>& result : results) {
+  for (Result<Answer>& result : results) {
     if (const auto* error = std::get_if<Error>(&result)) {
       return Error(
           error->get_code(),
           fmt::format("{}; transfers of this request may have settled, and repeating it pays none twice",
                       error->what()));
     }
-    answers.push_back(std::get<TransferAnswer>(std::move(result)));
+    answers.push_back(std::get<Answer>(std::move(result)));
   }
   return answers;
 }
 
-// Calls `callback` with every answer, or with the first error. Requires at least one transfer.
-void submit_transfers(Client& client, std::vector<GatewayTransfer> transfers, Callback<Answers> callback) {
+// Calls submit_item(index, callback) for each index below `count`, which must be positive.
+// Then calls `callback` with every answer, or with the first error.
+template <typename Answer, typename Submit>
+void submit_items(size_t count, const Submit& submit_item, Callback<std::vector<Answer>> callback) {
   struct Progress {
-    std::vector<Result<TransferAnswer>> results;
+    std::vector<Result<Answer>> results;
     std::atomic<size_t> answered_count = 0;
-    Callback<Answers> callback;
+    Callback<std::vector<Answer>> callback;
   };
   const auto progress = std::make_shared<Progress>();
-  progress->results.resize(transfers.size());
+  progress->results.resize(count);
   progress->callback = std::move(callback);
-  for (size_t index = 0; index < transfers.size(); ++index) {
-    submit_transfer(client, std::move(transfers[index]), [progress, index](Result<TransferAnswer> result) {
+  for (size_t index = 0; index < count; ++index) {
+    submit_item(index, [progress, index](Result<Answer> result) {
       progress->results[index] = std::move(result);
       if (++progress->answered_count == progress->results.size()) {
         progress->callback(collect_answers(progress->results));
@@ -109,15 +115,12 @@ void submit_transfers(Client& client, std::vector<GatewayTransfer> transfers, Ca
 }
 
 HttpResponse format_status_report(const Configuration& configuration, PaymentFormat format,
-                                  const std::vector<PaymentInstruction>& instructions,
-                                  const Answers& answers) {
+                                  const Instructions& instructions, const InstructionAnswers& answers) {
   const StatusReportWriter writer(format, configuration);
   HttpResponse response{HttpStatus::ok, format == PaymentFormat::csv ? "text/csv" : "application/xml", ""};
   writer.append_header(response.body, get_current_timestamp());
   for (size_t index = 0; index < answers.size(); ++index) {
-    const auto& receipt = answers[index].receipt;
-    writer.append_status(response.body, instructions[index],
-                         receipt ? std::optional(receipt->get_leaf()) : std::nullopt);
+    writer.append_status(response.body, instructions[index], answers[index]);
   }
   writer.append_footer(response.body);
   return response;
@@ -250,8 +253,11 @@ void GatewayApi::post_json_transfers(const Call& call) const {
     }
     return make_json_response(is_array ? output : output.front());
   };
-  submit_transfers(client_, std::move(input.transfers),
-                   make_response_callback<Answers>(call.respond, std::move(format_response)));
+  const auto submit_item = [&](size_t index, Callback<TransferAnswer> callback) {
+    submit_transfer(client_, std::move(input.transfers[index]), std::move(callback));
+  };
+  submit_items(input.transfers.size(), submit_item,
+               make_response_callback<Answers>(call.respond, std::move(format_response)));
 }
 
 void GatewayApi::post_payment_file(const Call& call) const {
@@ -259,24 +265,26 @@ void GatewayApi::post_payment_file(const Call& call) const {
   PaymentFileOptions options = file_options_;
   options.max_created_at = get_max_created_at();
   std::istringstream input(call.request.body);
-  const auto instructions = std::make_shared<std::vector<PaymentInstruction>>();
-  std::vector<GatewayTransfer> transfers;
+  const auto instructions = std::make_shared<Instructions>();
   const auto summary =
       read_payment_file(input, *configuration, options, [&](const PaymentInstruction& instruction) {
-        if (transfers.size() == max_request_transfer_count) {
+        if (instructions->size() == max_request_transfer_count) {
           throw_error(ErrorCode::invalid_argument, "a request holds at most {} transfers",
                       max_request_transfer_count);
         }
-        transfers.push_back({instruction.transfer});
-        instructions->emplace_back(instruction).transfer.payload = std::string();
+        instructions->push_back(instruction);
       });
   for (const std::string& warning : summary.warnings) fmt::print(stderr, "warning: {}\n", warning);
   const auto format_response = [configuration, format = summary.format,
-                                instructions](const Answers& answers) {
+                                instructions](const InstructionAnswers& answers) {
     return format_status_report(*configuration, format, *instructions, answers);
   };
-  submit_transfers(client_, std::move(transfers),
-                   make_response_callback<Answers>(call.respond, format_response));
+  InstructionSubmitter submitter(client_);
+  const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
+    submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
+  };
+  submit_items(instructions->size(), submit_item,
+               make_response_callback<InstructionAnswers>(call.respond, format_response));
 }
 
 ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {

@@ -40,6 +40,15 @@ struct PaymentInstruction {
   MessageIdentifiers identifiers;
 };
 
+struct InstructionAnswer {
+  std::optional<Receipt> receipt;
+  bool is_replay = false;  // The receipt is that of an earlier submission, and this one has moved no money.
+  // Why an instruction without a receipt has not executed.
+  bool is_expired = false;
+  std::string_view reason_code;
+  std::string reason;
+};
+
 // The instruction is valid only during the call.
 using InstructionHandler = std::function<void(const PaymentInstruction&)>;
 

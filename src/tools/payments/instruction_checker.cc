@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "api/reference.h"
 #include "common/text.h"
 
 namespace lemark {
@@ -109,13 +110,17 @@ void InstructionChecker::add_instruction(uint64_t line_number,
   PaymentInstruction* instruction = nullptr;
   const bool is_valid = run_check(line_number, [&] {
     instruction = &build_instruction();
+    // The client normalizes a printable spelling, after it has looked for a stored transfer with that one.
+    std::string& reference = instruction->transfer.reference;
+    if (!is_printable_ascii(reference)) reference = normalize_reference(reference);
     check_instruction(*instruction);
   });
   if (!is_valid) return;
   const TransferRequest& transfer = instruction->transfer;
   amount_sum_.add_amount(transfer.amount_minor,
                          configuration_.find_currency(transfer.currency)->minor_digits);
-  const XXH128_hash_t hash = XXH3_128bits(transfer.reference.data(), transfer.reference.size());
+  const std::string reference = normalize_reference(transfer.reference);
+  const XXH128_hash_t hash = XXH3_128bits(reference.data(), reference.size());
   references_.emplace_back(std::bit_cast<std::array<uint32_t, 4>>(hash), static_cast<uint32_t>(line_number));
   if (!has_errors()) handler_(*instruction);
 }

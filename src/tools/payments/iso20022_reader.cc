@@ -1,9 +1,9 @@
 #include "tools/payments/iso20022_reader.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
+#include "api/reference.h"
 #include "common/text.h"
 #include "tools/payments/field_parsers.h"
 #include "tools/payments/iso20022_conditions.h"
@@ -118,7 +118,7 @@ class MessageReader {
     identifiers.instruction_id = read_identifier(transaction, "PmtId/InstrId");
     identifiers.end_to_end_id = read_identifier(transaction, "PmtId/EndToEndId");
     identifiers.transaction_id = read_identifier(transaction, "PmtId/TxId");
-    identifiers.uetr = absl::AsciiStrToLower(transaction.get_text("PmtId/UETR"));
+    identifiers.uetr = normalize_reference(transaction.get_text("PmtId/UETR"));
     if (!identifiers.uetr.empty() && !is_valid_uetr(identifiers.uetr)) {
       throw_error(ErrorCode::invalid_argument, "UETR {} is not a version 4 UUID",
                   quote_text(identifiers.uetr));

@@ -8,29 +8,18 @@
 namespace lemark {
 namespace {
 
-struct StatusFields {
-  std::string_view status = "expired";
-  std::string_view reason_code = "DT01";
-  std::string reason = "created_at is older than the duplicate window";
+constexpr std::string_view replay_information =
+    "<AddtlInf>Replay: the status of an earlier submission. This one moved no money</AddtlInf>";
+
+struct ReportFields : StatusFields {
+  bool is_replay = false;
   std::string transaction_id;
   std::string ledger_time;
 };
 
-StatusFields describe_status(const Leaf& leaf) {
-  const ExecutionResult& result = std::get<TransferBody>(leaf.body).result;
-  const bool is_settled = result.outcome == Outcome::settled;
-  StatusFields fields{is_settled ? "settled" : "rejected", get_reason_code(result.outcome),
-                      std::string(is_settled ? "" : describe_outcome(result.outcome)),
-                      format_transaction_id(leaf.id), format_timestamp(leaf.ledger_time)};
-  if (result.outcome == Outcome::duplicate) {
-    fields.reason += fmt::format(": the original, with other content, is at index {}", result.detail);
-  }
-  return fields;
-}
-
 // The elements are in the order of the schema's PaymentTransaction110.
 void append_transaction_status(std::string& output, const PaymentInstruction& instruction,
-                               const StatusFields& fields, std::string_view amount) {
+                               const ReportFields& fields, std::string_view amount) {
   const MessageIdentifiers& identifiers = instruction.identifiers;
   output += "<TxInfAndSts><OrgnlGrpInf>";
   append_xml_element(output, "OrgnlMsgId",
@@ -42,12 +31,13 @@ void append_transaction_status(std::string& output, const PaymentInstruction& in
   append_xml_element(output, "OrgnlTxId", identifiers.transaction_id);
   append_xml_element(output, "OrgnlUETR", identifiers.uetr);
   if (fields.reason_code.empty()) {
-    output += fmt::format("<TxSts>ACSC</TxSts><FctvIntrBkSttlmDt><DtTm>{}</DtTm></FctvIntrBkSttlmDt>",
-                          fields.ledger_time);
+    output += "<TxSts>ACSC</TxSts>";
+    if (fields.is_replay) output += fmt::format("<StsRsnInf>{}</StsRsnInf>", replay_information);
+    output += fmt::format("<FctvIntrBkSttlmDt><DtTm>{}</DtTm></FctvIntrBkSttlmDt>", fields.ledger_time);
   } else {
-    output +=
-        fmt::format("<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>{}</Cd></Rsn><AddtlInf>{}</AddtlInf></StsRsnInf>",
-                    fields.reason_code, fields.reason);
+    output += fmt::format(
+        "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>{}</Cd></Rsn>{}<AddtlInf>{}</AddtlInf></StsRsnInf>",
+        fields.reason_code, fields.is_replay ? replay_information : "", fields.reason);
   }
   append_xml_element(output, "ClrSysRef", fields.transaction_id);
   output +=
@@ -57,10 +47,22 @@ void append_transaction_status(std::string& output, const PaymentInstruction& in
 
 }  // namespace
 
+StatusFields describe_status(const InstructionAnswer& answer) {
+  if (!answer.receipt) return {answer.is_expired ? "expired" : "rejected", answer.reason_code, answer.reason};
+  const ExecutionResult result = answer.receipt->get_transfer().result;
+  if (result.outcome == Outcome::settled) return {"settled"};
+  StatusFields fields{"rejected", get_reason_code(result.outcome),
+                      std::string(describe_outcome(result.outcome))};
+  if (result.outcome == Outcome::duplicate) {
+    fields.reason += fmt::format(": the original, with other content, is at index {}", result.detail);
+  }
+  return fields;
+}
+
 void StatusReportWriter::append_header(std::string& output, Timestamp report_time) const {
   if (format_ == PaymentFormat::csv) {
     append_csv_row(output, {"reference", "status", "reason_code", "reason", "transaction_id", "ledger_time",
-                            "debtor_account", "creditor_account", "amount", "currency"});
+                            "debtor_account", "creditor_account", "amount", "currency", "is_replay"});
     return;
   }
   output += fmt::format(
@@ -71,18 +73,24 @@ void StatusReportWriter::append_header(std::string& output, Timestamp report_tim
 }
 
 void StatusReportWriter::append_status(std::string& output, const PaymentInstruction& instruction,
-                                       const std::optional<Leaf>& leaf) const {
+                                       const InstructionAnswer& answer) const {
   const TransferRequest& transfer = instruction.transfer;
-  const StatusFields fields = leaf ? describe_status(*leaf) : StatusFields{};
+  ReportFields fields{describe_status(answer), answer.is_replay};
+  if (answer.receipt) {
+    const Leaf leaf = answer.receipt->get_leaf();
+    fields.transaction_id = format_transaction_id(leaf.id);
+    fields.ledger_time = format_timestamp(leaf.ledger_time);
+  }
   const std::string amount =
       format_amount(transfer.amount_minor, configuration_.find_currency(transfer.currency)->minor_digits);
   if (format_ == PaymentFormat::iso20022) {
     append_transaction_status(output, instruction, fields, amount);
     return;
   }
-  append_csv_row(output, {transfer.reference, fields.status, fields.reason_code, fields.reason,
-                          fields.transaction_id, fields.ledger_time, transfer.debtor_account,
-                          transfer.creditor_account, amount, transfer.currency});
+  append_csv_row(output,
+                 {transfer.reference, fields.status, fields.reason_code, fields.reason, fields.transaction_id,
+                  fields.ledger_time, transfer.debtor_account, transfer.creditor_account, amount,
+                  transfer.currency, fields.is_replay ? "true" : "false"});
 }
 
 void StatusReportWriter::append_footer(std::string& output) const {

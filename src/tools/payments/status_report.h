@@ -4,6 +4,14 @@
 
 namespace lemark {
 
+struct StatusFields {
+  std::string_view status;
+  std::string_view reason_code;  // Empty if the transfer has settled.
+  std::string reason;
+};
+
+StatusFields describe_status(const InstructionAnswer& answer);
+
 // Writes the answer to a payment file in parts: pacs.002.001.10 for ISO 20022, and otherwise CSV.
 class StatusReportWriter {
  public:
@@ -12,9 +20,8 @@ class StatusReportWriter {
       : format_(format), configuration_(configuration) {}
 
   void append_header(std::string& output, Timestamp report_time) const;
-  // `leaf` is the transfer's ledger entry, or nothing if the transfer has expired.
   void append_status(std::string& output, const PaymentInstruction& instruction,
-                     const std::optional<Leaf>& leaf) const;
+                     const InstructionAnswer& answer) const;
   void append_footer(std::string& output) const;
 
  private:

@@ -1,6 +1,7 @@
 #include "tools/submit/commands.h"
 
 #include <CLI/CLI.hpp>
+#include <future>
 
 #include "common/file.h"
 #include "common/text.h"
@@ -16,6 +17,8 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_previewed_transfer_count = 20;
+// --check also works offline.
+constexpr std::chrono::seconds check_refresh_timeout(3);
 
 struct SubmitCommandOptions {
   ConnectionOptions connection;
@@ -31,14 +34,36 @@ struct ExtractOptions {
   std::filesystem::path receipt_path;
 };
 
+// Returns why `instruction` cannot make a new payment whatever the balances are, or "".
+std::string_view find_unpayable_reason(const PaymentInstruction& instruction,
+                                       const Configuration& configuration) {
+  const TransferRequest& transfer = instruction.transfer;
+  if (transfer.amount_minor == 0) return "the amount is zero";
+  if (transfer.debtor_account == transfer.creditor_account) return "both accounts are the same";
+  if (configuration.find_member(get_account_owner(transfer.debtor_account))->is_suspended)
+    return "the debtor is suspended";
+  if (configuration.find_member(get_account_owner(transfer.creditor_account))->is_suspended)
+    return "the creditor is suspended";
+  if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
+    return "CpyDplct is DUPL, so it can only be a replay";
+  const Duration window = std::chrono::seconds(configuration.duplicate_window_seconds);
+  if (transfer.created_at + window.count() >= get_current_timestamp()) return "";
+  return "created_at is older than the duplicate window, so it can only be a replay";
+}
+
 // A total can exceed the range of format_amount.
 Json summarize_file(const SubmissionOptions& options, const Configuration& configuration) {
   size_t transfer_count = 0;
   std::map<std::string, __int128> totals;
   Json preview = Json::array();
+  size_t unpayable_count = 0;
   check_payment_file(options, configuration, [&](const PaymentInstruction& instruction) {
     const TransferRequest& transfer = instruction.transfer;
     totals[transfer.currency] += transfer.amount_minor;
+    const std::string_view reason = find_unpayable_reason(instruction, configuration);
+    if (!reason.empty() && ++unpayable_count <= max_previewed_transfer_count) {
+      fmt::print(stderr, "warning: transfer {} cannot settle: {}\n", quote_text(transfer.reference), reason);
+    }
     if (++transfer_count > max_previewed_transfer_count) return;
     preview.push_back(
         {{"reference", transfer.reference},
@@ -48,8 +73,10 @@ Json summarize_file(const SubmissionOptions& options, const Configuration& confi
          {"amount", format_amount(transfer.amount_minor, get_minor_digits(configuration, transfer.currency))},
          {"currency", transfer.currency}});
   });
-  Json summary = {
-      {"transfer_count", transfer_count}, {"totals", Json::object()}, {"first_transfers", preview}};
+  Json summary = {{"transfer_count", transfer_count},
+                  {"unpayable_count", unpayable_count},
+                  {"totals", Json::object()},
+                  {"first_transfers", preview}};
   for (const auto& [currency, total] : totals) {
     summary["totals"][currency] = format_amount(total, get_minor_digits(configuration, currency));
   }
@@ -63,8 +90,13 @@ void print_file_summary(const Json& summary) {
                get_text("debtor_account"), get_text("creditor_account"), get_text("amount"),
                get_text("currency"));
   }
-  fmt::print("The file is valid, with {} transfers. Nothing was sent.\n",
-             summary["transfer_count"].get<size_t>());
+  const auto transfer_count = summary["transfer_count"].get<size_t>();
+  if (const auto unpayable_count = summary["unpayable_count"].get<size_t>(); unpayable_count > 0) {
+    fmt::print("{} of the file's {} transfers cannot settle. Nothing was sent.\n", unpayable_count,
+               transfer_count);
+  } else {
+    fmt::print("The file is valid, with {} transfers. Nothing was sent.\n", transfer_count);
+  }
   for (const auto& [currency, total] : summary["totals"].items()) {
     fmt::print("Total: {} {}\n", total.get<std::string>(), currency);
   }
@@ -76,6 +108,7 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
                 {"settled_count", summary.settled_count},
                 {"rejected_count", summary.rejected_count},
                 {"expired_count", summary.expired_count},
+                {"replayed_count", summary.replayed_count},
                 {"resumed_count", summary.resumed_count},
                 {"revoked_count", summary.revoked_count},
                 {"elapsed_seconds", elapsed_seconds},
@@ -87,6 +120,9 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
   }
   fmt::print("{} transfers in {:.1f} s: {} settled, {} rejected, {} expired\n", summary.transfer_count,
              elapsed_seconds, summary.settled_count, summary.rejected_count, summary.expired_count);
+  if (summary.replayed_count > 0)
+    fmt::print("{} are replays of earlier submissions, and moved no money in this run\n",
+               summary.replayed_count);
   if (summary.resumed_count > 0) fmt::print("{} were answered in an earlier run\n", summary.resumed_count);
   if (summary.revoked_count > 0)
     fmt::print("{} were revoked by a disaster recovery, and sent again\n", summary.revoked_count);
@@ -99,20 +135,46 @@ void print_submission_summary(const SubmissionSummary& summary, double elapsed_s
   }
 }
 
+std::unique_ptr<Client> connect_submitter(SubmitCommandOptions& options) {
+  PaymentFileOptions& file = options.submission.file;
+  auto client = connect_member(options.connection, file.member);
+  file.member = client->get_name();
+  file.max_created_at = get_max_created_at();
+  return client;
+}
+
+void run_check(SubmitCommandOptions& options) {
+  const auto client = connect_submitter(options);
+  const auto is_refreshed = std::make_shared<std::promise<bool>>();
+  auto refresh = is_refreshed->get_future();
+  client->refresh_configuration_async([is_refreshed](const auto& result) {
+    is_refreshed->set_value(!std::holds_alternative<Error>(result));
+  });
+  if (refresh.wait_for(check_refresh_timeout) != std::future_status::ready || !refresh.get()) {
+    fmt::print(stderr,
+               "warning: the ledger did not answer, so the check uses the members and currencies of the "
+               "local history\n");
+  }
+  const Json summary = summarize_file(options.submission, *client->get_context().get_configuration());
+  options.use_json ? print_json(summary) : print_file_summary(summary);
+  if (summary["unpayable_count"] != 0) throw CLI::RuntimeError(rejected_exit_status);
+}
+
 void run_submit(SubmitCommandOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   SubmissionOptions& submission = options.submission;
-  const auto client = connect_member(options.connection, submission.file.member);
-  submission.file.member = client->get_name();
-  submission.file.max_created_at = get_max_created_at();
-  if (options.is_check_only) {
-    const Json summary = summarize_file(submission, *client->get_context().get_configuration());
-    options.use_json ? print_json(summary) : print_file_summary(summary);
-    return;
-  }
   if (submission.output_directory.empty())
     submission.output_directory = submission.input_path.string() + ".results";
-  const SubmissionSummary summary = submit_payment_file(submission, *client);
+  // A mistyped FILE must not create a directory.
+  if (!std::filesystem::exists(submission.output_directory)) open_input_file(submission.input_path);
+  ResultDirectory directory(submission.output_directory, submission.input_path);
+  SubmissionSummary summary;
+  try {
+    summary = submit_payment_file(submission, directory, *connect_submitter(options));
+  } catch (...) {
+    directory.move_previous_receipts();
+    throw;
+  }
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
   print_submission_summary(summary, elapsed.count(), options.use_json);
   if (summary.settled_count != summary.transfer_count) throw CLI::RuntimeError(rejected_exit_status);
@@ -137,7 +199,7 @@ void register_submit_command(CLI::App& app) {
   SubmissionOptions& submission = options->submission;
   CLI::App& command =
       *app.add_subcommand("submit", "Settle the transfers of a pacs.008, pacs.009 or CSV file");
-  command.add_option("FILE", submission.input_path, "Payment file")->required()->check(CLI::ExistingFile);
+  command.add_option("FILE", submission.input_path, "Payment file")->required();
   add_connection_options(command, options->connection);
   command.add_option("--member", submission.file.member, "Submitting member; required with --directory");
   command.add_option("--output-directory", submission.output_directory,
@@ -147,13 +209,19 @@ void register_submit_command(CLI::App& app) {
                   "Write one file per receipt if FILE has at most this many transfers")
       ->capture_default_str();
   command.add_flag("--check", options->is_check_only, "Check FILE and print its totals, without sending");
+  command
+      .add_option("--control-sum", submission.file.control_sum,
+                  "Refuse FILE unless its amounts, in all currencies, have this sum")
+      ->type_name("DECIMAL");
+  command.add_option("--transfer-count", submission.file.transfer_count,
+                     "Refuse FILE unless it has this many transfers");
   add_payment_file_options(command, submission.file);
   add_json_option(command, options->use_json);
   command.footer(
       "CSV columns: reference,created_at,debtor_account,creditor_account,amount,currency[,payload]\n"
       "Sending a file again never pays twice. Exit status: 0 if all settled, 3 if any is rejected or\n"
       "expired, 1 if the file is refused or the run is incomplete.");
-  command.callback([options] { run_submit(*options); });
+  command.callback([options] { options->is_check_only ? run_check(*options) : run_submit(*options); });
 }
 
 void register_extract_command(CLI::App& app) {

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <xxhash.h>
 
+#include "api/reference.h"
 #include "common/codec.h"
 #include "common/file.h"
 #include "common/text.h"
@@ -37,14 +38,12 @@ class ResultWriter {
     report_writer_.append_header(text_, get_current_timestamp());
   }
 
-  // `receipt` is nullptr for an expired transfer.
-  void write_result(const PaymentInstruction& instruction, const Receipt* receipt) {
-    const auto leaf = receipt != nullptr ? std::optional(receipt->get_leaf()) : std::nullopt;
-    report_writer_.append_status(text_, instruction, leaf);
+  void write_result(const PaymentInstruction& instruction, const InstructionAnswer& answer) {
+    report_writer_.append_status(text_, instruction, answer);
     report_file_.write_text(text_);
     text_.clear();
-    count_outcome(instruction.transfer.reference, leaf);
-    if (receipt != nullptr && !summary_.receipt_directory.empty()) {
+    count_outcome(instruction.transfer.reference, answer);
+    if (const auto& receipt = answer.receipt; receipt && !summary_.receipt_directory.empty()) {
       BufferedFile file(summary_.receipt_directory / format_receipt_file_name(receipt->get_transfer()), "we");
       file.write_bytes(to_byte_view(receipt_formatter_.format_receipt(*receipt)));
       file.flush_buffer();
@@ -62,22 +61,17 @@ class ResultWriter {
   }
 
  private:
-  void count_outcome(const std::string& reference, const std::optional<Leaf>& leaf) {
-    if (!leaf) {
-      ++summary_.expired_count;
-      list_failure(reference, "expired", "created_at is older than the duplicate window");
-    } else if (const Outcome outcome = std::get<TransferBody>(leaf->body).result.outcome;
-               outcome != Outcome::settled) {
-      ++summary_.rejected_count;
-      list_failure(reference, get_reason_code(outcome), describe_outcome(outcome));
-    } else {
+  void count_outcome(const std::string& reference, const InstructionAnswer& answer) {
+    if (answer.is_replay) ++summary_.replayed_count;
+    const StatusFields status = describe_status(answer);
+    if (status.reason_code.empty()) {
       ++summary_.settled_count;
+      return;
     }
-  }
-
-  void list_failure(std::string_view reference, std::string_view code, std::string_view description) {
+    ++(answer.is_expired ? summary_.expired_count : summary_.rejected_count);
     if (summary_.first_failures.size() < max_listed_failure_count) {
-      summary_.first_failures.push_back(fmt::format("{}: {} ({})", reference, code, description));
+      summary_.first_failures.push_back(
+          fmt::format("{}: {} ({})", reference, status.reason_code, status.reason));
     }
   }
 
@@ -97,17 +91,18 @@ uint64_t compute_submitter_digest(const Configuration& configuration, const std:
   return XXH3_64bits(identity.data(), identity.size());
 }
 
-// A receipt that a disaster recovery has revoked still verifies under a history that lacks the recovery. Only
-// an answer of the history's replicas shows that they have not been replaced.
-void confirm_history(Client& client, const std::filesystem::path& journal_path) {
+// A file can name a member, BIC or currency that the local history lacks. And a receipt that a disaster
+// recovery has revoked still verifies under a history that lacks the recovery: only an answer of the
+// history's replicas shows that they have not been replaced.
+std::shared_ptr<const Configuration> fetch_configuration(Client& client) {
   try {
-    client.get_consistency_proof({});
+    return client.refresh_configuration();
   } catch (const Error& error) {
-    throw_error(
-        error.get_code(),
-        "the ledger did not confirm the receipts in {}: {}\nA disaster recovery may have revoked them. "
-        "After one, install its history.txt, and run the same command again.",
-        journal_path.string(), error.what());
+    throw_error(error.get_code(),
+                "nothing was sent, and the ledger did not confirm the receipts of any earlier run: {}\n"
+                "A disaster recovery may have revoked them. After one, install its history.txt, and run the "
+                "same command again.",
+                error.what());
   }
 }
 
@@ -133,10 +128,10 @@ void withdraw_revoked_receipts(ReceiptJournal& journal, SubmissionSummary& summa
 size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Client& client,
                          ResultWriter& results) {
   OrderedSubmitter submitter(client,
-                             [&](const PaymentInstruction& instruction, const TransferAnswer& answer) {
+                             [&](const PaymentInstruction& instruction, const InstructionAnswer& answer) {
                                if (answer.receipt && journal.peek_receipt() == nullptr)
                                  journal.append_receipt(*answer.receipt);
-                               results.write_result(instruction, answer.receipt ? &*answer.receipt : nullptr);
+                               results.write_result(instruction, answer);
                              });
   size_t resumed_count = 0;
   spool.rewind_spool();
@@ -144,12 +139,13 @@ size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Clien
     PaymentInstruction instruction = spool.read_instruction();
     // The journal omits expired transfers, so those are submitted again.
     const Receipt* receipt = journal.peek_receipt();
-    if (receipt == nullptr || receipt->get_transfer().fields.reference != instruction.transfer.reference) {
+    if (receipt == nullptr || normalize_reference(receipt->get_transfer().fields.reference) !=
+                                  normalize_reference(instruction.transfer.reference)) {
       submitter.submit_instruction(std::move(instruction));
       continue;
     }
     submitter.wait_for_answers();
-    results.write_result(instruction, receipt);
+    results.write_result(instruction, {.receipt = *receipt, .is_replay = true});
     journal.pop_receipt();
     ++resumed_count;
   }
@@ -181,31 +177,27 @@ PaymentFormat check_payment_file(const SubmissionOptions& options, const Configu
   return summary.format;
 }
 
-SubmissionSummary submit_payment_file(const SubmissionOptions& options, Client& client) {
-  const auto configuration = client.get_context().get_configuration();
-  const std::filesystem::path& directory = options.output_directory;
-  if (std::error_code error; !std::filesystem::create_directories(directory, error) && error) {
-    throw_error(ErrorCode::io_failure, "cannot create {}: {}; set --output-directory", directory.string(),
-                error.message());
-  }
-  InstructionSpool spool(directory);
+SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
+                                      Client& client) {
+  const auto configuration = fetch_configuration(client);
+  InstructionSpool spool(directory.get_path());
   const PaymentFormat format = check_payment_file(
       options, *configuration,
       [&spool](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
 
   SubmissionSummary summary{.transfer_count = spool.get_instruction_count()};
-  summary.report_path = directory / (format == PaymentFormat::csv ? "status.csv" : "pacs.002.xml");
+  summary.report_path = directory.get_report_path(format);
   summary.journal_path =
-      directory /
+      directory.get_path() /
       fmt::format("receipts-{:016x}.journal",
                   spool.get_digest() ^ compute_submitter_digest(*configuration, options.file.member));
   if (summary.transfer_count <= options.max_receipt_file_count) {
-    summary.receipt_directory = directory / "receipts";
+    summary.receipt_directory = directory.get_receipt_directory();
     std::filesystem::create_directories(summary.receipt_directory);
   }
   ReceiptJournal journal(summary.journal_path, ReceiptJournal::Access::read_write, client.get_context());
-  if (!std::filesystem::is_empty(summary.journal_path)) confirm_history(client, summary.journal_path);
   withdraw_revoked_receipts(journal, summary);
+  directory.keep_receipts();
   ResultWriter results(format, *configuration, summary);
   try {
     summary.resumed_count = send_instructions(spool, journal, client, results);

@@ -4,6 +4,7 @@
 
 #include "client/client.h"
 #include "tools/payments/payment_reader.h"
+#include "tools/submit/result_directory.h"
 
 namespace lemark {
 
@@ -19,8 +20,9 @@ struct SubmissionSummary {
   size_t settled_count = 0;
   size_t rejected_count = 0;
   size_t expired_count = 0;
-  size_t resumed_count = 0;  // Answered from the journal of an earlier run.
-  size_t revoked_count = 0;  // Answered in an earlier run, but discarded by a disaster recovery.
+  size_t replayed_count = 0;  // Executed before this run. Includes resumed_count.
+  size_t resumed_count = 0;   // Answered from the journal of an earlier run.
+  size_t revoked_count = 0;   // Answered in an earlier run, but discarded by a disaster recovery.
   std::vector<std::string> first_failures;
   std::filesystem::path report_path;
   std::filesystem::path journal_path;
@@ -32,6 +34,7 @@ PaymentFormat check_payment_file(const SubmissionOptions& options, const Configu
                                  const InstructionHandler& handler);
 
 // Checks the whole file, submits the transfers that have no saved receipt, and writes the results.
-SubmissionSummary submit_payment_file(const SubmissionOptions& options, Client& client);
+SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
+                                      Client& client);
 
 }  // namespace lemark

@@ -4,8 +4,7 @@
 #include <deque>
 #include <mutex>
 
-#include "client/client.h"
-#include "tools/payments/instruction.h"
+#include "tools/payments/instruction_submitter.h"
 
 namespace lemark {
 
@@ -13,19 +12,20 @@ namespace lemark {
 // on the calling thread. A method throws the Error of the first submission that fails.
 class OrderedSubmitter {
  public:
-  using AnswerHandler = std::function<void(const PaymentInstruction&, const TransferAnswer&)>;
+  using AnswerHandler = std::function<void(const PaymentInstruction&, const InstructionAnswer&)>;
 
-  // `client` must outlive the submitter. The instructions that `handler` receives have no payload.
-  OrderedSubmitter(Client& client, AnswerHandler handler) : client_(client), handler_(std::move(handler)) {}
+  // `client` must outlive the submitter.
+  OrderedSubmitter(Client& client, AnswerHandler handler)
+      : submitter_(client), handler_(std::move(handler)) {}
 
   void submit_instruction(PaymentInstruction instruction);
   void wait_for_answers();
 
  private:
   struct Submission {
-    PaymentInstruction instruction;
+    std::shared_ptr<const PaymentInstruction> instruction;
     size_t byte_count = 0;
-    std::optional<Result<TransferAnswer>> result;  // Guarded by SharedState::mutex.
+    std::optional<Result<InstructionAnswer>> result;  // Guarded by SharedState::mutex.
   };
   // Callbacks share this, since they can outlive a submitter that has thrown.
   struct SharedState {
@@ -37,7 +37,7 @@ class OrderedSubmitter {
   // Returns false if `should_wait` is false and the oldest submission has no answer yet.
   bool deliver_oldest_answer(bool should_wait);
 
-  Client& client_;
+  InstructionSubmitter submitter_;
   AnswerHandler handler_;
   std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
   size_t in_flight_bytes_ = 0;

@@ -1,36 +1,11 @@
 #include "tools/submit/receipt_journal.h"
 
-#include "common/codec.h"
+#include "common/error.h"
 #include "receipt/recovery.h"
-#include "rpc/conversions.h"
+#include "tools/common/receipt_files.h"
 
 namespace lemark {
 namespace {
-
-constexpr uint8_t journal_version = 1;
-
-struct JournalRun {
-  ReceiptRange range;
-  uint32_t first_offset = 0;
-  uint32_t count = 0;
-};
-
-JournalRun decode_run(ByteView record) {
-  ByteReader reader(record);
-  uint8_t version = 0;
-  uint32_t first_offset = 0;
-  uint32_t count = 0;
-  reader.read_fields(version, first_offset, count);
-  const ByteView encoded_range = reader.get_remaining();
-  v1::ReceiptRange message;
-  if (version != journal_version ||
-      !message.ParseFromArray(encoded_range.data(), static_cast<int>(encoded_range.size())) || count == 0 ||
-      int64_t{first_offset} + count > message.leaves_size()) {
-    throw_error(ErrorCode::corrupt_data, "a record is not a receipt journal record of version {}",
-                journal_version);
-  }
-  return {from_proto(message), first_offset, count};
-}
 
 // If a recovery discarded `certificate`, returns the first index under it that the ledger may not have kept.
 std::optional<LogIndex> find_first_revoked_index(const CommitCertificate& certificate,
@@ -49,7 +24,7 @@ std::optional<LogIndex> find_first_revoked_index(const CommitCertificate& certif
 }
 
 std::vector<Receipt> decode_run_in_reverse(ByteView record, ClientContext& context) {
-  auto [unverified_range, first_offset, count] = decode_run(record);
+  auto [unverified_range, first_offset, count] = decode_journal_record(record);
   const auto range = context.verify_receipts(std::move(unverified_range));
   std::vector<Receipt> receipts;
   receipts.reserve(count);
@@ -71,8 +46,8 @@ ReceiptJournal::ReceiptJournal(const std::filesystem::path& path, Access access,
 void ReceiptJournal::visit_revoked_entries(const std::function<void(const Leaf&)>& visit_leaf) {
   if (list_recoveries(*context_.get_history()).empty()) return;
   while (const auto record = file_.read_record()) {
-    const auto result = capture_error([&] { return decode_run(*record); });
-    const auto* run = std::get_if<JournalRun>(&result);
+    const auto result = capture_error([&] { return decode_journal_record(*record); });
+    const auto* run = std::get_if<JournalRecord>(&result);
     if (run == nullptr) break;
     const auto first_index = find_first_revoked_index(*run->range.certificate, context_);
     for (uint32_t offset = run->first_offset; first_index && offset < run->first_offset + run->count;
@@ -118,10 +93,8 @@ void ReceiptJournal::append_receipt(const Receipt& receipt) {
 void ReceiptJournal::write_run() {
   if (!run_start_) return;
   const ReceiptRange& range = run_start_->get_range().receipts;
-  Bytes record = encode_fields(journal_version,
-                               static_cast<uint32_t>(run_start_->get_index() - range.first_index), run_size_);
-  ByteWriter(record).write_raw(to_byte_view(to_proto(range).SerializeAsString()));
-  file_.write_record(record);
+  file_.write_record(encode_journal_record(
+      range, static_cast<uint32_t>(run_start_->get_index() - range.first_index), run_size_));
   file_.flush_buffer();
   run_start_.reset();
   run_size_ = 0;

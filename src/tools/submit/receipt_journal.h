@@ -8,9 +8,7 @@
 namespace lemark {
 
 // The receipts of one payment file, in file order, at about 200 bytes each.
-//
-// Each record is: u8 version, u32 first offset, u32 count, and a serialized lemark.v1.ReceiptRange, whose
-// leaves from the first offset on are the next receipts. A record is verified again when it is read.
+// Each JournalRecord is verified again when it is read.
 class ReceiptJournal {
  public:
   enum class Access : uint8_t { read_only, read_write };

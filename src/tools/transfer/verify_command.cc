@@ -2,6 +2,7 @@
 
 #include "common/file.h"
 #include "tools/common/offline_options.h"
+#include "tools/common/receipt_files.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -23,8 +24,33 @@ void check_payload(const Leaf& leaf, const std::filesystem::path& payload_path) 
   }
 }
 
+Json verify_journal(const ConfigurationHistory& history, const std::filesystem::path& path) {
+  uint64_t receipt_count = 0;
+  uint64_t settled_count = 0;
+  read_journal(history, path, [&](const JournalRecord& record) {
+    receipt_count += record.count;
+    for (uint32_t offset = record.first_offset; offset < record.first_offset + record.count; ++offset) {
+      if (is_settled_transfer(parse_leaf(record.range.leaves.get_leaf(offset)))) ++settled_count;
+    }
+  });
+  return {{"valid", true},
+          {"receipt_count", receipt_count},
+          {"settled_count", settled_count},
+          {"rejected_count", receipt_count - settled_count}};
+}
+
+void print_report(const Json& report) {
+  if (!report.contains("receipt_count")) return print_receipt_report(report, false);
+  fmt::print("{} valid receipts: {} settled, {} rejected\n", report["receipt_count"].get<uint64_t>(),
+             report["settled_count"].get<uint64_t>(), report["rejected_count"].get<uint64_t>());
+}
+
 Json verify_receipt_file(const VerifyOptions& options, const ConfigurationHistory& history,
                          const std::filesystem::path& path) {
+  if (is_journal_path(path)) {
+    if (options.payload_path.empty()) return verify_journal(history, path);
+    throw_error(ErrorCode::invalid_argument, "--payload-file requires a single receipt, not a journal");
+  }
   const VerifiedReceipt receipt = verify_receipt(history, read_text_file(path, max_receipt_bytes));
   const Leaf leaf = parse_leaf(receipt.leaf);
   if (!options.payload_path.empty()) check_payload(leaf, options.payload_path);
@@ -36,9 +62,11 @@ Json verify_receipt_file(const VerifyOptions& options, const ConfigurationHistor
 }
 
 void run_verify_command(const VerifyOptions& options) {
-  verify_files(options.offline, options.receipt_paths, options.use_json,
-               std::bind_front(verify_receipt_file, options),
-               [](const Json& report) { print_receipt_report(report, false); });
+  const auto paths = list_receipt_files(options.receipt_paths);
+  if (paths.empty())
+    throw_error(ErrorCode::not_found, "{} holds no receipts", options.receipt_paths.front().string());
+  verify_files(options.offline, paths, options.use_json, std::bind_front(verify_receipt_file, options),
+               print_report);
 }
 
 }  // namespace
@@ -46,7 +74,9 @@ void run_verify_command(const VerifyOptions& options) {
 void add_receipt_verify_command(CLI::App& parent) {
   auto options = std::make_shared<VerifyOptions>();
   CLI::App& command = *parent.add_subcommand("verify", "Verify receipts offline");
-  command.add_option("file", options->receipt_paths, "One or more receipts")->required();
+  command
+      .add_option("file", options->receipt_paths, "Receipts, journals of `submit`, or directories of them")
+      ->required();
   add_offline_options(command, options->offline);
   command.add_option("--payload-file", options->payload_path,
                      "Also check that this is the transfer's payload");

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "client/client.h"
+#include "tools/payments/instruction.h"
+
+namespace lemark {
+
+// Sends the instructions of one file in order. An ISO 20022 payment, or a row whose reference is a UUID, is
+// first looked up at any age, since a resend has a new created_at and the ledger could take it for a new
+// payment.
+class InstructionSubmitter {
+ public:
+  // `client` must outlive the callbacks. The submitter need not.
+  explicit InstructionSubmitter(Client& client);
+
+  // `callback` runs as a callback of Client does, and must not call this method.
+  void submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
+                          Callback<InstructionAnswer> callback);
+
+ private:
+  class Pipeline;
+  std::shared_ptr<Pipeline> pipeline_;
+};
+
+}  // namespace lemark

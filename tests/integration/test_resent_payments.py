@@ -1,0 +1,103 @@
+"""A resent payment gets the original's status, through `lemark submit` and through the gateway."""
+
+import csv
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from xml.etree import ElementTree
+
+import pytest
+
+from lemark import Transfer
+from support.gateway import Gateway
+from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
+from support.programs import wait_until
+
+POSSIBLE_DUPLICATE = "<AppHdr><PssblDplct>true</PssblDplct></AppHdr>"
+DUPLICATE = "<AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>"
+
+
+class Sender:
+    """Sends files of bank01 through one interface."""
+
+    def __init__(self, cluster, interface, directory):
+        self.cluster, self.directory = cluster, directory
+        self.gateway = Gateway(cluster, "bank01", directory / "token") if interface == "gateway" else None
+
+    def send_file(self, text, content_type):
+        if self.gateway:
+            status, report = self.gateway.send_request("POST", "/v1/transfers", text.encode(), content_type)
+            assert status == 200, report
+            return report
+        path = self.directory / str(uuid.uuid4())
+        path.write_text(text)
+        summary = self.cluster.run_json("submit", path, "--member", "bank01", check=False)
+        return (self.directory / summary["report"]).read_text()
+
+    def send_message(self, amounts_by_reference, header="", payee="Payee", identifier="UETR"):
+        """Sends a message with a new MsgId and CreDtTm. Returns answers such as "ACSC" and "AM04 replay"."""
+        bics = load_bics(self.cluster)
+        text = format_pacs008(bics["bank01"], bics["bank02"], amounts_by_reference)
+        text = text.replace("TxId", identifier).replace(">M1<", f">{uuid.uuid4().hex}<")
+        text = header + text.replace("<Cdtr/>", f"<Cdtr><Nm>{payee}</Nm></Cdtr>")
+        report = ElementTree.fromstring(self.send_file(text, "application/xml"))
+        return [
+            (status.findtext(".//{*}Cd") or status.findtext("{*}TxSts"))
+            + (" replay" if status.findtext(".//{*}AddtlInf", "").startswith("Replay") else "")
+            for status in report.iterfind(".//{*}TxInfAndSts")
+        ]
+
+    def send_row(self, reference):
+        text = f"{CSV_HEADER}{reference},{get_current_time().isoformat()},bank01,bank02,8,EUR\n"
+        (row,) = csv.DictReader(self.send_file(text, "text/csv").splitlines())
+        return row["status"], row.get("is_replay")
+
+    def get_paid_minor(self):
+        return self.cluster.run_json("balance", "--account", "bank02", "--currency", "EUR")["balance_minor"]
+
+
+def wait_for_window_to_pass(cluster):
+    client, start_time = cluster.connect_client("bank03"), get_current_time()
+
+    def submit_probe(created_at):
+        return client.submit_transfers([Transfer(uuid.uuid4().hex, "bank03", "bank04", 1, "EUR", created_at)])[0]
+
+    wait_until(
+        lambda: submit_probe(get_current_time()) and submit_probe(start_time).receipt is None,
+        "the duplicate window has passed",
+    )
+
+
+@pytest.mark.parametrize("interface", ["submit", "gateway"])
+@pytest.mark.parametrize("is_after_window", [False, True])
+def test_resend_gets_the_original_status(start_cluster, tmp_path, interface, is_after_window):
+    cluster = start_cluster(*(["--duplicate-window", 10] if is_after_window else []))
+    sender = Sender(cluster, interface, tmp_path)
+    settled, rejected, new, row_reference = (str(uuid.uuid4()) for _ in range(4))
+    amounts = {settled: "1", rejected: "99999999999"}
+    assert sender.send_message(amounts) == ["ACSC", "AM04"]
+    assert sender.send_message({"T1": "2"}, identifier="TxId") == ["ACSC"]
+    assert sender.send_row(row_reference) == ("settled", "false")
+    if is_after_window:
+        wait_for_window_to_pass(cluster)
+
+    for header in ("", POSSIBLE_DUPLICATE, DUPLICATE):
+        assert sender.send_message({settled: "1.01"}, header) == ["AM05"]
+        assert sender.send_message({settled: "1"}, header, payee="Another payee") == ["AM05"]
+        assert sender.send_message(amounts, header) == ["ACSC replay", "AM04 replay"]
+    assert sender.send_message({"T1": "2"}, identifier="TxId") == ["ACSC replay"]
+    assert sender.send_row(row_reference.upper() + "\u200b") == ("settled", "true")
+    assert sender.send_message({new: "4"}, DUPLICATE) == ["NOOR"]
+    regrouped = {new: "4", settled.upper(): "1.00"}
+    assert sender.send_message(regrouped, POSSIBLE_DUPLICATE) == ["ACSC", "ACSC replay"]
+    assert sender.get_paid_minor() == 1500
+
+
+@pytest.mark.sanitizer
+def test_concurrent_resends_pay_once_and_all_report_settlement(cluster, tmp_path):
+    sender = Sender(cluster, "gateway", tmp_path)
+    amounts = {str(uuid.uuid4()): "0.01" for _ in range(100)}
+    with ThreadPoolExecutor(4) as executor:
+        reports = list(executor.map(sender.send_message, [amounts] * 4))
+    for statuses in zip(*reports, strict=True):
+        assert sorted(statuses) == ["ACSC"] + ["ACSC replay"] * 3
+    assert sender.get_paid_minor() == 100
