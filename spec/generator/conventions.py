@@ -113,7 +113,7 @@ def check_history_call(analysis: EffectAnalysis, call: Call, location: str) -> N
 
 
 def fold_lifted(model: syntax.Model, code: object, scope: dict[str, bool | None]) -> bool | None:
-    """Returns the value of an expression or a function body with every bound lifted, if that is a constant."""
+    """Returns the value of an expression or a function body with every bound lifted, if it is constant."""
     match code:
         case syntax.Constant(text) if text.startswith("ENABLE_"):
             return text != "ENABLE_SYMMETRY_BREAKING"
@@ -159,7 +159,7 @@ def split_rule(analysis: EffectAnalysis, rule: syntax.Rule) -> SplitRule:
         require(
             fold_lifted(analysis.model, bound, {}) is True,
             location,
-            f"no ENABLE_* constant lifts {syntax.format_expression(bound)}, so it must be a guard of traces too",
+            f"no ENABLE_* constant lifts {syntax.format_expression(bound)}, so traces must meet it too",
         )
     skipped_conjuncts = history_conjuncts + search_bounds
     local_conjuncts = tuple(conjunct for conjunct in rule.conjuncts if conjunct not in skipped_conjuncts)

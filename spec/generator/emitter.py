@@ -100,8 +100,9 @@ class Emitter:
         lines.append(f"static auto tie_fields(auto& self) {{ return std::tie({tied_members}); }}")
         if name in self.field_versions:
             versions = ", ".join(f"{self.field_versions[name].get(member.name, 1)}U" for member in members)
-            lines.append(
-                f"static uint32_t get_field_version(size_t index) {{ return std::array{{{versions}}}[index]; }}"
+            lines += emit_block(
+                "static uint32_t get_field_version(size_t index)",
+                [f"return std::array{{{versions}}}[index];"],
             )
         return emit_block(f"struct {name}{base and ' : ' + base}", lines, "};")
 
@@ -169,7 +170,7 @@ class Emitter:
         return f"{call.name}({', '.join(['state', *arguments])})"
 
     def emit_sparse_forall(self, expression: syntax.Quantified) -> str:
-        """Visits the keys of the one table that the variable indexes, within `first <= key & key < end ->`."""
+        """Visits the keys of the table that the variable indexes, within `first <= key & key < end ->`."""
         key, condition, bounds = expression.variable, expression.condition, []
         match condition:
             case Operation(
@@ -193,9 +194,9 @@ class Emitter:
                 return self.emit_call(expression)
             case syntax.Operation(operator, operands):
                 return OPERATOR_FORMATS[operator].format(*map(self.emit_expression, operands))
-            case syntax.Quantified("forall", variable) if is_sparse(variable):
-                return self.emit_sparse_forall(expression)
             case syntax.Quantified(quantifier, variable, condition):
+                if quantifier == "forall" and is_sparse(variable):
+                    return self.emit_sparse_forall(expression)
                 negation, result = ("!", "false") if quantifier == "forall" else ("", "true")
                 test = f"if ({negation}{self.emit_expression(condition)}) return {result};"
                 return f"[&] {{ {emit_loop_head(variable)} {{ {test} }} return !{result}; }}()"

@@ -66,7 +66,7 @@ class TraceOutput:
         lines = self.emit_state_types(replace(self.emitter, field_versions=FIELD_VERSIONS), STATE_VERSION)
         digests = ", ".join(f'"{self.compute_layout_digest(index + 1)}"' for index in range(STATE_VERSION))
         lines.append(f"constexpr uint32_t state_version = {STATE_VERSION};")
-        lines.append(f"constexpr std::array<std::string_view, state_version> state_layout_digests{{{digests}}};")
+        lines.append(f"constexpr auto state_layout_digests = std::to_array<std::string_view>({{{digests}}});")
         lines += [self.emitter.emit_signature(function) + ";" for function in self.exported_functions]
         return [*lines, "}"]
 

@@ -11,5 +11,8 @@ if(NOT LEMARK_SANITIZERS)
   math(EXPR worker_count "(${core_count} + 1) / 2")
   add_test(NAME model COMMAND nice /usr/bin/python3 -m pytest -n ${worker_count} tests/model/model_checks.py
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-  set_tests_properties(model PROPERTIES TIMEOUT 3600)
+  add_test(NAME proof COMMAND nice ${PROJECT_SOURCE_DIR}/scripts/prove.sh --jobs ${worker_count})
+  add_test(NAME proof_checks COMMAND nice /usr/bin/python3 -m pytest -n ${worker_count} tests/model/proof_checks.py
+           WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  set_tests_properties(model proof proof_checks PROPERTIES TIMEOUT 3600)
 endif()

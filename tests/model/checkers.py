@@ -31,6 +31,14 @@ def run_program(*arguments, input_text=None):
     return subprocess.run(arguments, input=input_text, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
+def apply_edits(specification, edits):
+    for scope, old_text, new_text in edits:
+        scope_offset = specification.index(scope)
+        offset = specification.index(old_text, scope_offset, specification.index("\nend;", scope_offset))
+        specification = specification[:offset] + specification[offset:].replace(old_text, new_text, 1)
+    return specification
+
+
 def add_reduction(specification):
     """Adds to every rule the partial-order reduction that exhaustive_search.h describes."""
     declarations = "var active_replica: OptionalReplica;\nstartstate begin\n  active_replica := NO_REPLICA;"

@@ -4,7 +4,7 @@ import pytest
 from generator.configuration import load_specification, load_toml
 from generator.parser import parse_specification
 
-from model.checkers import run_explorer, run_rumur
+from model.checkers import apply_edits, run_explorer, run_rumur
 
 CONFIGURATIONS = load_toml("configurations.toml")
 MUTANTS = load_toml("mutants.toml")
@@ -17,14 +17,6 @@ MAX_MUTANT_WALK_COUNT = 200_000
 def load_configuration(kind, name):
     defaults = CONFIGURATIONS["walk_defaults" if kind == "walk" else "search_defaults"]
     return load_specification(defaults | CONFIGURATIONS[kind][name])
-
-
-def apply_edits(specification, edits):
-    for scope, old_text, new_text in edits:
-        scope_offset = specification.index(scope)
-        offset = specification.index(old_text, scope_offset, specification.index("\nend;", scope_offset))
-        specification = specification[:offset] + specification[offset:].replace(old_text, new_text, 1)
-    return specification
 
 
 def assert_no_failure(name, result):
@@ -66,7 +58,7 @@ def test_guided_walks_with_every_bound_lifted_find_no_failure():
     assert {"load_recovery", "stage_quorum", "issue_receipts"} <= result.fired_rules
 
 
-@pytest.mark.parametrize("name", MUTANTS)
+@pytest.mark.parametrize("name", [name for name in MUTANTS if "configuration" in MUTANTS[name]])
 def test_mutant_breaks_a_property(name):
     mutant = MUTANTS[name]
     kind, configuration_name = mutant["configuration"].split(".")

@@ -44,8 +44,8 @@ REFUSALS = {
         "was_extra()", declarations="function was_extra(): boolean; begin return true; end;"
     ),
     "only as the index of one array": format_rule("forall other: Term do other = term end"),
-    "no ENABLE_* constant lifts is_explored_feature(!": format_rule("is_explored_feature(!is_recovering(self))"),
-    "no ENABLE_* constant lifts is_explored_feature(E": format_rule("is_explored_feature(ENABLE_READS & term > 0)"),
+    "lifts is_explored_feature(!": format_rule("is_explored_feature(!is_recovering(self))"),
+    "lifts is_explored_feature(E": format_rule("is_explored_feature(ENABLE_READS & term > 0)"),
     "the first parameter must be self": 'ruleset term: Term do rule "extra" true ==> begin end; end;',
 }
 
