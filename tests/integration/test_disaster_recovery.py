@@ -12,8 +12,8 @@ from support.history import (
     submit_history,
     wait_until_evicted,
 )
-from support.programs import run_lemark_json
-from support.recovery import prepare_recovery, recover_ledger
+from support.programs import run_lemark, run_lemark_json
+from support.recovery import back_up_replica, prepare_recovery, recover_ledger
 
 
 def pay_once(cluster, reference, directory):
@@ -96,3 +96,69 @@ def test_recovery_combines_an_archive_with_a_disk(start_cluster, tmp_path_factor
     recover_ledger(cluster, [disk, archives[0]], ["r3", "r4", "r5"])
     assert get_balance(cluster) == len(history)
     check_receipts(cluster, "r5", history)
+
+
+def test_audit_lists_what_a_recovery_discarded_and_names_no_replica(cluster, tmp_path):
+    data = cluster.directory / "data"
+    pay_once(cluster, "kept", tmp_path)
+    kept = cluster.connect_client("bank01").get_status("kept").receipt
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.index)
+    for reference in ("lost", "resent"):
+        pay_once(cluster, reference, tmp_path)
+    wait_for_replication(cluster, "r1")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    pay_once(cluster, "resent", tmp_path)
+    resent = cluster.connect_client("bank01").get_status("resent").receipt
+    recovered = back_up_replica(cluster, "r3", tmp_path / "recovered", resent.index)
+    cluster.stop_all()
+
+    # The copy of genesis has no history.txt beside it.
+    for genesis_path in (cluster.genesis_path, shutil.copy(cluster.genesis_path, tmp_path)):
+        report = run_lemark_json("audit", "--genesis", genesis_path, data, backup, recovered)
+        assert report["valid"] and report["culprits"] == []
+        assert any(
+            f"{data / 'r1'} were discarded by the recovery" in warning["message"]
+            for warning in report["warnings"]
+        )
+        assert [(entry["reference"], entry["resubmitted_as"]) for entry in report["lost_transfers"]] == [
+            ("lost", None),
+            ("resent", str(resent.leaf.transaction_id)),
+        ]
+    arguments = ["audit", "--genesis", cluster.genesis_path, data, "--receipts", tmp_path / "lost"]
+    output = run_lemark(*arguments, check=False).stdout
+    assert 'reference "lost" of bank01, was discarded by the recovery' in output
+    assert 'reference "lost" of bank01  no resubmission found' in output and "suspects" not in output
+
+    recover_ledger(cluster, [data / "r1", recovered], ["r6", "r7", "r8"])
+    assert cluster.connect_client("bank01").get_status("resent").receipt.index == resent.index
+    assert get_balance(cluster) == 200
+
+
+def test_archive_with_discarded_segments_serves_the_audit_and_the_next_recovery(start_cluster, tmp_path):
+    archives = [tmp_path / name for name in ("first", "second")]
+    for archive in archives:
+        archive.mkdir()
+    archives_option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+    cluster = start_cluster(archives_option, settings=SMALL_HISTORY)
+    data = cluster.directory / "data"
+    pay_once(cluster, "kept", tmp_path)
+    kept = cluster.connect_client("bank01").get_status("kept").receipt
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.index)
+    lost = submit_history(cluster.connect_client("bank01"), "lost")
+    wait_until_evicted(cluster)
+    wait_for_replication(cluster, "r1")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    history = submit_history(cluster.connect_client("bank01"), "new")
+    wait_until_evicted(cluster)
+    wait_for_replication(cluster, "r4")
+    cluster.stop_all()
+
+    arguments = ["--genesis", cluster.genesis_path, data / "r1", data / "r4", archives[1]]
+    report = run_lemark_json("audit", *arguments, "--archive", archives[0])
+    assert len(report["lost_transfers"]) == len(lost)
+    assert all(entry["reference"].startswith("lost") for entry in report["lost_transfers"])
+    recover_ledger(cluster, [data / "r1", data / "r4", archives[0]], ["r6", "r7", "r8"])
+    assert get_balance(cluster) == 100 + len(history)
+    check_receipts(cluster, "r8", history)

@@ -3,10 +3,12 @@
 #include "history/manifest.h"
 #include "tools/audit/comparison.h"
 #include "tools/audit/derived_files.h"
+#include "tools/audit/discarded_entries.h"
 #include "tools/audit/ledger_replay.h"
+#include "tools/audit/lost_transfers.h"
 #include "tools/audit/record_source.h"
 #include "tools/common/formats.h"
-#include "tools/common/options.h"
+#include "tools/common/offline_options.h"
 #include "tools/common/progress_line.h"
 
 namespace lemark {
@@ -15,7 +17,7 @@ namespace {
 using Paths = std::vector<std::filesystem::path>;
 
 struct AuditOptions {
-  std::filesystem::path genesis_path;
+  OfflineOptions offline;
   Paths directories;
   Paths archives;
   Paths receipt_paths;
@@ -46,12 +48,14 @@ std::string format_progress(uint64_t audited_bytes, uint64_t total_bytes) {
                      audited_bytes / 1'000'000);
 }
 
-std::vector<AuditedLedger> audit_directories(const AuditOptions& options) {
+std::vector<AuditedLedger> audit_directories(const AuditOptions& options,
+                                             const ConfigurationHistory& history) {
   WorkerPool pool(std::thread::hardware_concurrency());
   // In the queue of `pool`, these long tasks would stall the replay.
   WorkerPool derived_file_pool((std::thread::hardware_concurrency() + 3) / 4);
   std::atomic<uint64_t> audited_bytes = 0;
-  const AuditContext context{load_genesis(options.genesis_path), options.archives, pool, audited_bytes};
+  const AuditContext context{history.get_genesis(), options.archives, pool, audited_bytes,
+                             list_recoveries(history)};
   uint64_t total_bytes = 1;
   std::vector<std::future<AuditedLedger>> audits;
   for (const std::filesystem::path& directory : expand_directories(options.directories)) {
@@ -93,7 +97,8 @@ void add_findings(const std::vector<Finding>& findings, const std::string& direc
   }
 }
 
-Json build_report(const std::vector<AuditedLedger>& ledgers, const Comparison& comparison, double seconds) {
+Json build_report(const std::vector<AuditedLedger>& ledgers, const Comparison& comparison,
+                  Json lost_transfers, double seconds) {
   Json directories = Json::array();
   Json problems = Json::array();
   Json warnings = Json::array();
@@ -119,6 +124,7 @@ Json build_report(const std::vector<AuditedLedger>& ledgers, const Comparison& c
           {"problems", problems},
           {"warnings", warnings},
           {"culprits", describe_replicas(culprits)},
+          {"lost_transfers", std::move(lost_transfers)},
           {"seconds", seconds},
           {"transfers_per_second", static_cast<uint64_t>(static_cast<double>(transfer_count) / seconds)}};
 }
@@ -137,6 +143,15 @@ void print_findings(std::string_view label, const Json& findings) {
   }
 }
 
+void print_lost_transfer(const Json& transfer) {
+  const auto get_text = [&transfer](const char* name) { return transfer.value(name, std::string()); };
+  fmt::print("lost: {}  {}  {} -> {}  {} {}  reference {} of {}  {}\n", get_text("transaction_id"),
+             get_text("outcome"), get_text("debtor_account"), get_text("creditor_account"),
+             get_text("amount"), get_text("currency"), quote_text(get_text("reference")), get_text("member"),
+             transfer["resubmitted_as"].is_null() ? "no resubmission found"
+                                                  : "resubmitted as " + get_text("resubmitted_as"));
+}
+
 void print_report(const Json& report) {
   for (const Json& directory : report["directories"]) {
     fmt::print("{}: {} transfers verified, committed through entry {}\n",
@@ -146,16 +161,20 @@ void print_report(const Json& report) {
   if (report["receipt_count"] > 0)
     fmt::print("{} receipts are in the ledger\n", report["receipt_count"].get<uint64_t>());
   print_findings("warning", report["warnings"]);
+  for (const Json& transfer : report["lost_transfers"]) print_lost_transfer(transfer);
   print_findings("PROBLEM", report["problems"]);
   fmt::print("{}\n", report["valid"] ? "VALID" : "INVALID");
 }
 
 void run_audit_command(const AuditOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
-  std::vector<AuditedLedger> ledgers = audit_directories(options);
-  const Comparison comparison = compare_ledgers(ledgers, options.receipt_paths);
+  const ConfigurationHistory history = load_offline_history(options.offline);
+  std::vector<AuditedLedger> ledgers = audit_directories(options, history);
+  const Comparison comparison = compare_ledgers(ledgers, options.receipt_paths, history);
+  Json lost_transfers =
+      list_lost_transfers(select_current_history(history, ledgers), ledgers, options.archives);
   const Json report =
-      build_report(ledgers, comparison,
+      build_report(ledgers, comparison, std::move(lost_transfers),
                    std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
   options.use_json ? print_json(report) : print_report(report);
   if (!report["valid"]) throw CLI::RuntimeError(1);
@@ -169,7 +188,7 @@ void register_audit_commands(CLI::App& app) {
   command.add_option("directory", options->directories, "Replicas' data directories, or archive directories")
       ->required()
       ->check(CLI::ExistingDirectory);
-  command.add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
+  add_offline_options(command, options->offline);
   command
       .add_option("--archive", options->archives,
                   "An archive directory with the entries that the directories lack")

@@ -4,7 +4,9 @@
 
 #include "common/error.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "receipt/receipt.h"
+#include "tools/audit/discarded_entries.h"
 
 namespace lemark {
 namespace {
@@ -36,23 +38,60 @@ void blame_votes(const AuditedLedger& signed_side, const AuditedLedger& voted_si
   }
 }
 
+// Governors decide on a resume checkpoint, so a branch is evidence against replicas only up to there.
+AuditedLedger cut_branch_at_recovery(AuditedLedger ledger, size_t fork_position) {
+  const auto resume_index =
+      std::ranges::lower_bound(ledger.resume_indexes, ledger.checkpoints[fork_position].checkpoint.id.index);
+  if (resume_index != ledger.resume_indexes.end())
+    ledger.checkpoints.resize(ledger.locate_checkpoint(*resume_index));
+  return ledger;
+}
+
 void compare_pair(const AuditedLedger& first, const AuditedLedger& second, Comparison& comparison) {
   const auto [first_end, second_end] =
       std::ranges::mismatch(first.checkpoints, second.checkpoints, {}, &AuditedCheckpoint::checkpoint,
                             &AuditedCheckpoint::checkpoint);
   if (first_end == first.checkpoints.end() || second_end == second.checkpoints.end()) return;
-  Finding finding = assign_blame(first, second, first_end - first.checkpoints.begin());
-  const bool is_fork = std::min(first.commit_index, second.commit_index) >= finding.index;
+  const size_t position = first_end - first.checkpoints.begin();
+  const AuditedLedger first_side = cut_branch_at_recovery(first, position);
+  const AuditedLedger second_side = cut_branch_at_recovery(second, position);
+  Finding finding = assign_blame(first_side, second_side, position);
+  const bool is_fork = collect_signers(get_branch(first_side, position)) != 0 &&
+                       collect_signers(get_branch(second_side, position)) != 0;
   if (!is_fork && finding.culprits == 0) return;  // An uncommitted tail that a later leader replaced.
   finding.message = fmt::format("{} and {} {}", first.directory.string(), second.directory.string(),
                                 is_fork ? "have committed different entries" : "hold conflicting signatures");
   comparison.problems.push_back(std::move(finding));
 }
 
-void check_receipt(const std::filesystem::path& path, std::vector<AuditedLedger>& ledgers,
-                   AuditedLedger& longest, Comparison& comparison) {
-  const CommitCertificate certificate =
-      verify_receipt(*longest.history, read_text_file(path, max_receipt_bytes)).certificate;
+// Names the transfer of a receipt that verified before one of the recoveries in `history`.
+std::optional<std::string> describe_revoked_receipt(const ConfigurationHistory& history,
+                                                    std::string_view text) {
+  ConfigurationHistory earlier_history(history.get_genesis());
+  for (const Recovery& recovery : list_recoveries(history)) {
+    while (earlier_history.get_latest().number + 1 < recovery.configuration_number)
+      earlier_history.append_link(history.get_link(earlier_history.get_latest().number + 1));
+    const auto result = capture_error([&] { return verify_receipt(earlier_history, text); });
+    const auto* receipt = std::get_if<VerifiedReceipt>(&result);
+    if (receipt == nullptr) continue;
+    const Leaf leaf = parse_leaf(receipt->leaf);
+    const auto* transfer = std::get_if<TransferBody>(&leaf.body);
+    if (transfer == nullptr || !is_discarded(leaf.id, recovery.resume_id)) break;
+    return fmt::format(
+        "transaction {}, reference {} of {}, was discarded by the recovery that resumed from {}",
+        format_transaction_id(leaf.id), quote_text(transfer->fields.reference), transfer->fields.member,
+        format_transaction_id(recovery.resume_id));
+  }
+  return std::nullopt;
+}
+
+void check_receipt(const std::filesystem::path& path, const ConfigurationHistory& history,
+                   std::vector<AuditedLedger>& ledgers, AuditedLedger& longest, Comparison& comparison) {
+  const std::string text = read_text_file(path, max_receipt_bytes);
+  const auto receipt = capture_error([&] { return verify_receipt(history, text); });
+  if (const auto* error = std::get_if<Error>(&receipt))
+    throw Error(error->get_code(), describe_revoked_receipt(history, text).value_or(error->what()));
+  const CommitCertificate& certificate = std::get<VerifiedReceipt>(receipt).certificate;
   const Checkpoint& checkpoint = certificate.checkpoint;
   const ReplicaSet signers = collect_replicas(certificate.signatures);
   size_t holder_count = 0;
@@ -88,6 +127,12 @@ std::vector<std::filesystem::path> list_receipts(const std::vector<std::filesyst
 
 // A replica may lag, but it must hold what it has co-signed. Only a directory's name says whose it is.
 void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Comparison& comparison) {
+  // The disk of a replica that a recovery replaced cannot have the later entries.
+  const std::vector<Recovery> recoveries = list_recoveries(*longest.history);
+  const size_t common_count = count_common_recoveries(*longest.history, *ledger.history);
+  const bool reaches_recovery = common_count < recoveries.size() &&
+                                (ledger.last_index + 1 >= recoveries[common_count].resume_id.index ||
+                                 find_discarded_tail(*longest.history, ledger));
   const auto common_end =
       std::ranges::mismatch(longest.checkpoints, ledger.checkpoints, {}, &AuditedCheckpoint::checkpoint,
                             &AuditedCheckpoint::checkpoint)
@@ -103,12 +148,27 @@ void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Com
       std::holds_alternative<ReplicaId>(owner)
           ? contains_replica(collect_signers({common_end, longest.checkpoints.end()}),
                              std::get<ReplicaId>(owner))
-          : !is_archive && ledger.transfer_count < longest.transfer_count;
+          : !is_archive && !reaches_recovery && ledger.transfer_count < longest.transfer_count;
+  if (reaches_recovery && !has_lost_entries) return;
   (has_lost_entries ? comparison.problems : comparison.warnings)
       .push_back({fmt::format("{} {} the committed entries {} to {}", ledger.directory.string(),
                               has_lost_entries ? "has lost" : "has not yet received", first_missing_index,
                               longest.commit_index),
                   first_missing_index});
+}
+
+void report_discarded_tail(const DiscardedTail& tail, const AuditedLedger& ledger,
+                           const ConfigurationHistory& known_history, Comparison& comparison) {
+  if (tail.has_other_recovery &&
+      known_history.find_resume_checkpoint(tail.recovery.configuration_number - 1) == nullptr) {
+    comparison.problems.push_back(
+        {fmt::format(
+             "{} follows another disaster recovery than the other directories; pass the current --history",
+             ledger.directory.string()),
+         tail.first_index});
+  } else {
+    comparison.warnings.push_back({describe_discarded_tail(tail, ledger), tail.first_index});
+  }
 }
 
 }  // namespace
@@ -137,12 +197,19 @@ Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, si
 }
 
 Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
-                           const std::vector<std::filesystem::path>& receipt_paths) {
+                           const std::vector<std::filesystem::path>& receipt_paths,
+                           const ConfigurationHistory& known_history) {
   Comparison comparison;
-  AuditedLedger& longest = *std::ranges::max_element(ledgers, {}, &AuditedLedger::commit_index);
+  const ConfigurationHistory& current_history = select_current_history(known_history, ledgers);
+  const auto get_progress = [&](const AuditedLedger& ledger) {
+    return std::pair(count_common_recoveries(current_history, *ledger.history), ledger.commit_index);
+  };
+  AuditedLedger& longest = *std::ranges::max_element(ledgers, {}, get_progress);
+  const bool is_longest_current = get_progress(longest).first == list_recoveries(current_history).size();
   for (const std::filesystem::path& path : list_receipts(receipt_paths)) {
     try {
-      check_receipt(path, ledgers, longest, comparison);
+      check_receipt(path, is_longest_current ? *longest.history : current_history, ledgers, longest,
+                    comparison);
     } catch (const Error& error) {
       comparison.problems.push_back({fmt::format("{} does not verify: {}", path.string(), error.what())});
     }
@@ -151,6 +218,8 @@ Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
     for (auto other = std::next(ledger); other != ledgers.end(); ++other)
       compare_pair(*ledger, *other, comparison);
     check_length(*ledger, longest, comparison);
+    if (const auto tail = find_discarded_tail(current_history, *ledger))
+      report_discarded_tail(*tail, *ledger, known_history, comparison);
   }
   return comparison;
 }

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "receipt/history.h"
+#include "receipt/recovery.h"
 #include "wire/election.h"
 
 namespace lemark {
@@ -27,6 +27,8 @@ struct AuditedLedger {
   std::filesystem::path directory;
   std::optional<ConfigurationHistory> history;
   std::vector<AuditedCheckpoint> checkpoints;  // From genesis on.
+  std::vector<LogIndex> resume_indexes;        // Of the checkpoints that `recovery prepare` appended.
+  std::vector<Recovery> known_recoveries;      // Those of the LedgerSource from which it was read.
   std::map<Term, ElectionCertificate> elections;
   LogIndex last_index = 0;
   LogIndex commit_index = 0;

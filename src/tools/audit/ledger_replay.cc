@@ -19,6 +19,7 @@ class LedgerReplay {
         records_(context, directory),
         signatures_(context.pool, result_) {
     result_.directory = directory;
+    result_.known_recoveries = context.known_recoveries;
     result_.checkpoints.push_back({compute_checkpoint(ledger_, {})});
   }
 
@@ -119,8 +120,11 @@ class LedgerReplay {
     const ElectionCertificate& election = result_.elections.at(checkpoint.id.term);
     // `lemark recovery prepare` leaves the signature zero, and the next frame must hold the governors'.
     expects_recovery_ = proposal.signature == Signature{};
-    if (!expects_recovery_)
+    if (expects_recovery_) {
+      result_.resume_indexes.push_back(checkpoint.id.index);
+    } else {
       signatures_.check_proposal(ledger_.get_configuration_state(), proposal, election.ballot);
+    }
     result_.checkpoints.push_back({checkpoint});
     // The replay never rolls back, so it commits without waiting for certificates.
     ledger_.commit_through(checkpoint.id.index);

@@ -12,6 +12,7 @@ struct AuditContext {
   std::vector<std::filesystem::path> archives;
   WorkerPool& pool;
   std::atomic<uint64_t>& audited_bytes;
+  std::vector<Recovery> known_recoveries;
 };
 
 // Re-executes the ledger in `directory` from genesis, and verifies every root, snapshot digest and

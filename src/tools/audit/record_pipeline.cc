@@ -64,7 +64,7 @@ RecordPipeline::RecordPipeline(const AuditContext& context, const std::filesyste
     : context_(context), thread_([this, directory] {
         Result<std::vector<std::string>> result;
         try {
-          result = read_ledger_records(directory, context_.archives,
+          result = read_ledger_records({directory, context_.archives, context_.known_recoveries},
                                        [this](const LogRecord& record) { queue_record(record); });
         } catch (const Error& error) {
           result = error;

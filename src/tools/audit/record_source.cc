@@ -8,39 +8,108 @@
 namespace lemark {
 namespace {
 
-// Reads the frames objects of sealed segments. Replicas may have cut their segments at different indexes.
-class SegmentFrames {
+bool is_resume_frame(const Frame& frame, const Recovery& recovery) {
+  return frame.proposal && frame.proposal->signature == Signature{} &&
+         frame.proposal->checkpoint.id == recovery.resume_id;
+}
+
+// `frame` follows an entry that the recovered ledger has.
+bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
+  const FrameHeader& header = frame.header;
+  if (header.first_index == recovery.resume_id.index + 1)
+    return frame.control_entries.size() != 2 || frame.control_entries.back().kind != EntryKind::governance;
+  return header.first_index <= recovery.resume_id.index &&
+         is_discarded(header.get_last_id(), recovery.resume_id) && !is_resume_frame(frame, recovery);
+}
+
+// Merges a log with the frames objects of sealed segments. Replicas may have cut their segments at different
+// indexes.
+class RecordMerger {
  public:
-  SegmentFrames(std::vector<std::filesystem::path> directories,
-                const std::function<void(const LogRecord&)>& visit_record)
-      : visit_record_(visit_record) {
-    for (const auto& directory : directories) {
-      for (const auto& path : list_files(directory, get_object_extension(ObjectKind::frames))) {
-        unread_paths_.emplace(parse_first_index(path), path);
-      }
-    }
+  RecordMerger(const LedgerSource& source, const std::function<void(const LogRecord&)>& visit_record)
+      : recoveries_(source.recoveries), followed_count_(recoveries_.size()), visit_record_(visit_record) {
+    add_segments(source.directory);
+    for (const std::filesystem::path& archive : source.archives) add_segments(archive);
   }
 
-  // Visits the frames from `next_index` up to `end_index`, as far as segments hold them.
-  void fill_gap(LogIndex& next_index, LogIndex end_index) {
-    while (next_index < end_index && !unread_paths_.empty() && unread_paths_.begin()->first <= next_index) {
-      const auto candidate =
-          unread_paths_.lower_bound(std::prev(unread_paths_.upper_bound(next_index))->first);
-      const std::filesystem::path path = candidate->second;
-      for (const SharedFrame& frame : parse_frames(SharedBytes(read_file(get_posix_file_system(), path)))) {
-        if (next_index >= end_index) return;
-        if (frame->header.get_last_id().index < next_index) continue;
-        visit_record_(frame);
-        next_index = frame->header.get_last_id().index + 1;
+  void visit_log_record(const LogRecord& record) {
+    if (const auto* frame = std::get_if<SharedFrame>(&record)) {
+      const FrameHeader& header = (*frame)->header;
+      if (header.first_index > last_id_.index + 1) {
+        select_branch(**frame);
+        fill_gap(header.first_index, !recoveries_.empty());
       }
-      unread_paths_.erase(candidate);
+      last_id_ = header.get_last_id();
+    }
+    visit_record_(record);
+  }
+
+  // Segments may belong to another branch than the log's uncommitted tail. Where no segment continues with a
+  // recovery, the branch that it discarded is read instead.
+  void visit_remaining_segments() {
+    const bool has_branches = last_id_.index > 0 || !recoveries_.empty();
+    fill_gap(UINT64_MAX, has_branches);
+    while (followed_count_ > 0 && last_id_.index < recoveries_[followed_count_ - 1].resume_id.index) {
+      --followed_count_;
+      fill_gap(UINT64_MAX, has_branches);
     }
   }
 
  private:
+  void add_segments(const std::filesystem::path& directory) {
+    for (const auto& path : list_files(directory, get_object_extension(ObjectKind::frames)))
+      unread_paths_.emplace(parse_first_index(path), path);
+  }
+
+  // The log of a replica that a recovery replaced needs the discarded segments.
+  void select_branch(const Frame& frame) {
+    if (!frame.proposal && !frame.certificate) return;
+    const Checkpoint& checkpoint =
+        frame.proposal ? frame.proposal->checkpoint : frame.certificate->checkpoint;
+    const auto is_followed = [&](const Recovery& recovery) {
+      return recovery.configuration_number <= checkpoint.configuration_number ||
+             frame.header.term > recovery.get_base_term() ||
+             !is_discarded(frame.header.get_previous_id(), recovery.resume_id);
+    };
+    followed_count_ = std::ranges::find_if_not(recoveries_, is_followed) - recoveries_.begin();
+  }
+
+  bool is_on_branch(const Frame& frame) const {
+    for (size_t number = 0; number < recoveries_.size(); ++number) {
+      if ((number < followed_count_ ? is_discarded_frame : is_resume_frame)(frame, recoveries_[number]))
+        return false;
+    }
+    return frame.header.get_previous_id() == last_id_;
+  }
+
+  // Visits the frames up to `end_index`, as far as segments hold them.
+  void fill_gap(LogIndex end_index, bool has_branches) {
+    auto candidate = unread_paths_.lower_bound(last_id_.index + 1);
+    while (last_id_.index + 1 < end_index && candidate != unread_paths_.end()) {
+      const EntryId initial_id = last_id_;
+      bool is_exhausted = true;
+      for (const SharedFrame& frame :
+           parse_frames(SharedBytes(read_file(get_posix_file_system(), candidate->second)))) {
+        if (frame->header.get_last_id().index <= last_id_.index) continue;
+        is_exhausted = last_id_.index + 1 < end_index && (!has_branches || is_on_branch(*frame));
+        if (!is_exhausted) break;
+        visit_record_(frame);
+        last_id_ = frame->header.get_last_id();
+      }
+      candidate = is_exhausted ? unread_paths_.erase(candidate) : std::next(candidate);
+      if (last_id_ != initial_id) candidate = unread_paths_.lower_bound(last_id_.index + 1);
+    }
+  }
+
+  const std::vector<Recovery>& recoveries_;
+  size_t followed_count_;  // The ledger passes through this many of recoveries_.
   const std::function<void(const LogRecord&)>& visit_record_;
-  std::multimap<LogIndex, std::filesystem::path> unread_paths_;
+  std::multimap<LogIndex, std::filesystem::path, std::greater<>> unread_paths_;  // By first index.
+  EntryId last_id_;
 };
+
+// Stops read_ledger_records.
+struct ReadingComplete : std::exception {};
 
 }  // namespace
 
@@ -82,25 +151,32 @@ std::vector<std::filesystem::path> expand_directories(const std::vector<std::fil
   return directories;
 }
 
-std::vector<std::string> read_ledger_records(const std::filesystem::path& directory,
-                                             const std::vector<std::filesystem::path>& archives,
+std::vector<std::string> read_ledger_records(const LedgerSource& source,
                                              const std::function<void(const LogRecord&)>& visit_record) {
-  std::vector<std::filesystem::path> directories = {directory};
-  directories.insert(directories.end(), archives.begin(), archives.end());
-  SegmentFrames segments(std::move(directories), visit_record);
-  LogIndex next_index = 1;
+  RecordMerger merger(source, visit_record);
   std::vector<std::string> damage;
-  if (std::filesystem::exists(directory / "log")) {
-    damage = scan_log_directory(get_posix_file_system(), directory / "log", [&](const LogRecord& record) {
-      if (const auto* frame = std::get_if<SharedFrame>(&record)) {
-        segments.fill_gap(next_index, (*frame)->header.first_index);
-        next_index = (*frame)->header.get_last_id().index + 1;
-      }
-      visit_record(record);
-    });
+  if (std::filesystem::exists(source.directory / "log")) {
+    damage = scan_log_directory(get_posix_file_system(), source.directory / "log",
+                                [&](const LogRecord& record) { merger.visit_log_record(record); });
   }
-  segments.fill_gap(next_index, UINT64_MAX);
+  merger.visit_remaining_segments();
   return damage;
+}
+
+void read_ledger_frames(const LedgerSource& source, LogIndex last_index,
+                        const std::function<void(const SharedFrame&)>& visit_frame) {
+  try {
+    read_ledger_records(source, [&](const LogRecord& record) {
+      const auto* frame = std::get_if<SharedFrame>(&record);
+      if (frame == nullptr) return;
+      visit_frame(*frame);
+      if ((*frame)->header.get_last_id().index == last_index) throw ReadingComplete();
+    });
+  } catch (const ReadingComplete&) {
+    return;
+  }
+  throw_error(ErrorCode::corrupt_data, "{} changed while it was read; stop its replica",
+              source.directory.string());
 }
 
 }  // namespace lemark

@@ -3,6 +3,7 @@
 #include "common/file.h"
 #include "tools/audit/record_source.h"
 #include "tools/common/formats.h"
+#include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/proposal_file.h"
@@ -14,7 +15,7 @@ namespace {
 using Paths = std::vector<std::filesystem::path>;
 
 struct RecoveryOptions {
-  std::filesystem::path genesis_path;
+  OfflineOptions offline;
   Paths sources;
   Paths replica_paths;
   Paths proposal_paths;
@@ -33,7 +34,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   const std::vector<ReplicaRecord> replicas = load_public_files(options.replica_paths).replicas;
   const Paths sources = expand_directories(options.sources);
   const SalvagedLedger ledger =
-      select_ledger(load_genesis(options.genesis_path), sources, options.allow_damage);
+      select_ledger(load_offline_history(options.offline), sources, options.allow_damage);
   for (const std::string& warning : ledger.warnings) fmt::print(stderr, "Warning: {}\n", warning);
 
   // The new replicas are checked before the copy, which can be long.
@@ -43,19 +44,17 @@ void run_prepare_command(const RecoveryOptions& options) {
   ledger.history.validate_proposal(proposal);
   if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
 
-  const Checkpoint resume = copy_ledger(ledger, sources, options.data_directory);
-  proposal.recovery = resume;
-  if (ledger.certified_index + 1 < resume.id.index)
-    proposal.recovery = UncertifiedRecovery{resume, ledger.certified_index};
+  copy_ledger(ledger, options.data_directory, proposal);
   const ProposalFile file = make_proposal_file(ledger.history, {proposal});
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   if (!options.use_json)
-    fmt::print("Copied entries 1 to {} from {}\n", ledger.last_index, ledger.source.string());
+    fmt::print("Copied entries 1 to {} from {}\n", ledger.last_index, ledger.source.directory.string());
   print_proposal_file(file, options.use_json);
 }
 
 void run_finish_command(const RecoveryOptions& options) {
-  ProposalFile file = load_signed_proposal_files(load_genesis(options.genesis_path), options.proposal_paths);
+  ProposalFile file =
+      load_signed_proposal_files(load_genesis(options.offline.genesis_path), options.proposal_paths);
   const Checkpoint* resume = file.steps.front().proposal.find_resume_checkpoint();
   if (resume == nullptr)
     throw_error(ErrorCode::invalid_argument,
@@ -102,10 +101,9 @@ void register_recovery_commands(CLI::App& app) {
       ->required();
   finish.callback([options] { run_finish_command(*options); });
 
-  for (CLI::App* command : {&prepare, &finish}) {
-    command->add_option("--genesis", options->genesis_path, "The ledger's genesis.toml")->required();
-    add_json_option(*command, options->use_json);
-  }
+  add_offline_options(prepare, options->offline);
+  finish.add_option("--genesis", options->offline.genesis_path, "The ledger's genesis.toml")->required();
+  for (CLI::App* command : {&prepare, &finish}) add_json_option(*command, options->use_json);
 }
 
 }  // namespace lemark

@@ -4,7 +4,7 @@
 
 #include "common/error.h"
 #include "receipt/merkle.h"
-#include "receipt/recovery.h"
+#include "tools/audit/discarded_entries.h"
 #include "tools/audit/ledger_replay.h"
 #include "tools/audit/record_source.h"
 
@@ -18,6 +18,8 @@ EntryId get_last_id(const AuditedLedger& ledger) {
 
 void check_branch(const AuditedLedger& selected, const AuditedLedger& other,
                   std::vector<std::string>& warnings) {
+  if (const auto tail = find_discarded_tail(*selected.history, other))
+    return warnings.push_back(describe_discarded_tail(*tail, other));
   LogIndex common_index = 0;
   for (const auto& [checkpoint, signers] : other.checkpoints) {
     if (selected.holds_checkpoint(checkpoint)) {
@@ -87,17 +89,15 @@ class LogCopy {
   SharedFrame last_frame_;
 };
 
-// Stops read_ledger_records, which might otherwise fail on damage beyond the selected entries.
-struct CopyComplete : std::exception {};
-
 }  // namespace
 
-SalvagedLedger select_ledger(const Configuration& genesis, const std::vector<std::filesystem::path>& sources,
-                             bool allow_damage) {
+SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
+                             const std::vector<std::filesystem::path>& sources, bool allow_damage) {
   WorkerPool pool(std::thread::hardware_concurrency());
   std::atomic<uint64_t> audited_bytes = 0;
   // The sealed segments of every source fill the gaps of every other.
-  const AuditContext context{genesis, sources, pool, audited_bytes};
+  const AuditContext context{known_history.get_genesis(), sources, pool, audited_bytes,
+                             list_recoveries(known_history)};
   std::vector<AuditedLedger> ledgers;
   std::vector<std::string> warnings;
   for (const std::filesystem::path& source : sources) {
@@ -111,7 +111,16 @@ SalvagedLedger select_ledger(const Configuration& genesis, const std::vector<std
       throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage",
                   warnings.back());
   }
-  const AuditedLedger& selected = *std::ranges::max_element(ledgers, {}, get_last_id);
+  const ConfigurationHistory& history = select_current_history(known_history, ledgers);
+  const auto get_progress = [&](const AuditedLedger& ledger) {
+    return std::pair(count_common_recoveries(history, *ledger.history), get_last_id(ledger));
+  };
+  const AuditedLedger& selected = *std::ranges::max_element(ledgers, {}, get_progress);
+  if (get_progress(selected).first < list_recoveries(history).size()) {
+    warnings.push_back(
+        fmt::format("no source holds the earlier recovery from {}, so it is discarded with all later entries",
+                    format_transaction_id(list_recoveries(history).back().resume_id)));
+  }
   if (selected.last_index == 0) throw_error(ErrorCode::not_found, "the sources hold no entry");
   if (selected.history->get_latest().number != selected.checkpoints.back().checkpoint.configuration_number) {
     throw_error(ErrorCode::corrupt_data, "{} is damaged next to a configuration change; leave it out",
@@ -129,21 +138,15 @@ SalvagedLedger select_ledger(const Configuration& genesis, const std::vector<std
   return {selected.directory, *selected.history, std::move(warnings), selected.last_index, certified_index};
 }
 
-Checkpoint copy_ledger(const SalvagedLedger& ledger, const std::vector<std::filesystem::path>& sources,
-                       const std::filesystem::path& data_directory) {
+void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
+                 Proposal& proposal) {
   LogCopy copy(ledger.history.get_genesis(), data_directory);
-  try {
-    read_ledger_records(ledger.source, sources, [&](const LogRecord& record) {
-      const auto* frame = std::get_if<SharedFrame>(&record);
-      if (frame == nullptr) return;
-      copy.append_frame(*frame);
-      if ((*frame)->header.get_last_id().index == ledger.last_index) throw CopyComplete();
-    });
-  } catch (const CopyComplete&) {
-    return copy.close_log(ledger.history.get_latest().number);
-  }
-  throw_error(ErrorCode::corrupt_data, "{} changed while it was read; stop its replica",
-              ledger.source.string());
+  read_ledger_frames(ledger.source, ledger.last_index,
+                     [&](const SharedFrame& frame) { copy.append_frame(frame); });
+  const Checkpoint resume = copy.close_log(ledger.history.get_latest().number);
+  proposal.recovery = resume;
+  if (ledger.certified_index + 1 < resume.id.index)
+    proposal.recovery = UncertifiedRecovery{resume, ledger.certified_index};
 }
 
 }  // namespace lemark

@@ -2,12 +2,12 @@
 
 // Finds the best ledger on surviving disks and archives, and copies it.
 
-#include "tools/audit/findings.h"
+#include "tools/audit/record_source.h"
 
 namespace lemark {
 
 struct SalvagedLedger {
-  std::filesystem::path source;
+  LedgerSource source;
   ConfigurationHistory history;
   // Why other entries are left out: damaged sources and abandoned branches.
   std::vector<std::string> warnings;
@@ -19,12 +19,12 @@ struct SalvagedLedger {
 // Audits each of `sources`, and selects the one whose last verified entry is highest by (term, index).
 // Entries after its last certificate are kept too, because a lost replica may have issued their receipts.
 // Throws Error(corrupt_data) if a source cannot be read to its end, unless allow_damage.
-SalvagedLedger select_ledger(const Configuration& genesis, const std::vector<std::filesystem::path>& sources,
-                             bool allow_damage);
+SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
+                             const std::vector<std::filesystem::path>& sources, bool allow_damage);
 
-// Writes `ledger` as the log of the new `data_directory`, and closes it with an unsigned checkpoint, which it
-// returns.
-Checkpoint copy_ledger(const SalvagedLedger& ledger, const std::vector<std::filesystem::path>& sources,
-                       const std::filesystem::path& data_directory);
+// Writes `ledger` as the log of the new `data_directory`, and closes it with an unsigned checkpoint. Sets
+// proposal.recovery to resume from there.
+void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
+                 Proposal& proposal);
 
 }  // namespace lemark

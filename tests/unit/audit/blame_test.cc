@@ -62,5 +62,38 @@ TEST(BlameTest, DoesNotNameSignersWhoseVotesTheLeaderMayHaveAddedLater) {
                first_half | bad_replica);
 }
 
+// Appends what `recovery prepare` writes, and a certified checkpoint of the new replica r9.
+AuditedLedger recover_branch(AuditedLedger ledger) {
+  const Checkpoint resume{{ledger.get_last_checkpoint().id.term, 30}};
+  ledger.resume_indexes = {resume.id.index};
+  ledger.checkpoints.push_back({resume});
+  ledger.checkpoints.push_back({{{9, 33}}, to_replica_set(9)});
+  ledger.elections[9] = {{9, 9, resume}, {{9}}};
+  return ledger;
+}
+
+std::vector<Finding> list_problems(std::vector<AuditedLedger> ledgers) {
+  const ConfigurationHistory history{Configuration{}};
+  for (AuditedLedger& ledger : ledgers) {
+    ledger.history = history;
+    ledger.last_index = ledger.commit_index = ledger.get_last_checkpoint().id.index;
+  }
+  return compare_ledgers(ledgers, {}, history).problems;
+}
+
+TEST(BlameTest, DoesNotNameTheLeaderOfTheTermThatARecoveryCutShort) {
+  const AuditedLedger salvaged = make_branch(2, 0, first_half);
+  AuditedLedger lost = salvaged;
+  lost.checkpoints.push_back({{{2, 40}}, first_half | second_half});
+  EXPECT_TRUE(list_problems({recover_branch(salvaged), lost}).empty());
+}
+
+TEST(BlameTest, NamesAnEquivocationThatPrecedesARecovery) {
+  const std::vector<Finding> problems =
+      list_problems({recover_branch(make_branch(2, 0, first_half)), make_branch(2, 4, second_half)});
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_EQ(problems.front().culprits, bad_replica);
+}
+
 }  // namespace
 }  // namespace lemark

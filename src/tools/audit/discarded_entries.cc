@@ -1,0 +1,54 @@
+#include "tools/audit/discarded_entries.h"
+
+#include "common/error.h"
+#include "receipt/leaf.h"
+
+namespace lemark {
+
+size_t count_common_recoveries(const ConfigurationHistory& first, const ConfigurationHistory& second) {
+  const std::vector<Recovery> first_recoveries = list_recoveries(first);
+  const std::vector<Recovery> second_recoveries = list_recoveries(second);
+  return std::ranges::mismatch(first_recoveries, second_recoveries, {}, &Recovery::salt, &Recovery::salt)
+             .in1 -
+         first_recoveries.begin();
+}
+
+const ConfigurationHistory& select_current_history(const ConfigurationHistory& known_history,
+                                                   const std::vector<AuditedLedger>& ledgers) {
+  const ConfigurationHistory* current = &known_history;
+  for (const AuditedLedger& ledger : ledgers) {
+    const size_t recovery_count = list_recoveries(*current).size();
+    if (count_common_recoveries(*current, *ledger.history) == recovery_count &&
+        list_recoveries(*ledger.history).size() > recovery_count) {
+      current = &*ledger.history;
+    }
+  }
+  return *current;
+}
+
+std::optional<DiscardedTail> find_discarded_tail(const ConfigurationHistory& history,
+                                                 const AuditedLedger& ledger) {
+  const std::vector<Recovery> recoveries = list_recoveries(history);
+  const size_t common_count = count_common_recoveries(history, *ledger.history);
+  if (common_count == recoveries.size()) return std::nullopt;
+  const Recovery& recovery = recoveries[common_count];
+  DiscardedTail tail{recovery, recovery.resume_id.index,
+                     list_recoveries(*ledger.history).size() > common_count};
+  if (ledger.holds_checkpoint(*history.find_resume_checkpoint(recovery.configuration_number - 1))) {
+    ++tail.first_index;
+  } else if (ledger.resume_indexes.size() > common_count) {
+    tail.first_index = std::min(tail.first_index, ledger.resume_indexes[common_count]);
+  }
+  if (const auto election = ledger.elections.upper_bound(recovery.resume_id.term);
+      election != ledger.elections.end())
+    tail.first_index = std::min(tail.first_index, election->second.ballot.checkpoint.id.index + 1);
+  return tail.first_index <= ledger.last_index ? std::optional(tail) : std::nullopt;
+}
+
+std::string describe_discarded_tail(const DiscardedTail& tail, const AuditedLedger& ledger) {
+  return fmt::format("entries {} to {} of {} were discarded by the recovery that resumed from {}",
+                     tail.first_index, ledger.last_index, ledger.directory.string(),
+                     format_transaction_id(tail.recovery.resume_id));
+}
+
+}  // namespace lemark

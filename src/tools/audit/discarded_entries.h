@@ -1,0 +1,28 @@
+#pragma once
+
+// What disaster recoveries have discarded from the ledgers of earlier replicas.
+
+#include "receipt/recovery.h"
+#include "tools/audit/findings.h"
+
+namespace lemark {
+
+// The entries from first_index to the end of a ledger.
+struct DiscardedTail {
+  Recovery recovery;
+  LogIndex first_index = 0;
+  bool has_other_recovery = false;  // The tail holds a recovery that the history lacks.
+};
+
+// The number of leading recoveries that both histories have.
+size_t count_common_recoveries(const ConfigurationHistory& first, const ConfigurationHistory& second);
+
+// Returns `known_history`, or the history of one of `ledgers` that has further recoveries.
+const ConfigurationHistory& select_current_history(const ConfigurationHistory& known_history,
+                                                   const std::vector<AuditedLedger>& ledgers);
+
+std::optional<DiscardedTail> find_discarded_tail(const ConfigurationHistory& history,
+                                                 const AuditedLedger& ledger);
+std::string describe_discarded_tail(const DiscardedTail& tail, const AuditedLedger& ledger);
+
+}  // namespace lemark
