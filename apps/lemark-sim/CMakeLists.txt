@@ -3,4 +3,4 @@ if(NOT LEMARK_BUILD_TESTS)
 endif()
 
 add_executable(lemark-sim main.cc)
-target_link_libraries(lemark-sim PRIVATE lemark_simulation CLI11::CLI11)
+target_link_libraries(lemark-sim PRIVATE lemark_simulation_recovery CLI11::CLI11)

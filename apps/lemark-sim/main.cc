@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "simulation/coverage.h"
-#include "simulation/seed_runner.h"
+#include "simulation/recovery/random_disasters.h"
 
 namespace lemark::simulation {
 namespace {
@@ -12,6 +12,7 @@ struct Arguments {
   uint64_t first_seed = 1;
   uint64_t seed_count = 1;
   size_t job_count = std::max(1U, std::thread::hardware_concurrency());
+  bool has_disasters = false;
   bool is_verbose = false;
   bool prints_coverage = false;
   bool requires_coverage = false;
@@ -33,10 +34,11 @@ Summary run_requested_seeds(const Arguments& arguments) {
     summary.failures[result.seed] = result.failure;
     fmt::print(stderr, "seed {} failed: {}\n", result.seed, result.failure);
   };
+  const SeedFunction run_function = arguments.has_disasters ? run_disaster_seed : run_seed;
   if (arguments.seed_count == 1) {
-    add_result(run_seed(arguments.first_seed, arguments.is_verbose));
+    add_result(run_function(arguments.first_seed, arguments.is_verbose));
   } else {
-    run_seeds(arguments.first_seed, arguments.seed_count, arguments.job_count, add_result);
+    run_seeds(arguments.first_seed, arguments.seed_count, arguments.job_count, add_result, run_function);
   }
   return summary;
 }
@@ -76,6 +78,7 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", arguments.job_count, "The number of parallel processes")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_flag("--disasters", arguments.has_disasters, "Begin each seed with one or two disaster recoveries");
   app.add_flag("--verbose", arguments.is_verbose, "Print every fault, message and step of one seed")
       ->excludes(count);
   app.add_flag("--coverage", arguments.prints_coverage, "Print how often each fault, step and rare path ran");

@@ -13,3 +13,5 @@ if(NOT LEMARK_SANITIZERS)
 elseif(NOT LEMARK_SANITIZERS STREQUAL "thread")
   add_test(NAME simulation_seeds COMMAND lemark-sim --count 60 --jobs 2)
 endif()
+
+add_subdirectory(recovery)

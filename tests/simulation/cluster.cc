@@ -17,17 +17,24 @@ ClusterOptions make_cluster_options(size_t replica_count) {
   return options;
 }
 
-SimulatedCluster::SimulatedCluster(const ClusterOptions& options)
+SimulatedCluster::SimulatedCluster(const ClusterOptions& options,
+                                   const std::function<void(SimulatedCluster&)>& prepare_hosts)
     : options_(options),
-      history_(options.replica.genesis),
+      history_(options.replica.configuration_history.value_or(ConfigurationHistory(options.replica.genesis))),
       context_(options.seed, options.is_verbose),
       network_(context_, options.network, [this](const Packet& packet) { deliver_packet(packet); }),
       checker_(context_, options.replica.genesis),
       trace_monitor_(context_, options.loses_trace_tails) {
   spdlog::set_level(options.is_verbose ? spdlog::level::debug : spdlog::level::off);
   for (SimulatedFileSystem& disk : archive_disks_) disk.create_directories(archive_directory);
+  for (uint64_t number = 1; number <= history_.get_latest().number; ++number)
+    checker_.record_configuration(*history_.find_configuration(number));
+  if (prepare_hosts) {
+    for (const ReplicaId id : list_replica_ids(get_replicas())) add_host(id);
+    prepare_hosts(*this);
+  }
   for (const ReplicaId id : list_replica_ids(get_replicas())) {
-    add_host(id);
+    if (!hosts_.contains(id)) add_host(id);
     get_host(id).start_process();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "receipt/recovery.h"
 #include "simulation/host.h"
 #include "simulation/network.h"
 #include "simulation/promise_checker.h"
@@ -35,8 +36,9 @@ ClusterOptions make_cluster_options(size_t replica_count);
 // Replicas on simulated hosts. Every trace event is validated, and every answer to a client is checked.
 class SimulatedCluster final : private HostObserver {
  public:
-  // Starts all replicas.
-  explicit SimulatedCluster(const ClusterOptions& options);
+  // Starts all replicas, after `prepare_hosts` if that is set.
+  explicit SimulatedCluster(const ClusterOptions& options,
+                            const std::function<void(SimulatedCluster&)>& prepare_hosts = nullptr);
 
   SimulationContext& get_context() { return context_; }
   SimulatedNetwork& get_network() { return network_; }
@@ -57,6 +59,10 @@ class SimulatedCluster final : private HostObserver {
 
   // The first term after `term` that has had a leader, or term + 1.
   Term find_next_led_term(Term term) const {
+    for (const Recovery& recovery : list_recoveries(history_)) {
+      if (term <= recovery.resume_id.term)
+        return (term < recovery.resume_id.term ? term : recovery.get_base_term()) + 1;
+    }
     const auto next = leaders_.upper_bound(term);
     return next == leaders_.end() ? term + 1 : next->first;
   }

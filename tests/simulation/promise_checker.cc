@@ -184,6 +184,14 @@ std::optional<Leaf> PromiseChecker::find_leaf(LogIndex index) const {
   return parse_leaf(entry->second);
 }
 
+std::vector<SharedBatch> PromiseChecker::list_appended_batches() const {
+  std::vector<SharedBatch> batches;
+  for (const auto& [transfer, id] : pending_transfers_) {
+    if (batches.empty() || batches.back() != transfer.batch) batches.push_back(transfer.batch);
+  }
+  return batches;
+}
+
 void PromiseChecker::check_history(LogIndex last_index) const {
   LedgerModel model(configurations_.at(0));
   for (LogIndex index = 1; index <= last_index; ++index) {

@@ -30,6 +30,10 @@ class PromiseChecker {
   LogIndex get_certified_index(ReplicaId replica) const { return certified_indexes_.at(replica); }
   // Returns nothing if no receipt has shown the entry.
   std::optional<Leaf> find_leaf(LogIndex index) const;
+  // The checkpoints of all receipts, by index.
+  const std::map<LogIndex, Checkpoint>& get_checkpoints() const { return checkpoints_; }
+  // The batches that a leader has reported as pending, in that order.
+  std::vector<SharedBatch> list_appended_batches() const;
 
   // Requires a receipt for every index from 1 to `last_index`, which is at least the commit index of every
   // answer. Throws SimulationFailure.

@@ -23,11 +23,11 @@ struct ChildProcess {
   int result_descriptor = -1;
 };
 
-[[noreturn]] void run_child(const ChildProcess& child) {
+[[noreturn]] void run_child(const ChildProcess& child, SeedFunction run_function) {
   const rlimit cpu_limit{max_seed_cpu_seconds, max_seed_cpu_seconds};
   setrlimit(RLIMIT_CPU, &cpu_limit);
-  const std::string text =
-      nlohmann::json(run_seed(child.seed)).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const std::string text = nlohmann::json(run_function(child.seed, false))
+                               .dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   _exit(write(child.result_descriptor, text.data(), text.size()) == std::ssize(text) ? 0 : 1);
 }
 
@@ -58,7 +58,7 @@ SeedResult run_seed(uint64_t seed, bool is_verbose) {
 }
 
 void run_seeds(uint64_t first_seed, uint64_t seed_count, size_t job_count,
-               const std::function<void(const SeedResult&)>& handle_result) {
+               const std::function<void(const SeedResult&)>& handle_result, SeedFunction run_function) {
   // The children inherit the libraries' initialization, which would otherwise dominate a short seed.
   const SimulatedCluster warm_up_cluster(make_cluster_options(7));
   std::map<pid_t, ChildProcess> children;
@@ -68,7 +68,7 @@ void run_seeds(uint64_t first_seed, uint64_t seed_count, size_t job_count,
       const pid_t process_id = fork();
       LEMARK_CHECK(process_id >= 0 && child.result_descriptor >= 0, "starting seed {} failed with errno {}",
                    child.seed, errno);
-      if (process_id == 0) run_child(child);
+      if (process_id == 0) run_child(child, run_function);
       children[process_id] = child;
       continue;
     }

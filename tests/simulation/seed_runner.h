@@ -14,9 +14,12 @@ struct SeedResult {
 // Runs the random simulation of `seed` in this process.
 SeedResult run_seed(uint64_t seed, bool is_verbose = false);
 
+using SeedFunction = SeedResult (*)(uint64_t seed, bool is_verbose);
+
 // Runs the seeds from `first_seed` on in `job_count` child processes, so that an abort or an endless loop
 // fails only its own seed. Passes the results to `handle_result` in any order.
 void run_seeds(uint64_t first_seed, uint64_t seed_count, size_t job_count,
-               const std::function<void(const SeedResult&)>& handle_result);
+               const std::function<void(const SeedResult&)>& handle_result,
+               SeedFunction run_function = run_seed);
 
 }  // namespace lemark::simulation

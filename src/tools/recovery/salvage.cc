@@ -45,8 +45,9 @@ void check_branch(const AuditedLedger& selected, const AuditedLedger& other,
 // Appends frames to a new log, and tracks the root.
 class LogCopy {
  public:
-  LogCopy(const Configuration& genesis, const std::filesystem::path& data_directory)
-      : store_(get_posix_file_system(), data_directory / "log", {}) {
+  LogCopy(const Configuration& genesis, const std::filesystem::path& data_directory,
+          const LogStoreOptions& log_options)
+      : store_(get_posix_file_system(), data_directory / "log", log_options) {
     store_.replay_records(1, [](const LogRecord& /*record*/) { return false; });
     tree_.append_leaf_hash(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis))));
   }
@@ -139,8 +140,8 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
 }
 
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
-                 Proposal& proposal) {
-  LogCopy copy(ledger.history.get_genesis(), data_directory);
+                 Proposal& proposal, const LogStoreOptions& log_options) {
+  LogCopy copy(ledger.history.get_genesis(), data_directory, log_options);
   read_ledger_frames(ledger.source, ledger.last_index,
                      [&](const SharedFrame& frame) { copy.append_frame(frame); });
   const Checkpoint resume = copy.close_log(ledger.history.get_latest().number);

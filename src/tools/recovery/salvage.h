@@ -25,6 +25,6 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
 // Writes `ledger` as the log of the new `data_directory`, and closes it with an unsigned checkpoint. Sets
 // proposal.recovery to resume from there.
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
-                 Proposal& proposal);
+                 Proposal& proposal, const LogStoreOptions& log_options = {});
 
 }  // namespace lemark

@@ -1,0 +1,191 @@
+#include "simulation/recovery/disaster.h"
+
+#include "client/cursor_codec.h"
+#include "simulation/cluster_operations.h"
+#include "testing/test_genesis.h"
+#include "testing/test_history.h"
+#include "tools/audit/comparison.h"
+#include "tools/audit/ledger_replay.h"
+#include "tools/recovery/salvage.h"
+
+namespace lemark::simulation {
+namespace {
+
+using Paths = std::vector<std::filesystem::path>;
+
+constexpr size_t max_resubmitted_batch_count = 20;
+
+void write_image(const DirectoryImage& image, const std::filesystem::path& directory) {
+  std::filesystem::create_directories(directory);
+  for (const auto& [name, content] : image.files) {
+    std::filesystem::create_directories((directory / name).parent_path());
+    get_posix_file_system()
+        .open_file(directory / name, OpenMode::create_or_truncate)
+        ->write_at(0, content.prefix);
+    std::filesystem::resize_file(directory / name, content.size);
+  }
+}
+
+DirectoryImage read_image(const std::filesystem::path& directory) {
+  DirectoryImage image;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
+    if (!entry.is_regular_file()) continue;
+    const Bytes content = read_file(get_posix_file_system(), entry.path());
+    const size_t prefix_size = to_string_view(content).find_last_not_of('\0') + 1;
+    image.files[entry.path().lexically_relative(directory)] = {to_bytes(ByteView(content).first(prefix_size)),
+                                                               content.size()};
+  }
+  return image;
+}
+
+bool has_entry(const PromiseChecker& checker, EntryId id) {
+  const std::optional<Leaf> leaf = checker.find_leaf(id.index);
+  return leaf && leaf->id == id;
+}
+
+Bytes encode_entry(const PromiseChecker& checker, LogIndex index) {
+  Bytes encoded;
+  append_leaf(checker.find_leaf(index).value(), encoded);
+  return encoded;
+}
+
+}  // namespace
+
+Disaster::Disaster(SimulatedCluster& cluster) : cluster_(cluster) {
+  for (const ReplicaId id : list_replica_ids(cluster.get_replicas()))
+    cluster.get_host(id).crash_process(CrashKind::power_loss);
+  cluster.get_trace_monitor().finish_validation();
+}
+
+Paths Disaster::export_disks(SimulatedCluster& cluster, ReplicaSet replicas) const {
+  Paths directories;
+  for (const ReplicaId id : list_replica_ids(replicas)) {
+    SimulatedHost& host = cluster.get_host(id);
+    write_image(host.get_disk().copy_directory(host.get_options().data_directory),
+                directories.emplace_back(directory_.get_path() / format_replica_name(id)));
+  }
+  return directories;
+}
+
+Paths Disaster::export_archives(SimulatedCluster& cluster) const {
+  Paths directories;
+  for (size_t index = 0; index < (cluster.get_options().has_archives ? 2 : 0); ++index) {
+    write_image(cluster.get_archive_disk(index).copy_directory(archive_directory),
+                directories.emplace_back(directory_.get_path() / fmt::format("archive{}", index)));
+  }
+  return directories;
+}
+
+bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t new_replica_count) {
+  Paths sources = export_disks(cluster_, survivors);
+  if (uses_archives) std::ranges::copy(export_archives(cluster_), std::back_inserter(sources));
+  const auto result = capture_error([&] { return select_ledger(cluster_.get_history(), sources, true); });
+  if (const auto* error = std::get_if<Error>(&result)) {
+    require_condition(error->get_code() == ErrorCode::not_found, "the salvage failed: {}", error->what());
+    return false;
+  }
+  const auto& ledger = std::get<SalvagedLedger>(result);
+  const std::string warnings = fmt::format("{}", fmt::join(ledger.warnings, "\n"));
+  cluster_.get_context().log_line("salvaged {} entries from {}\n{}", ledger.last_index,
+                                  ledger.source.directory.string(), warnings);
+  for (const ReplicaId id : list_replica_ids(survivors)) {
+    const bool has_gap = warnings.find(format_replica_name(id) + " is usable only") != std::string::npos;
+    if (!has_gap && !cluster_.get_host(id).is_damaged())
+      required_index_ = std::max(required_index_, cluster_.get_checker().get_certified_index(id));
+  }
+
+  Proposal proposal = start_proposal(ledger.history.get_latest());
+  proposal.configuration.replicas.clear();
+  const size_t first_id =
+      std::bit_width(cluster_.get_history().get_used_replicas() | ledger.history.get_used_replicas());
+  for (size_t id = first_id; id < first_id + new_replica_count; ++id)
+    proposal.configuration.replicas.push_back(make_test_replica(static_cast<ReplicaId>(id)));
+  copy_ledger(ledger, directory_.get_path() / "salvaged", proposal, cluster_.get_options().replica.log);
+  history_ = ledger.history;
+  history_.append_link(format_recovery_link(sign_test_proposal(proposal)));
+  return true;
+}
+
+std::unique_ptr<SimulatedCluster> Disaster::start_cluster(size_t copy_count) const {
+  ClusterOptions options = cluster_.get_options();
+  options.seed = cluster_.get_context().get_random().draw_number();
+  options.replica.configuration_history = history_;
+  const DirectoryImage salvaged = read_image(directory_.get_path() / "salvaged");
+  return std::make_unique<SimulatedCluster>(options, [&](SimulatedCluster& recovered) {
+    recovered.get_context().run_for(cluster_.get_context().get_time());
+    for (size_t index = 0; index < 2; ++index) {
+      recovered.get_archive_disk(index).restore_directory(
+          archive_directory, cluster_.get_archive_disk(index).copy_directory(archive_directory));
+    }
+    const std::vector<ReplicaId> ids = list_replica_ids(recovered.get_replicas());
+    for (const ReplicaId id : std::span(ids).first(copy_count))
+      recovered.get_host(id).get_disk().restore_directory(options.replica.data_directory, salvaged);
+  });
+}
+
+void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
+  const PromiseChecker& before = cluster_.get_checker();
+  const PromiseChecker& after = recovered.get_checker();
+  const CursorCodec old_codec(cluster_.get_history());
+  const CursorCodec new_codec(history_);
+  for (LogIndex index = 1; index <= before.get_known_commit_index(); ++index) {
+    const std::optional<Leaf> leaf = before.find_leaf(index);
+    if (!leaf) continue;
+    const std::string id = format_transaction_id(leaf->id);
+    if (has_entry(after, leaf->id)) {
+      require_condition(encode_entry(before, index) == encode_entry(after, index), "P4: ID {} is reused", id);
+      recovered.get_context().increment_counter("recovery.kept_receipt");
+      continue;
+    }
+    recovered.get_context().increment_counter(
+        index < get_recovery().resume_id.index ? "recovery.replaced_receipt" : "recovery.lost_receipt");
+    require_condition(index > required_index_, "P1: entry {} is lost, but a survivor co-signed index {}", id,
+                      required_index_);
+    require_condition(
+        !describe_failure([&] { new_codec.decode_cursor(old_codec.encode_index(index)); }).empty(),
+        "the cursor of the lost entry {} is accepted", id);
+  }
+  for (const auto& entry : before.get_checkpoints()) {
+    const Checkpoint& checkpoint = entry.second;
+    const auto signers = capture_error([&] { return history_.get_certifying_configuration(checkpoint); });
+    const bool is_accepted =
+        signers.index() == 0 &&
+        std::get<0>(signers) == *cluster_.get_history().find_configuration(checkpoint.configuration_number);
+    require_condition(
+        is_accepted == (has_entry(after, checkpoint.id) && checkpoint.id != get_recovery().resume_id),
+        "P2: the history {} the certificate of {}, contrary to the recovered ledger",
+        is_accepted ? "accepts" : "refuses", format_transaction_id(checkpoint.id));
+  }
+}
+
+void Disaster::resubmit_batches(SimulatedCluster& recovered) const {
+  const std::vector<SharedBatch> batches = cluster_.get_checker().list_appended_batches();
+  for (const SharedBatch& batch :
+       std::span(batches).last(std::min(batches.size(), max_resubmitted_batch_count)))
+    commit_batch(recovered, batch, recovered.get_replicas());
+  audit_ledger(recovered);
+}
+
+void Disaster::check_audit(SimulatedCluster& recovered) const {
+  WorkerPool pool(2);
+  std::atomic<uint64_t> audited_bytes = 0;
+  const AuditContext context{history_.get_genesis(), export_archives(recovered), pool, audited_bytes,
+                             list_recoveries(history_)};
+  std::vector<AuditedLedger> ledgers;
+  for (SimulatedCluster* cluster : {&cluster_, &recovered}) {
+    for (const std::filesystem::path& directory : export_disks(*cluster, cluster->get_replicas()))
+      ledgers.push_back(replay_ledger(context, directory));
+  }
+  const auto passes_recovery = [&](const AuditedLedger& ledger) {
+    return ledger.problems.empty() && ledger.get_last_checkpoint().id.term > get_recovery().get_base_term();
+  };
+  require_condition(std::ranges::any_of(ledgers, passes_recovery), "the audit accepts no new disk: {}",
+                    ledgers.back().problems.empty() ? "too short" : ledgers.back().problems.front().message);
+  for (const Finding& problem : compare_ledgers(ledgers, {}, history_).problems) {
+    // A damaged disk may lack entries that its replica co-signed.
+    require_condition(problem.message.find("has lost") != std::string::npos, "the audit reports that {}",
+                      problem.message);
+  }
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,6 @@
+# The simulator has one thread.
+if(LEMARK_SANITIZERS STREQUAL "thread")
+  return()
+endif()
+
+lemark_add_test(recovery lemark_simulation_recovery)
