@@ -1,6 +1,7 @@
 #include "client/reader.h"
 
 #include "client/replica_tracker.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
@@ -58,6 +59,12 @@ TransferAnswer verify_status_answer(ClientContext& context, const StatusQuery& q
   const bool is_by_reference = std::holds_alternative<ReferenceKey>(query.key);
   if (answer.status == (is_by_reference ? TransferStatus::invalid : TransferStatus::expired)) {
     throw_error(ErrorCode::invalid_argument, "the status does not apply to the key of the query");
+  }
+  // A resume checkpoint can have the ID of the first entry that its recovery discarded.
+  if (const auto* id = std::get_if<EntryId>(&query.key);
+      id != nullptr &&
+      std::ranges::count(list_recoveries(*context.get_history()), *id, &Recovery::resume_id) > 0) {
+    return {TransferStatus::invalid, *id};
   }
   if (answer.status != TransferStatus::committed || !query.include_receipt)
     return {.status = answer.status, .id = answer.id, .commit_index = answer.commit_index};

@@ -151,7 +151,7 @@ def test_archive_with_discarded_segments_serves_the_audit_and_the_next_recovery(
     cluster.stop_all()
     recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
     history = submit_history(cluster.connect_client("bank01"), "new")
-    wait_until_evicted(cluster)
+    wait_until_evicted(cluster, "r3", "r4", "r5")
     wait_for_replication(cluster, "r4")
     cluster.stop_all()
 

@@ -62,10 +62,10 @@ def test_cursors_and_transaction_ids_across_two_recoveries(cluster, tmp_path):
     for number, (survivor, names) in enumerate([("r0", ["r3", "r4", "r5"]), ("r4", ["r6", "r7", "r8"])]):
         kept = pay_bank02(cluster, f"kept{number}-", 8)
         backup = back_up_replica(cluster, survivor, tmp_path / f"backup{number}", kept[-1].index)
-        # The lost entries get the term after the backup's last one.
-        leader = cluster.wait_for_leader()
-        cluster.stop_replica(leader)
-        lost = pay_bank02(cluster, f"lost{number}-", 4)
+        # The first lost entry has the ID of the resume checkpoint, and the others have the next term.
+        lost = pay_bank02(cluster, f"displaced{number}-", 1)
+        cluster.stop_replica(cluster.wait_for_leader())
+        lost += pay_bank02(cluster, f"lost{number}-", 4)
         watch_feed(cluster, "--cursor-file", tmp_path / f"cursor{number}")
         cluster.stop_all()
         recover_ledger(cluster, [backup], names)
@@ -77,7 +77,6 @@ def test_cursors_and_transaction_ids_across_two_recoveries(cluster, tmp_path):
     assert list(read_feed(cluster, gateway, new[5].cursor)) == ["new6", "new7"]
 
     client = cluster.connect_client("bank01")
-    used_terms = {receipt.leaf.transaction_id.term for receipt in rounds[1][0] + new}
     for number, (kept, lost) in enumerate(rounds):
         expected_references = list(cursors)[8 * (number + 1) :]
         assert list(read_feed(cluster, gateway, kept[-1].cursor)) == expected_references
@@ -92,7 +91,7 @@ def test_cursors_and_transaction_ids_across_two_recoveries(cluster, tmp_path):
         assert cursor_path.read_text() == saved_text
 
         for transaction_id in (receipt.leaf.transaction_id for receipt in lost):
-            assert transaction_id.term not in used_terms
+            assert gateway.send_request("GET", f"/v1/transactions/{transaction_id}")[1]["status"] == "invalid"
             assert client.get_transaction_status(transaction_id).status == lemark.Status.INVALID
 
 

@@ -66,7 +66,8 @@ void SimulatedCluster::adopt_history(const ConfigurationHistory& history) {
 std::vector<ReplicaSet> SimulatedCluster::list_voter_sets() const {
   const Configuration& latest = history_.get_latest();
   std::vector<ReplicaSet> voter_sets = {latest.get_voters()};
-  if (latest.number > 0) voter_sets.push_back(history_.find_configuration(latest.number - 1)->get_voters());
+  if (latest.number > 0 && history_.find_resume_checkpoint(latest.number - 1) == nullptr)
+    voter_sets.push_back(history_.find_configuration(latest.number - 1)->get_voters());
   if (proposed_voters_ != 0) voter_sets.push_back(proposed_voters_);
   return voter_sets;
 }

@@ -46,7 +46,7 @@ Proposal ReconfigurationWorkload::draw_proposal() {
   const ReplicaSet voters = cluster_.get_history().get_latest().get_voters();
   const ReplicaSet learners = replicas & ~voters;
   const int replica_count = std::popcount(replicas);
-  const auto unused_id = static_cast<ReplicaId>(std::countr_one(cluster_.get_history().get_used_replicas()));
+  const auto unused_id = static_cast<ReplicaId>(std::bit_width(cluster_.get_history().get_used_replicas()));
   if (replica_count < max_running_replica_count && unused_id + 3 <= max_replica_count &&
       random_.draw_percent(learners == 0 ? 80 : 20)) {
     const auto added_count = random_.draw_in_range(1, std::min(3, max_running_replica_count - replica_count));

@@ -136,7 +136,11 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
         certified_index = std::max(certified_index, checkpoint.id.index);
     }
   }
-  return {selected.directory, *selected.history, std::move(warnings), selected.last_index, certified_index};
+  return {{selected.directory, sources, context.known_recoveries},
+          *selected.history,
+          std::move(warnings),
+          selected.last_index,
+          certified_index};
 }
 
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,

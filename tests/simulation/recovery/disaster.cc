@@ -126,19 +126,21 @@ std::unique_ptr<SimulatedCluster> Disaster::start_cluster(size_t copy_count) con
 void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
   const PromiseChecker& before = cluster_.get_checker();
   const PromiseChecker& after = recovered.get_checker();
+  const Recovery recovery = get_recovery();
   const CursorCodec old_codec(cluster_.get_history());
   const CursorCodec new_codec(history_);
   for (LogIndex index = 1; index <= before.get_known_commit_index(); ++index) {
     const std::optional<Leaf> leaf = before.find_leaf(index);
     if (!leaf) continue;
     const std::string id = format_transaction_id(leaf->id);
-    if (has_entry(after, leaf->id)) {
+    // The resume checkpoint has the ID of the first entry that it displaced. Clients report that as invalid.
+    if (has_entry(after, leaf->id) && leaf->id != recovery.resume_id) {
       require_condition(encode_entry(before, index) == encode_entry(after, index), "P4: ID {} is reused", id);
       recovered.get_context().increment_counter("recovery.kept_receipt");
       continue;
     }
-    recovered.get_context().increment_counter(
-        index < get_recovery().resume_id.index ? "recovery.replaced_receipt" : "recovery.lost_receipt");
+    recovered.get_context().increment_counter(index < recovery.resume_id.index ? "recovery.replaced_receipt"
+                                                                               : "recovery.lost_receipt");
     require_condition(index > required_index_, "P1: entry {} is lost, but a survivor co-signed index {}", id,
                       required_index_);
     require_condition(
@@ -151,10 +153,9 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
     const bool is_accepted =
         signers.index() == 0 &&
         std::get<0>(signers) == *cluster_.get_history().find_configuration(checkpoint.configuration_number);
-    require_condition(
-        is_accepted == (has_entry(after, checkpoint.id) && checkpoint.id != get_recovery().resume_id),
-        "P2: the history {} the certificate of {}, contrary to the recovered ledger",
-        is_accepted ? "accepts" : "refuses", format_transaction_id(checkpoint.id));
+    require_condition(is_accepted == (has_entry(after, checkpoint.id) && checkpoint.id != recovery.resume_id),
+                      "P2: the history {} the certificate of {}, contrary to the recovered ledger",
+                      is_accepted ? "accepts" : "refuses", format_transaction_id(checkpoint.id));
   }
 }
 
