@@ -2,14 +2,19 @@
 
 namespace lemark {
 
+uint64_t compute_recovery_salt(const Configuration& configuration) {
+  const Digest digest = compute_configuration_digest(configuration);
+  uint64_t salt = 0;
+  for (size_t offset = 0; offset < sizeof(salt); ++offset) salt = salt << 8 | digest[offset];
+  return salt;
+}
+
 std::vector<Recovery> list_recoveries(const ConfigurationHistory& history) {
   std::vector<Recovery> recoveries;
   for (uint64_t number = 1; number <= history.get_latest().number; ++number) {
     const Checkpoint* resume = history.find_resume_checkpoint(number - 1);
     if (resume == nullptr) continue;
-    const Digest digest = compute_configuration_digest(*history.find_configuration(number));
-    uint64_t salt = 0;
-    for (size_t offset = 0; offset < sizeof(salt); ++offset) salt = salt << 8 | digest[offset];
+    const uint64_t salt = compute_recovery_salt(*history.find_configuration(number));
     const Proposal proposal = parse_recovery_link(history.get_link(number)).proposal;
     const auto* uncertified = std::get_if<UncertifiedRecovery>(&proposal.recovery);
     recoveries.push_back({number, resume->id,

@@ -26,6 +26,8 @@ struct Recovery {
   Term get_base_term() const { return resume_id.term + (Term{1} << 20) + salt % (Term{1} << 26); }
 };
 
+uint64_t compute_recovery_salt(const Configuration& configuration);
+
 // In ledger order.
 std::vector<Recovery> list_recoveries(const ConfigurationHistory& history);
 

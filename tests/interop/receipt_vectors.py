@@ -127,12 +127,15 @@ def format_receipt(leaf=None, index=5, tree_size=13, signers=MAJORITY, configura
     return f"c2sp.org/tlog-proof@v1\nextra {to_base64(leaf)}\nindex {index}\n{proof}\n{text}\n{signatures}"
 
 
-def sign_proposal(base, signer_names, resume_checkpoint=None, **changes):
+def sign_proposal(base, signer_names, resume_checkpoint=None, certified_index=None, **changes):
     proposal = base.compute_digest() + encode_configuration(replace(base, number=base.number + 1, **changes))
     if resume_checkpoint:
-        proposal += struct.pack(
-            "<BQQ32sQ", 1, TERM, resume_checkpoint.tree_size - 1, resume_checkpoint.root, base.number
-        )
+        term, index = resume_checkpoint.term, resume_checkpoint.tree_size - 1
+        checkpoint = struct.pack("<QQ32sQ", term, index, resume_checkpoint.root, base.number)
+        if certified_index is None:
+            proposal += b"\x01" + checkpoint
+        else:
+            proposal += b"\x02" + checkpoint + struct.pack("<Q", certified_index)
     else:
         proposal += b"\x00"
     message = encode_string("lemark/governance/v1") + proposal
@@ -281,6 +284,11 @@ def list_history_vectors():
         GENESIS, governors, resume_checkpoint, replicas=tuple(map(create_replica, (10, 11, 12)))
     )
     recovery_history = f"lemark/history/v1\nlemark/recovery/v1\n{to_base64(recovery)}\n"
+    # The salvaged tail is longer than the receipt's tree, but belongs to an earlier term.
+    stale_tail_recovery = sign_proposal(
+        GENESIS, governors, Checkpoint(20, bytes(32), TERM - 1, 0), 3, replicas=(create_replica(10),)
+    )
+    stale_tail_history = recovery_history.replace(to_base64(recovery), to_base64(stale_tail_recovery))
     invalid_histories = {
         "one_governor": format_history(sign_proposal(GENESIS, governors[:1])),
         "governor_repeated": format_history(sign_proposal(GENESIS, governors[:1] * 2)),
@@ -320,6 +328,13 @@ def list_history_vectors():
         Vector("at_resume_checkpoint", format_receipt(), "settled", recovery_history),
         Vector("before_resume_checkpoint", format_receipt(tree_size=9), "settled", recovery_history),
         Vector("beyond_resume_checkpoint", format_receipt(tree_size=14), "invalid", recovery_history),
+        Vector("later_term_than_resume_checkpoint", format_receipt(), "invalid", stale_tail_history),
+        Vector(
+            "after_recovery_with_certified_index",
+            format_receipt(signers=(10,), configuration_number=1),
+            "settled",
+            stale_tail_history,
+        ),
         Vector("fork_of_resume_checkpoint", format_receipt(index=4), "invalid", recovery_history),
         *(Vector(name, old_voters_receipt, "invalid", text) for name, text in invalid_histories.items()),
     ]

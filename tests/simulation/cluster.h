@@ -45,6 +45,7 @@ class SimulatedCluster final : private HostObserver {
   PromiseChecker& get_checker() { return checker_; }
   TraceMonitor& get_trace_monitor() { return trace_monitor_; }
   const ClusterOptions& get_options() const { return options_; }
+  bool has_host(ReplicaId replica) const { return hosts_.contains(replica); }
   SimulatedHost& get_host(ReplicaId replica) { return *hosts_.at(replica); }
   SimulatedFileSystem& get_archive_disk(size_t archive_index) { return archive_disks_.at(archive_index); }
   // The longest history that any replica has known. Each replica that it adds gets a running host.

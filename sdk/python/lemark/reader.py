@@ -136,6 +136,9 @@ def read_status(
         return _verify_status(connections, replica, request, response), replica
 
     answer, source = read_with_retries(connections, deadline, read_replica, first_source)
+    key = request.transaction_id
+    if connections.verifier.is_resume_checkpoint_id(key.term, key.index):
+        return Answer(Status.INVALID)
     if answer.status in (Status.INVALID, Status.EXPIRED) and first_source is None:
         return read_status(connections, request, deadline, source)
     return answer

@@ -120,6 +120,11 @@ class Verifier:
                 )
         return self._proposals[number].configuration
 
+    def is_resume_checkpoint_id(self, term: int, index: int) -> bool:
+        """A resume checkpoint can have the ID of the first entry that its recovery discarded."""
+        checkpoints = filter(None, (proposal.resume_checkpoint for proposal in self._proposals))
+        return any((resumed.term, resumed.tree_size) == (term, index + 1) for resumed in checkpoints)
+
     def read_certificate(self, reader: LineReader) -> Certificate:
         """Verifies the signed note that is the rest of `reader`."""
         checkpoint = read_checkpoint(self.configuration.origin, reader)

@@ -53,6 +53,11 @@ void compare_pair(const AuditedLedger& first, const AuditedLedger& second, Compa
                             &AuditedCheckpoint::checkpoint);
   if (first_end == first.checkpoints.end() || second_end == second.checkpoints.end()) return;
   const size_t position = first_end - first.checkpoints.begin();
+  // Two recoveries can resume from the same checkpoint.
+  const size_t common_count = count_common_recoveries(*first.history, *second.history);
+  if (common_count < first.resume_indexes.size() &&
+      first.resume_indexes[common_count] == std::prev(first_end)->checkpoint.id.index)
+    return;
   const AuditedLedger first_side = cut_branch_at_recovery(first, position);
   const AuditedLedger second_side = cut_branch_at_recovery(second, position);
   Finding finding = assign_blame(first_side, second_side, position);

@@ -71,9 +71,26 @@ void add_certificate(AuditedLedger& ledger, const Checkpoint& checkpoint, Replic
               format_transaction_id(checkpoint.id));
 }
 
+// A recovery reuses the numbers of discarded configurations, but skips their terms.
+bool is_discarded_checkpoint(const AuditedLedger& ledger, const Checkpoint& checkpoint) {
+  if (ledger.holds_checkpoint(checkpoint)) return false;
+  const auto has_skipped_term = [&](const Recovery& recovery) {
+    return is_discarded(checkpoint.id, recovery.resume_id) &&
+           checkpoint.id.term <= recovery.get_base_term() &&
+           recovery.get_base_term() < ledger.get_last_checkpoint().id.term;
+  };
+  return find_discarding_recovery(*ledger.history, checkpoint) ||
+         std::ranges::any_of(list_recoveries(*ledger.history), has_skipped_term);
+}
+
 void add_segment_certificate(AuditedLedger& ledger, const CommitCertificate& certificate) {
   const ConfigurationHistory& history = *ledger.history;
   const Checkpoint& checkpoint = certificate.checkpoint;
+  if (is_discarded_checkpoint(ledger, checkpoint)) {
+    ledger.warnings.push_back({fmt::format("the segment certified at {} was discarded by a recovery",
+                                           format_transaction_id(checkpoint.id))});
+    return;
+  }
   // The certificate may be beyond the directory's frames, and so beyond its configurations.
   const bool is_verifiable = history.find_configuration(checkpoint.configuration_number) != nullptr;
   add_certificate(

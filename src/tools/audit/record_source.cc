@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/codec.h"
 #include "common/text.h"
 #include "history/manifest.h"
 
@@ -16,8 +17,13 @@ bool is_resume_frame(const Frame& frame, const Recovery& recovery) {
 // `frame` follows an entry that the recovered ledger has.
 bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
   const FrameHeader& header = frame.header;
-  if (header.first_index == recovery.resume_id.index + 1)
-    return frame.control_entries.size() != 2 || frame.control_entries.back().kind != EntryKind::governance;
+  if (header.first_index == recovery.resume_id.index + 1) {
+    return std::ranges::none_of(frame.control_entries, [&](const ControlEntry& entry) {
+      return entry.kind == EntryKind::governance &&
+             compute_recovery_salt(decode_value<SignedProposal>(entry.body).proposal.configuration) ==
+                 recovery.salt;
+    });
+  }
   return header.first_index <= recovery.resume_id.index &&
          is_discarded(header.get_last_id(), recovery.resume_id) && !is_resume_frame(frame, recovery);
 }

@@ -177,6 +177,13 @@ void Disaster::check_audit(SimulatedCluster& recovered) const {
     for (const std::filesystem::path& directory : export_disks(*cluster, cluster->get_replicas()))
       ledgers.push_back(replay_ledger(context, directory));
   }
+  for (const AuditedLedger& ledger : ledgers) {
+    std::string text;
+    for (const auto& [checkpoint, signers] : ledger.checkpoints)
+      text += fmt::format(" {}{}", format_transaction_id(checkpoint.id), signers != 0 ? "*" : "");
+    recovered.get_context().log_line("checkpoints of {}, with * if certified:{}", ledger.directory.string(),
+                                     text);
+  }
   const auto passes_recovery = [&](const AuditedLedger& ledger) {
     return ledger.problems.empty() && ledger.get_last_checkpoint().id.term > get_recovery().get_base_term();
   };
