@@ -93,6 +93,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not archiving its sealed segments in time."
           runbook: operations.md#lemarkarchivebacklog
+      - alert: LemarkArchiveStalled
+        expr: lemark_stalled_archives > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An archive does not respond to {{ $labels.instance }}."
+          runbook: operations.md#lemarkarchivestalled
+      - alert: LemarkMemoryCorruption
+        expr: lemark_memory_reloads_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found its memory corrupt, and has reloaded."
+          runbook: operations.md#lemarkmemorycorruption
       - alert: LemarkHistoryDamaged
         expr: lemark_history_damaged_segments > 0
         for: 15m

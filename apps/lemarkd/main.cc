@@ -5,6 +5,8 @@
 #include "common/file.h"
 #include "server/certificate_source.h"
 #include "server/daemon.h"
+#include "server/directory_identity.h"
+#include "server/history_config.h"
 
 // jemalloc returns an arena's free pages only when a thread uses that arena again. With many mostly idle
 // threads, the resident size would keep rising without this (journal/duplicate-window.md).
@@ -15,6 +17,7 @@ namespace {
 
 void check_config(const ServerConfig& config) {
   const SigningKey key = load_replica_key(config);
+  verify_directory_identities(config, key.get_public_key());
   const CertificateSource certificate(config, key);
   fmt::print("The config of {} is valid.\n", format_replica_name(config.replica.id));
 }
@@ -26,10 +29,21 @@ int run_command(int argument_count, char** arguments) {
   std::filesystem::path config_path = "/etc/lemark/lemarkd.toml";
   app.add_option("--config", config_path, "TOML config file")->capture_default_str();
   const CLI::App* check_command =
-      app.add_subcommand("check", "Check the config, the key and the certificate");
+      app.add_subcommand("check", "Check the config, the key, the directories and the certificate");
+  std::string archive_location;
+  CLI::App* adopt_command = app.add_subcommand(
+      "adopt-archive",
+      "Accept a new or emptied archive at a configured location. The replica may be running");
+  adopt_command->add_option("location", archive_location, "The archive's directory or URL")->required();
   CLI11_PARSE(app, argument_count, arguments);
 
   const ServerConfig config = load_server_config(config_path);
+  if (adopt_command->parsed()) {
+    adopt_configured_archive(config.replica, archive_location);
+    fmt::print("{} now counts the archive at {} as a copy.\n", format_replica_name(config.replica.id),
+               archive_location);
+    return 0;
+  }
   if (!check_command->parsed()) run_daemon(config);
   check_config(config);
   return 0;

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "common/types.h"
 #include "io/file_system.h"
 
 namespace lemark {
@@ -21,23 +24,42 @@ class Archive {
   virtual void write_object(const std::string& name, ByteView content) = 0;
   // Returns fewer than `max_bytes` only if the object ends before offset + max_bytes.
   virtual Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) = 0;
+  // Like read_range, for a caller that has another copy: returns nothing instead of waiting for long.
+  virtual std::optional<Bytes> try_read_range(const std::string& name, uint64_t offset, size_t max_bytes) {
+    return read_range(name, offset, max_bytes);
+  }
   // Like read_range from offset 0, but returns only durable bytes, and bypasses caches where it can.
   virtual Bytes read_back_object(const std::string& name, size_t max_bytes) = 0;
   // Returns the names of the objects in `directory`.
   virtual std::vector<std::string> list_objects(const std::string& directory) = 0;
+  // True from a call's timeout until the next response. It does not block.
+  virtual bool is_stalled() const { return false; }
 };
 
-// `root` must exist when an object is written, so that an unmounted volume counts as unreachable.
+// A call's deadline is the archive's timeout plus the call's transfer time at this rate.
+constexpr size_t min_archive_bytes_per_second = size_t{128} << 10;
+
+// Runs the calls of `archive` on other threads, and throws Error(unavailable) at their deadline even if they
+// never return. While the result is stalled, it refuses most calls at once.
+std::shared_ptr<Archive> make_timeout_archive(std::shared_ptr<Archive> archive, Duration timeout);
+
+// `root` must exist; otherwise the archive counts as unreachable.
 // `writer_name` is unique among the processes that share `root`.
 std::shared_ptr<Archive> make_directory_archive(FileSystem& file_system, std::filesystem::path root,
                                                 std::string writer_name);
 
+struct S3Credentials {
+  std::string access_key_id;
+  std::string secret_access_key;
+  std::string session_token;  // Empty unless the credentials are temporary.
+};
+
 struct S3Options {
   std::string url;  // Path style: http(s)://host[:port]/bucket[/prefix].
   std::string region = "us-east-1";
-  std::string access_key_id;
-  std::string secret_access_key;
-  // A request fails if it stalls for this long, or takes this much longer than it would at 128 KiB/s.
+  // Called for each request, from any thread.
+  std::function<S3Credentials()> get_credentials;
+  // A request fails if it stalls for this long, or at its deadline.
   unsigned timeout_seconds = 10;
 };
 

@@ -1,8 +1,11 @@
 #include <curl/curl.h>
+#include <openssl/evp.h>
 
 #include <algorithm>
 #include <mutex>
 #include <pugixml.hpp>
+#include <random>
+#include <thread>
 
 #include "archive/archive.h"
 #include "common/text.h"
@@ -15,8 +18,9 @@ constexpr size_t max_listing_bytes = size_t{4} << 20;
 constexpr size_t max_listed_object_count = 1'000'000;
 constexpr size_t max_error_body_bytes = 4096;
 constexpr long min_bytes_per_second = 1024;
-// A request's deadline is the timeout plus its transfer time at this rate.
-constexpr size_t deadline_bytes_per_second = size_t{128} << 10;
+constexpr unsigned max_attempt_count = 6;
+// The delay before a retry is random, up to this value doubled for each earlier retry.
+constexpr Duration base_retry_delay = std::chrono::milliseconds(50);
 
 using CurlHandle = std::unique_ptr<CURL, decltype(&curl_easy_cleanup)>;
 using CurlHeaders = std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)>;
@@ -30,6 +34,7 @@ struct HttpRequest {
 };
 
 struct HttpResponse {
+  CURLcode transfer_code = CURLE_OK;
   long status = 0;
   Bytes body;
   size_t max_body_bytes = 0;
@@ -48,6 +53,32 @@ size_t copy_request_bytes(char* output, size_t element_size, size_t element_coun
   std::copy_n(remaining.begin(), size, output);
   remaining = remaining.subspan(size);
   return size;
+}
+
+// Every request is idempotent. A timeout or a refused connection is left to the caller, which has another
+// copy.
+bool is_transient_failure(const HttpResponse& response) {
+  constexpr std::array transient_codes{CURLE_SEND_ERROR, CURLE_RECV_ERROR, CURLE_GOT_NOTHING,
+                                       CURLE_PARTIAL_FILE, CURLE_SEND_FAIL_REWIND};
+  constexpr std::array<long, 6> transient_statuses{409, 429, 500, 502, 503, 504};
+  return std::ranges::count(transient_codes, response.transfer_code) > 0 ||
+         std::ranges::count(transient_statuses, response.status) > 0;
+}
+
+CurlHeaders build_headers(const HttpRequest& request, const S3Credentials& credentials) {
+  CurlHeaders headers(nullptr, curl_slist_free_all);
+  const auto add_header = [&](const std::string& line) {
+    headers.reset(curl_slist_append(headers.release(), line.c_str()));
+  };
+  add_header("x-amz-content-sha256: " + to_hex(compute_sha256({request.content})));
+  if (!credentials.session_token.empty()) add_header("x-amz-security-token: " + credentials.session_token);
+  // A bucket with an Object Lock retention refuses a PUT without this header.
+  std::array<uint8_t, 16> md5{};
+  if (!request.content.empty() && EVP_Digest(request.content.data(), request.content.size(), md5.data(),
+                                             nullptr, EVP_md5(), nullptr) == 1) {
+    add_header("content-md5: " + to_base64(md5));
+  }
+  return headers;
 }
 
 std::string escape_url_text(const std::string& text) {
@@ -155,23 +186,36 @@ class S3Archive final : public Archive {
   void set_common_options(CURL* handle, size_t transfer_bytes) const {
     const auto timeout_seconds = static_cast<long>(options_.timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options_.region).c_str());
-    curl_easy_setopt(handle, CURLOPT_USERNAME, options_.access_key_id.c_str());
-    curl_easy_setopt(handle, CURLOPT_PASSWORD, options_.secret_access_key.c_str());
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, min_bytes_per_second);
     curl_easy_setopt(handle, CURLOPT_TIMEOUT,
-                     timeout_seconds + static_cast<long>(transfer_bytes / deadline_bytes_per_second));
+                     timeout_seconds + static_cast<long>(transfer_bytes / min_archive_bytes_per_second));
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response_bytes);
     curl_easy_setopt(handle, CURLOPT_READFUNCTION, copy_request_bytes);
   }
 
   HttpResponse send_request(const HttpRequest& request) {
+    HttpResponse response = send_attempt(request);
+    for (unsigned retry = 0; retry + 1 < max_attempt_count && is_transient_failure(response); ++retry) {
+      std::this_thread::sleep_for(Duration(std::random_device()() % (base_retry_delay.count() << retry)));
+      response = send_attempt(request);
+    }
+    if (response.transfer_code != CURLE_OK) {
+      throw_error(ErrorCode::unavailable, "request to {} failed: {}", request.url,
+                  curl_easy_strerror(response.transfer_code));
+    }
+    return response;
+  }
+
+  HttpResponse send_attempt(const HttpRequest& request) {
+    const S3Credentials credentials = options_.get_credentials();
     CurlHandle handle = take_handle();
     set_common_options(handle.get(), request.content.size() + request.max_response_bytes);
-    const std::string digest_header = "x-amz-content-sha256: " + to_hex(compute_sha256({request.content}));
-    const CurlHeaders headers(curl_slist_append(nullptr, digest_header.c_str()), curl_slist_free_all);
+    curl_easy_setopt(handle.get(), CURLOPT_USERNAME, credentials.access_key_id.c_str());
+    curl_easy_setopt(handle.get(), CURLOPT_PASSWORD, credentials.secret_access_key.c_str());
+    const CurlHeaders headers = build_headers(request, credentials);
     HttpResponse response{.max_body_bytes = std::max(request.max_response_bytes, max_error_body_bytes)};
     ByteView remaining_content = request.content;
     curl_easy_setopt(handle.get(), CURLOPT_URL, request.url.c_str());
@@ -184,9 +228,8 @@ class S3Archive final : public Archive {
       curl_easy_setopt(handle.get(), CURLOPT_INFILESIZE_LARGE,
                        static_cast<curl_off_t>(request.content.size()));
     }
-    if (const CURLcode code = curl_easy_perform(handle.get()); code != CURLE_OK) {
-      throw_error(ErrorCode::unavailable, "request to {} failed: {}", request.url, curl_easy_strerror(code));
-    }
+    response.transfer_code = curl_easy_perform(handle.get());
+    if (response.transfer_code != CURLE_OK) return response;
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
     curl_easy_reset(handle.get());
     const std::lock_guard lock(mutex_);

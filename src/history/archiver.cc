@@ -14,13 +14,36 @@ constexpr size_t min_verified_archive_count = 2;
 // One pass over all copies of one segment.
 class SegmentCheck {
  public:
-  SegmentCheck(SegmentStore& store, const SegmentRecord& record, ArchiverStep& step)
-      : store_(store), record_(record), step_(step) {
+  SegmentCheck(SegmentStore& store, const ArchiveVerifier& verify_archive, const SegmentRecord& record,
+               ArchiverStep& step)
+      : store_(store), verify_archive_(verify_archive), record_(record), step_(step) {
     for (const auto& archive : store.get_archives()) verified_archives_.push_back(archive.get());
   }
 
   // Replaces each missing or wrong copy by a good one. Returns false if an object has no good copy.
+  // A volume can be unmounted at any time, so the identities are checked before and afterwards.
   bool synchronize_copies() {
+    drop_unverified_archives();
+    const bool is_complete = synchronize_objects();
+    drop_unverified_archives();
+    return is_complete;
+  }
+
+  // The number of archives from which every object was read back and verified in this pass.
+  size_t get_verified_archive_count() const { return verified_archives_.size(); }
+
+ private:
+  void drop_unverified_archives() {
+    for (Archive* archive : std::vector(verified_archives_)) {
+      try {
+        verify_archive_(*archive);
+      } catch (const Error& error) {
+        drop_archive(archive, error);
+      }
+    }
+  }
+
+  bool synchronize_objects() {
     const auto manifest = synchronize_object(ObjectKind::manifest, record_.manifest);
     if (!manifest) return false;
     manifest_ = parse_segment_manifest(manifest->get_view());
@@ -29,10 +52,6 @@ class SegmentCheck {
             synchronize_object(ObjectKind::frames, manifest_.frames_object).has_value());
   }
 
-  // The number of archives from which every object was read back and verified in this pass.
-  size_t get_verified_archive_count() const { return verified_archives_.size(); }
-
- private:
   SharedBytes verify_object(ObjectKind kind, const Extent& extent, Bytes bytes) const {
     SharedBytes content(std::move(bytes));
     if (kind != ObjectKind::frames || content.size() != extent.size) {
@@ -93,6 +112,7 @@ class SegmentCheck {
     if (!content) return std::nullopt;
     for (Archive* archive : incomplete_archives) {
       try {
+        verify_archive_(*archive);
         archive->write_object(name, content->get_view());
         read_back_copy(archive);
       } catch (const Error& error) {
@@ -105,6 +125,7 @@ class SegmentCheck {
   }
 
   SegmentStore& store_;
+  const ArchiveVerifier& verify_archive_;
   const SegmentRecord& record_;
   ArchiverStep& step_;
   SegmentManifest manifest_;
@@ -165,7 +186,7 @@ ArchiverStep Archiver::process_segment(const SegmentRecord& record, bool should_
   ArchiverStep step;
   const size_t archive_count = store_.get_archives().size();
   try {
-    SegmentCheck check(store_, record, step);
+    SegmentCheck check(store_, verify_archive_, record, step);
     if (!check.synchronize_copies()) {
       // An unreachable archive probably still has the segment. Fetching it again would fill the disk.
       const bool has_unreachable_archive = check.get_verified_archive_count() < archive_count;

@@ -10,13 +10,19 @@ struct ArchiverStep {
   uint64_t repaired_copy_count = 0;
 };
 
+// Throws an Error unless the archive may be written and counted as a copy.
+using ArchiveVerifier = std::function<void(Archive&)>;
+
 // Uploads, verifies, repairs and evicts sealed segments. Every step can be interrupted and repeated.
 // One thread at a time calls it, and its methods block on the archives.
 class Archiver {
  public:
   // `seed` selects where scrubbing starts, so that restarts and replicas do not repeat the same segments.
-  Archiver(SegmentStore& store, uint64_t local_retention_bytes, uint64_t seed)
-      : store_(store), local_retention_bytes_(local_retention_bytes), scrub_position_(seed) {}
+  Archiver(SegmentStore& store, ArchiveVerifier verify_archive, uint64_t local_retention_bytes, uint64_t seed)
+      : store_(store),
+        verify_archive_(std::move(verify_archive)),
+        local_retention_bytes_(local_retention_bytes),
+        scrub_position_(seed) {}
 
   // Both throw an Error if the catalog is unreadable or unwritable.
   // Handles one segment, if any is suspect, due for eviction or not yet archived.
@@ -31,6 +37,7 @@ class Archiver {
   ArchiverStep process_segment(const SegmentRecord& record, bool should_evict);
 
   SegmentStore& store_;
+  ArchiveVerifier verify_archive_;
   const uint64_t local_retention_bytes_;
   uint64_t scrub_position_;
   LogIndex upload_index_ = 0;

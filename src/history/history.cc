@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "history/ledger_match.h"
 
 namespace lemark {
 namespace {
@@ -28,7 +29,7 @@ History::History(FileSystem& file_system, const std::filesystem::path& directory
                  const HistoryOptions& options, const Configuration& genesis, const SigningKey& replica_key,
                  const LogStore& log)
     : options_(options),
-      genesis_leaf_hash_(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis)))),
+      genesis_leaf_hash_(compute_genesis_leaf_hash(genesis)),
       log_(log),
       store_(file_system, directory, derive_catalog_key(genesis_leaf_hash_, replica_key), options, log),
       reference_tree_(file_system, directory / "references",

@@ -16,13 +16,21 @@ void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& tot
   if (!step.error.empty()) total.error = step.error;
 }
 
+ArchiveVerifier bind_verifier(const History& history, ArchiveRegistry& registry) {
+  return [&history, &registry](Archive& archive) {
+    registry.verify_archive(archive, history.get_store().get_catalog());
+  };
+}
+
 }  // namespace
 
-HistoryMaintenance::HistoryMaintenance(const History& history, uint64_t local_retention_bytes, uint64_t seed)
+HistoryMaintenance::HistoryMaintenance(const History& history, ArchiveRegistry& registry,
+                                       uint64_t local_retention_bytes, uint64_t seed)
     : reference_tree_(history.get_reference_tree()),
-      segment_archiver_(history.get_store(),
+      segment_archiver_(history.get_store(), bind_verifier(history, registry),
                         local_retention_bytes - local_retention_bytes / table_share_divisor, seed),
-      table_archiver_(reference_tree_.get_store(), local_retention_bytes / table_share_divisor, seed) {}
+      table_archiver_(reference_tree_.get_store(), bind_verifier(history, registry),
+                      local_retention_bytes / table_share_divisor, seed) {}
 
 ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   ArchiverStep total;

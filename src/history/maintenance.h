@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/archive_registry.h"
 #include "history/archiver.h"
 #include "history/history.h"
 
@@ -9,8 +10,9 @@ namespace lemark {
 // its methods block on the archives.
 class HistoryMaintenance {
  public:
-  // `seed` selects where scrubbing starts.
-  HistoryMaintenance(const History& history, uint64_t local_retention_bytes, uint64_t seed);
+  // `seed` selects where scrubbing starts. `history` and `registry` must outlive the object.
+  HistoryMaintenance(const History& history, ArchiveRegistry& registry, uint64_t local_retention_bytes,
+                     uint64_t seed);
 
   // Builds a reference table if one is due, and runs a step of each archiver.
   ArchiverStep run_step(bool is_disk_low);

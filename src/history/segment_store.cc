@@ -193,14 +193,12 @@ std::vector<SharedFrame> SegmentStore::read_chunk(const SegmentRecord& record,
 void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, const Digest& object_digest,
                                  const Extent& extent, const ExtentConsumer& consume_bytes) {
   std::string causes;
-  const auto try_copy = [&](Archive* archive) {
+  // `read_bytes` returns nothing if the archive is slow.
+  const auto try_copy = [&](const Archive* archive, const auto& read_bytes) {
     try {
-      consume_bytes(archive != nullptr
-                        ? archive->read_range(format_object_name(record.range, kind, object_digest),
-                                              extent.offset, extent.size)
-                        : read_file_range(*file_system_.open_file(get_local_path(record.range, kind),
-                                                                  OpenMode::read_random),
-                                          extent.offset, extent.size));
+      std::optional<Bytes> content = read_bytes();
+      if (!content) return false;
+      consume_bytes(std::move(*content));
       return true;
     } catch (const Error& error) {
       causes += fmt::format("; {}: {}", archive != nullptr ? archive->get_location() : "local", error.what());
@@ -213,13 +211,28 @@ void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, c
       return false;
     }
   };
-  if (record.state != SegmentState::evicted && try_copy(nullptr)) return;
+  const auto read_local_bytes = [&] {
+    return read_file_range(*file_system_.open_file(get_local_path(record.range, kind), OpenMode::read_random),
+                           extent.offset, extent.size);
+  };
+  if (record.state != SegmentState::evicted && try_copy(nullptr, read_local_bytes)) return;
+  const std::string name = format_object_name(record.range, kind, object_digest);
   const size_t first_position = preferred_archive_;
+  std::vector<Archive*> slow_archives;
   for (size_t attempt = 0; attempt < archives_.size(); ++attempt) {
     const size_t position = (first_position + attempt) % archives_.size();
-    if (!try_copy(archives_[position].get())) continue;
+    Archive* archive = archives_[position].get();
+    const auto read_without_waiting = [&] {
+      std::optional<Bytes> content = archive->try_read_range(name, extent.offset, extent.size);
+      if (!content) slow_archives.push_back(archive);
+      return content;
+    };
+    if (!try_copy(archive, read_without_waiting)) continue;
     if (attempt > 0) preferred_archive_ = position;
     return;
+  }
+  for (Archive* archive : slow_archives) {
+    if (try_copy(archive, [&] { return archive->read_range(name, extent.offset, extent.size); })) return;
   }
   throw_error(ErrorCode::unavailable, "no copy of {} is readable{}",
               get_local_path(record.range, kind).filename().string(), causes);
@@ -247,20 +260,24 @@ void SegmentStore::write_local_object(const SegmentRecord& record, ObjectKind ki
   if (is_current(record)) replace_file(file_system_, get_local_path(record.range, kind), content);
 }
 
+// The catalog may read a page from the disk, so it is searched without mutex_, which the replica thread
+// takes.
 std::optional<SegmentRecord> SegmentStore::take_suspect_segment() {
-  const std::lock_guard lock(mutex_);
-  while (!suspect_indexes_.empty()) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    if (suspect_indexes_.empty()) return std::nullopt;
     const LogIndex first_index = suspect_indexes_.extract(suspect_indexes_.begin()).value();
+    lock.unlock();
     const auto record = catalog_.find_record_from(first_index);
     if (record && record->range.first_index == first_index) return record;
   }
-  return std::nullopt;
 }
 
 void SegmentStore::mark_damaged(const SegmentRecord& record) {
+  const std::lock_guard write_lock(write_mutex_);
+  if (!is_current(record)) return;
   const std::lock_guard lock(mutex_);
-  if (!is_current(record) || !damaged_ranges_.try_emplace(record.range.first_index, record.range).second)
-    return;
+  if (!damaged_ranges_.try_emplace(record.range.first_index, record.range).second) return;
   // The repair is verified against the successor, so that is checked next.
   const LogIndex next_index = record.range.last_index + 1;
   if (!damaged_ranges_.contains(next_index)) suspect_indexes_.insert(next_index);

@@ -3,10 +3,12 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "ledger/chunked_array.h"
 #include "ledger/hash_index.h"
 #include "receipt/batch.h"
+#include "receipt/configuration.h"
 
 namespace lemark {
 
@@ -21,6 +23,11 @@ constexpr size_t max_accounts_per_member = size_t{1} << 20;
 struct AccountBalance {
   int64_t balance_minor = 0;
   uint64_t sequence = 0;
+
+  void add_difference(int64_t amount_minor, int64_t sequence_count) {
+    balance_minor += amount_minor;
+    sequence += sequence_count;
+  }
 };
 
 // One settled transfer. Its record serves rollback, the committed balances and snapshots.
@@ -30,13 +37,6 @@ struct Movement {
   int64_t amount_minor = 0;
 };
 
-inline void apply_movement(const Movement& movement, AccountBalance& debtor, AccountBalance& creditor) {
-  debtor.balance_minor -= movement.amount_minor;
-  ++debtor.sequence;
-  creditor.balance_minor += movement.amount_minor;
-  ++creditor.sequence;
-}
-
 // Two cache lines.
 struct alignas(64) Account {
   static constexpr size_t currency_bytes = 3;
@@ -44,24 +44,49 @@ struct alignas(64) Account {
   AccountBalance current;
   AccountBalance committed;
   uint64_t debit_cap_minor = 0;
-  bool is_blocked = false;
+  uint64_t checksum = 0;  // AccountTable::hash_account plus sum_fields.
+  uint32_t owner_index = 0;
   uint8_t name_size = 0;
   std::array<char, currency_bytes> currency{};
   std::array<char, max_account_name_bytes> name{};
 
   std::string_view get_name() const { return {name.data(), name_size}; }
   std::string_view get_currency() const { return {currency.data(), currency.size()}; }
+  uint64_t sum_fields() const {
+    return sum_words(current.balance_minor, current.sequence, committed.balance_minor, committed.sequence,
+                     debit_cap_minor, owner_index);
+  }
+  void add_to_current(int64_t amount_minor, int64_t sequence_count) {
+    current.add_difference(amount_minor, sequence_count);
+    checksum += sum_words(amount_minor, sequence_count);
+  }
+  void add_to_committed(int64_t amount_minor) {
+    committed.add_difference(amount_minor, 1);
+    checksum += sum_words(0, 0, amount_minor, 1);
+  }
+  void set_debit_cap(uint64_t cap_minor) {
+    checksum += sum_words(0, 0, 0, 0, cap_minor - debit_cap_minor);
+    debit_cap_minor = cap_minor;
+  }
 };
+static_assert(sizeof(Account) == 128);
 
+// A method that meets a corrupt account throws MemoryCorruption.
 class AccountTable {
  public:
   explicit AccountTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
 
   uint64_t hash_account(std::string_view name, std::string_view currency) const;
-  // `hash` is hash_account(name, currency). Returns no_account if there is none.
+  // `hash` is hash_account(name, currency). Returns an account that matches its checksum, or no_account.
   AccountId find_account(uint64_t hash, std::string_view name, std::string_view currency) const {
     return index_.find_position(hash, [&](AccountId id) {
-      return accounts_[id].get_name() == name && accounts_[id].get_currency() == currency;
+      const Account& account = accounts_[id];
+      if (account.checksum == hash + account.sum_fields() && account.get_name() == name &&
+          account.get_currency() == currency) {
+        return true;
+      }
+      verify_account(id);
+      return false;
     });
   }
   AccountId find_account(std::string_view name, std::string_view currency) const {
@@ -77,21 +102,56 @@ class AccountTable {
   }
 
   // Requires that the account does not exist.
-  AccountId add_account(std::string_view name, std::string_view currency);
+  AccountId add_account(std::string_view name, std::string_view currency, AccountBalance balance = {});
   // Removes the newest accounts.
   void truncate_to(size_t account_count);
+  void apply_movement(const Movement& movement) {
+    accounts_[movement.debtor].add_to_current(-movement.amount_minor, 1);
+    accounts_[movement.creditor].add_to_current(movement.amount_minor, 1);
+  }
   void revert_movement(const Movement& movement);
+  void commit_movement(const Movement& movement) {
+    accounts_[movement.debtor].add_to_committed(-movement.amount_minor);
+    accounts_[movement.creditor].add_to_committed(movement.amount_minor);
+  }
+  // Creates missing settlement accounts, and takes the debit caps and the blocked owners from
+  // `configuration`. Its time depends on the number of members, not of accounts.
+  void apply_configuration(const Configuration& configuration);
 
-  Account& get_account(AccountId id) { return accounts_[id]; }
   const Account& get_account(AccountId id) const { return accounts_[id]; }
   size_t get_account_count() const { return accounts_.size(); }
   size_t get_owned_account_count(std::string_view member) const;
+  // True if the account's owner is suspended or removed.
+  bool is_blocked(const Account& account) const {
+    const Owner& owner = owners_[account.owner_index];
+    owner.verify_checksum();
+    return owner.blocked_flag != 0;
+  }
+
+  void verify_account(AccountId id) const;
+  // Checks a bounded part of the table, and with consecutive values of `step_number` all of it.
+  void scrub_memory(uint64_t step_number) const;
 
  private:
+  struct Owner {
+    uint64_t account_count = 0;
+    uint64_t blocked_flag = 0;
+    uint64_t checksum = 0;
+
+    void verify_checksum() const {
+      require_intact(checksum == account_count + blocked_flag, "an account owner");
+    }
+    void set_field(uint64_t Owner::*field, uint64_t value) {
+      checksum += value - std::exchange(this->*field, value);
+    }
+  };
+
   uint64_t hash_seed_;
   HashIndex index_;
   ChunkedArray<Account> accounts_;
-  std::map<std::string, size_t, std::less<>> account_counts_by_owner_;
+  std::vector<Owner> owners_;
+  std::map<std::string, uint32_t, std::less<>> owner_indexes_;
+  std::vector<AccountId> capped_accounts_;  // Those with a debit cap in the configuration.
 };
 
 }  // namespace lemark

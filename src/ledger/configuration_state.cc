@@ -1,7 +1,5 @@
 #include "ledger/configuration_state.h"
 
-#include <set>
-
 #include "common/codec.h"
 #include "ledger/ledger.h"
 
@@ -152,26 +150,6 @@ SharedConfigurationState apply_control_entries(const SharedConfigurationState& s
                 next_state->pending->next_configuration.number);
   }
   return next_state;
-}
-
-void apply_configuration_to_accounts(const Configuration& configuration, AccountTable& accounts) {
-  std::set<std::string_view> active_members;
-  for (const MemberRecord& member : configuration.members) {
-    if (!member.is_suspended) active_members.insert(member.name);
-  }
-  for (AccountId id = 0; id < accounts.get_account_count(); ++id) {
-    accounts.get_account(id).debit_cap_minor = 0;
-    accounts.get_account(id).is_blocked =
-        !active_members.contains(get_account_owner(accounts.get_account(id).get_name()));
-  }
-  for (const MemberRecord& member : configuration.members) {
-    for (const DebitCap& cap : member.debit_caps) {
-      AccountId id = accounts.find_account(member.name, cap.currency);
-      if (id == no_account) id = accounts.add_account(member.name, cap.currency);
-      accounts.get_account(id).debit_cap_minor = cap.amount_minor;
-      accounts.get_account(id).is_blocked = member.is_suspended;
-    }
-  }
 }
 
 uint64_t get_debit_cap(const Configuration& configuration, std::string_view name, std::string_view currency) {

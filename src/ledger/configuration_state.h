@@ -48,10 +48,6 @@ void validate_governance(const ConfigurationState& state, const SignedProposal& 
 SharedConfigurationState apply_control_entries(const SharedConfigurationState& state, const FrameInput& input,
                                                const MerkleTree& tree);
 
-// Creates missing settlement accounts, and derives every account's debit cap and blocked flag from
-// `configuration`. It visits all accounts, so call it only when the configuration changes.
-void apply_configuration_to_accounts(const Configuration& configuration, AccountTable& accounts);
-
 // The debit cap of account (name, currency), which is 0 unless it is a settlement account.
 uint64_t get_debit_cap(const Configuration& configuration, std::string_view name, std::string_view currency);
 

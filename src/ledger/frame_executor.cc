@@ -28,6 +28,7 @@ TransferResult make_retry_result(LogIndex index) {
 FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
     : state_(state), input_(input), changes_{state.get_latest()}, output_{state.tree.get_size()} {
   FrameBoundary& end = changes_.end;
+  end.verify_checksum();
   if (input.ledger_time < end.ledger_time) {
     throw_error(ErrorCode::invalid_argument, "ledger_time {} precedes the previous frame's {}",
                 input.ledger_time, end.ledger_time);
@@ -91,7 +92,9 @@ FrameOutput FrameExecutor::execute_entries() {
 
   for (const ControlEntry& entry : input_.control_entries) append_entry(entry.kind, ByteView(entry.body));
   if (changes_.end.configuration_state != state_.get_latest().configuration_state) {
-    apply_configuration_to_accounts(get_configuration(), state_.accounts);
+    state_.get_latest().verify_configuration();
+    changes_.end.configuration_checksum = compute_configuration_checksum(*changes_.end.configuration_state);
+    state_.accounts.apply_configuration(get_configuration());
   }
   execute_transfers();
   if (input_.ends_with_checkpoint) append_entry(EntryKind::checkpoint, ByteView());
@@ -110,6 +113,7 @@ void FrameExecutor::finish_frame() {
   end.last_id = {input_.term, get_next_index() - 1};
   end.account_count = state_.accounts.get_account_count();
   end.record_count = state_.references.get_newest_table().get_records().size();
+  changes_.update_checksums();
   state_.uncommitted.push_back(std::move(changes_));
 }
 

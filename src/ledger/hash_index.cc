@@ -19,6 +19,7 @@ void HashIndex::grow_shard(Shard& shard) {
   const std::vector<Slot> old_slots = std::exchange(shard.slots, std::vector<Slot>(slot_count));
   shard.mask = static_cast<uint32_t>(slot_count - 1);
   for (const Slot& slot : old_slots) {
+    slot.verify_parity();
     if (slot.position != no_position) store_slot(shard, slot);
   }
 }
@@ -26,7 +27,19 @@ void HashIndex::grow_shard(Shard& shard) {
 void HashIndex::insert_position(uint64_t hash, uint32_t position) {
   Shard& shard = shards_[get_shard_index(hash)];
   if (2 * size_t{++shard.entry_count} > shard.slots.size()) grow_shard(shard);
-  store_slot(shard, {static_cast<uint32_t>(hash), position});
+  const uint32_t tag = hash & tag_mask;
+  store_slot(shard, {__builtin_parity(tag ^ position) == 0 ? tag : tag | ~tag_mask, position});
+}
+
+void HashIndex::scrub_memory(uint64_t step_number) const {
+  constexpr size_t step_slot_count = 8 * ScrubRange::max_size;
+  const size_t stride =
+      std::clamp<size_t>(shards_.size() * shards_.front().slots.size() / step_slot_count, 1, shards_.size());
+  for (size_t index = step_number % stride; index < shards_.size(); index += stride) {
+    const Shard& shard = shards_[index];
+    require_intact(shard.mask + size_t{1} == std::max<size_t>(shard.slots.size(), 1), "a hash index");
+    for (const Slot& slot : shard.slots) slot.verify_parity();
+  }
 }
 
 void HashIndex::erase_position(uint64_t hash, uint32_t position) {

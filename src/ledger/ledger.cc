@@ -8,12 +8,18 @@
 namespace lemark {
 namespace {
 
-void append_account_name(const Account& account, Bytes& output) {
-  ByteWriter(output).write_fields(AccountName{account.get_name(), account.get_currency()});
+void record_opened_account(LedgerState& state, AccountId id) {
+  state.accounts.verify_account(id);
+  const Account& account = state.accounts.get_account(id);
+  Bytes& names = state.open_delta.opened_accounts;
+  const size_t offset = names.size();
+  ByteWriter(names).write_fields(AccountName{account.get_name(), account.get_currency()});
+  state.open_delta.checksum += sum_bytes(ByteView(names).subspan(offset));
 }
 
 void undo_last_frame(LedgerState& state) {
   const FrameChanges changes = std::move(state.uncommitted.back());
+  changes.verify_checksums();
   state.uncommitted.pop_back();
   const FrameBoundary& previous = state.get_latest();
 
@@ -22,7 +28,8 @@ void undo_last_frame(LedgerState& state) {
   }
   state.accounts.truncate_to(previous.account_count);
   if (changes.end.configuration_state != previous.configuration_state) {
-    apply_configuration_to_accounts(previous.configuration_state->configuration, state.accounts);
+    previous.verify_configuration();
+    state.accounts.apply_configuration(previous.configuration_state->configuration);
   }
   if (changes.is_snapshot_point) state.references.remove_newest_table();
   ReferenceTable& table = state.references.get_newest_table();
@@ -35,6 +42,7 @@ void undo_last_frame(LedgerState& state) {
 
 void close_delta(LedgerState& state) {
   const FrameBoundary& end = state.committed;
+  end.verify_configuration();
   LedgerDelta delta = std::exchange(state.open_delta, {});
   delta.summary = {end.last_id, build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
                    end.ledger_time, end.retention_horizon, *end.configuration_state};
@@ -45,13 +53,12 @@ void close_delta(LedgerState& state) {
 
 void commit_first_frame(LedgerState& state) {
   FrameChanges& changes = state.uncommitted.front();
-  for (const Movement& movement : changes.movements) {
-    apply_movement(movement, state.accounts.get_account(movement.debtor).committed,
-                   state.accounts.get_account(movement.creditor).committed);
-  }
+  changes.verify_checksums();
+  for (const Movement& movement : changes.movements) state.accounts.commit_movement(movement);
+  state.open_delta.checksum += changes.movement_checksum;
   if (!changes.movements.empty()) state.open_delta.movements.push_back(std::move(changes.movements));
   for (size_t id = state.committed.account_count; id < changes.end.account_count; ++id) {
-    append_account_name(state.accounts.get_account(id), state.open_delta.opened_accounts);
+    record_opened_account(state, id);
   }
   state.committed = std::move(changes.end);
   if (changes.is_snapshot_point) close_delta(state);
@@ -77,7 +84,7 @@ Ledger::Ledger(const Configuration& genesis, uint64_t hash_seed)
   state_->committed.configuration_state = make_configuration_state(ConfigurationHistory(genesis));
   finish_restore();
   for (AccountId id = 0; id < state_->committed.account_count; ++id) {
-    append_account_name(state_->accounts.get_account(id), state_->open_delta.opened_accounts);
+    record_opened_account(*state_, id);
   }
 }
 
@@ -90,14 +97,22 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
 }
 
 void Ledger::restore_account(std::string_view name, std::string_view currency, AccountBalance balance) {
-  Account& account = state_->accounts.get_account(state_->accounts.add_account(name, currency));
-  account.current = balance;
-  account.committed = balance;
+  state_->accounts.add_account(name, currency, balance);
 }
 
 void Ledger::finish_restore() {
-  apply_configuration_to_accounts(*get_configuration(), state_->accounts);
+  state_->accounts.apply_configuration(*get_configuration());
   state_->committed.account_count = state_->accounts.get_account_count();
+  state_->committed.configuration_checksum = compute_configuration_checksum(*get_configuration_state());
+  state_->committed.update_checksum();
+}
+
+void Ledger::scrub_memory(uint64_t step_number) const {
+  const FrameBoundary& boundary = step_number % 2 == 0 ? state_->committed : state_->get_latest();
+  boundary.verify_checksum();
+  boundary.verify_configuration();
+  state_->accounts.scrub_memory(step_number);
+  state_->references.scrub_memory(step_number);
 }
 
 Ledger::Ledger(Ledger&&) noexcept = default;
@@ -191,6 +206,7 @@ bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index) co
 
 std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference,
                                                BatchLookup lookup) const {
+  state_->committed.verify_checksum();
   if (state_->committed.last_id.index < state_->substituted_index) {
     throw_error(ErrorCode::corrupt_data, "the stored references are those of the uncommitted index {}",
                 state_->substituted_index);
@@ -212,16 +228,23 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
   return is_retained(record) ? std::optional(record->index) : std::nullopt;
 }
 
-Timestamp Ledger::get_committed_retention_horizon() const { return state_->committed.retention_horizon; }
+Timestamp Ledger::get_committed_retention_horizon() const {
+  state_->committed.verify_checksum();
+  return state_->committed.retention_horizon;
+}
 
 std::optional<AccountState> Ledger::find_committed_account(std::string_view name,
                                                            std::string_view currency) const {
   const AccountId id = state_->accounts.find_account(name, currency);
-  if (id >= state_->committed.account_count) return std::nullopt;
-  const AccountBalance& balance = state_->accounts.get_account(id).committed;
-  return AccountState{balance.balance_minor,
-                      get_debit_cap(state_->committed.configuration_state->configuration, name, currency),
-                      balance.sequence};
+  const FrameBoundary& committed = state_->committed;
+  committed.verify_checksum();
+  if (id >= committed.account_count) return std::nullopt;
+  const Account& account = state_->accounts.get_account(id);
+  const uint64_t debit_cap_minor =
+      get_debit_cap(committed.configuration_state->configuration, name, currency);
+  // The two differ while a change of the cap is uncommitted.
+  if (debit_cap_minor != account.debit_cap_minor) committed.verify_configuration();
+  return AccountState{account.committed.balance_minor, debit_cap_minor, account.committed.sequence};
 }
 
 }  // namespace lemark

@@ -46,6 +46,7 @@ struct LedgerState;
 // The deterministic state machine: accounts, references, configuration and the Merkle tree.
 // A snapshot point is the first checkpoint entry after a snapshot marker (wire/snapshot_entry.h).
 // It reads no clock and is not thread-safe. Frames above the commit index can be rolled back.
+// The state carries checksums, and any method that meets a corrupt value throws MemoryCorruption.
 class Ledger {
  public:
   // Starts with the genesis entry. `hash_seed` keys the hash tables and affects no result.
@@ -67,6 +68,9 @@ class Ledger {
   void commit_through(LogIndex commit_index);
   // Frees the tree nodes below `tree_size`, which is at most the commit index + 1.
   void prune_tree_below(uint64_t tree_size);
+  // Checks a bounded part of the state, and with consecutive values of `step_number` all of it, apart from
+  // the tree and the stored references.
+  void scrub_memory(uint64_t step_number) const;
 
   // Returns what changed up to each snapshot point that has committed since the last call.
   std::vector<LedgerDelta> take_deltas();

@@ -36,6 +36,13 @@ struct LedgerDelta {
   Bytes opened_accounts;                        // Encoded AccountNames, in the order of their IDs.
   std::deque<std::vector<Movement>> movements;  // By frame.
   std::shared_ptr<const ReferenceTable> references;
+  uint64_t checksum = 0;  // sum_bytes of opened_accounts, plus compute_movement_checksum of each frame.
+
+  // Throws MemoryCorruption.
+  void verify_checksums() const;
 };
+
+uint64_t sum_bytes(ByteView bytes);
+uint64_t compute_movement_checksum(std::span<const Movement> movements);
 
 }  // namespace lemark

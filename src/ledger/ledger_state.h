@@ -11,6 +11,8 @@
 
 namespace lemark {
 
+uint64_t compute_configuration_checksum(const ConfigurationState& state);
+
 // The scalar state at the end of a frame.
 struct FrameBoundary {
   EntryId last_id;
@@ -21,6 +23,17 @@ struct FrameBoundary {
   size_t account_count = 0;
   size_t record_count = 0;           // In the newest reference table.
   bool has_snapshot_marker = false;  // Since the last checkpoint entry.
+  uint64_t configuration_checksum = 0;
+  uint64_t checksum = 0;
+
+  uint64_t sum_fields() const {
+    return sum_words(last_id.term, last_id.index, ledger_time, retention_horizon, account_count, record_count,
+                     has_snapshot_marker);
+  }
+  void update_checksum() { checksum = sum_fields(); }
+  // Both throw MemoryCorruption.
+  void verify_checksum() const { require_intact(checksum == sum_fields(), "the ledger's time or position"); }
+  void verify_configuration() const;
 };
 
 // What rollback and commit need to know about an uncommitted frame.
@@ -29,6 +42,11 @@ struct FrameChanges {
   bool is_snapshot_point = false;  // Then a new reference table starts after this frame.
   std::vector<Movement> movements;
   std::vector<ReferenceRecord> replaced_records;
+  uint64_t movement_checksum = 0;
+  uint64_t record_checksum = 0;
+
+  void update_checksums();
+  void verify_checksums() const;
 };
 
 struct LedgerState {

@@ -4,7 +4,6 @@ namespace lemark {
 namespace {
 
 Outcome check_settlement(const Account& debtor, const Account& creditor, int64_t amount_minor) {
-  if (creditor.is_blocked) return Outcome::blocked_account;
   int64_t debtor_balance = 0;
   if (__builtin_sub_overflow(debtor.current.balance_minor, amount_minor, &debtor_balance) ||
       (debtor_balance < 0 && 0 - static_cast<uint64_t>(debtor_balance) > debtor.debit_cap_minor)) {
@@ -27,11 +26,12 @@ ExecutionResult settle_transfer(const TransferFields& fields, AccountId debtor_i
   if (debtor_id == creditor_id) return {Outcome::forbidden};
 
   const Movement movement{debtor_id, creditor_id, static_cast<int64_t>(fields.amount_minor)};
-  Account& debtor = accounts.get_account(debtor_id);
-  Account& creditor = accounts.get_account(creditor_id);
+  const Account& debtor = accounts.get_account(debtor_id);
+  const Account& creditor = accounts.get_account(creditor_id);
+  if (accounts.is_blocked(creditor)) return {Outcome::blocked_account};
   const Outcome outcome = check_settlement(debtor, creditor, movement.amount_minor);
   if (outcome != Outcome::settled) return {outcome};
-  apply_movement(movement, debtor.current, creditor.current);
+  accounts.apply_movement(movement);
   movements.push_back(movement);
   return {Outcome::settled, debtor.current.sequence, creditor.current.sequence};
 }

@@ -8,7 +8,8 @@
 
 namespace lemark {
 
-// Reference records in memory, in insertion order. Const methods are thread-safe.
+// Reference records in memory, in insertion order. Const methods are thread-safe. A method that meets a
+// corrupt record throws MemoryCorruption.
 class ReferenceTable {
  public:
   explicit ReferenceTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
@@ -27,15 +28,23 @@ class ReferenceTable {
   void truncate_to(size_t record_count);
 
   const ChunkedArray<ReferenceRecord>& get_records() const { return records_; }
+  void verify_records() const;
+  // Checks a bounded part of the table, and with consecutive values of `step_number` all of it.
+  void scrub_memory(uint64_t step_number) const;
 
  private:
+  void verify_record(size_t position) const;
   uint32_t find_position(uint64_t hash, const RecordKey& key) const {
-    return index_.find_position(hash, [&](uint32_t position) { return records_[position].key == key; });
+    return index_.find_position(hash, [&](uint32_t position) {
+      verify_record(position);
+      return records_[position].key == key;
+    });
   }
 
   uint64_t hash_seed_;
   HashIndex index_;
   ChunkedArray<ReferenceRecord> records_;
+  ChunkedArray<uint64_t> checksums_;
 };
 
 }  // namespace lemark

@@ -33,6 +33,9 @@ class ReferenceWindow {
   // Keeps every table. `stored` may also have the records of some of them.
   void substitute_stored_references(SharedStoredReferences stored) { stored_ = std::move(stored); }
   const SharedStoredReferences& get_stored_references() const { return stored_; }
+  void scrub_memory(uint64_t step_number) const {
+    for (const auto& table : tables_) table->scrub_memory(step_number);
+  }
 
  private:
   uint64_t hash_seed_;

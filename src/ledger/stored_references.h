@@ -18,6 +18,10 @@ class StoredReferences {
   // Returns the newest record of each key that has one, in any order, expired or not.
   // Throws Error(corrupt_data) or Error(io_failure), and never omits a record.
   virtual std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const = 0;
+  // Checks a bounded part of what is in memory, and with consecutive values of `step_number` all of it.
+  // Throws MemoryCorruption, as does find_records for a single key if its answer would depend on a corrupt
+  // part.
+  virtual void scrub_memory(uint64_t /*step_number*/) const {}
 };
 using SharedStoredReferences = std::shared_ptr<const StoredReferences>;
 

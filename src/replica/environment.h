@@ -56,6 +56,8 @@ class Environment {
   // Unpredictable in lemarkd, and seeded in the simulator.
   virtual uint64_t draw_random_number() = 0;
   virtual FileSystem& get_file_system() = 0;
+  // How long the oldest read of that file system has been in progress, or zero.
+  virtual Duration get_read_stall_duration() = 0;
   virtual TraceSink& get_trace_sink() = 0;
 
   // Counts an occurrence of `name`, for metrics and for the simulator's coverage.

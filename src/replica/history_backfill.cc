@@ -69,7 +69,13 @@ void HistoryBackfill::handle_tick() {
 void HistoryBackfill::start_attempt(IndexRange range, bool is_repair) {
   ++attempt_number_;
   attempt_ = Attempt{.is_repair = is_repair, .unassigned_range = range};
-  if (source_position_ > context_.options.history.archives.size() + list_peers().size()) {
+  const auto& archives = context_.options.history.archives;
+  // A stalled archive gets a turn only after every other source has failed.
+  while (failed_round_count_ == 0 && source_position_ > 0 && source_position_ <= archives.size() &&
+         archives[source_position_ - 1]->is_stalled()) {
+    ++source_position_;
+  }
+  if (source_position_ > archives.size() + list_peers().size()) {
     attempt_.reset();
     source_position_ = 0;
     if (std::has_single_bit(++failed_round_count_)) {

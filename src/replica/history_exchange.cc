@@ -72,7 +72,7 @@ void HistoryExchange::handle_message(const Cause& cause, const HistoryRequest& r
   if (serving_counts_[peer] >= max_serving_count_per_peer) return context_.send_message(peer, refusal);
   ++serving_counts_[peer];
   context_.history_queries->run_query<HistoryReply>(
-      std::min(request.index, context_.consensus.get_commit_id().index),
+      "peer " + format_replica_name(peer), std::min(request.index, context_.consensus.get_commit_id().index),
       [request](const History& history) { return build_reply(history, request); },
       [this, peer, refusal](const Result<HistoryReply>& result) {
         --serving_counts_[peer];

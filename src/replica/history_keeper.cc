@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "replica/configuration_keeper.h"
+#include "replica/history_queries.h"
 #include "replica/log_writer.h"
 #include "replica/replicated_log.h"
 #include "replica/signer_keeper.h"
@@ -14,6 +16,7 @@ constexpr size_t max_queued_bytes = size_t{256} << 20;
 // About 170 MB of segments that cannot be written.
 constexpr uint64_t max_closed_entry_count = uint64_t{1} << 20;
 constexpr Duration retry_interval = std::chrono::milliseconds(500);
+constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 constexpr Duration max_archive_backoff = std::chrono::seconds(8);
 
 }  // namespace
@@ -23,8 +26,11 @@ HistoryKeeper::HistoryKeeper(ReplicaContext& context)
       history_(context.environment.get_file_system(), context.options.data_directory / "history",
                context.options.history, context.options.genesis, context.signer->get_key(),
                context.log_writer->get_store()),
-      maintenance_(history_, context.options.history.local_retention_bytes,
-                   context.environment.draw_random_number()),
+      random_seed_(context.environment.draw_random_number()),
+      archive_registry_(context.environment.get_file_system(), context.options.signer_directory,
+                        context.configuration_keeper->get_history(), context.get_self(),
+                        context.options.history.archives, random_seed_),
+      maintenance_(history_, archive_registry_, context.options.history.local_retention_bytes, random_seed_),
       indexed_index_(history_.get_last_index()),
       last_close_time_(context.get_time()),
       next_scrub_time_(context.get_time() + context.options.history.scrub_interval) {}
@@ -164,6 +170,10 @@ HistoryStatus HistoryKeeper::get_status() const {
 }
 
 std::string HistoryKeeper::describe_health_problem() const {
+  if (context_.environment.get_read_stall_duration() > max_healthy_read_duration ||
+      context_.history_queries->is_blocked_by_hung_read()) {
+    return "a read of the local disk has not returned";
+  }
   const HistoryStatus status = get_status();
   if (status.missing_entry_count > 0) {
     return fmt::format("backfilling {} entries of history", status.missing_entry_count);

@@ -34,6 +34,8 @@ class HistoryKeeper {
 
   ReplicaContext& context_;
   History history_;
+  uint64_t random_seed_;
+  ArchiveRegistry archive_registry_;
   HistoryMaintenance maintenance_;
 
   LogIndex indexed_index_;

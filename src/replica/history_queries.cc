@@ -1,5 +1,7 @@
 #include "replica/history_queries.h"
 
+#include <algorithm>
+
 #include "replica/history_keeper.h"
 
 namespace lemark {
@@ -26,25 +28,66 @@ Query pop_back(std::deque<Query>& queue) {
   return query;
 }
 
+Error create_hung_read_error() {
+  return {ErrorCode::unavailable, "a read of this replica's disk has not returned"};
+}
+
 }  // namespace
 
-void HistoryQueries::enqueue_query(Query query) {
-  if (waiting_queries_.size() + ready_queries_.size() >= max_queued_query_count) {
-    context_.environment.increment_counter("history_query_refused");
-    return query.fail(Error(ErrorCode::overloaded,
-                            fmt::format("{} reads of history are already queued", max_queued_query_count)));
-  }
+bool HistoryQueries::is_delayed_by_hung_read(Duration wait_duration) const {
+  const Duration timeout = context_.options.election_timeout;
+  return wait_duration > timeout && context_.environment.get_read_stall_duration() > timeout * 3 / 2;
+}
+
+bool HistoryQueries::is_blocked_by_hung_read() const {
+  return !running_jobs_.empty() &&
+         is_delayed_by_hung_read(context_.get_time() - running_jobs_.front().start_time);
+}
+
+void HistoryQueries::enqueue_query(std::string_view party, Query query) {
+  if (is_blocked_by_hung_read()) return query.fail(create_hung_read_error());
+  PartyQueue& queue = queues_[std::string(party)];
   const bool is_waiting = context_.history->is_awaiting_index(query.last_index);
-  (is_waiting ? waiting_queries_ : ready_queries_).push_back(std::move(query));
+  (is_waiting ? queue.waiting_queries : queue.ready_queries).push_back(std::move(query));
+  if (++queued_query_count_ > max_queued_query_count) refuse_query();
   make_progress();
 }
 
-void HistoryQueries::make_progress() {
-  while (!waiting_queries_.empty() && !context_.history->is_awaiting_index(waiting_queries_[0].last_index)) {
-    ready_queries_.push_back(pop_front(waiting_queries_));
+void HistoryQueries::refuse_query() {
+  PartyQueue& queue = std::ranges::max_element(queues_, {}, [](const auto& entry) {
+                        return entry.second.get_query_count();
+                      })->second;
+  --queued_query_count_;
+  context_.environment.increment_counter("history_query_refused");
+  pop_back(queue.waiting_queries.empty() ? queue.ready_queries : queue.waiting_queries)
+      .fail(Error(ErrorCode::overloaded,
+                  fmt::format("{} reads of history are already queued", max_queued_query_count)));
+}
+
+// One party leaves a quarter of the threads to the others, since its reads may all wait for an archive.
+HistoryQueries::PartyQueue* HistoryQueries::select_queue() {
+  const size_t thread_count = context_.options.history.lookup_thread_count;
+  if (running_jobs_.size() >= thread_count) return nullptr;
+  const auto get_rank = [](const PartyQueue& queue) {
+    return std::pair(queue.running_job_count, queue.last_job_number);
+  };
+  PartyQueue* selected_queue = nullptr;
+  for (auto& [party, queue] : queues_) {
+    if (queue.ready_queries.empty() || queue.running_job_count >= thread_count - thread_count / 4) continue;
+    if (selected_queue == nullptr || get_rank(queue) < get_rank(*selected_queue)) selected_queue = &queue;
   }
-  while (!ready_queries_.empty() && running_job_count_ < context_.options.history.lookup_thread_count)
-    start_job();
+  return selected_queue;
+}
+
+void HistoryQueries::make_progress() {
+  if (queued_query_count_ == 0) return;
+  for (auto& [party, queue] : queues_) {
+    while (!queue.waiting_queries.empty() &&
+           !context_.history->is_awaiting_index(queue.waiting_queries.front().last_index)) {
+      queue.ready_queries.push_back(pop_front(queue.waiting_queries));
+    }
+  }
+  while (PartyQueue* queue = select_queue()) start_job(*queue);
 }
 
 Completion HistoryQueries::Query::run_on(const History& history) const {
@@ -54,31 +97,63 @@ Completion HistoryQueries::Query::run_on(const History& history) const {
   };
 }
 
-void HistoryQueries::start_job() {
-  std::vector<Query> queries(std::min(
-      ready_queries_.size() / context_.options.history.lookup_thread_count + 1, max_job_query_count));
-  const bool is_backlogged = context_.get_time() - ready_queries_.front().enqueue_time > max_fifo_delay;
-  for (Query& query : queries) query = is_backlogged ? pop_back(ready_queries_) : pop_front(ready_queries_);
-  ++running_job_count_;
+void HistoryQueries::start_job(PartyQueue& queue) {
+  std::deque<Query>& ready_queries = queue.ready_queries;
+  const auto queries = std::make_shared<std::vector<Query>>(std::min(
+      (ready_queries.size() - 1) / context_.options.history.lookup_thread_count + 1, max_job_query_count));
+  const bool is_backlogged = context_.get_time() - ready_queries.front().enqueue_time > max_fifo_delay;
+  for (Query& query : *queries) query = is_backlogged ? pop_back(ready_queries) : pop_front(ready_queries);
+  queued_query_count_ -= queries->size();
+  ++queue.running_job_count;
+  queue.last_job_number = ++job_count_;
+  const auto job = running_jobs_.insert(running_jobs_.end(), {context_.get_time(), queries});
   const History& history = context_.history->get_history();
-  context_.submit_job(Lane::history, [this, &history, queries = std::move(queries)]() -> Completion {
+  context_.submit_job(Lane::history, [this, &history, &queue, job, queries]() -> Completion {
     std::vector<Completion> completions;
-    completions.reserve(queries.size());
-    for (const Query& query : queries) completions.push_back(query.run_on(history));
-    return [this, completions = std::move(completions)] {
-      --running_job_count_;
+    completions.reserve(queries->size());
+    for (const Query& query : *queries) completions.push_back(query.run_on(history));
+    return [this, &queue, job, completions = std::move(completions)] {
+      const bool has_failed = job->queries == nullptr;
+      running_jobs_.erase(job);
+      --queue.running_job_count;
+      if (has_failed) return;
       for (const Completion& completion : completions) completion();
     };
   });
 }
 
-void HistoryQueries::handle_tick() {
-  for (std::deque<Query>* queue : {&waiting_queries_, &ready_queries_}) {
-    while (!queue->empty() && context_.get_time() - queue->front().enqueue_time > queue_timeout) {
-      context_.environment.increment_counter("history_query_timed_out");
-      pop_front(*queue).fail(Error(ErrorCode::unavailable, "the read of history timed out in its queue"));
+void HistoryQueries::fail_queued_queries(Duration min_age, const Error& error) {
+  std::vector<Query> failed_queries;
+  for (auto& [party, queue] : queues_) {
+    for (std::deque<Query>* queries : {&queue.waiting_queries, &queue.ready_queries}) {
+      while (!queries->empty() && context_.get_time() - queries->front().enqueue_time >= min_age) {
+        failed_queries.push_back(pop_front(*queries));
+      }
     }
   }
+  queued_query_count_ -= failed_queries.size();
+  for (const Query& query : failed_queries) {
+    context_.environment.increment_counter("history_query_timed_out");
+    query.fail(error);
+  }
+}
+
+void HistoryQueries::handle_tick() {
+  if (is_blocked_by_hung_read()) {
+    fail_queued_queries({}, create_hung_read_error());
+    for (RunningJob& job : running_jobs_) {
+      const auto queries = std::exchange(job.queries, nullptr);
+      if (queries == nullptr) continue;
+      context_.environment.increment_counter("history_job_timed_out");
+      for (const Query& query : *queries) query.fail(create_hung_read_error());
+    }
+  } else if (queued_query_count_ > 0) {
+    fail_queued_queries(queue_timeout,
+                        Error(ErrorCode::unavailable, "the read of history timed out in its queue"));
+  }
+  std::erase_if(queues_, [](const auto& entry) {
+    return entry.second.get_query_count() + entry.second.running_job_count == 0;
+  });
 }
 
 }  // namespace lemark

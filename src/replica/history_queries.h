@@ -1,30 +1,42 @@
 #pragma once
 
 #include <deque>
+#include <list>
+#include <map>
 
 #include "history/history.h"
 #include "replica/context.h"
 
 namespace lemark {
 
-// Runs reads of the History on Lane::history. Their concurrency and their queue are bounded, so that
-// they leave threads for lagging peers, and cores for the write path.
+// Runs reads of the History on Lane::history. Their concurrency and their queues are bounded, so that
+// they leave threads for lagging peers, and cores for the write path. Each party has a queue, and the queues
+// take turns.
 class HistoryQueries {
  public:
+  // The party of the reads whose request names no member.
+  static constexpr std::string_view unnamed_party{};
+
   explicit HistoryQueries(ReplicaContext& context) : context_(context) {}
 
   // Calls `read_value` on another thread, once the history reaches the committed `last_index`, and passes
-  // its result or its Error to `callback`. With a full queue, `callback` gets Error(overloaded) at once.
+  // its result or its Error to `callback`. With full queues, `callback` may get Error(overloaded) at once.
   template <typename Value>
-  void run_query(LogIndex last_index, std::function<Value(const History&)> read_value,
+  void run_query(std::string_view party, LogIndex last_index, std::function<Value(const History&)> read_value,
                  Callback<Value> callback) {
     auto run = [read_value = std::move(read_value), callback](const History& history) -> Completion {
       return [callback, result = capture_error([&] { return read_value(history); })]() mutable {
         callback(std::move(result));
       };
     };
-    enqueue_query({last_index, std::move(run), std::move(callback), context_.get_time()});
+    enqueue_query(party, {last_index, std::move(run), std::move(callback), context_.get_time()});
   }
+
+  // True if a read of the local disk has exceeded its timeout, and a job has waited for `wait_duration`,
+  // which is long enough for that read to be the cause.
+  bool is_delayed_by_hung_read(Duration wait_duration) const;
+  // The same for the oldest running query. Queries fail meanwhile, so that their clients ask another replica.
+  bool is_blocked_by_hung_read() const;
 
   void make_progress();
   void handle_tick();
@@ -38,14 +50,32 @@ class HistoryQueries {
 
     Completion run_on(const History& history) const;
   };
+  struct PartyQueue {
+    std::deque<Query> waiting_queries;  // Until their last_index is indexed.
+    std::deque<Query> ready_queries;
+    size_t running_job_count = 0;
+    uint64_t last_job_number = 0;
 
-  void enqueue_query(Query query);
-  void start_job();
+    size_t get_query_count() const { return waiting_queries.size() + ready_queries.size(); }
+  };
+  struct RunningJob {
+    Duration start_time{};
+    std::shared_ptr<const std::vector<Query>> queries;  // Null once they have failed.
+  };
+
+  void enqueue_query(std::string_view party, Query query);
+  // Removes the newest query of the longest queue, and fails it.
+  void refuse_query();
+  // Returns nullptr if no queue may start a job.
+  PartyQueue* select_queue();
+  void start_job(PartyQueue& queue);
+  void fail_queued_queries(Duration min_age, const Error& error);
 
   ReplicaContext& context_;
-  std::deque<Query> waiting_queries_;  // Until their last_index is indexed.
-  std::deque<Query> ready_queries_;
-  size_t running_job_count_ = 0;
+  std::map<std::string, PartyQueue, std::less<>> queues_;
+  size_t queued_query_count_ = 0;
+  std::list<RunningJob> running_jobs_;  // Oldest first.
+  uint64_t job_count_ = 0;
 };
 
 }  // namespace lemark

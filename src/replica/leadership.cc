@@ -8,7 +8,9 @@
 
 #include "replica/election.h"
 #include "replica/history_keeper.h"
+#include "replica/history_queries.h"
 #include "replica/log_writer.h"
+#include "replica/proposer.h"
 #include "replica/replicated_log.h"
 #include "replica/snapshot_keeper.h"
 
@@ -200,6 +202,16 @@ void Leadership::check_health() {
   if (std::min(context_.snapshot_keeper->get_repair_duration(), now - term_start_time_) >
       election_timeout * disk_stall_timeout) {
     context_.environment.increment_counter("leader_resigned_for_repair");
+    return resign_leadership(select_successor());
+  }
+
+  const HistoryQueries& queries = *context_.history_queries;
+  // The minimum term limits the rate of elections if a shared disk hangs for all.
+  if (((queries.is_blocked_by_hung_read() && now - term_start_time_ > election_timeout) ||
+       queries.is_delayed_by_hung_read(context_.proposer->get_preparation_duration())) &&
+      select_successor() != no_replica) {
+    spdlog::warn("stepping down in term {}: a read of the local disk has not returned", consensus.get_term());
+    context_.environment.increment_counter("leader_resigned_for_hung_read");
     return resign_leadership(select_successor());
   }
 

@@ -93,7 +93,8 @@ void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<Signe
                                       build_authorization(*batch, offset), commit_index};
         };
         context_.history_queries->run_query<SignedTransferAnswer>(
-            index, read_transfer, [this, callback](Result<SignedTransferAnswer> result) {
+            HistoryQueries::unnamed_party, index, read_transfer,
+            [this, callback](Result<SignedTransferAnswer> result) {
               if (const auto* read_error = std::get_if<Error>(&result)) return callback(*read_error);
               callback(capture_error([&] {
                 context_.receipt_lookup->record_receipts(std::get<SignedTransferAnswer>(result).receipt);
@@ -113,8 +114,9 @@ void MemberReads::advance_watch(Watch watch) {
     const LogIndex cursor = *watch.query.cursor;
     return finish_scan(std::move(watch), {.next_cursor = cursor, .commit_index = cursor});
   }
+  // A member's feed does not wait behind its lookups of old references.
   context_.history_queries->run_query<WatchAnswer>(
-      commit_index,
+      "feed of " + watch.query.member, commit_index,
       [query = watch.query, commit_index](const History& history) {
         return scan_feed(history, query, commit_index);
       },

@@ -125,8 +125,14 @@ void Proposer::close_frame() {
   prepare_frame(frame);
 }
 
+Duration Proposer::get_preparation_duration() const {
+  if (pending_frames_.empty() || pending_frames_.front()->compressed_batches) return {};
+  return context_.get_time() - pending_frames_.front()->preparation_start_time;
+}
+
 // Compresses the frame unless that is done, and looks up its references.
 void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
+  frame->preparation_start_time = context_.get_time();
   context_.submit_job(Lane::pool,
                       [frame, compressed = std::exchange(frame->compressed_batches, std::nullopt),
                        stored = context_.ledger.get_stored_references()]() -> Completion {

@@ -22,6 +22,8 @@ class Proposer {
   // Appends `entry` at once, first in a frame that ends with a checkpoint. Requires leadership.
   // Throws Error(invalid_argument), and appends nothing, if the ledger refuses the entry.
   void append_control_entry(ControlEntry entry);
+  // How long the next frame has been on the pool, or zero.
+  Duration get_preparation_duration() const;
 
   void make_progress();
 
@@ -35,6 +37,7 @@ class Proposer {
     // The forwarder looks for the batch in its log, so the frame needs an entry even if it has only retries.
     bool has_forwarded_batch = false;
     std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
+    Duration preparation_start_time{};
     std::vector<BatchLookup> lookups;
   };
 

@@ -1,5 +1,6 @@
 #include "replica/queries.h"
 
+#include "replica/history_queries.h"
 #include "replica/read_barrier.h"
 #include "replica/receipt_lookup.h"
 #include "replica/replicated_log.h"
@@ -117,17 +118,28 @@ void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
   if (std::holds_alternative<EntryId>(query.key))
     return read_entry_status(std::move(query), std::move(callback));
   const auto read = std::make_shared<ReferenceRead>(ReferenceRead{std::move(query), std::move(callback)});
-  const SharedStoredReferences& stored = context_.ledger.get_stored_references();
-  if (stored == nullptr || precedes_window(read->get_key())) return resolve_reference(read);
-  context_.submit_job(Lane::history, [this, stored, read]() -> Completion {
-    const ReferenceKey& key = read->get_key();
-    return [this, read,
-            lookup = try_lookup([&] { return look_up_reference(stored, key.member, key.reference); })] {
-      if (!lookup) return read->callback(create_repair_error());
-      read->lookup = *lookup;
-      resolve_reference(read);
-    };
-  });
+  resolve_reference(read);
+}
+
+bool Queries::needs_lookup(const ReferenceRead& read) const {
+  return read.lookup.source != context_.ledger.get_stored_references() && !precedes_window(read.get_key());
+}
+
+void Queries::look_up_stored_reference(const SharedRead& read) {
+  using Lookup = std::optional<BatchLookup>;
+  const ReferenceKey& key = read->get_key();
+  context_.history_queries->run_query<Lookup>(
+      key.member, 0,
+      [key, stored = context_.ledger.get_stored_references()](const History&) {
+        return try_lookup([&] { return look_up_reference(stored, key.member, key.reference); });
+      },
+      [this, read](Result<Lookup> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& lookup = std::get<Lookup>(result);
+        if (!lookup) return read->callback(create_repair_error());
+        read->lookup = std::move(*lookup);
+        resolve_reference(read);
+      });
 }
 
 void Queries::read_entry_status(StatusQuery query, Callback<StatusAnswer> callback) {
@@ -160,6 +172,7 @@ Result<std::optional<EntryId>> Queries::find_retained_entry(const ReferenceRead&
 
 // A time or a date names its first match, so only the absence of one needs a barrier.
 void Queries::resolve_reference(const SharedRead& read) {
+  if (needs_lookup(*read)) return look_up_stored_reference(read);
   if (!has_time(read->get_key()) || !can_answer_final_status(read->query)) return resolve_after_barrier(read);
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
@@ -177,6 +190,7 @@ void Queries::resolve_after_barrier(const SharedRead& read) {
 
 // The answer for the case that nothing has committed is fixed here, while the barrier holds.
 void Queries::resolve_current_reference(const SharedRead& read) {
+  if (needs_lookup(*read)) return look_up_stored_reference(read);
   Consensus& consensus = context_.consensus;
   const ReferenceKey& key = read->get_key();
   read->has_passed_barrier = true;

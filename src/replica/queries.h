@@ -23,6 +23,10 @@ class Queries {
 
   // True if the time that `key` gives is before the duplicate window.
   bool precedes_window(const ReferenceKey& key) const;
+  // True if `read` has no lookup in the current stored references, which a snapshot may have replaced.
+  bool needs_lookup(const ReferenceRead& read) const;
+  // Reads the disk on another thread, and then starts again at resolve_reference.
+  void look_up_stored_reference(const SharedRead& read);
   void resolve_reference(const SharedRead& read);
   void resolve_after_barrier(const SharedRead& read);
   void resolve_current_reference(const SharedRead& read);

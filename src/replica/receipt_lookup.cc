@@ -62,14 +62,16 @@ void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Call
     return issue_receipts(ReceiptRange{first_index, std::move(*leaves), std::move(proof), certificate});
   }
   context_.history_queries->run_query<ReceiptRange>(
-      last_index, [=](const History& history) { return history.read_receipts(first_index, max_count); },
+      HistoryQueries::unnamed_party, last_index,
+      [=](const History& history) { return history.read_receipts(first_index, max_count); },
       std::move(issue_receipts));
 }
 
 void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
   using Receipt = std::optional<ReceiptRange>;
+  const std::string member = search.member;
   context_.history_queries->run_query<Receipt>(
-      context_.consensus.get_commit_id().index,
+      member, context_.consensus.get_commit_id().index,
       [search = std::move(search)](const History& history) { return history.find_reference(search); },
       [this, callback = std::move(callback)](Result<Receipt> result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
@@ -117,7 +119,7 @@ void ReceiptLookup::answer_consistency(const ConsistencyQuery& query,
         fmt::format("new_tree_size {} exceeds the {} committed entries", new_size, answer.commit_index + 1)));
   }
   context_.history_queries->run_query<ConsistencyAnswer>(
-      new_size - 1,
+      HistoryQueries::unnamed_party, new_size - 1,
       [=](const History& history) {
         return ConsistencyAnswer{build_consistency_proof(history.open_node_reader(), old_size, new_size),
                                  answer.certificate, answer.commit_index};

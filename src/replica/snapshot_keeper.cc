@@ -18,12 +18,18 @@ constexpr uint64_t checkpoint_entry_weight = 20;
 constexpr size_t max_queued_build_count = 4;
 constexpr size_t max_candidate_count = 8;
 
+[[noreturn]] void throw_snapshot_mismatch(const SnapshotId& id) {
+  throw MemoryCorruption(
+      fmt::format("this replica's state at index {} differs from the majority's snapshot", id.last_id.index));
+}
+
 }  // namespace
 
 SnapshotKeeper::SnapshotKeeper(ReplicaContext& context)
     : context_(context),
       store_(context.environment.get_file_system(), context.options.data_directory / "snapshots"),
       replay_check_(context),
+      memory_scrub_(context),
       last_point_time_(context.get_time()) {}
 
 bool SnapshotKeeper::has_capacity() const { return build_queue_.size() < max_queued_build_count; }
@@ -172,7 +178,14 @@ void SnapshotKeeper::append_attestation(Candidate& candidate) {
   SnapshotAttestation attestation{candidate.snapshot->id};
   if (attestation.snapshot.configuration_number != configuration->number) return;
   ReplicaSet signers = 0;
+  std::map<PieceId, ReplicaSet> signers_by_manifest;
   for (const auto& [replica, message] : candidate.signatures) {
+    const ReplicaSet manifest_signers = signers_by_manifest[message.snapshot.manifest] |=
+        to_replica_set(replica);
+    if (message.snapshot.manifest != attestation.snapshot.manifest &&
+        contains_majority(manifest_signers, configuration->get_voters())) {
+      throw_snapshot_mismatch(attestation.snapshot);
+    }
     if (message.snapshot != attestation.snapshot || configuration->find_replica(replica) == nullptr) continue;
     attestation.signatures.push_back({replica, message.signature});
     signers |= to_replica_set(replica);
@@ -195,10 +208,7 @@ void SnapshotKeeper::save_latest_certified() {
   is_saving_ = true;
   context_.submit_job(Lane::snapshot, [this, certified]() -> Completion {
     const SnapshotId& id = certified.snapshot->id;
-    if (id != certified.proof.parse_attestation().snapshot) {
-      throw_error(ErrorCode::corrupt_data,
-                  "this replica's state at index {} differs from the majority's snapshot", id.last_id.index);
-    }
+    if (id != certified.proof.parse_attestation().snapshot) throw_snapshot_mismatch(id);
     store_.save_certified(certified);
     return [this, certified] {
       is_saving_ = false;
@@ -234,6 +244,7 @@ void SnapshotKeeper::track_repair() {
 
 void SnapshotKeeper::handle_tick() {
   track_repair();
+  memory_scrub_.handle_tick();
   if (context_.get_time() >= next_signature_time_) send_signatures();
 }
 

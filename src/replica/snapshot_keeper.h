@@ -4,6 +4,7 @@
 #include <map>
 
 #include "replica/context.h"
+#include "replica/memory_scrub.h"
 #include "replica/replay_check.h"
 #include "snapshot/snapshot_store.h"
 
@@ -83,6 +84,7 @@ class SnapshotKeeper {
   ReplicaContext& context_;
   SnapshotStore store_;
   ReplayCheck replay_check_;
+  MemoryScrub memory_scrub_;
   std::optional<CertifiedSnapshot> certified_;
   SharedSnapshot built_;
   std::optional<Duration> repair_start_time_;

@@ -8,9 +8,11 @@
 #include "crypto/key_file.h"
 #include "model/checked_trace_sink.h"
 #include "server/certificate_source.h"
+#include "server/directory_identity.h"
 #include "server/monitor.h"
 #include "server/private_directories.h"
 #include "server/process.h"
+#include "server/process_reload.h"
 #include "server/services.h"
 #include "trace_stream/trace_streamer.h"
 #include "trace_stream/validator_status.h"
@@ -187,8 +189,11 @@ void run_daemon(const ServerConfig& config) {
   configure_logging(config);
   raise_file_limit();
   run_or_exit([&] {
+    enable_process_reload();
     const SigningKey key = load_replica_key(config);
+    verify_directory_identities(config, key.get_public_key());
     lock_directories(config);
+    write_directory_identities(config);
     restrict_replica_directories(config);
     Daemon daemon(config, key);
     // Threads use the daemon from here on, so the process must end without unwinding.

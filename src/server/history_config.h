@@ -9,4 +9,7 @@ namespace lemark {
 void read_history_options(TomlReader& file, const std::filesystem::path& base_directory,
                           ReplicaOptions& options);
 
+// Registers whatever archive is now at `location`, the directory or URL of one in `options`.
+void adopt_configured_archive(const ReplicaOptions& options, const std::string& location);
+
 }  // namespace lemark

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "common/clock.h"
+#include "server/process_reload.h"
 
 namespace lemark {
 namespace {
@@ -128,6 +129,8 @@ void Monitor::update_status_metrics() {
             history.missing_entry_count);
   set_gauge("history_local_bytes", "The size of the sealed segments on the local disk.", history.local_bytes);
   set_gauge("archives", "Configured archives.", context_.config.replica.history.archives.size());
+  set_gauge("stalled_archives", "Archives that have not responded since the timeout of a call.",
+            std::ranges::count_if(context_.config.replica.history.archives, &Archive::is_stalled));
   set_flag("has_archive_error", "1 if the latest archive operation failed.", !history.archive_error.empty());
   context_.metrics.set_counter("trace_events_total", "Trace events recorded.",
                                static_cast<double>(status.trace_event_count));
@@ -147,6 +150,7 @@ void Monitor::update_process_metrics() {
               counters.lost_connection_count);
   set_counter("peer_refused_connections_total", "Incoming peer connections that failed to authenticate.",
               counters.refused_connection_count);
+  set_counter("memory_reloads_total", "Reloads of this process after memory corruption.", get_reload_count());
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   metrics.set_counter("cpu_seconds_total", "User and system CPU time.",

@@ -12,6 +12,8 @@
 #include <thread>
 
 #include "common/error.h"
+#include "common/memory_corruption.h"
+#include "server/process_reload.h"
 
 namespace lemark {
 namespace {
@@ -62,6 +64,9 @@ void exit_process(int exit_status) {
 void run_or_exit(const std::function<void()>& function) {
   try {
     function();
+  } catch (const MemoryCorruption& error) {
+    spdlog::critical("reloading from the disk, because memory is corrupt: {}", error.what());
+    reload_process();
   } catch (const std::exception& error) {
     spdlog::critical("stopping: {}", error.what());
     exit_process(1);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "io/monitored_file_system.h"
 #include "replica/replica.h"
 #include "server/callers.h"
 #include "server/metrics.h"
@@ -42,7 +43,8 @@ class ReplicaHost : private Environment {
     return transport_.get_announced_version(replica);
   }
   uint64_t draw_random_number() override;
-  FileSystem& get_file_system() override { return get_posix_file_system(); }
+  FileSystem& get_file_system() override { return file_system_; }
+  Duration get_read_stall_duration() override { return file_system_.get_read_stall_duration(); }
   TraceSink& get_trace_sink() override { return trace_sink_; }
   void increment_counter(std::string_view name) override { metrics_.count_event(name); }
 
@@ -54,6 +56,7 @@ class ReplicaHost : private Environment {
   Metrics& metrics_;
   mutable std::mutex configuration_mutex_;
   std::shared_ptr<const Configuration> configuration_;
+  MonitoredFileSystem file_system_{get_posix_file_system()};
   TaskLoop loop_;
   std::deque<WorkerPool> lanes_;
   PeerTransport transport_;

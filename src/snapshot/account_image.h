@@ -27,19 +27,22 @@ class AccountImage {
                Ledger& ledger);
 
   // Applies `delta`, writes the pieces that it changes, and returns every group's descriptor.
+  // Throws MemoryCorruption instead of writing a corrupt group.
   std::vector<AccountGroupDescriptor> apply_delta(const PieceStore& pieces, const LedgerDelta& delta);
 
  private:
   struct Group {
     AccountGroupDescriptor descriptor;
     std::vector<AccountBalance> balances;
-    Bytes names;  // Empty once the group is full and written.
+    Bytes names;                    // Empty once the group is full and written.
+    uint64_t balance_checksum = 0;  // The total of sum_words of each balance.
+    uint64_t name_checksum = 0;     // sum_bytes(names).
     bool has_new_names = false;
     bool has_new_balances = false;
   };
 
   void add_accounts(ByteView encoded_names);
-  AccountBalance& modify_balance(AccountId id);
+  void add_to_balance(AccountId id, int64_t amount_minor);
   static void write_group(const PieceStore& pieces, Group& group);
 
   std::vector<Group> groups_;

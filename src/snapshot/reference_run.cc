@@ -62,7 +62,9 @@ void ReferenceRun::read_records(PositionRange positions, std::vector<ReferenceRe
   const uint64_t size = std::min(block_count * piece_block_bytes, descriptor_.records.size - offset);
   const auto digests = load_filter().get_block_digests().subspan(first_block, block_count);
   const Bytes blocks = read_verified_range(descriptor_.records, offset, size, [&](ByteView content) {
-    return std::ranges::equal(hash_piece_blocks(content), digests);
+    if (std::ranges::equal(hash_piece_blocks(content), digests)) return true;
+    filter_.verify_block_digests();
+    return false;
   });
   const size_t old_size = output.size();
   output.resize(old_size + (positions.end - positions.begin));

@@ -55,6 +55,10 @@ class ReferenceRun {
     if (!is_loaded_.load(std::memory_order_acquire)) read_filter();
     return filter_;
   }
+  // Throws MemoryCorruption if the filter is in memory and corrupt.
+  void scrub_memory() const {
+    if (is_loaded_) filter_.verify_checksums();
+  }
   // `slot` is load_filter().locate_slot(key).
   std::optional<ReferenceRecord> find_record(const RecordKey& key, PositionRange slot) const;
   // Appends the records at `positions` to `output`.

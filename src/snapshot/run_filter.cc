@@ -1,6 +1,8 @@
 #include "snapshot/run_filter.h"
 
 #include "common/codec.h"
+#include "common/memory_corruption.h"
+#include "io/checksum.h"
 
 namespace lemark {
 namespace {
@@ -10,6 +12,8 @@ constexpr unsigned count_bits = 4;
 constexpr uint64_t max_slot_record_count = (1U << count_bits) - 1;
 // The counts of a bucket in which one slot reaches max_slot_record_count. Probes scan the whole bucket.
 constexpr uint64_t overflowed_counts = UINT64_MAX;
+
+constexpr const char* filter_name = "a filter of the duplicate window";
 
 uint32_t sum_counts(uint64_t counts) {
   constexpr uint64_t low_halves = 0x0f0f0f0f0f0f0f0f;
@@ -43,6 +47,7 @@ RunFilter::RunFilter(uint8_t level, std::span<const ReferenceRecord> records,
   for (size_t bucket = 1; bucket < buckets_.size(); ++bucket) {
     buckets_[bucket].first_position += buckets_[bucket - 1].first_position;
   }
+  compute_checksums();
 }
 
 RunFilter::RunFilter(uint8_t level, size_t record_count, ByteView encoded) : RunFilter(level, record_count) {
@@ -55,6 +60,41 @@ RunFilter::RunFilter(uint8_t level, size_t record_count, ByteView encoded) : Run
   block_digests_.resize(reader.get_remaining().size() / sizeof(Digest));
   for (Digest& digest : block_digests_) read_bytes(digest);
   reader.expect_end();
+  compute_checksums();
+}
+
+// The XOR of the 16-bit words of the bucket, of its end position and of its fingerprints.
+uint16_t RunFilter::compute_bucket_checksum(size_t index) const {
+  const uint32_t begin = buckets_[index].first_position;
+  const uint32_t end = buckets_[index + 1].first_position;
+  require_intact(begin <= end && end <= fingerprints_.size(), filter_name);
+  uint64_t checksum = buckets_[index].slot_counts ^ begin ^ end;
+  for (uint32_t position = begin; position < end; ++position) checksum ^= fingerprints_[position];
+  return static_cast<uint16_t>(checksum ^ checksum >> 16 ^ checksum >> 32 ^ checksum >> 48);
+}
+
+uint64_t RunFilter::compute_header_checksum() const {
+  return compute_checksum(get_object_bytes(block_digests_), sum_words(prefix_bits_, slot_count_));
+}
+
+void RunFilter::compute_checksums() {
+  bucket_checksums_.resize(buckets_.size() - 1);
+  for (size_t index = 0; index < bucket_checksums_.size(); ++index)
+    bucket_checksums_[index] = compute_bucket_checksum(index);
+  header_checksum_ = compute_header_checksum();
+}
+
+void RunFilter::verify_bucket(size_t index) const {
+  require_intact(bucket_checksums_[index] == compute_bucket_checksum(index), filter_name);
+}
+
+void RunFilter::verify_block_digests() const {
+  require_intact(header_checksum_ == compute_header_checksum(), filter_name);
+}
+
+void RunFilter::verify_checksums() const {
+  verify_block_digests();
+  for (size_t index = 0; index < bucket_checksums_.size(); ++index) verify_bucket(index);
 }
 
 Bytes RunFilter::encode_filter() const {
@@ -70,12 +110,15 @@ PositionRange RunFilter::locate_slot(const RecordKey& key) const {
   const uint64_t slot = get_slot(key);
   const Bucket& bucket = buckets_[slot / slots_per_bucket];
   if (bucket.slot_counts == overflowed_counts) {
+    verify_bucket(slot / slots_per_bucket);
     return {bucket.first_position, buckets_[slot / slots_per_bucket + 1].first_position};
   }
   const uint64_t shift = slot % slots_per_bucket * count_bits;
   const uint32_t begin =
       bucket.first_position + sum_counts(bucket.slot_counts & ((uint64_t{1} << shift) - 1));
-  return {begin, begin + static_cast<uint32_t>(bucket.slot_counts >> shift & max_slot_record_count)};
+  const uint32_t end = begin + static_cast<uint32_t>(bucket.slot_counts >> shift & max_slot_record_count);
+  require_intact(end <= fingerprints_.size(), filter_name);
+  return {begin, end};
 }
 
 PositionRange RunFilter::locate_child(uint32_t child) const {

@@ -48,6 +48,11 @@ class RunFilter {
   PositionRange locate_child(uint32_t child) const;
   std::span<const Digest> get_block_digests() const { return block_digests_; }
 
+  // These throw MemoryCorruption. verify_bucket_of covers everything that a probe of `key` reads.
+  void verify_bucket_of(const RecordKey& key) const { verify_bucket(get_slot(key) / slots_per_bucket); }
+  void verify_block_digests() const;
+  void verify_checksums() const;
+
  private:
   struct __attribute__((packed, aligned(4))) Bucket {
     uint32_t first_position;
@@ -56,6 +61,10 @@ class RunFilter {
   static constexpr unsigned slots_per_bucket = 16;
 
   RunFilter(uint8_t level, size_t record_count);
+  void compute_checksums();
+  uint16_t compute_bucket_checksum(size_t index) const;
+  uint64_t compute_header_checksum() const;
+  void verify_bucket(size_t index) const;
   static uint16_t get_fingerprint(const RecordKey& key) { return static_cast<uint16_t>(key.low); }
   uint64_t get_slot(const RecordKey& key) const {
     return (key.high << prefix_bits_ >> 32) * slot_count_ >> 32;
@@ -66,6 +75,9 @@ class RunFilter {
   FilterArray<Bucket> buckets_;
   FilterArray<uint16_t> fingerprints_;
   std::vector<Digest> block_digests_;
+  // These two are not stored.
+  std::vector<uint16_t> bucket_checksums_;
+  uint64_t header_checksum_ = 0;
 };
 
 }  // namespace lemark

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/bucket_sort.h"
+#include "common/codec.h"
 
 namespace lemark {
 namespace {
@@ -16,6 +17,8 @@ constexpr uint8_t max_level = 4;
 constexpr size_t min_input_run_count = run_child_count / 2;
 // The probes of this many keys are in flight together.
 constexpr size_t probe_group_key_count = 16;
+// With the default snapshot interval, a filter has about 1 MB.
+constexpr size_t scrub_step_run_count = 8;
 
 // Sorts by key, and keeps the last record of each key unless it has expired.
 std::vector<ReferenceRecord> sort_and_deduplicate(const auto& input, KeyRange range,
@@ -91,6 +94,7 @@ void RunTree::compact_next_child(const PieceStore& pieces, uint8_t level, Timest
   std::vector<ReferenceRecord> records;
   records.reserve(input_record_count / (run_child_count - 1));
   for (NodeRun* input : inputs) {
+    input->run->scrub_memory();
     input->run->read_records(input->run->load_filter().locate_child(child), records);
     input->compacted_children |= 1U << child;
   }
@@ -107,6 +111,19 @@ RunTree::RunList RunTree::list_runs() const {
     for (const NodeRun& entry : node) runs.push_back(entry.run);
   }
   return runs;
+}
+
+void RunTree::scrub_memory(uint64_t step_number) const {
+  size_t run_count = 0;
+  for (const auto& [range, node] : nodes_) run_count += node.size();
+  const uint64_t step_count = std::bit_ceil(run_count / scrub_step_run_count);
+  for (const auto& [range, node] : nodes_) {
+    for (const NodeRun& entry : node) {
+      // The digest gives a run the same turn in every later tree.
+      const auto turn = ByteReader(entry.run->get_descriptor().filter.digest).read_value<uint64_t>();
+      if (turn % step_count == step_number % step_count) entry.run->scrub_memory();
+    }
+  }
 }
 
 RunTreeDescriptor RunTree::get_descriptor() const {
@@ -135,6 +152,7 @@ void RunTree::append_probes(const RecordKey& key, std::vector<Probe>& probes) co
 std::vector<ReferenceRecord> RunTree::find_records(std::span<const RecordKey> keys) const {
   std::vector<ReferenceRecord> records;
   if (nodes_.empty()) return records;
+  const bool is_single_key = keys.size() == 1;
   std::vector<Probe> probes;
   while (!keys.empty()) {
     const auto group = keys.first(std::min(keys.size(), probe_group_key_count));
@@ -143,6 +161,9 @@ std::vector<ReferenceRecord> RunTree::find_records(std::span<const RecordKey> ke
     for (const RecordKey& key : group) append_probes(key, probes);
     for (Probe& probe : probes) {
       const RunFilter& filter = probe.run->load_filter();
+      // One key may be a query, which this replica alone answers. Every replica repeats the lookups of a
+      // batch.
+      if (is_single_key) filter.verify_bucket_of(*probe.key);
       probe.slot = filter.locate_slot(*probe.key);
       filter.prefetch_fingerprints(probe.slot);
     }

@@ -47,6 +47,7 @@ class RunTree final : public StoredReferences {
   RunList list_runs() const;
   RunTreeDescriptor get_descriptor() const;
   std::vector<ReferenceRecord> find_records(std::span<const RecordKey> keys) const override;
+  void scrub_memory(uint64_t step_number) const override;
 
  private:
   struct NodeRun {

@@ -13,7 +13,28 @@ SharedStoredReferences share_references(SharedSnapshot snapshot, const RunTree& 
   return {owner, &owner->second};
 }
 
+SnapshotProof read_proof(FileSystem& file_system, const std::filesystem::path& path) {
+  const Bytes content = read_file(file_system, path);
+  ByteReader reader(content);
+  if (const auto version = reader.read_value<uint8_t>(); version != certified_file_version) {
+    throw_error(ErrorCode::corrupt_data, "{} has version {}, expected {}", path.string(), version,
+                certified_file_version);
+  }
+  return decode_value<SnapshotProof>(reader.get_remaining());
+}
+
 }  // namespace
+
+Configuration read_snapshot_genesis(FileSystem& file_system, const std::filesystem::path& directory) {
+  const PieceId id =
+      read_proof(file_system, directory / certified_file_name).parse_attestation().snapshot.manifest;
+  const Bytes encoded =
+      PieceStore(file_system, directory / "pieces").read_range(id, 0, std::min(id.size, max_manifest_bytes));
+  if (compute_piece_id(encoded) != id) {
+    throw_error(ErrorCode::corrupt_data, "the manifest in {} does not match its digest", directory.string());
+  }
+  return parse_manifest(encoded).summary.configuration_state.history.get_genesis();
+}
 
 SnapshotStore::SnapshotStore(FileSystem& file_system, std::filesystem::path directory)
     : file_system_(file_system),
@@ -35,6 +56,7 @@ CertifiedSnapshot SnapshotStore::register_certified(const Configuration& genesis
 }
 
 BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& delta) {
+  delta.verify_checksums();
   const LedgerSummary& summary = delta.summary;
   RunTree runs = builder_state_.runs;
   runs.add_table(pieces_, *delta.references, summary.retention_horizon);
@@ -82,13 +104,7 @@ void SnapshotStore::save_certified(const CertifiedSnapshot& certified) {
 std::optional<CertifiedSnapshot> SnapshotStore::read_certified(const Configuration& genesis) {
   const std::filesystem::path path = directory_ / certified_file_name;
   if (!file_system_.has_path(path)) return std::nullopt;
-  const Bytes content = read_file(file_system_, path);
-  ByteReader reader(content);
-  if (const auto version = reader.read_value<uint8_t>(); version != certified_file_version) {
-    throw_error(ErrorCode::corrupt_data, "{} has version {}, expected {}", path.string(), version,
-                certified_file_version);
-  }
-  auto proof = decode_value<SnapshotProof>(reader.get_remaining());
+  SnapshotProof proof = read_proof(file_system_, path);
   const Bytes encoded_manifest = pieces_.read_piece(proof.parse_attestation().snapshot.manifest);
   CertifiedSnapshot certified = register_certified(genesis, std::move(proof), encoded_manifest);
   last_saved_ = certified.snapshot;

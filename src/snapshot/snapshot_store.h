@@ -34,6 +34,10 @@ struct CertifiedSnapshot {
   SnapshotProof proof;
 };
 
+// Returns the genesis that the saved snapshot in `directory` states, and changes no file. Throws an Error if
+// there is none, or its manifest is damaged.
+Configuration read_snapshot_genesis(FileSystem& file_system, const std::filesystem::path& directory);
+
 // The directory of snapshots: pieces/, and the file `certified` with the proof of the latest certified
 // snapshot. Replacing that file is the only step that changes what a restart loads, so a crash at any
 // point leaves a complete snapshot. One thread at a time calls the methods.

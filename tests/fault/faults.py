@@ -13,6 +13,7 @@ from pathlib import Path
 
 from fault.attacks import DISK_ATTACKS, select_replica_attacks
 from fault.recording_client import get_time_ms, load_verifier
+from support.hung_reads import build_hung_read_environment, hang_reads
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 
 # A larger data directory is not copied again, so the earlier copy stands in for it.
@@ -213,6 +214,23 @@ class FaultInjector:
         self._hold_with_progress()
         hidden_directory.rename(directory)
 
+    def inject_hung_archive(self):
+        """Reads of one archive block on every replica."""
+        self._restart_with_hung_read_library(self._names)
+        archive = self._cluster.directory / "archives" / self._random.choice(("first", "second"))
+        with hang_reads(self._cluster, archive):
+            self._hold_with_progress()
+            self._hold_with_progress()
+
+    def inject_hung_disk_reads(self):
+        """Reads of the data directory block on one replica, which leads if it can."""
+        (name,) = self._pick_replicas(1)
+        self._restart_with_hung_read_library([name])
+        self._transfer_leadership(name)
+        with hang_reads(self._cluster, self._cluster.directory / "data" / name):
+            self._hold_with_progress()
+            self._hold_with_progress()
+
     def inject_clock_jump(self):
         """The wall clock of one replica, which leads if it can, jumps past the duplicate window and back."""
         (name,) = self._pick_replicas(1)
@@ -327,6 +345,14 @@ class FaultInjector:
         self.log_action(f"start {names}")
         with ThreadPoolExecutor(len(names)) as executor:
             list(executor.map(self._cluster.start_replica, names, [self._settings[name] for name in names]))
+
+    def _restart_with_hung_read_library(self, names):
+        self._kill_replicas(names)
+        environment = build_hung_read_environment(self._cluster)
+        for name in names:
+            self._cluster.run_command("cluster", "start", "--replica", name, env=environment)
+            self._cluster.stopped_names.discard(name)
+        wait_until(self._are_all_recovered, "no replica is recovering")
 
     def _kill_minority(self, names):
         self._kill_replicas(names)

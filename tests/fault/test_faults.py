@@ -39,6 +39,7 @@ def check_faults(cluster, fault_names, seed):
         ["minority_kill", "old_data", "corrupt_data", "copied_signer", "missing_signer_state"],
         ["quorum_wipe", "quorum_rollback", "quorum_rollback_with_signer"],
         ["archive_outage", "replacement", "clock_jump"],
+        ["hung_disk_reads", "hung_archive"],
         ["site_loss", "edited_data", "bad_replica"],
     ],
     ids="-".join,

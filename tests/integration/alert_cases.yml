@@ -43,10 +43,12 @@ tests:
       - {series: lemark_history_unarchived_segments, values: 500+0x60}
       - {series: lemark_history_damaged_segments, values: 1+0x60}
       - {series: lemark_archives, values: 2+0x60}
+      - {series: lemark_stalled_archives, values: 1+0x60}
+      - {series: lemark_memory_reloads_total, values: 1+0x60}
       - {series: lemark_clock_seconds, values: 7+60x60}
       - {series: lemark_ledger_time_seconds, values: 90000+0x60}
       - {series: lemark_tls_certificate_expiry_time_seconds, values: 90000+0x60}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 15}]
+        exp_samples: [{labels: "{}", value: 17}]

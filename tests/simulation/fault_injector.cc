@@ -48,6 +48,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
                                      {"fault.false_disconnect", &FaultInjector::report_false_disconnect},
                                      {"fault.replayed_packets", &FaultInjector::replay_old_packets},
                                      {"fault.archive_outage", &FaultInjector::fail_archive},
+                                     {"fault.hung_archive", &FaultInjector::hang_archive},
+                                     {"fault.hung_disk_reads", &FaultInjector::hang_disk_reads},
                                      {"fault.leader_transfer", &FaultInjector::transfer_leadership}};
   const uint64_t enabled_percent = random_.draw_in_range(15, 90);
   while (enabled_kinds_.empty()) {

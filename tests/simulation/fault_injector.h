@@ -68,6 +68,8 @@ class FaultInjector {
   void report_false_disconnect(ReplicaId replica);
   void replay_old_packets(ReplicaId replica);
   void fail_archive(ReplicaId replica);
+  void hang_archive(ReplicaId replica);
+  void hang_disk_reads(ReplicaId replica);
   void transfer_leadership(ReplicaId replica);
 
   SimulatedCluster& cluster_;

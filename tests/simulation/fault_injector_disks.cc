@@ -1,6 +1,7 @@
 // The faults of disks, directories and archives.
 
 #include "simulation/fault_injector.h"
+#include "simulation/simulated_archive.h"
 
 namespace lemark::simulation {
 
@@ -54,14 +55,43 @@ void FaultInjector::restore_signer_copy(ReplicaId replica) {
   if (random_.draw_percent(50)) host.restore_data_directory(data_copies_.at(replica));
 }
 
-// The second archive only has outages, and the first may also lose all its objects.
+// The second archive only has outages, and the first may also lose all its segments, or be unmounted. What is
+// written to its mount point is then lost.
 void FaultInjector::fail_archive(ReplicaId /*replica*/) {
   if (!cluster_.get_options().has_archives) return;
-  if (random_.draw_percent(20)) return cluster_.get_archive_disk(0).restore_directory(archive_directory, {});
+  if (random_.draw_percent(35)) {
+    SimulatedFileSystem& first_disk = cluster_.get_archive_disk(0);
+    DirectoryImage volume = first_disk.copy_directory(archive_directory);
+    if (random_.draw_percent(60) || volume.files.empty()) {
+      std::erase_if(volume.files, [](const auto& file) { return file.first.parent_path() != "identity"; });
+      return first_disk.restore_directory(archive_directory, volume);
+    }
+    first_disk.restore_directory(archive_directory, {});
+    return schedule_repair(
+        [&first_disk, volume] { first_disk.restore_directory(archive_directory, volume); });
+  }
   SimulatedFileSystem& disk = cluster_.get_archive_disk(random_.draw_in_range(0, 1));
   const double rate = random_.draw_percent(50) ? 1.0 : 0.2;
   disk.set_failure_rates({rate, rate, rate});
   schedule_repair([&disk] { disk.set_failure_rates({}); });
+}
+
+void FaultInjector::hang_archive(ReplicaId /*replica*/) {
+  if (!cluster_.get_options().has_archives) return;
+  const auto set_hung = [this, index = random_.draw_in_range(0, 1),
+                         replicas = list_replica_ids(cluster_.get_replicas())](bool is_hung) {
+    for (const ReplicaId id : replicas) {
+      dynamic_cast<SimulatedArchive&>(*cluster_.get_host(id).get_options().history.archives.at(index))
+          .set_hung(is_hung);
+    }
+  };
+  set_hung(true);
+  schedule_repair([set_hung] { set_hung(false); });
+}
+
+void FaultInjector::hang_disk_reads(ReplicaId replica) {
+  cluster_.get_host(replica).hang_disk_reads();
+  schedule_host_repair(replica);
 }
 
 // Each file may be current, old, truncated or missing.

@@ -2,8 +2,10 @@
 
 #include <list>
 
+#include "common/memory_corruption.h"
 #include "model/checked_trace_sink.h"
 #include "signer/signer.h"
+#include "simulation/simulated_archive.h"
 #include "testing/test_genesis.h"
 
 namespace lemark::simulation {
@@ -34,6 +36,9 @@ SimulatedHost::SimulatedHost(SimulationContext& context, HostObserver& observer,
       options_(std::move(options)),
       latencies_(latencies),
       disk_(context.get_random().draw_number()) {
+  auto& archives = options_.history.archives;
+  for (size_t index = 0; index < archives.size(); ++index)
+    archives[index] = std::make_shared<SimulatedArchive>(index, archives[index]);
   disk_.set_capacity(disk_capacity_bytes);
   disk_.create_directories(options_.data_directory);
   Signer::initialize_directory(disk_, options_.signer_directory, make_replica_key(options_.id));
@@ -59,6 +64,7 @@ void SimulatedHost::crash_process(CrashKind kind) {
   context_.log_line("r{} {}", options_.id, kind == CrashKind::kill ? "is killed" : "loses power");
   const bool was_running = is_running();
   process_.reset();
+  read_stall_start_time_.reset();
   ++process_number_;
   scheduled_crash_.reset();
   disk_.schedule_failures(0, 0);
@@ -73,6 +79,14 @@ void SimulatedHost::set_paused(bool is_paused) {
   for (Completion& task : std::exchange(process_->deferred_tasks, {})) {
     schedule_callback(context_.get_random().draw_duration(0us, 100us), std::move(task));
   }
+}
+
+void SimulatedHost::hang_disk_reads() {
+  if (!is_running() || read_stall_start_time_) return;
+  context_.log_line("r{} has hung reads", options_.id);
+  read_stall_start_time_ = context_.get_time();
+  for (const Lane lane : {Lane::pool, Lane::history, Lane::snapshot, Lane::archive})
+    process_->lanes.set_stalled(lane, true);
 }
 
 void SimulatedHost::crash_at_disk_call(uint64_t call_count, CrashKind kind) {
@@ -91,6 +105,7 @@ void SimulatedHost::clear_faults() {
   disk_.set_failure_rates({});
   disk_.set_capacity(disk_capacity_bytes);
   wall_clock_offset_ = {};
+  read_stall_start_time_.reset();
   set_paused(false);
   if (is_running()) process_->lanes.resume_all();
 }
@@ -160,6 +175,8 @@ void SimulatedHost::run_task(const Completion& task) {
     failure = error;
   } catch (const LocalFailure& local_failure) {
     failure = local_failure.get_cause();
+  } catch (const MemoryCorruption& corruption) {
+    failure = Error(ErrorCode::invalid_argument, corruption.what());
   } catch (const ProcessCrash&) {
     has_crashed = true;
   }

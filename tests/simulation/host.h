@@ -33,6 +33,8 @@ class SimulatedHost final : private Environment, private TraceSink {
   void start_process();
   void crash_process(CrashKind kind);
   void set_paused(bool is_paused);
+  // Until clear_faults or the end of the process, the lanes that read the disk are blocked in a read.
+  void hang_disk_reads();
   // The process crashes inside the mutating file call that follows `call_count` others.
   void crash_at_disk_call(uint64_t call_count, CrashKind kind);
   // The process crashes directly after it has recorded `event_count` more trace events.
@@ -97,6 +99,9 @@ class SimulatedHost final : private Environment, private TraceSink {
   Timestamp get_wall_time() override { return context_.get_wall_time() + wall_clock_offset_.count(); }
   uint64_t draw_random_number() override { return context_.get_random().draw_number(); }
   FileSystem& get_file_system() override { return disk_; }
+  Duration get_read_stall_duration() override {
+    return read_stall_start_time_ ? context_.get_time() - *read_stall_start_time_ : Duration{};
+  }
   TraceSink& get_trace_sink() override;
   void increment_counter(std::string_view name) override { context_.increment_counter(name); }
   void record_event(const TraceEvent& event) override;
@@ -112,6 +117,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   Duration wall_clock_offset_{};
   Duration monotonic_clock_offset_{};
   std::optional<ScheduledCrash> scheduled_crash_;
+  std::optional<Duration> read_stall_start_time_;
   ReplicaSet peers_ = 0;
   ReplicaSet outdated_peers_ = 0;
   bool is_damaged_ = false;

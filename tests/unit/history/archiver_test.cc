@@ -81,7 +81,9 @@ TEST_F(ArchiverTest, DeletesNothingIfAnArchiveStoresWrongBytes) {
 
 TEST_F(ArchiverTest, VerifiesAgainBeforeItEvicts) {
   replica_.archive_segments(UINT64_MAX);
-  for (const char* root : {"/archive0", "/archive1"}) file_system_.restore_directory(root, {});
+  for (const char* root : {"/archive0", "/archive1"}) {
+    for (const auto& path : replica_.list_files(root, "")) file_system_.remove_file(path);
+  }
   replica_.archive_segments(0);
   file_system_.remove_directory("/archive0");
   replica_.expect_complete_history();

@@ -72,6 +72,10 @@ void TestReplica::restart() {
   log.emplace(file_system, directory / "log", LogStoreOptions{.segment_bytes = 4096});
   log->replay_records(last_logged_index + 1, [](const LogRecord&) { return true; });
   history.emplace(file_system, directory / "history", options, chain.genesis, key, *log);
+  const std::string signer_directory = directory.string() + "-signer";
+  file_system.create_directories(signer_directory);
+  registry.emplace(file_system, signer_directory, std::make_shared<const ConfigurationHistory>(chain.genesis),
+                   0, options.archives, std::hash<std::string>()(signer_directory) + (++start_count << 32));
 }
 
 void TestReplica::commit_from(LogIndex first_index) {
@@ -97,7 +101,7 @@ void TestReplica::seal_segments() {
 }
 
 std::string TestReplica::archive_segments(uint64_t local_retention_bytes, bool is_disk_low) {
-  HistoryMaintenance archiver(*history, local_retention_bytes, 0);
+  HistoryMaintenance archiver(*history, *registry, local_retention_bytes, 0);
   ArchiverStep step{.has_progressed = true};
   while (step.has_progressed) step = archiver.run_step(is_disk_low);
   log->remove_segments_below(archiver.get_first_resident_index());
@@ -105,7 +109,10 @@ std::string TestReplica::archive_segments(uint64_t local_retention_bytes, bool i
 }
 
 uint64_t TestReplica::scrub_all_segments() {
-  Archiver archiver(history->get_store(), UINT64_MAX, 0);
+  const auto verify_archive = [this](Archive& archive) {
+    registry->verify_archive(archive, history->get_store().get_catalog());
+  };
+  Archiver archiver(history->get_store(), verify_archive, UINT64_MAX, 0);
   uint64_t repaired_count = 0;
   for (uint64_t count = get_totals().segment_count; count > 0; --count) {
     repaired_count += archiver.scrub_segment().repaired_copy_count;
@@ -144,7 +151,7 @@ std::vector<std::filesystem::path> TestReplica::list_files(const std::string& ro
                                                            std::string_view suffix) const {
   std::vector<std::filesystem::path> paths;
   for (const auto& [path, image] : file_system.copy_directory(root).files) {
-    if (path.string().ends_with(suffix)) paths.push_back(root / path);
+    if (path.string().ends_with(suffix) && path.parent_path() != "identity") paths.push_back(root / path);
   }
   return paths;
 }

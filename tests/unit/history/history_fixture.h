@@ -43,7 +43,7 @@ struct TestReplica {
   // Expects the receipt, the reference lookup and the frame of every `stride`th transfer.
   void expect_complete_history(size_t stride = 1) const;
   CatalogTotals get_totals() const { return history->get_store().get_catalog().get_totals(); }
-  // Returns the paths under `directory` that end with `suffix`, in order.
+  // Returns the paths under `directory` that end with `suffix`, in order, without identity markers.
   std::vector<std::filesystem::path> list_files(const std::string& directory, std::string_view suffix) const;
 
   SimulatedFileSystem& file_system;
@@ -52,6 +52,8 @@ struct TestReplica {
   HistoryOptions options;
   std::optional<LogStore> log;
   std::optional<History> history;
+  std::optional<ArchiveRegistry> registry;
+  uint64_t start_count = 0;
   LogIndex last_logged_index = 0;
 };
 

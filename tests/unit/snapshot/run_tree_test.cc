@@ -60,6 +60,33 @@ TEST_F(RunTreeTest, FindsTheNewestRecordsAcrossLevelsAndAfterLoading) {
   expect_retained_records(RunTree(pieces_, tree_.get_descriptor()), 0);
 }
 
+// The pool returns its chunks in reverse order of their release, which gives the test their addresses.
+TEST_F(RunTreeTest, FlippedFilterBitHidesNoRecordFromAQueryAndIsFoundByTheScrub) {
+  std::vector<uint8_t*> chunks;
+  {
+    const std::array owners{allocate_filter_chunk(), allocate_filter_chunk()};
+    for (const FilterChunk& owner : owners) chunks.push_back(static_cast<uint8_t*>(owner.get()));
+  }
+  add_random_table(100, 1, 0);
+  // 8 buckets of 12 bytes and the end position, or the first 50 fingerprints.
+  constexpr size_t tested_bit_count = size_t{100} * 8;
+  for (uint8_t* chunk : chunks) {
+    for (size_t bit = 0; bit < tested_bit_count; ++bit) {
+      chunk[bit / 8] ^= 1U << bit % 8;
+      for (const auto& [key, record] : expected_records_) {
+        try {
+          ASSERT_TRUE(tree_.find_records(std::array{key}) == std::vector{record}) << bit;
+        } catch (const MemoryCorruption&) {
+          continue;
+        }
+      }
+      ASSERT_THROW(tree_.scrub_memory(0), MemoryCorruption) << bit;
+      chunk[bit / 8] ^= 1U << bit % 8;
+    }
+  }
+  tree_.scrub_memory(0);
+}
+
 TEST_F(RunTreeTest, DiskUseStopsGrowingBeyondTheWindow) {
   constexpr Timestamp window = 30;
   constexpr size_t table_record_count = 300;

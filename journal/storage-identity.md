@@ -1,0 +1,36 @@
+# Identity of archives and directories
+
+## Problem
+
+A directory archive counted as reachable if its root existed. An unmounted volume leaves an empty mount point, so replicas uploaded to the
+root file system, read the objects back, and evicted their own copies. After the volumes were mounted again, receipts of that period were
+unreadable. A replica that was started on another ledger's data directory treated it as damaged, and overwrote it.
+
+## Options for archives
+
+None of these differs in speed, so they were compared by the cases that they get wrong. Only the last was built.
+
+| Option | Gets wrong |
+|---|---|
+| Compare `st_dev` with the parent's, or remember it | S3, bind mounts, and NFS, whose device number changes with each mount |
+| One identity object for each archive | Seven replicas create it at once, and neither interface has a portable create-if-absent. A copy of an archive has the same identity as its source |
+| Any marker of this ledger suffices | A mount point that was once used by mistake stays valid for good |
+| A command that initializes each archive | Every existing deployment stops archiving at the upgrade |
+| A marker for each replica and location, recorded in the signer directory | The very first use of an unmounted directory, which looks like a new archive |
+
+The record is in the signer directory because a wiped data directory must not make a replica forget its archives. Two locations are the
+same storage if each shows the other's marker; one direction alone is an archive that was seeded by a copy.
+
+Registration happens at the first upload, not at the start, since volumes are often mounted after a first trial start. Two groups of replicas
+know that an empty location is wrong even at their first use: those whose catalog already has archived segments, and those that joined a running ledger.
+
+The identity is checked before each write and at both ends of a segment's pass. That adds about eight small reads to a scrub of two archives.
+A volume that is unmounted and mounted again between two such checks is not noticed until the next scrub.
+
+The first run of the simulator archived nothing: its two archives are on different disks under one path, and the record is keyed by location.
+
+## Directories
+
+An `identity` file alone would accept every directory of the first release, and content alone would refuse a directory whose first frame the
+host has edited, from which a replica must recover. So the file decides if it is intact, and otherwise content that has passed its checksum:
+the genesis in the snapshot, the first frame's root, or a certificate. A trace directory needs no file, because each segment names its key.

@@ -1,0 +1,48 @@
+#pragma once
+
+// Checks of long-lived state in memory against hardware faults. They do not detect deliberate edits.
+
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+
+namespace lemark {
+
+// The process must discard its memory and load the state from the disk. It is not an Error, so no handler of
+// bad input catches it.
+class MemoryCorruption : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+[[noreturn, gnu::cold, gnu::noinline]] inline void throw_memory_corruption(const char* object_name) {
+  throw MemoryCorruption(std::string(object_name) + " does not match its checksum");
+}
+
+inline void require_intact(bool is_intact, const char* object_name) {
+  if (!is_intact) throw_memory_corruption(object_name);
+}
+
+// A sum with an odd factor for each position, so any change of one word changes it. It is linear: an update
+// adds the sum of its differences, and so never makes a checksum match a corrupt value.
+constexpr uint64_t sum_words(auto... words) {
+  uint64_t factor = 1;
+  uint64_t sum = 0;
+  ((sum += static_cast<uint64_t>(words) * factor, factor *= 0x9e3779b97f4a7c15), ...);
+  return sum;
+}
+
+// The positions [begin, end) of an array that one step of a scrub checks.
+struct ScrubRange {
+  static constexpr size_t max_size = 2048;
+
+  // Consecutive values of `step_number` cover all `element_count` positions in turn.
+  ScrubRange(uint64_t step_number, size_t element_count)
+      : begin(step_number % (element_count / max_size + 1) * max_size),
+        end(std::min(element_count, begin + max_size)) {}
+
+  size_t begin;
+  size_t end;
+};
+
+}  // namespace lemark

@@ -1,0 +1,160 @@
+#include "history/archive_registry.h"
+
+#include <spdlog/spdlog.h>
+
+#include <sstream>
+
+#include "common/text.h"
+
+namespace lemark {
+namespace {
+
+constexpr std::string_view marker_directory = "identity";
+constexpr std::string_view file_header = "lemark/archives/v1";
+constexpr size_t max_inspected_manifest_count = 64;
+
+bool has_object(Archive& archive, const std::string& name) {
+  try {
+    archive.read_back_object(name, 1);
+    return true;
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found) throw;
+    return false;
+  }
+}
+
+[[noreturn]] void throw_unknown_archive(const Archive& archive, std::string_view cause) {
+  throw_error(ErrorCode::unavailable,
+              "{}, so its volume is probably unmounted or swapped; if it is a deliberate replacement, run "
+              "`lemarkd adopt-archive {}`",
+              cause, archive.get_location());
+}
+
+}  // namespace
+
+ArchiveRegistry::ArchiveRegistry(FileSystem& file_system, const std::filesystem::path& signer_directory,
+                                 std::shared_ptr<const ConfigurationHistory> history, ReplicaId replica,
+                                 std::vector<std::shared_ptr<Archive>> archives, uint64_t seed)
+    : file_system_(file_system),
+      path_(signer_directory / "archives"),
+      history_(std::move(history)),
+      replica_(replica),
+      archives_(std::move(archives)),
+      marker_prefix_(fmt::format("{}/{}-", marker_directory,
+                                 to_hex(compute_configuration_digest(history_->get_genesis())))),
+      next_marker_number_(seed) {}
+
+// After the header, each line is a marker's name, a space and a location.
+ArchiveRegistry::MarkerNames ArchiveRegistry::read_marker_names() const {
+  MarkerNames names;
+  if (!file_system_.has_path(path_)) return names;
+  std::istringstream lines{std::string(to_string_view(read_file(file_system_, path_)))};
+  for (std::string line; std::getline(lines, line);) {
+    if (const size_t separator = line.find(' '); separator != std::string::npos) {
+      names[line.substr(separator + 1)] = line.substr(0, separator);
+    }
+  }
+  return names;
+}
+
+void ArchiveRegistry::write_marker_names(const MarkerNames& names) {
+  std::string text = fmt::format("{}\n", file_header);
+  for (const auto& [location, name] : names) text += fmt::format("{} {}\n", name, location);
+  replace_file(file_system_, path_, to_byte_view(text));
+}
+
+LedgerMatch ArchiveRegistry::match_segments(Archive& archive, LogIndex index) const {
+  LedgerMatch result = LedgerMatch::unknown;
+  size_t inspected_count = 0;
+  for (const std::string& name : archive.list_objects(format_archive_directory(index))) {
+    const auto range = parse_manifest_name(name);
+    if (!range) continue;
+    if (result == LedgerMatch::same || ++inspected_count > max_inspected_manifest_count) break;
+    const Bytes encoded = archive.read_back_object(name, max_segment_manifest_bytes);
+    if (name != format_object_name(*range, ObjectKind::manifest, compute_sha256({encoded}))) continue;
+    const LedgerMatch match = match_segment_manifest(*history_, parse_segment_manifest(encoded));
+    if (match != LedgerMatch::unknown) result = match;
+  }
+  return result;
+}
+
+bool ArchiveRegistry::holds_own_ledger(Archive& archive, LogIndex recent_index) const {
+  const std::vector<std::string> markers = archive.list_objects(std::string(marker_directory));
+  if (std::ranges::any_of(markers, [&](const auto& name) { return name.starts_with(marker_prefix_); }))
+    return true;
+  LedgerMatch match = match_segments(archive, 0);
+  if (match == LedgerMatch::unknown && recent_index >= archive_directory_entry_count) {
+    match = match_segments(archive, recent_index);
+  }
+  if (match == LedgerMatch::same) return true;
+  if (match == LedgerMatch::unknown && markers.empty()) return false;
+  throw_error(ErrorCode::unavailable,
+              "it belongs to another ledger; give {} a directory or prefix of its own",
+              history_->get_genesis().origin);
+}
+
+bool ArchiveRegistry::has_joined_running_ledger() const {
+  uint64_t number = 0;
+  while (number < history_->get_latest().number &&
+         history_->find_configuration(number)->find_replica(replica_) == nullptr)
+    ++number;
+  return number > 0 && history_->find_resume_checkpoint(number - 1) == nullptr;
+}
+
+void ArchiveRegistry::register_archive(Archive& archive) {
+  const std::string name =
+      fmt::format("{}{}-{:016x}", marker_prefix_, format_replica_name(replica_), next_marker_number_++);
+  archive.write_object(
+      name, to_byte_view(fmt::format("lemark/archive-marker/v1\n{}\n", history_->get_genesis().origin)));
+  MarkerNames names = read_marker_names();
+  names[archive.get_location()] = name;
+  write_marker_names(names);
+}
+
+void ArchiveRegistry::adopt_archive(Archive& archive) {
+  holds_own_ledger(archive, 0);
+  if (read_marker_names().empty()) record_all_as_used();
+  register_archive(archive);
+}
+
+void ArchiveRegistry::record_all_as_used() {
+  MarkerNames names;
+  for (const auto& archive : archives_) names.try_emplace(archive->get_location());
+  write_marker_names(names);
+}
+
+// An archive that began as a copy of another has that one's marker, but not the reverse.
+void ArchiveRegistry::reject_duplicate(Archive& archive, const MarkerNames& names) const {
+  for (const auto& earlier : archives_) {
+    if (earlier.get() == &archive) return;
+    const auto marker = names.find(earlier->get_location());
+    if (marker == names.end() || marker->second.empty() || !has_object(archive, marker->second)) continue;
+    // An unreachable archive is not counted itself.
+    const auto is_mutual =
+        capture_error([&] { return has_object(*earlier, names.at(archive.get_location())); });
+    if (is_mutual.index() == 0 && std::get<bool>(is_mutual)) {
+      throw_error(ErrorCode::unavailable, "it is the same storage as the archive {}",
+                  earlier->get_location());
+    }
+  }
+}
+
+void ArchiveRegistry::verify_archive(Archive& archive, const Catalog& catalog) {
+  const CatalogTotals totals = catalog.get_totals();
+  if (totals.segment_count > totals.unarchived_count && read_marker_names().empty()) record_all_as_used();
+  const MarkerNames names = read_marker_names();
+  const auto marker = names.find(archive.get_location());
+  if (marker == names.end() || marker->second.empty()) {
+    if (!holds_own_ledger(archive, catalog.get_gaps().back().first_index - 1) &&
+        (marker != names.end() || has_joined_running_ledger())) {
+      throw_unknown_archive(archive, "it holds nothing of this ledger");
+    }
+    register_archive(archive);
+    spdlog::info("registered the archive {}", archive.get_location());
+  } else if (!has_object(archive, marker->second)) {
+    throw_unknown_archive(archive, "it lacks this replica's identity marker");
+  }
+  reject_duplicate(archive, read_marker_names());
+}
+
+}  // namespace lemark

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "archive/archive.h"
+#include "history/catalog.h"
+#include "history/ledger_match.h"
+
+namespace lemark {
+
+// Checks that each configured location still holds the archive that this replica has used there.
+//
+// At its first use, an archive gets a marker object with a random name, which the replica records in its
+// signer directory. An empty mount point, another volume or another bucket lacks that marker.
+// One thread at a time calls the methods, which block on the archives.
+class ArchiveRegistry {
+ public:
+  // `seed` must differ between processes, because it makes the names of markers unique.
+  ArchiveRegistry(FileSystem& file_system, const std::filesystem::path& signer_directory,
+                  std::shared_ptr<const ConfigurationHistory> history, ReplicaId replica,
+                  std::vector<std::shared_ptr<Archive>> archives, uint64_t seed);
+
+  // Throws an Error unless `archive` may be written and counted as a copy. Registers it at its first use.
+  // `catalog` is that of the replica's segments.
+  void verify_archive(Archive& archive, const Catalog& catalog);
+  // Registers `archive` instead of the one that was at its location. It may be empty, but must not belong to
+  // another ledger. A replica that runs in another process notices this at its next verify_archive.
+  void adopt_archive(Archive& archive);
+
+ private:
+  // By location. The name is empty for an archive that was used before markers existed.
+  using MarkerNames = std::map<std::string, std::string>;
+
+  MarkerNames read_marker_names() const;
+  void write_marker_names(const MarkerNames& names);
+  void record_all_as_used();
+  // Returns false if `archive` is empty, and throws if it belongs to another ledger. Without markers, the
+  // segments near index 0 and near `recent_index` decide.
+  bool holds_own_ledger(Archive& archive, LogIndex recent_index) const;
+  LedgerMatch match_segments(Archive& archive, LogIndex index) const;
+  // A replica that has joined a running ledger expects to find what its peers have archived.
+  bool has_joined_running_ledger() const;
+  void register_archive(Archive& archive);
+  void reject_duplicate(Archive& archive, const MarkerNames& names) const;
+
+  FileSystem& file_system_;
+  std::filesystem::path path_;
+  std::shared_ptr<const ConfigurationHistory> history_;
+  ReplicaId replica_;
+  std::vector<std::shared_ptr<Archive>> archives_;
+  std::string marker_prefix_;  // Common to the markers of this ledger.
+  uint64_t next_marker_number_;
+};
+
+}  // namespace lemark

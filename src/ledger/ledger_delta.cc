@@ -1,0 +1,23 @@
+#include "ledger/ledger_delta.h"
+
+#include <xxhash.h>
+
+#include <numeric>
+
+namespace lemark {
+
+uint64_t sum_bytes(ByteView bytes) { return std::accumulate(bytes.begin(), bytes.end(), uint64_t{0}); }
+
+uint64_t compute_movement_checksum(std::span<const Movement> movements) {
+  return movements.empty() ? 0 : XXH3_64bits(movements.data(), movements.size_bytes());
+}
+
+void LedgerDelta::verify_checksums() const {
+  uint64_t actual_checksum = sum_bytes(opened_accounts);
+  for (const std::vector<Movement>& frame_movements : movements)
+    actual_checksum += compute_movement_checksum(frame_movements);
+  require_intact(actual_checksum == checksum, "the list of changes since the last snapshot");
+  references->verify_records();
+}
+
+}  // namespace lemark

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "replica/context.h"
+
+namespace lemark {
+
+// Checks the ledger's state in memory, a bounded part at a time. Each use of that state checks it too, so the
+// scrub finds the corruption of what is rarely used. It throws MemoryCorruption, from a tick or from a job.
+class MemoryScrub {
+ public:
+  explicit MemoryScrub(ReplicaContext& context) : context_(context) {}
+
+  void handle_tick();
+
+ private:
+  ReplicaContext& context_;
+  uint64_t step_number_ = 0;
+  Duration next_step_time_{};
+  uint64_t filter_step_number_ = 0;
+  bool is_scrubbing_filters_ = false;
+};
+
+}  // namespace lemark

@@ -1,0 +1,170 @@
+#include "server/directory_identity.h"
+
+#include "common/codec.h"
+#include "common/text.h"
+#include "history/ledger_match.h"
+#include "io/checksum.h"
+#include "snapshot/snapshot_store.h"
+#include "storage/log_segment.h"
+#include "trace/trace_reader.h"
+
+namespace lemark {
+namespace {
+
+constexpr std::string_view identity_file_name = "identity";
+constexpr size_t max_inspected_record_count = 1024;
+
+// The file holds a checksum and these fields.
+struct DirectoryIdentity {
+  uint8_t version = 1;
+  std::string config_key;  // "data_directory" or "signer_directory".
+  Digest genesis_digest{};
+  std::string origin;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.version, self.config_key, self.genesis_digest, self.origin);
+  }
+};
+
+// Returns the result of `read_value`, or an empty value if a file is absent or damaged.
+template <typename Reader>
+std::invoke_result_t<Reader> read_unless_damaged(const Reader& read_value) {
+  try {
+    return read_value();
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::io_failure) throw;
+    return {};
+  }
+}
+
+std::optional<DirectoryIdentity> read_identity(const std::filesystem::path& directory) {
+  return read_unless_damaged([&]() -> std::optional<DirectoryIdentity> {
+    const Bytes content = read_file(get_posix_file_system(), directory / identity_file_name);
+    ByteReader reader(content);
+    const auto checksum = reader.read_value<uint64_t>();
+    if (checksum != compute_checksum(reader.get_remaining())) return std::nullopt;
+    return reader.read_value<DirectoryIdentity>();
+  });
+}
+
+// The first frame ends with a checkpoint, whose root covers the genesis leaf.
+LedgerMatch match_first_frame(const Configuration& genesis, const Frame& frame) {
+  if (frame.header.first_index != 1 || !frame.proposal) return LedgerMatch::unknown;
+  MerkleTree tree;
+  tree.append_leaf_hash(compute_genesis_leaf_hash(genesis));
+  const LeafList leaves = build_frame_leaves(frame);
+  for (size_t offset = 0; offset < leaves.size(); ++offset)
+    tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
+  return to_ledger_match(compute_root(tree.get_node_reader(), tree.get_size()) ==
+                         frame.proposal->checkpoint.root);
+}
+
+LedgerMatch match_log(const ConfigurationHistory& history, const std::filesystem::path& directory) {
+  FileSystem& file_system = get_posix_file_system();
+  for (const LogIndex segment : list_log_segments(file_system, directory)) {
+    LogSegmentReader reader(
+        file_system.open_file(directory / format_log_segment_name(segment), OpenMode::read_only), segment);
+    for (size_t count = 0; count < max_inspected_record_count; ++count) {
+      const std::optional<LogRecord> record = reader.read_record();
+      if (!record) break;
+      const auto* frame = std::get_if<SharedFrame>(&*record);
+      const LedgerMatch match = frame != nullptr
+                                    ? match_first_frame(history.get_genesis(), **frame)
+                                    : match_certificate(history, std::get<CommitCertificate>(*record));
+      if (match != LedgerMatch::unknown) return match;
+      if (frame == nullptr) return match;  // Later certificates are of unknown configurations too.
+    }
+  }
+  return LedgerMatch::unknown;
+}
+
+LedgerMatch match_data_content(const ConfigurationHistory& history, const std::filesystem::path& directory) {
+  const LedgerMatch match = read_unless_damaged([&] {
+    return to_ledger_match(compute_configuration_digest(
+                               read_snapshot_genesis(get_posix_file_system(), directory / "snapshots")) ==
+                           compute_configuration_digest(history.get_genesis()));
+  });
+  return match != LedgerMatch::unknown
+             ? match
+             : read_unless_damaged([&] { return match_log(history, directory / "log"); });
+}
+
+// Returns the header of the newest trace segment in `directory` that has an intact one.
+std::optional<SegmentHeader> find_trace_header(const std::filesystem::path& directory) {
+  const std::vector<uint64_t> numbers = read_unless_damaged([&] { return list_segments(directory); });
+  for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
+    const auto header = read_unless_damaged([&]() -> std::optional<SegmentHeader> {
+      if (!is_segment_started(directory, *number)) return std::nullopt;
+      TraceDecoder decoder;
+      TraceConsumer consumer;
+      decoder.decode_chunk(TraceReader(directory, {*number, 0}).read_chunk(2 * max_trace_record_bytes),
+                           consumer);
+      return decoder.get_position().offset > 0 ? std::optional(decoder.get_header()) : std::nullopt;
+    });
+    if (header) return header;
+  }
+  return std::nullopt;
+}
+
+[[noreturn]] void refuse_directory(std::string_view config_key, const std::filesystem::path& directory,
+                                   std::string_view cause) {
+  throw_error(ErrorCode::invalid_argument,
+              "{}: {} {}; nothing was changed: check the path, the mounted volume and `genesis`", config_key,
+              directory.string(), cause);
+}
+
+// Returns true if the identity file of `directory` names this ledger.
+bool verify_directory(std::string_view config_key, const std::filesystem::path& directory,
+                      const Configuration& genesis) {
+  const std::optional<DirectoryIdentity> identity = read_identity(directory);
+  if (identity && identity->genesis_digest != compute_configuration_digest(genesis)) {
+    refuse_directory(config_key, directory,
+                     fmt::format("belongs to another ledger, with origin {} and genesis digest {}",
+                                 quote_text(identity->origin), to_hex(identity->genesis_digest)));
+  }
+  std::string_view actual_key = config_key;
+  if (identity) {
+    actual_key = identity->config_key;
+  } else if (config_key == "data_directory" && find_trace_header(directory)) {
+    actual_key = "trace_directory";
+  } else if (config_key == "trace_directory" &&
+             get_posix_file_system().has_path(directory / "snapshots/pieces")) {
+    actual_key = "data_directory";
+  }
+  if (actual_key != config_key) refuse_directory(config_key, directory, fmt::format("is a {}", actual_key));
+  return identity.has_value();
+}
+
+}  // namespace
+
+void verify_directory_identities(const ServerConfig& config, const PublicKey& public_key) {
+  const ReplicaOptions& options = config.replica;
+  verify_directory("signer_directory", options.signer_directory, options.genesis);
+  if (!verify_directory("data_directory", options.data_directory, options.genesis) &&
+      match_data_content(options.configuration_history.value_or(ConfigurationHistory(options.genesis)),
+                         options.data_directory) == LedgerMatch::other) {
+    refuse_directory("data_directory", options.data_directory, "belongs to another ledger");
+  }
+  verify_directory("trace_directory", config.trace_directory, options.genesis);
+  if (const auto header = find_trace_header(config.trace_directory);
+      header && header->public_key != public_key) {
+    refuse_directory(
+        "trace_directory", config.trace_directory,
+        fmt::format("holds the trace of another replica, named {}", format_replica_name(header->replica)));
+  }
+}
+
+void write_directory_identities(const ServerConfig& config) {
+  const ReplicaOptions& options = config.replica;
+  for (const auto& [config_key, directory] : {std::pair("signer_directory", options.signer_directory),
+                                              std::pair("data_directory", options.data_directory)}) {
+    if (read_identity(directory)) continue;
+    const DirectoryIdentity identity{.config_key = config_key,
+                                     .genesis_digest = compute_configuration_digest(options.genesis),
+                                     .origin = options.genesis.origin};
+    replace_file(get_posix_file_system(), directory / identity_file_name,
+                 encode_fields(compute_checksum(encode_fields(identity)), identity));
+  }
+}
+
+}  // namespace lemark

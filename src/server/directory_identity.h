@@ -1,0 +1,18 @@
+#pragma once
+
+// Checks that a replica's directories are its own, before anything in them is changed.
+
+#include "server/server_config.h"
+
+namespace lemark {
+
+// Throws Error(invalid_argument) if the data, signer or trace directory belongs to another ledger or has
+// another purpose, or if the trace is not that of `public_key`. An empty directory passes, as does a copy of
+// a peer's data. Changes no file.
+void verify_directory_identities(const ServerConfig& config, const PublicKey& public_key);
+
+// Writes the file `identity` into the data and signer directories, unless it is intact. Requires that they
+// exist and are verified.
+void write_directory_identities(const ServerConfig& config);
+
+}  // namespace lemark

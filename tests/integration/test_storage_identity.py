@@ -1,0 +1,135 @@
+"""A replica writes only to directories and archives that are its own."""
+
+import shutil
+
+import pytest
+
+from support.history import (
+    SMALL_HISTORY,
+    check_receipts,
+    format_archives_option,
+    get_history_metric,
+    submit_history,
+    wait_until_evicted,
+)
+from support.programs import SOURCE_DIRECTORY, run_program, wait_until
+
+
+@pytest.fixture
+def archives(tmp_path_factory):
+    return [tmp_path_factory.mktemp("archive") for _ in range(2)]
+
+
+def start_archiving_cluster(start_cluster, archives, replicas=1):
+    option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+    return start_cluster(option, replicas=replicas, settings=SMALL_HISTORY)
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def wait_for_log(cluster, name, text):
+    wait_until(lambda: text in cluster.read_log(name), f"{name} logs {text!r}")
+
+
+def check_refusal(cluster, own_directory, other_directory, cause):
+    """Starts r0 with a copy of `other_directory` in the place of `own_directory`."""
+    own_directory = cluster.directory / own_directory
+    saved_directory = own_directory.rename(cluster.directory / "saved")
+    shutil.copytree(other_directory, own_directory)
+    expected_files = read_files(own_directory)
+    try:
+        for arguments in (["check"], []):
+            result = run_program("lemarkd", "--config", cluster.get_config_path("r0"), *arguments, check=False)
+            assert result.returncode == 1 and f"{own_directory} {cause}" in result.stderr
+        assert read_files(own_directory) == expected_files
+    finally:
+        shutil.rmtree(own_directory)
+        saved_directory.rename(own_directory)
+
+
+def test_directories_of_others_are_refused_unchanged(start_cluster):
+    cluster, other = (start_cluster(replicas=count, settings=SMALL_HISTORY) for count in (3, 1))
+    cluster.stop_all()
+    other.stop_all()
+    other_data, other_signer = other.directory / "data/r0", other.directory / "signers/r0"
+    check_refusal(cluster, "data/r0", other_data, "belongs to another ledger")
+    # Without the identity file, the log decides, or the snapshot.
+    (other_data / "identity").unlink()
+    check_refusal(cluster, "data/r0", other_data, "belongs to another ledger")
+    stored_data = next((SOURCE_DIRECTORY / "tests/fixtures/v1/data").iterdir())
+    check_refusal(cluster, "data/r0", stored_data, "belongs to another ledger")
+    check_refusal(cluster, "data/r0", cluster.directory / "traces/r0", "is a trace_directory")
+    check_refusal(cluster, "data/r0", cluster.directory / "signers/r1", "is a signer_directory")
+    check_refusal(cluster, "traces/r0", cluster.directory / "data/r0", "is a data_directory")
+    for trace_directory in (cluster.directory / "traces/r1", other.directory / "traces/r0"):
+        check_refusal(cluster, "traces/r0", trace_directory, "holds the trace of another replica")
+    shutil.copy(cluster.directory / "signers/r0/key.pem", other_signer)
+    check_refusal(cluster, "signers/r0", other_signer, "belongs to another ledger")
+    cluster.start_all()
+
+
+@pytest.mark.parametrize("batch_count", [1, 12], ids=["log", "snapshot"])
+def test_copy_of_a_peers_data_without_an_identity_file_is_accepted(start_cluster, batch_count):
+    cluster = start_cluster(settings=SMALL_HISTORY)
+    history = submit_history(cluster.connect_client("bank01"), "old", batch_count)
+    cluster.stop_all()
+    shutil.rmtree(cluster.directory / "data/r0")
+    shutil.copytree(cluster.directory / "data/r1", cluster.directory / "data/r0")
+    (cluster.directory / "data/r0/identity").unlink()
+    cluster.start_all()
+    check_receipts(cluster, "r0", history)
+
+
+def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(start_cluster, archives):
+    cluster = start_archiving_cluster(start_cluster, archives)
+    client = cluster.connect_client("bank01")
+    history = submit_history(client, "mounted")
+    wait_until_evicted(cluster)
+    cluster.stop_all()
+    volumes = [archive.rename(archive.with_suffix(".volume")) for archive in archives]
+    for archive in archives:
+        archive.mkdir()
+    cluster.start_all()
+    evicted_count = get_history_metric(cluster, "r0", "evicted_segments")
+    history += submit_history(client, "unmounted")
+    wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") > 3, "segments accumulate")
+    wait_for_log(cluster, "r0", "probably unmounted")
+    assert get_history_metric(cluster, "r0", "evicted_segments") == evicted_count
+    assert not read_files(archives[0]) and not read_files(archives[1])
+
+    volumes[0].rename(archives[0])
+    adopt_command = ["lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive"]
+    assert "not among the configured" in run_program(*adopt_command, volumes[1], check=False).stderr
+    run_program(*adopt_command, f"{archives[1]}/")
+    wait_until_evicted(cluster)
+    check_receipts(cluster, "r0", history)
+
+
+def test_new_replica_does_not_take_an_empty_mount_point_for_an_archive(start_cluster, archives):
+    cluster = start_archiving_cluster(start_cluster, archives, replicas=3)
+    history = submit_history(cluster.connect_client("bank01"), "old")
+    wait_until_evicted(cluster)
+    volume = archives[1].rename(archives[1].with_suffix(".volume"))
+    archives[1].mkdir()
+    cluster.stop_replica("r2")
+    cluster.run_command("cluster", "replace", "--replica", "r2")
+    wait_for_log(cluster, "r3", "holds nothing of this ledger")
+    assert get_history_metric(cluster, "r3", "evicted_segments") == 0
+    volume.rename(archives[1])
+    wait_until_evicted(cluster, "r3")
+    check_receipts(cluster, "r3", history)
+
+
+def test_archive_of_another_ledger_is_not_written(start_cluster, archives):
+    other = start_archiving_cluster(start_cluster, archives)
+    submit_history(other.connect_client("bank01"), "other")
+    wait_until_evicted(other)
+    other.stop_all()
+    expected_files = [read_files(archive) for archive in archives]
+    cluster = start_archiving_cluster(start_cluster, archives)
+    submit_history(cluster.connect_client("bank01"), "own")
+    wait_for_log(cluster, "r0", "belongs to another ledger")
+    assert get_history_metric(cluster, "r0", "evicted_segments") == 0
+    assert [read_files(archive) for archive in archives] == expected_files

@@ -1,0 +1,78 @@
+#include <thread>
+
+#include "testing/error_matchers.h"
+#include "unit/history/history_fixture.h"
+
+namespace lemark {
+namespace {
+
+// While is_hung is set, reads block.
+struct HangingArchive final : ForwardingArchive {
+  using ForwardingArchive::ForwardingArchive;
+
+  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
+    ++running_call_count;
+    is_hung.wait(true);
+    auto result = capture_error([&] { return ForwardingArchive::read_range(name, offset, max_bytes); });
+    --running_call_count;
+    if (const auto* error = std::get_if<Error>(&result)) throw *error;
+    return std::get<Bytes>(std::move(result));
+  }
+  Bytes read_back_object(const std::string& name, size_t max_bytes) override {
+    return read_range(name, 0, max_bytes);
+  }
+  void resume_calls() {
+    is_hung = false;
+    is_hung.notify_all();
+    while (running_call_count > 0) std::this_thread::yield();
+  }
+
+  std::atomic<bool> is_hung = true;
+  std::atomic<size_t> running_call_count = 0;
+};
+
+// Every segment is evicted, and the first archive hangs.
+class TimeoutArchiveTest : public testing::Test {
+ protected:
+  TimeoutArchiveTest() {
+    replica_.commit_from(1);
+    replica_.seal_segments();
+    replica_.archive_segments(0);
+    replica_.options.archives[0] = archive_;
+    replica_.restart();
+    replica_.commit_from(1);
+  }
+  ~TimeoutArchiveTest() override { hanging_archive_->resume_calls(); }
+
+  const TestChain chain_{15, 16};
+  SimulatedFileSystem file_system_{1};
+  TestReplica replica_{file_system_, chain_, 32, 2};
+  std::shared_ptr<HangingArchive> hanging_archive_ =
+      std::make_shared<HangingArchive>(replica_.options.archives[0]);
+  std::shared_ptr<Archive> archive_ = make_timeout_archive(hanging_archive_, std::chrono::milliseconds(300));
+};
+
+TEST_F(TimeoutArchiveTest, ReadsUseTheOtherCopyAndWaitForTheHungOneOnce) {
+  replica_.expect_complete_history();
+  EXPECT_TRUE(archive_->is_stalled());
+  EXPECT_LE(hanging_archive_->running_call_count, 1);
+  hanging_archive_->resume_calls();
+  while (archive_->is_stalled()) std::this_thread::yield();
+}
+
+TEST_F(TimeoutArchiveTest, HungLastCopyIsUnavailableAndBlocksFewThreads) {
+  file_system_.remove_directory("/archive1");
+  for (size_t count = 0; count < 100; ++count) {
+    EXPECT_ERROR(replica_.history->read_receipts(1, 1), unavailable, "no response");
+  }
+  EXPECT_LE(hanging_archive_->running_call_count, 5);
+}
+
+TEST_F(TimeoutArchiveTest, ScrubReportsTheHungArchiveAndDamagesNothing) {
+  HistoryMaintenance maintenance(*replica_.history, *replica_.registry, 0, 0);
+  EXPECT_THAT(maintenance.scrub_segment().error, testing::HasSubstr("archive /archive0: no response"));
+  EXPECT_THAT(replica_.history->get_store().get_damaged_ranges(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace lemark
