@@ -12,7 +12,7 @@ namespace {
 constexpr std::string_view history_header = "lemark/history/v1";
 constexpr std::string_view recovery_header = "lemark/recovery/v1";
 constexpr size_t page_target_bytes = size_t{2} << 20;
-constexpr size_t max_history_bytes = size_t{1} << 30;
+constexpr size_t max_history_bytes = size_t{256} << 20;
 
 SignedProposal verify_governance_receipt(const ConfigurationHistory& history, std::string_view link) {
   const VerifiedReceipt receipt = verify_receipt(history, link);

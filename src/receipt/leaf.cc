@@ -35,12 +35,6 @@ const OutcomeText& get_outcome_text(Outcome outcome) {
   return outcome_texts[index];
 }
 
-void check_time(std::string_view field_name, Timestamp time) {
-  if (time > max_timestamp) {
-    throw_error(ErrorCode::invalid_argument, "{} {} is after the year 9999", field_name, time);
-  }
-}
-
 }  // namespace
 
 std::string_view get_reason_code(Outcome outcome) { return get_outcome_text(outcome).reason_code; }
@@ -66,7 +60,6 @@ Leaf parse_leaf(ByteView encoded) {
   }
   Leaf leaf;
   reader.read_fields(leaf.kind, leaf.id, leaf.ledger_time);
-  check_time("ledger_time", leaf.ledger_time);
   if (leaf.kind > EntryKind::configuration) {
     throw_error(ErrorCode::invalid_argument, "unknown entry kind {}", static_cast<unsigned>(leaf.kind));
   }
@@ -78,7 +71,6 @@ Leaf parse_leaf(ByteView encoded) {
                   static_cast<unsigned>(body.fields.operation));
     }
     get_outcome_text(body.result.outcome);
-    check_time("created_at", body.fields.created_at);
   } else {
     leaf.body = reader.read_value<ByteView>();
   }

@@ -1,6 +1,7 @@
 #include "receipt/receipt.h"
 
 #include "common/text.h"
+#include "receipt/certified_leaf.h"
 #include "receipt/line_reader.h"
 
 namespace lemark {
@@ -76,7 +77,8 @@ VerifiedReceipt verify_receipt(const ConfigurationHistory& history, std::string_
   receipt.certificate = verify_signed_note(history, reader.get_remaining());
   const Checkpoint& checkpoint = receipt.certificate.checkpoint;
   verify_inclusion(hash_leaf(receipt.leaf), index, checkpoint.get_tree_size(), proof, checkpoint.root);
-  if (const EntryId id = parse_leaf(receipt.leaf).id; id.index != index || id.term > checkpoint.id.term) {
+  if (const EntryId id = parse_certified_leaf(receipt.leaf).id;
+      id.index != index || id.term > checkpoint.id.term) {
     throw_error(ErrorCode::bad_signature, "leaf has ID {}, but is at index {} under a checkpoint of term {}",
                 format_transaction_id(id), index, checkpoint.id.term);
   }

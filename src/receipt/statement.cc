@@ -1,6 +1,7 @@
 #include "receipt/statement.h"
 
 #include "common/codec.h"
+#include "receipt/certified_leaf.h"
 
 namespace lemark {
 namespace {
@@ -105,7 +106,7 @@ void StatementVerifier::verify_range_line(ByteView encoded, const CommitCertific
   verify_range(leaf_hashes, range.first_index, certificate.checkpoint.get_tree_size(), range.range_proof,
                certificate.checkpoint.root);
   for (const ByteView leaf : range.leaves) {
-    advance_position(parse_leaf(leaf));
+    advance_position(parse_certified_leaf(leaf));
     handler(position_);
   }
 }

@@ -126,9 +126,9 @@ void read_snapshot_options(TomlReader& file, SnapshotOptions& options) {
 void read_limits(TomlReader& file, CallerLimits& limits) {
   read_integer(file, "max_member_submit_bytes", 1, max_size, limits.max_submit_bytes);
   read_integer(file, "max_member_stream_count", 1, max_size, limits.max_stream_count);
-  read_integer(file, "max_party_active_call_count", 1, max_size, limits.max_active_call_count);
-  read_integer(file, "max_party_calls_per_second", 1, 1'000'000'000, limits.max_calls_per_second);
-  read_integer(file, "max_auditor_calls_per_second", 1, 1'000'000'000, limits.max_auditor_calls_per_second);
+  read_integer(file, "max_party_active_call_count", 8, max_size, limits.max_active_call_count);
+  read_integer(file, "max_party_calls_per_second", 10, 1'000'000'000, limits.max_calls_per_second);
+  read_integer(file, "max_auditor_calls_per_second", 10, 1'000'000'000, limits.max_auditor_calls_per_second);
 }
 
 void read_process_options(TomlReader& file, ServerConfig& config) {

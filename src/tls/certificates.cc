@@ -132,8 +132,10 @@ std::string create_trust_anchor(const PublicKey& issuer_key) {
       .subject = name, .issuer = name, .extensions = {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}}};
   // Path validation uses an anchor's name and key, never its signature (RFC 5280, section 6.1.1), so
   // any key can sign it.
-  return sign_certificate(fields, import_public_key(issuer_key),
-                          import_private_key(SigningKey::generate_key()));
+  const SigningKey random_key = SigningKey::generate_key();
+  // Anyone can sign under a weak key, so its anchor must match no certificate.
+  const PublicKey& anchor_key = is_key_weak(issuer_key) ? random_key.get_public_key() : issuer_key;
+  return sign_certificate(fields, import_public_key(anchor_key), import_private_key(random_key));
 }
 
 std::chrono::sys_seconds verify_server_identity(const TlsIdentity& identity, const PublicKey& issuer_key) {

@@ -19,6 +19,7 @@ from .feed import TransferPage
 from .keys import load_signing_key
 from .leaf import EntryKind, ExecutedTransfer, Leaf, Outcome, TransactionId
 from .receipt import Receipt
+from .statement import Statement, verify_statement
 from .transfer import Operation, Transfer, normalize_reference
 from .verifier import Verifier
 
@@ -40,6 +41,7 @@ __all__ = [
     "Receipt",
     "ReusedReferenceError",
     "RevokedCursorError",
+    "Statement",
     "Status",
     "TransactionId",
     "Transfer",
@@ -51,4 +53,5 @@ __all__ = [
     "load_signing_key",
     "normalize_reference",
     "verify_evidence",
+    "verify_statement",
 ]

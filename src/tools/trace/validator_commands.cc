@@ -1,7 +1,9 @@
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "crypto/key_file.h"
 #include "io/file_system.h"
+#include "server/log_sink.h"
 #include "server/process.h"
 #include "tools/common/formats.h"
 #include "tools/common/validator_address.h"
@@ -29,7 +31,7 @@ struct StatusOptions {
 
 void run_validator(RunOptions options) {
   block_signals();
-  spdlog::flush_on(spdlog::level::info);
+  spdlog::default_logger()->sinks() = {create_non_blocking_sink(STDOUT_FILENO)};
   LiveValidatorOptions& validation = options.server.validation;
   validation.checkpoint_interval = to_duration(options.checkpoint_seconds);
   if (options.server.history_path.empty()) {
