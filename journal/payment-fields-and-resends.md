@@ -1,0 +1,59 @@
+# Payment fields and resends
+
+## Problem
+
+The reader took about 20 values from a message and skipped the rest. A payment dated 2099, a cover pacs.008, a copy and a
+test file all settled, and a mistyped `InstdAgt` paid the next agent. A resend with a new `CreDtTm` got AM05 within the
+duplicate window, and was paid again after it.
+
+## Which elements are accepted
+
+| Option | Result |
+|---|---|
+| A list of dangerous elements | Not built. It fails open: `XpryDtTm` and `PmtSgntr` appeared only after version 10 |
+| Validate against the XSDs | Not built. It needs a schema per version, and a valid message can still be a copy or be dated 2099 |
+| A table of known parent and child names, and rules for those that affect settlement | Chosen |
+
+A script compared the table with the XSDs of pacs.008.001.08, 09, 10 and 14, pacs.009.001.08, 09, 10 and 13, and head.001.001.02
+and 04 (from github.com/rust-iso/rust_iso20022 and moov-io/iso20022). Only `SplmtryData` is absent, on purpose. The names that only
+versions 02 to 07 have were not checked against a schema. The STEP2 and DataPDU fields come from public sample files and from memory. A missing name
+causes a refusal that `--ignore-element` lifts, never a payment.
+
+Three decisions could have gone the other way:
+
+- `INDA` settles. Strictly, it names the instructed agent's books. But the money has not moved yet, unlike with `INGA`, the two
+  parties are the same, and both public samples use it.
+- `ClrSys` is not read. The ledger has no clearing system code, and a file in another system's format names that system.
+- A past `IntrBkSttlmDt` settles today. The payment is due, and the pacs.002 states the effective date.
+
+A deadline (`RjctTm`) could be compared with the clock before sending. It is refused instead, since a retry can commit later.
+
+## A truncated CSV
+
+Refusing every file without a final line break would refuse what text editors and `curl -d` send. The rule asks whether the last
+field could be the start of another value. Having all decimals is not enough for an amount: `1.25` starts `1.250,00`.
+A row count cannot confirm a cut amount either, so only `--control-sum` does.
+
+## Resends
+
+| Option | Result |
+|---|---|
+| Derive `created_at` and the payload from fields that a resend keeps | Not built. No time is always kept, and stored payments would no longer match |
+| Look up only with `PssblDplct`, or after AM05 | Not built. It is free for new files, but an unflagged resend after the window pays twice |
+| Look up every payment, and compare the original's payload by value | Chosen |
+
+Comparing only the ledger's fields would report another customer's payment of the same amount as settled, so the payload is read
+unless its digest is equal.
+
+Transfers per second, from `benchmarks/integrations.py --count 100000` in alternating runs on a 32-core host with a load average of 40 to 70:
+
+| Case | Before | After |
+|---|---|---|
+| `submit-xml` | 48,500, 46,400, 55,400 | 40,000, 30,600, 29,900 |
+| `submit-csv`, whose references are UUIDs | 100,800, 146,700, 119,800 | 47,100, 56,400, 56,600 |
+
+The builds differ in other changes too, and the lookup was not timed alone. A CSV row with another reference has no lookup.
+In one run with 20,000 transactions on 3 replicas, the original took 0.9 s, an identical copy 1.0 s, and a copy with a new `MsgId` 11.2 s,
+since each payload is a call of its own. The journal of a replay has 880 bytes per receipt instead of 210.
+
+The next steps would be one lookup per batch on the leader, and a call that returns the payloads of a range.
