@@ -24,7 +24,7 @@ class GatewayMonitor {
 
   // Returns "" if a recent probe has succeeded, and the member may pay.
   std::string describe_health_failure() const;
-  // The same as a test, but false while the first probe may still succeed.
+  // True if the gateway is unhealthy, and its first probe has had time to succeed.
   bool has_failed() const;
   HttpResponse format_health() const;
   HttpResponse format_metrics() const;
