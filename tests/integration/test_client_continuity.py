@@ -43,6 +43,7 @@ def test_new_key_works_while_two_replicas_lack_its_rotation(start_cluster, tmp_p
         cluster.stop_replica(name)
     _, public_path = generate_party_key(tmp_path, "member", "bank01", "new")
     apply_change(cluster, "--rotate-key", public_path)
+    (cluster.directory / "history.txt").unlink()
     for name in ("r0", "r1"):
         start_without_peers(cluster, name)
     shutil.copy(cluster.genesis_path, tmp_path)
