@@ -21,7 +21,7 @@ from attack_support import (
 
 from support.history import SMALL_HISTORY
 from support.payments import create_transfers
-from support.programs import run_program, wait_until
+from support.programs import run_lemark_json, run_program, wait_until
 from support.raw_client import RawClient
 
 REFUSALS = tomllib.loads(Path(__file__).with_name("attacks.toml").read_text())
@@ -178,6 +178,33 @@ def test_the_ledger_resumes_after_a_leader_has_split_the_others_into_pairs(start
         load.wait_for_batches()
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
+
+
+def test_a_key_holder_cannot_fork_eight_voters(start_cluster):
+    cluster = start_cluster(replicas=8)
+    correct_names = [*CORRECT_NAMES, "r7"]
+    with replace_by_adversary(cluster, ["split_in_half"]), Load(cluster) as load:
+
+        def has_certified_a_second_log():
+            transfer_leadership(cluster, "r3")
+            return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 0
+
+        wait_until(has_certified_a_second_log, "four replicas have co-signed the second log")
+        load.wait_for_batches()
+    load.verify_ledger(correct_names)
+    verify_traces(cluster)
+
+
+def test_eight_voters_survive_the_loss_of_their_largest_site(start_cluster):
+    cluster = start_cluster(replicas=8)
+    replicas = run_lemark_json("genesis", "show", cluster.genesis_path)["replicas"]
+    lost_names = [name for name, replica in replicas.items() if replica["site"] == "site1"]
+    assert lost_names == ["r0", "r1", "r2"]
+    with Load(cluster) as load:
+        load.wait_for_batches()
+        cluster.kill_replicas(*lost_names)
+        load.wait_for_batches()
+    load.verify_ledger(sorted(replicas.keys() - lost_names))
 
 
 def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three(start_cluster):

@@ -37,6 +37,16 @@ def test_digest_does_not_depend_on_file_order(tmp_path):
 
 
 @pytest.mark.parametrize(
+    "sites, expected",
+    [("aaabbcc", (3, 1, 0)), ("aaabbbcc", (3, 1, 1)), ("aabc", (1, 0, 1)), ("abcde", (2, 2, 0))],
+)
+def test_show_says_what_the_layout_withstands(tmp_path, sites, expected):
+    assemble_genesis(tmp_path / "genesis", generate_public_files(tmp_path, sites))
+    counts = run_lemark_json("genesis", "show", tmp_path / "genesis")["withstands"]
+    assert counts == dict(zip(["crashed_replicas", "lost_sites", "misused_keys_without_a_fork"], expected))
+
+
+@pytest.mark.parametrize(
     "sites, options, message",
     [
         (["a", "a", "b"], [], "site a has a majority, 2 of 3 voters"),

@@ -1,5 +1,8 @@
 #include "tools/governance/configuration_report.h"
 
+#include <map>
+#include <set>
+
 #include "receipt/leaf.h"
 
 namespace lemark {
@@ -20,6 +23,28 @@ Json describe_parties(const std::vector<PartyRecord>& parties) {
   Json report = Json::object();
   for (const PartyRecord& party : parties) report[party.name] = {{"public_key", to_base64(party.public_key)}};
   return report;
+}
+
+// How many failures of each kind the voters withstand, whichever replicas or sites they hit.
+Json describe_fault_tolerance(const Configuration& configuration) {
+  std::map<std::string, int> voter_counts_by_site;
+  for (const ReplicaRecord& replica : configuration.replicas) {
+    if (replica.is_voter) ++voter_counts_by_site[replica.site];
+  }
+  std::multiset<int, std::greater<>> site_sizes;
+  for (const auto& [site, count] : voter_counts_by_site) site_sizes.insert(count);
+  const int voter_count = std::popcount(configuration.get_voters());
+  const int quorum_size = voter_count / 2 + 1;
+  int lost_site_count = 0;
+  int remaining_count = voter_count;
+  for (const int size : site_sizes) {
+    remaining_count -= size;
+    if (remaining_count >= quorum_size) ++lost_site_count;
+  }
+  // A fork needs the key of every replica in which two quorums overlap.
+  return {{"crashed_replicas", voter_count - quorum_size},
+          {"lost_sites", lost_site_count},
+          {"misused_keys_without_a_fork", 2 * quorum_size - voter_count - 1}};
 }
 
 }  // namespace
@@ -52,7 +77,8 @@ Json describe_configuration(const Configuration& configuration) {
 }
 
 void print_configuration(const Configuration& configuration, bool use_json) {
-  const Json report = describe_configuration(configuration);
+  Json report = describe_configuration(configuration);
+  report["withstands"] = describe_fault_tolerance(configuration);
   if (use_json) return print_json(report);
   for (const auto& field : report.items()) {
     if (!field.value().is_object()) {
