@@ -11,6 +11,7 @@ constexpr size_t max_unknown_incarnation_count = 1024;
 void ReplicaTrace::add_lost_tail() {
   if (!incarnations.empty()) incarnations.back().is_tail_lost = true;
   has_lost_tail = true;
+  owed_cosignatures = {};
   extend_gap();
   if (lost_tails.empty() || lost_tails.back().next_signer) lost_tails.push_back({queue.get_received_count()});
 }
@@ -29,7 +30,7 @@ bool ReplicaTrace::has_open_gap() const {
   return is_after_unbounded_tail() || is_charged || (is_silent && queue.get_pending_count() == 0);
 }
 
-void ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_poll) {
+TraceRecord& ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_poll) {
   const Stamp& stamp = record.event.stamp;
   if (stamp.sequence == 1) {
     // A citation may have declared the process lost before its events arrived.
@@ -43,6 +44,7 @@ void ReplicaTrace::enqueue_record(const TraceRecord& record, uint64_t arrival_po
   event.order_time = last_order_time;
   event.arrival_poll = arrival_poll;
   if (complete_poll < late_end_poll) late_end_number = queue.get_received_count();
+  return event.record;
 }
 
 void ReplicaTrace::mark_events_late(uint64_t arrival_poll) {

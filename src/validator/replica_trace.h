@@ -2,6 +2,7 @@
 
 #include "model/replica_checker.h"
 #include "validator/event_queue.h"
+#include "validator/owed_cosignatures.h"
 #include "validator/report.h"
 
 namespace lemark {
@@ -66,8 +67,8 @@ struct ReplicaTrace {
   bool is_after_unbounded_tail() const;
   // Whether, at the position of the replay, the replica may have sent anything without a trace of it.
   bool has_open_gap() const;
-  // Appends an event that has passed its local check.
-  void enqueue_record(const TraceRecord& record, uint64_t arrival_poll);
+  // Appends an event that has passed its local check, and returns the queue's copy.
+  TraceRecord& enqueue_record(const TraceRecord& record, uint64_t arrival_poll);
   // Returns nullptr if there is none.
   Incarnation* find_incarnation(uint64_t incarnation_id);
   // Also counts the events that a citation shows to be lost.
@@ -99,13 +100,14 @@ struct ReplicaTrace {
   bool is_charged = false;   // A violation is charged to the replica.
   bool is_rejected = false;  // Its own trace is illegal, and its later events are ignored.
   uint64_t gap_end_number = 0;
+  OwedCosignatures owed_cosignatures;
 
   static uint32_t get_field_version(size_t index) { return index < 15 ? 1 : 2; }
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
                     self.event_count, self.last_order_time, self.late_end_number, self.late_end_poll,
                     self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
-                    self.is_charged, self.is_rejected, self.gap_end_number);
+                    self.is_charged, self.is_rejected, self.gap_end_number, self.owed_cosignatures);
   }
 };
 

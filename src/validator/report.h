@@ -60,7 +60,7 @@ struct ReplicaVerdict {
 
 // The events that were replayed after the latest one that a gap in a trace kept from a full check.
 struct CheckedPeriod {
-  Timestamp start_time = 0;  // Of its first event, by that replica's clock.
+  Timestamp start_time = 0;  // Of its first event.
   uint64_t event_count = 0;
 
   static auto tie_fields(auto& self) { return std::tie(self.start_time, self.event_count); }

@@ -175,6 +175,7 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
   const TraceRecord& record = get_next_record(trace);
   if (!is_history_guard_true(trace, record.event)) {
     history_.is_ignoring_assertions = trace.is_next_event_late() || has_violation();
+    record_owed_cosignatures(trace);
     try {
       if (!assume_messages(history_, get_open_gaps(), trace)) return false;
     } catch (const model::ConditionFailure& failure) {

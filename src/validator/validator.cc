@@ -33,7 +33,8 @@ void Validator::finish_validation() {
   if (trace.is_rejected) return;
   try {
     check_locally(trace, record.event);
-    trace.enqueue_record(record, latest_poll_);
+    Timestamp& time = trace.enqueue_record(record, latest_poll_).wall_time;
+    if (time < earliest_record_time_ || time > latest_record_time_) time = earliest_record_time_;
   } catch (const model::ConditionFailure& failure) {
     trace.is_rejected = true;
     add_violation(replica, replica, record, failure);
@@ -87,6 +88,7 @@ void Validator::replay_history() {
       has_progress |= replay_ready_events(*traces_[index]);
     has_progress = has_progress || resolve_stall();
   }
+  for (size_t index = 0; index < traces_.size(); ++index) check_owed_cosignatures(*traces_[index]);
 }
 
 [[gnu::flatten]] bool Validator::replay_ready_events(ReplicaTrace& trace) {
@@ -129,6 +131,8 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
     add_violation(trace.id, trace.id, record, failure);
   }
   if (event.step == Step::start_barrier) model::mark_barrier_start(history_, trace.id);
+  if (event.step == Step::cosign_checkpoint)
+    trace.owed_cosignatures.mark_found({event.arguments[0], event.arguments[1]});
   if (is_late) {
     model::mark_late_step(history_, trace.id);
     ++late_event_count_;
@@ -204,6 +208,10 @@ ValidationReport Validator::get_report() const {
         trace->event_count, trace->queue.get_pending_count(), is_suspected});
     verdict.is_replaced = is_replaced(trace->id);
     verdict.is_in_gap = trace->is_in_gap() || trace->is_after_unbounded_tail();
+    if (!trace->owed_cosignatures.is_empty()) {
+      verdict.is_complete = false;
+      verdict.is_in_gap = true;
+    }
     for (const LostWindow& window : trace->list_awaited_windows()) {
       verdict.is_complete = false;
       if (!is_replaced(trace->id)) {

@@ -52,6 +52,12 @@ class Validator {
   uint64_t start_poll() { return ++latest_poll_; }
   // Declares that a read which began after start_poll returned `poll` has reached the end of the trace.
   void mark_complete(ReplicaId replica, uint64_t poll);
+  // Declares that the events added from now on were recorded between these times, by the caller's clock. One
+  // whose replica's clock says otherwise gets `earliest_time`.
+  void set_record_times(Timestamp earliest_time, Timestamp latest_time) {
+    earliest_record_time_ = earliest_time;
+    latest_record_time_ = latest_time;
+  }
   // The others do not wait for a silent replica. Its messages are rebuilt from their records.
   void set_silent(ReplicaId replica, bool is_silent) { get_trace(replica).is_silent = is_silent; }
   // Records that the replica's trace cannot be read or is not authentic.
@@ -111,6 +117,10 @@ class Validator {
   ReplicaId find_sender_to_charge(const ReplicaTrace& trace) const;
   ReplicaSet get_open_gaps() const;
 
+  // These are in owed_cosignatures.cc.
+  void record_owed_cosignatures(const ReplicaTrace& trace);
+  void check_owed_cosignatures(ReplicaTrace& signer);
+
   void charge_citation(ReplicaId receiver, const TraceRecord& record);
   void add_violation(ReplicaId replica, ReplicaId charged_replica, std::optional<TraceRecord> record,
                      const model::ConditionFailure& failure);
@@ -129,6 +139,8 @@ class Validator {
   uint64_t rebuilt_step_count_ = 0;
   uint64_t late_event_count_ = 0;
   CheckedPeriod period_;
+  Timestamp earliest_record_time_ = 0;
+  Timestamp latest_record_time_ = UINT64_MAX;
 };
 
 }  // namespace lemark

@@ -76,6 +76,7 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
   stream.unanswered_time = {};
   stream.is_behind = !answer.is_complete && !answer.chunks.empty();
   validator_.set_silent(replica, false);
+  validator_.set_record_times(stream.complete_time, get_current_timestamp());
   for (const TraceChunk& chunk : answer.chunks) chunks_.add_chunk(replica, chunk);
   has_unsaved_events_ |= !answer.chunks.empty();
   if (!answer.damage.empty()) validator_.reject_trace(replica, answer.damage);

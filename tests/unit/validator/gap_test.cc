@@ -60,6 +60,60 @@ TEST_F(GapTest, PeriodIsPartialUntilTheReplicaHasRestarted) {
   EXPECT_EQ(validate_recording(recording).get_period_verdict(), "partial");
 }
 
+// r0 counts a co-signature of r1 for entry 2, while the live validator gets no event of r1.
+class SilentSignerTest : public GapTest {
+ protected:
+  ValidationReport commit_during_silence(bool has_signed) {
+    Validator validator({.is_live = true});
+    for (const RecordedEvent& recorded : run_.get_recording()) add_recorded_event(validator, recorded);
+    const size_t delivered_count = run_.get_recording().size();
+    const Checkpoint checkpoint = run_.append_checkpoint(0, {1});
+    if (has_signed) run_.cosign_checkpoint(checkpoint, {1});
+    run_.cosign_checkpoint(checkpoint, {0});
+    run_[0].advance_commit(checkpoint, 0b011, {});
+    const auto deliver_trace = [&](Validator& target, ReplicaId replica) {
+      for (const RecordedEvent& recorded : std::span(run_.get_recording()).subspan(delivered_count)) {
+        if (recorded.replica == replica) add_recorded_event(target, recorded);
+      }
+      target.mark_complete(replica, target.start_poll());
+      target.replay_history();
+    };
+    validator.set_silent(1, true);
+    deliver_trace(validator, 0);
+    EXPECT_EQ(validator.get_report().get_period_verdict(), "partial");
+    Validator restarted({.is_live = true});
+    restarted.restore_state(validator.encode_state());
+    deliver_trace(restarted, 1);
+    return restarted.get_report();
+  }
+};
+
+TEST_F(SilentSignerTest, IsValidOnceTheTraceShowsTheCosignature) {
+  EXPECT_EQ(commit_during_silence(/*has_signed=*/true).get_verdict(), "valid");
+}
+
+TEST_F(SilentSignerTest, ChargesALeaderThatCommittedAlone) {
+  const ValidationReport report = commit_during_silence(/*has_signed=*/false);
+  ASSERT_EQ(report.get_verdict(), "invalid");
+  EXPECT_EQ(report.violations[0].charged_replica, 0);
+  EXPECT_EQ(report.violations[0].record->event.step, Step::advance_commit);
+}
+
+TEST(LagTest, AReplicasClockCountsOnlyWhereTheValidatorsClockAgrees) {
+  ScriptedRun run(0b11);
+  run[0].reject_message(run.cite_latest_event(1));
+  for (const auto& [wall_time, expected_time] :
+       std::map<Timestamp, Timestamp>{{5, 100}, {150, 150}, {900, 100}}) {
+    Validator validator;
+    validator.set_record_times(100, 200);
+    for (const RecordedEvent& recorded : run.get_recording()) {
+      if (recorded.replica == 0) validator.add_record(0, {*recorded.event, wall_time});
+    }
+    validator.replay_history();
+    EXPECT_EQ(validator.get_oldest_pending_time(), expected_time);
+  }
+}
+
 TEST(RecoveredLedgerTest, LiveValidatorDoesNotAwaitTheVotersFromBeforeTheRecovery) {
   ScriptedRun run(0b00111);
   for (const ReplicaId replica : ScriptedRun::Replicas{3, 4}) run[replica].load_recovery({1, 5});

@@ -2,6 +2,7 @@
 
 #include "model/event_text.h"
 #include "unit/validator/recordings.h"
+#include "unit/validator/scripted_run.h"
 
 namespace lemark {
 namespace {
@@ -69,19 +70,14 @@ TEST_F(VerdictTest, ChargesTheSenderOfAFrameThatItsTraceLacks) {
 }
 
 TEST_F(VerdictTest, ChargesASenderWhoseFalseCitationFormsACycle) {
-  const size_t index = find_received_checkpoint(recording_, leader_);
-  const ReplicaId receiver = recording_[index].replica;
-  TraceEvent& received = *recording_[index].event;
-  const auto reply = std::ranges::find_if(recording_, [&](const RecordedEvent& recorded) {
-    const Cause& cause = recorded.event->cause;
-    return recorded.replica == leader_ && cause.sender == receiver &&
-           cause.stamp.incarnation == received.stamp.incarnation &&
-           cause.stamp.sequence >= received.stamp.sequence;
-  });
-  ASSERT_NE(reply, recording_.end());
-  ASSERT_EQ(reply->event->stamp.incarnation, received.cause.stamp.incarnation);
-  received.cause.stamp.sequence = reply->event->stamp.sequence;
-  expect_only_invalid_replica(validate_recording(recording_), leader_);
+  ScriptedRun run(0b111);
+  run.elect_leader(0, 1, {1});
+  const Checkpoint checkpoint = run.append_checkpoint(0, {1, 2});
+  run.cosign_checkpoint(checkpoint, {0, 1});
+  run[0].advance_commit(checkpoint, 0b011, run.cite_latest_event(1));
+  Recording recording = run.get_recording();
+  recording[find_received_checkpoint(recording, 0)].event->cause.stamp.sequence = run[0].get_stamp().sequence;
+  expect_only_invalid_replica(validate_recording(recording), 0);
 }
 
 TEST_F(VerdictTest, ChargesASenderWhoseTraceEndsWhileItGoesOnSending) {
