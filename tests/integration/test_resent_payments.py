@@ -59,7 +59,7 @@ def wait_for_window_to_pass(cluster):
     client, start_time = cluster.connect_client("bank03"), get_current_time()
 
     def submit_probe(created_at):
-        return client.submit_transfers([Transfer(uuid.uuid4().hex, "bank03", "bank04", 1, "EUR", created_at)])[0]
+        return client.submit_transfer(Transfer(uuid.uuid4().hex, "bank03", "bank04", 1, "EUR", created_at))
 
     wait_until(
         lambda: submit_probe(get_current_time()) and submit_probe(start_time).receipt is None,

@@ -255,6 +255,9 @@ def test_file_pays_once_across_kills_of_the_client_and_the_leader(cluster, tmp_p
     assert [row["reference"] for row in report] == [f"row{index}" for index in range(row_count)]
 
     cluster.stop_all()
+    audit_options = ("--genesis", cluster.genesis_path, "--receipts", f"{path}.results")
+    audit = run_lemark_json("audit", cluster.directory / "data", *audit_options)
+    assert audit["valid"] and audit["receipt_count"] == row_count
     receipt_path = tmp_path / "receipt"
     cluster.run_command(
         "receipt", "extract", summary["receipt_journal"], "--reference", "row77777", "--receipt", receipt_path

@@ -7,6 +7,7 @@
 #include "common/text.h"
 #include "receipt/receipt.h"
 #include "tools/audit/discarded_entries.h"
+#include "tools/common/receipt_files.h"
 
 namespace lemark {
 namespace {
@@ -90,20 +91,17 @@ std::optional<std::string> describe_revoked_receipt(const ConfigurationHistory& 
   return std::nullopt;
 }
 
-void check_receipt(const std::filesystem::path& path, const ConfigurationHistory& history,
-                   std::vector<AuditedLedger>& ledgers, AuditedLedger& longest, Comparison& comparison) {
-  const std::string text = read_text_file(path, max_receipt_bytes);
-  const auto receipt = capture_error([&] { return verify_receipt(history, text); });
-  if (const auto* error = std::get_if<Error>(&receipt))
-    throw Error(error->get_code(), describe_revoked_receipt(history, text).value_or(error->what()));
-  const CommitCertificate& certificate = std::get<VerifiedReceipt>(receipt).certificate;
+// Counts the `receipt_count` receipts of `path` under `certificate`, or reports that no ledger holds them.
+void check_certificate(const std::filesystem::path& path, const CommitCertificate& certificate,
+                       uint64_t receipt_count, std::vector<AuditedLedger>& ledgers, AuditedLedger& longest,
+                       Comparison& comparison) {
   const Checkpoint& checkpoint = certificate.checkpoint;
   const ReplicaSet signers = collect_replicas(certificate.signatures);
   size_t holder_count = 0;
   for (AuditedLedger& ledger : ledgers)
     holder_count += ledger.try_add_certificate(checkpoint, signers) ? 1 : 0;
   if (holder_count > 0) {
-    ++comparison.receipt_count;
+    comparison.receipt_count += receipt_count;
     return;
   }
   const size_t position = longest.locate_checkpoint(checkpoint.id.index);
@@ -116,18 +114,18 @@ void check_receipt(const std::filesystem::path& path, const ConfigurationHistory
        .suspects = is_contradicted ? signers & collect_signers(get_branch(longest, position).first(1)) : 0});
 }
 
-std::vector<std::filesystem::path> list_receipts(const std::vector<std::filesystem::path>& paths) {
-  std::vector<std::filesystem::path> receipts;
-  for (const std::filesystem::path& path : paths) {
-    if (!std::filesystem::is_directory(path)) {
-      receipts.push_back(path);
-      continue;
-    }
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
-      if (entry.is_regular_file()) receipts.push_back(entry.path());
-    }
+void check_receipt_file(const std::filesystem::path& path, const ConfigurationHistory& history,
+                        std::vector<AuditedLedger>& ledgers, AuditedLedger& longest, Comparison& comparison) {
+  if (is_journal_path(path)) {
+    return read_journal(history, path, [&](const JournalRecord& record) {
+      check_certificate(path, *record.range.certificate, record.count, ledgers, longest, comparison);
+    });
   }
-  return receipts;
+  const std::string text = read_text_file(path, max_receipt_bytes);
+  const auto receipt = capture_error([&] { return verify_receipt(history, text); });
+  if (const auto* error = std::get_if<Error>(&receipt))
+    throw Error(error->get_code(), describe_revoked_receipt(history, text).value_or(error->what()));
+  check_certificate(path, std::get<VerifiedReceipt>(receipt).certificate, 1, ledgers, longest, comparison);
 }
 
 // A replica may lag, but it must hold what it has co-signed. Only a directory's name says whose it is.
@@ -211,10 +209,10 @@ Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
   };
   AuditedLedger& longest = *std::ranges::max_element(ledgers, {}, get_progress);
   const bool is_longest_current = get_progress(longest).first == list_recoveries(current_history).size();
-  for (const std::filesystem::path& path : list_receipts(receipt_paths)) {
+  for (const std::filesystem::path& path : list_receipt_files(receipt_paths)) {
     try {
-      check_receipt(path, is_longest_current ? *longest.history : current_history, ledgers, longest,
-                    comparison);
+      check_receipt_file(path, is_longest_current ? *longest.history : current_history, ledgers, longest,
+                         comparison);
     } catch (const Error& error) {
       comparison.problems.push_back({fmt::format("{} does not verify: {}", path.string(), error.what())});
     }

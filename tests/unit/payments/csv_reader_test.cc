@@ -131,7 +131,7 @@ TEST_F(CsvReader, NoPrefixOfTheLastRowIsReadAsAnotherTransfer) {
           EXPECT_THAT(error.what(), testing::StartsWith("line 2: "));
         }
       }
-      std::ranges::rotate(columns, columns.begin() + 1);
+      std::rotate(columns.begin(), columns.begin() + 1, columns.end());
     }
   }
 }
