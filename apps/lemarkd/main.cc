@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "common/file.h"
+#include "receipt/weak_keys.h"
 #include "server/certificate_source.h"
 #include "server/daemon.h"
 #include "server/directory_identity.h"
@@ -19,6 +20,7 @@ void check_config(const ServerConfig& config) {
   const SigningKey key = load_replica_key(config);
   verify_directory_identities(config, key.get_public_key());
   const CertificateSource certificate(config, key);
+  reject_weak_keys(config.replica.configuration_history->get_latest());
   fmt::print("The config of {} is valid.\n", format_replica_name(config.replica.id));
 }
 

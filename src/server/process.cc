@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -13,6 +12,7 @@
 
 #include "common/error.h"
 #include "common/memory_corruption.h"
+#include "server/log_sink.h"
 #include "server/process_reload.h"
 
 namespace lemark {
@@ -50,7 +50,8 @@ void configure_logging(const ServerConfig& config) {
       config.use_json_log
           ? R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l","replica":"%n","thread":%t,"message":%*})"
           : "%Y-%m-%dT%T.%fZ %n %l: %v");
-  const auto logger = spdlog::stderr_logger_mt(format_replica_name(config.replica.id));
+  const auto logger = std::make_shared<spdlog::logger>(format_replica_name(config.replica.id),
+                                                       create_non_blocking_sink(STDERR_FILENO));
   logger->set_formatter(std::move(formatter));
   logger->set_level(spdlog::level::from_str(config.log_level));
   spdlog::set_default_logger(logger);

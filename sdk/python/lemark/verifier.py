@@ -13,6 +13,7 @@ from .encoding import (
     parse_base64,
     parse_decimal,
     read_text_file,
+    strip_white_space,
 )
 from .errors import InvalidArgumentError, UnknownConfigurationError, VerificationError
 from .genesis import load_genesis
@@ -70,12 +71,12 @@ class Verifier:
 
     def add_history(self, text: str) -> None:
         """Requires that no link has been added yet."""
-        header, *links = _LINK_START.split(normalize_text_file(text))
-        if header != _HISTORY_HEADER:
+        history = normalize_text_file(text)
+        if not history.startswith(_HISTORY_HEADER):
             raise InvalidArgumentError(
-                f"the history starts with {header[:80]!r}, expected {_HISTORY_HEADER!r}"
+                f"the history starts with {history[:80]!r}, expected {_HISTORY_HEADER!r}"
             )
-        for link in links:
+        for link in filter(strip_white_space, _LINK_START.split(history.removeprefix(_HISTORY_HEADER))):
             self.add_link(link)
 
     def add_link(self, link: str) -> None:
