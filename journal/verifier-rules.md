@@ -26,4 +26,5 @@ authenticate parties in TLS, with OpenSSL, so certificates with a weak key are n
 
 `tests/interop/test_mutated_inputs.py` mutates nine kinds of input, two of them before signing. With 300 mutations each, after the
 fixes above, it found 2 disagreements, both in histories; the one that was examined had white space before the first link, which only C++ accepted.
+After that fix, 1,000 mutations of each kind gave none.
 A browser round trip per file took 68 s for the fixed vectors; one script that drops each group of files takes 7 s.
