@@ -221,12 +221,4 @@ SharedBatch parse_batch(SharedBytes encoded) {
   return batch;
 }
 
-void verify_batch_signature(std::string_view origin, const SignedBatch& batch) {
-  const Bytes statement = encode_batch_statement(origin, batch.member, batch.tree_size, batch.root);
-  if (!is_signature_valid(batch.public_key, statement, batch.signature)) {
-    throw_error(ErrorCode::bad_signature, "the batch signature of member {} does not verify for origin {}",
-                batch.member, origin);
-  }
-}
-
 }  // namespace lemark
