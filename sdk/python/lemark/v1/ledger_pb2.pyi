@@ -240,7 +240,7 @@ class ReceiptRange(_message.Message):
     def __init__(self, first_index: _Optional[int] = ..., leaves: _Optional[_Iterable[bytes]] = ..., range_proof: _Optional[bytes] = ..., certificate: _Optional[_Union[Certificate, _Mapping]] = ...) -> None: ...
 
 class SubmitError(_message.Message):
-    __slots__ = ["code", "leader_id", "message"]
+    __slots__ = ["code", "leader_id", "message", "retry_delay_ms"]
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     BAD_SIGNATURE: SubmitError.Code
@@ -252,11 +252,13 @@ class SubmitError(_message.Message):
     NOT_LEADER: SubmitError.Code
     OVERLOADED: SubmitError.Code
     PERMISSION_DENIED: SubmitError.Code
+    RETRY_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     UNAVAILABLE: SubmitError.Code
     code: SubmitError.Code
     leader_id: int
     message: str
-    def __init__(self, code: _Optional[_Union[SubmitError.Code, str]] = ..., message: _Optional[str] = ..., leader_id: _Optional[int] = ...) -> None: ...
+    retry_delay_ms: int
+    def __init__(self, code: _Optional[_Union[SubmitError.Code, str]] = ..., message: _Optional[str] = ..., leader_id: _Optional[int] = ..., retry_delay_ms: _Optional[int] = ...) -> None: ...
 
 class SubmitProposalRequest(_message.Message):
     __slots__ = ["signed_proposal"]
@@ -271,7 +273,7 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "lookup_index", "omit_pending", "request_id", "uncompressed_size"]
+    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "lookup_index", "omit_pending", "request_id", "timeout_ms", "uncompressed_size"]
     BATCH_FIELD_NUMBER: _ClassVar[int]
     COMPACT_RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     FORWARD_FIELD_NUMBER: _ClassVar[int]
@@ -280,6 +282,7 @@ class SubmitRequest(_message.Message):
     LOOKUP_INDEX_FIELD_NUMBER: _ClassVar[int]
     OMIT_PENDING_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
     batch: bytes
     compact_receipts: bool
@@ -289,8 +292,9 @@ class SubmitRequest(_message.Message):
     lookup_index: int
     omit_pending: bool
     request_id: int
+    timeout_ms: int
     uncompressed_size: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
     __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "receipts", "request_id"]
