@@ -13,7 +13,7 @@ struct StoredTransfer {
 // The committed ledger from index 1 on, wherever it is stored: in memory, in sealed segments on the local
 // disk, or in archives. Everything that it returns has been checked against a certified root.
 //
-// Const methods are thread-safe and may block on a disk or an archive, so they belong on Lane::history.
+// Const methods are thread-safe and may block on a disk or an archive, so they belong on JobQueue::history.
 // They throw Error(unavailable) if an entry that they need is missing, unreadable or after get_last_index.
 // A method that takes `max_count` returns at least one entry, and stops early at the end of a segment.
 class History {

@@ -194,6 +194,21 @@ const SharedConfigurationState& Ledger::get_committed_configuration_state() cons
   return state_->committed.configuration_state;
 }
 
+std::optional<std::vector<TransferResult>> Ledger::find_committed_originals(const SignedBatch& batch) const {
+  std::vector<TransferResult> results;
+  for (const BatchItem& item : batch.items) {
+    const RecordKey key = compute_identity_key(item.fields.member, item.fields.reference);
+    const ReferenceRecord* record = state_->references.find_record({}, state_->references.hash_key(key), key);
+    if (record == nullptr || record->index > state_->committed.last_id.index ||
+        item.fields.created_at < state_->committed.retention_horizon ||
+        record->content_tag != get_content_tag(item.transfer_digest)) {
+      return std::nullopt;
+    }
+    results.push_back({Disposition::retry, {.detail = static_cast<int64_t>(record->index)}});
+  }
+  return results;
+}
+
 // The tables in memory keep expired records, and the stored references do not.
 bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index) const {
   if (lookup_index < state_->table_start_indexes.front()) return true;

@@ -1,2 +1,1 @@
-lemark_add_library(replica lemark_consensus lemark_replication lemark_snapshot lemark_history lemark_signer
-                   lemark_wire spdlog::spdlog)
+lemark_add_library(replica lemark_service)

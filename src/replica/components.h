@@ -1,34 +1,149 @@
 #pragma once
 
-// The definitions of every component of ReplicaContext.
+#include "consensus/consensus.h"
+#include "history/history.h"
+#include "ledger/ledger.h"
+#include "maintenance/configuration_exchange.h"
+#include "maintenance/history_backfill.h"
+#include "maintenance/history_exchange.h"
+#include "maintenance/history_indexer.h"
+#include "maintenance/history_queries.h"
+#include "maintenance/log_replay.h"
+#include "maintenance/memory_scrub.h"
+#include "maintenance/replay_check.h"
+#include "maintenance/snapshot_fetcher.h"
+#include "maintenance/snapshot_sender.h"
+#include "maintenance/snapshotter.h"
+#include "pipeline/frame_log.h"
+#include "pipeline/frame_receiver.h"
+#include "pipeline/frame_sender.h"
+#include "pipeline/governance.h"
+#include "pipeline/group_inbox.h"
+#include "pipeline/group_sender.h"
+#include "pipeline/log_writer.h"
+#include "pipeline/proposer.h"
+#include "protocol/answer_steps.h"
+#include "protocol/branch_resolver.h"
+#include "protocol/certifier.h"
+#include "protocol/commit_lag.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/disaster_recovery.h"
+#include "protocol/durable_signer.h"
+#include "protocol/election.h"
+#include "protocol/heartbeat_handler.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/leadership.h"
+#include "protocol/ledger_clock.h"
+#include "protocol/local_conditions.h"
+#include "protocol/messenger.h"
+#include "protocol/peer_throttle.h"
+#include "protocol/protocol_log.h"
+#include "protocol/read_barrier.h"
+#include "protocol/signature_checks.h"
+#include "protocol/vote_proofs.h"
+#include "runtime/runtime.h"
+#include "service/batch_answers.h"
+#include "service/forwarding_inbox.h"
+#include "service/intake.h"
+#include "service/member_reads.h"
+#include "service/open_batches.h"
+#include "service/queries.h"
+#include "service/receipt_lookup.h"
 
-// IWYU pragma: begin_exports
-#include "replica/batch_forwarder.h"
-#include "replica/branch_resolver.h"
-#include "replica/certifier.h"
-#include "replica/configuration_keeper.h"
-#include "replica/election.h"
-#include "replica/forwarding_inbox.h"
-#include "replica/frame_receiver.h"
-#include "replica/frame_sender.h"
-#include "replica/governance.h"
-#include "replica/history_backfill.h"
-#include "replica/history_exchange.h"
-#include "replica/history_keeper.h"
-#include "replica/history_queries.h"
-#include "replica/leader_monitor.h"
-#include "replica/leadership.h"
-#include "replica/log_writer.h"
-#include "replica/member_reads.h"
-#include "replica/peer_throttle.h"
-#include "replica/proposer.h"
-#include "replica/queries.h"
-#include "replica/read_barrier.h"
-#include "replica/receipt_lookup.h"
-#include "replica/replicated_log.h"
-#include "replica/signer_keeper.h"
-#include "replica/snapshot_fetcher.h"
-#include "replica/snapshot_keeper.h"
-#include "replica/snapshot_sender.h"
-#include "replica/submissions.h"
-// IWYU pragma: end_exports
+namespace lemark {
+
+// Constructs the components of one replica, each from earlier ones. None of them sees this structure.
+struct ReplicaComponents final : LocalConditions {
+  ReplicaComponents(ReplicaOptions options, Environment& environment);
+
+  FormatVersion get_format_version() const override { return frame_log.get_format_version(); }
+  bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
+  Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
+  bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
+  bool has_hung_query() const override { return history_queries.is_blocked_by_hung_read(); }
+  bool has_hung_frame() const override {
+    return history_queries.is_delayed_by_hung_read(proposer.get_preparation_duration());
+  }
+  bool is_backfilling() const override { return history_indexer.get_status().missing_entry_count > 0; }
+  bool is_repairing() const override { return snapshotter.is_repairing(); }
+  Duration get_repair_duration() const override { return snapshotter.get_repair_duration(); }
+  bool is_replay_checked() const override { return replay_check.is_finished(); }
+  bool has_snapshot_capacity() const override { return snapshotter.has_capacity(); }
+  bool should_pause_replication() const override { return snapshot_fetcher.should_pause_replication(); }
+
+  Runtime runtime;
+  Ledger ledger{runtime.options.genesis, runtime.environment.draw_random_number()};
+  Consensus consensus;
+  ConfigurationChain configurations;
+  AnswerSteps answer_steps{consensus};
+  LedgerClock ledger_clock{runtime.environment.get_wall_time(), runtime.get_time()};
+
+  PeerThrottle peer_throttle{runtime};
+  Messenger messenger{runtime, consensus, configurations, peer_throttle};
+  SignatureChecks signatures{runtime, consensus, configurations};
+  DisasterRecovery recovery{ledger, consensus, configurations};
+  LeaderMonitor leader_monitor{runtime, consensus, messenger};
+  DurableSigner signer{runtime, consensus, configurations, messenger, leader_monitor};
+  ProtocolLog log{runtime, ledger, consensus, configurations, signatures, recovery, leader_monitor, signer};
+  VoteProofs vote_proofs{ledger, consensus, signatures, log};
+  CommitLag commit_lag{runtime, consensus, log};
+  Leadership leadership{runtime,      *this,     ledger,         consensus, configurations,
+                        ledger_clock, messenger, leader_monitor, log};
+  Certifier certifier{runtime, *this, consensus, messenger, signatures, signer, log, leadership};
+  Election election{runtime, consensus, configurations, messenger,  signatures, recovery, leader_monitor,
+                    signer,  log,       vote_proofs,    leadership, certifier};
+  HeartbeatHandler heartbeat_handler{runtime,    *this,          consensus, configurations, messenger,
+                                     signatures, leader_monitor, certifier, election};
+  BranchResolver branch_resolver{runtime, consensus, messenger, leader_monitor,
+                                 signer,  log,       certifier, election};
+  ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery};
+
+  LogWriter log_writer{runtime, consensus, log};
+  History history{runtime.environment.get_file_system(),
+                  runtime.options.data_directory / "history",
+                  runtime.options.history,
+                  runtime.options.genesis,
+                  signer.get_key(),
+                  log_writer.get_store()};
+  FrameLog frame_log{runtime, *this, ledger, consensus, configurations, recovery, log, log_writer};
+  FrameSender frame_sender{runtime,    ledger,     consensus, messenger, log,
+                           leadership, log_writer, history,   frame_log};
+  FrameReceiver frame_receiver{runtime,      *this,      ledger,         consensus, configurations,
+                               ledger_clock, messenger,  leader_monitor, signer,    log,
+                               certifier,    log_writer, frame_log};
+  Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
+  Governance governance{runtime, ledger, consensus, log, leadership, proposer};
+  GroupInbox group_inbox{runtime, messenger, leadership, proposer};
+  GroupSender group_sender{runtime, *this, messenger, proposer};
+
+  ConfigurationExchange configuration_exchange{runtime,   consensus,      configurations,
+                                               messenger, leader_monitor, signer};
+  ReplayCheck replay_check{runtime, *this, ledger, consensus};
+  MemoryScrub memory_scrub{runtime, ledger, consensus};
+  Snapshotter snapshotter{runtime,    ledger,    consensus,  messenger, leader_monitor, signer,      log,
+                          leadership, certifier, log_writer, frame_log, proposer,       replay_check};
+  SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
+  SnapshotFetcher snapshot_fetcher{runtime,        consensus, configurations, messenger,
+                                   leader_monitor, log,       log_writer,     snapshotter};
+  HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
+                                 log_writer, history, frame_log, snapshotter};
+  HistoryQueries history_queries{runtime, history, history_indexer};
+  HistoryExchange history_exchange{runtime, consensus, messenger, history_queries};
+  HistoryBackfill history_backfill{runtime, configurations,  log_writer,
+                                   history, history_indexer, history_exchange};
+  LogReplay log_replay{runtime,   ledger,     consensus, signatures,   log,
+                       certifier, log_writer, frame_log, replay_check, snapshotter};
+
+  ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
+                               log,     read_barrier, frame_log, history_queries};
+  Queries queries{runtime,      ledger,    consensus,       answer_steps,
+                  read_barrier, frame_log, history_queries, receipt_lookup};
+  MemberReads member_reads{runtime, consensus, answer_steps, read_barrier, history_queries, receipt_lookup};
+  BatchAnswers batch_answers{ledger, consensus, receipt_lookup};
+  OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
+  Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,
+                commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};
+  ForwardingInbox forwarding_inbox{runtime, messenger, intake};
+};
+
+}  // namespace lemark

@@ -5,12 +5,13 @@
 #include "api/requests.h"
 #include "api/signed_transfer.h"
 #include "api/watch.h"
-#include "replica/environment.h"
-#include "replica/options.h"
+#include "runtime/environment.h"
+#include "runtime/options.h"
+#include "service/submission.h"
 
 namespace lemark {
 
-struct ReplicaContext;
+struct ReplicaComponents;
 
 // One replica, without sockets, threads or clocks. Every method runs on the replica thread, and so do
 // the callbacks of requests, which must not block.
@@ -28,14 +29,12 @@ class Replica {
   // Reports that the control connection with `peer` closed. It is only a hint for faster failover.
   void handle_disconnect(ReplicaId peer);
 
-  // True for the leader, and for its successor during a handover.
-  bool accepts_batches() const;
+  // Whether a submission with `may_forward` would be served now, and not redirected.
+  bool accepts_batches(bool may_forward) const;
   FormatVersion get_format_version() const;
-  // The caller has run verify_batch_signature on `batch`. With `may_forward`, a follower passes it to the
-  // leader instead of redirecting the client. With `lookup_index`, it is refused once
-  // Ledger::is_lookup_stale.
-  void submit_batch(SharedBatch batch, SubmitCallback callback, bool may_forward = false,
-                    std::optional<LogIndex> lookup_index = {});
+  // Moves from `submissions`. One call with many costs less than many calls.
+  void submit_batches(std::span<Submission> submissions);
+  void submit_batch(Submission submission) { submit_batches({&submission, 1}); }
   // Reads are linearizable. The caller checks who may read what.
   void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
   void read_status(StatusQuery query, Callback<StatusAnswer> callback);
@@ -53,7 +52,7 @@ class Replica {
   ReplicaStatus get_status() const;
 
  private:
-  std::unique_ptr<ReplicaContext> context_;
+  std::unique_ptr<ReplicaComponents> components_;
 };
 
 }  // namespace lemark

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/toml_reader.h"
-#include "replica/options.h"
+#include "runtime/options.h"
 
 namespace lemark {
 

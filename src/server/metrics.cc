@@ -81,10 +81,10 @@ void Metrics::record_receipts(size_t transfer_count, Duration latency) {
 
 void Metrics::record_call(Duration latency) { call_latency_.Observe(to_seconds(latency)); }
 
-void Metrics::record_job(std::string_view lane_name, Duration duration) {
+void Metrics::record_job(std::string_view queue_name, Duration duration) {
   const std::scoped_lock lock(mutex_);
-  find_or_add(histograms_by_lane_, lane_name, [&] {
-    return &job_durations_.Add({{"lane", std::string(lane_name)}}, get_latency_bounds());
+  find_or_add(histograms_by_queue_, queue_name, [&] {
+    return &job_durations_.Add({{"lane", std::string(queue_name)}}, get_latency_bounds());
   }).Observe(to_seconds(duration));
 }
 

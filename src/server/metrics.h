@@ -24,7 +24,7 @@ class Metrics {
   void count_request_error(ErrorCode code);
   void record_receipts(size_t transfer_count, Duration latency);
   void record_call(Duration latency);
-  void record_job(std::string_view lane_name, Duration duration);
+  void record_job(std::string_view queue_name, Duration duration);
   // Both name the metric lemark_`name`. A `total` never decreases.
   void set_gauge(std::string_view name, std::string_view help, double value,
                  const prometheus::Labels& labels = {});
@@ -45,10 +45,10 @@ class Metrics {
   prometheus::Histogram& submit_latency_;
   prometheus::Histogram& call_latency_;
 
-  // A lookup by labels allocates, which is too slow for the replica thread and the lanes.
+  // A lookup by labels allocates, which is too slow for the replica thread and the queues.
   std::mutex mutex_;
   std::map<std::string, prometheus::Counter*, std::less<>> counters_by_event_;
-  std::map<std::string, prometheus::Histogram*, std::less<>> histograms_by_lane_;
+  std::map<std::string, prometheus::Histogram*, std::less<>> histograms_by_queue_;
 };
 
 }  // namespace lemark

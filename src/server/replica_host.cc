@@ -7,20 +7,21 @@
 namespace lemark {
 namespace {
 
-// In the order of Lane.
-constexpr std::array<std::string_view, 7> lane_names = {"log",      "signer",      "pool",   "history",
-                                                        "snapshot", "maintenance", "archive"};
-// The history lane has these besides its lookup threads, for sealing, backfill and snapshot pieces.
+// In the order of JobQueue.
+constexpr std::array<std::string_view, 7> queue_names = {"log",      "signer",      "pool",   "history",
+                                                         "snapshot", "maintenance", "archive"};
+// The history queue has these besides its lookup threads, for sealing, backfill and snapshot pieces.
 constexpr size_t extra_history_thread_count = 8;
 
-size_t get_thread_count(Lane lane, const ServerConfig& config) {
-  if (lane == Lane::pool) return config.worker_thread_count;
-  return lane == Lane::history ? config.replica.history.lookup_thread_count + extra_history_thread_count : 1;
+size_t get_thread_count(JobQueue queue, const ServerConfig& config) {
+  if (queue == JobQueue::pool) return config.worker_thread_count;
+  return queue == JobQueue::history ? config.replica.history.lookup_thread_count + extra_history_thread_count
+                                    : 1;
 }
 
-ThreadClass get_thread_class(Lane lane) {
-  if (lane == Lane::log || lane == Lane::signer) return ThreadClass::relay;
-  return lane == Lane::pool ? ThreadClass::computation : ThreadClass::background;
+ThreadClass get_thread_class(JobQueue queue) {
+  if (queue == JobQueue::log || queue == JobQueue::signer) return ThreadClass::relay;
+  return queue == JobQueue::pool ? ThreadClass::computation : ThreadClass::background;
 }
 
 }  // namespace
@@ -33,9 +34,9 @@ ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, Trac
       metrics_(metrics),
       configuration_(std::make_shared<Configuration>(config.replica.genesis)),
       transport_(config.transport, config.replica.id, key, create_transport_handlers()) {
-  for (const std::string_view name : lane_names) {
-    const auto lane = static_cast<Lane>(lanes_.size());
-    lanes_.emplace_back(name, get_thread_count(lane, config), get_thread_class(lane));
+  for (const std::string_view name : queue_names) {
+    const auto queue = static_cast<JobQueue>(queues_.size());
+    queues_.emplace_back(name, get_thread_count(queue, config), get_thread_class(queue));
   }
 }
 
@@ -76,23 +77,23 @@ std::shared_ptr<const Configuration> ReplicaHost::get_configuration() const {
   return configuration_;
 }
 
-void ReplicaHost::submit_job(Lane lane, Job job) {
-  const auto lane_index = static_cast<size_t>(lane);
-  lanes_.at(lane_index).submit_task([this, lane, lane_index, job = std::move(job)] {
+void ReplicaHost::submit_job(JobQueue queue, Job job) {
+  const auto queue_index = static_cast<size_t>(queue);
+  queues_.at(queue_index).submit_task([this, queue, queue_index, job = std::move(job)] {
     const Duration start_time = get_monotonic_time();
     run_or_exit([&] {
       Completion completion = job();
       if (!completion) return;
       // On a busy leader, the syncs that its co-signature needs would each wait behind several frames.
-      if (get_thread_class(lane) == ThreadClass::relay) return loop_.post_urgent_task(std::move(completion));
+      if (get_thread_class(queue) == ThreadClass::relay) return loop_.post_urgent_task(std::move(completion));
       loop_.post_task(std::move(completion));
     });
-    metrics_.record_job(lane_names[lane_index], get_monotonic_time() - start_time);
+    metrics_.record_job(queue_names[queue_index], get_monotonic_time() - start_time);
   });
 }
 
 void ReplicaHost::run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) {
-  lanes_.at(static_cast<size_t>(Lane::pool)).run_parallel_loop(count, helper_count, body);
+  queues_.at(static_cast<size_t>(JobQueue::pool)).run_parallel_loop(count, helper_count, body);
 }
 
 void ReplicaHost::schedule_callback(Duration delay, Completion callback) {

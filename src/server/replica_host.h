@@ -33,7 +33,7 @@ class ReplicaHost : private Environment {
   void schedule_callback(Duration delay, Completion callback) override;
 
  private:
-  void submit_job(Lane lane, Job job) override;
+  void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
@@ -58,7 +58,7 @@ class ReplicaHost : private Environment {
   std::shared_ptr<const Configuration> configuration_;
   MonitoredFileSystem file_system_{get_posix_file_system()};
   TaskLoop loop_;
-  std::deque<WorkerPool> lanes_;
+  std::deque<WorkerPool> queues_;
   PeerTransport transport_;
   std::unique_ptr<Replica> replica_;
   std::jthread replica_thread_;

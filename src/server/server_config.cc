@@ -4,7 +4,7 @@
 
 #include "common/text.h"
 #include "common/toml_reader.h"
-#include "replica/configuration_keeper.h"
+#include "maintenance/saved_configurations.h"
 #include "server/config_values.h"
 #include "server/history_config.h"
 #include "transport/socket_address.h"

@@ -4,7 +4,7 @@
 
 #include <filesystem>
 
-#include "replica/options.h"
+#include "runtime/options.h"
 #include "transport/peer_transport.h"
 
 namespace lemark {

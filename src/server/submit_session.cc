@@ -137,7 +137,7 @@ void SubmitSession::answer_probe(const SubmitMetadata& metadata) {
     const ReplicaStatus status = replica.get_status();
     self->context_.format_version = status.format_version;
     SubmitUpdate update{.leader_hint = status.leader, .is_final = true};
-    if (!replica.accepts_batches() && (!metadata.may_forward || status.leader == no_replica)) {
+    if (!replica.accepts_batches(metadata.may_forward)) {
       update.error = Error(ErrorCode::not_leader, fmt::format("r{} is not the leader", status.id));
     }
     self->queue_response(metadata, std::move(update));
@@ -175,8 +175,8 @@ void SubmitSession::submit_verified_batches() {
                                 callback = std::move(callback),
                                 metadata = next.metadata](Replica& replica) mutable {
       context.format_version.store(replica.get_format_version(), std::memory_order_relaxed);
-      replica.submit_batch(std::move(batch), std::move(callback), metadata.may_forward,
-                           metadata.lookup_index);
+      replica.submit_batch({std::move(batch), std::move(callback), metadata.may_forward,
+                            metadata.lookup_index, metadata.omit_pending});
     });
   }
 }

@@ -18,8 +18,8 @@ Bytes AssembledPiece::verify_content() const {
   return content;
 }
 
-PieceAssembler::PieceAssembler(uint64_t transfer_id, size_t chunk_bytes)
-    : transfer_id_(transfer_id), chunk_bytes_(std::clamp<size_t>(chunk_bytes, 1, max_chunk_bytes)) {}
+PieceAssembler::PieceAssembler(uint64_t download_id, size_t chunk_bytes)
+    : download_id_(download_id), chunk_bytes_(std::clamp<size_t>(chunk_bytes, 1, max_chunk_bytes)) {}
 
 std::optional<ChunkRequest> PieceAssembler::take_next_request(ReplicaId source) {
   auto& [pieces, requests] = sources_.at(source);
@@ -34,7 +34,7 @@ std::optional<ChunkRequest> PieceAssembler::take_next_request(ReplicaId source) 
   uint64_t& offset = piece->second.requested_bytes;
   const auto size = static_cast<uint32_t>(std::min<uint64_t>(chunk_bytes_, piece->first.size - offset));
   return requests.emplace_back(
-      ChunkRequest{transfer_id_, piece->first, std::exchange(offset, offset + size), size});
+      ChunkRequest{download_id_, piece->first, std::exchange(offset, offset + size), size});
 }
 
 bool PieceAssembler::accept_chunk(ReplicaId source, const SnapshotChunk& chunk) {

@@ -22,7 +22,7 @@ struct AssembledPiece {
 // All chunks of a piece come from one source, so a wrong digest identifies that source. It does no I/O.
 class PieceAssembler {
  public:
-  PieceAssembler(uint64_t transfer_id, size_t chunk_bytes);
+  PieceAssembler(uint64_t download_id, size_t chunk_bytes);
 
   // `id` has a nonzero size.
   void add_piece(const PieceId& id) { queue_.push_back({id}); }
@@ -54,7 +54,7 @@ class PieceAssembler {
     std::vector<ChunkRequest> outstanding_requests;
   };
 
-  uint64_t transfer_id_;
+  uint64_t download_id_;
   size_t chunk_bytes_;
   std::deque<QueuedPiece> queue_;
   std::array<Source, max_replica_count> sources_;

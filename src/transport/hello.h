@@ -3,7 +3,7 @@
 #include <string>
 
 #include "common/codec.h"
-#include "replica/environment.h"
+#include "runtime/environment.h"
 
 namespace lemark {
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "replica/environment.h"
+#include "runtime/environment.h"
 
 namespace lemark {
 

@@ -73,7 +73,7 @@ struct PreVoteReply {
 };
 
 // Shows one voter that a candidate's checkpoint is genuine and extends everything that the voter
-// may have helped to commit. See replica/vote_evidence.h.
+// may have helped to commit. See protocol/vote_proofs.h.
 struct VoteEvidence {
   std::optional<CommitCertificate> certificate;  // The candidate's latest.
   std::optional<ElectionCertificate> election;   // Of the checkpoint's term.
@@ -258,6 +258,33 @@ struct ConditionalBatch {
   static auto tie_fields(auto& self) { return std::tie(self.lookup_index, self.tail); }
 };
 
+constexpr size_t max_group_batch_count = 128;
+
+// Members' batches that an origin sends to the leader. A stream's groups are numbered from 0.
+struct BatchGroup {
+  static constexpr std::string_view name = "batch_group";
+  uint64_t stream_id = 0;
+  uint64_t sequence = 0;
+  std::vector<std::optional<LogIndex>> lookup_indexes;  // One per batch.
+  SharedBytes tail;                                     // compress_batches.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.stream_id, self.sequence, self.lookup_indexes, self.tail);
+  }
+};
+
+// The leader has dropped the stream's groups from `next_sequence` on.
+struct GroupRequest {
+  static constexpr std::string_view name = "group_request";
+  uint64_t stream_id = 0;
+  uint64_t next_sequence = 0;
+  bool is_disk_full = false;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.stream_id, self.next_sequence, self.is_disk_full);
+  }
+};
+
 // The leader of `term` does not commit a batch that the sender has forwarded.
 struct Complaint {
   static constexpr std::string_view name = "complaint";
@@ -274,7 +301,7 @@ struct BranchPoint {
   static auto tie_fields(auto& self) { return std::tie(self.checkpoint, self.leader); }
 };
 
-// Asks which checkpoints the peer lacks, because they stay uncommitted. See replica/branch_resolver.h.
+// Asks which checkpoints the peer lacks, because they stay uncommitted. See protocol/branch_resolver.h.
 struct BranchRequest {
   static constexpr std::string_view name = "branch_request";
   std::vector<BranchPoint> points;
@@ -285,13 +312,13 @@ struct BranchRequest {
 struct BranchReply {
   static constexpr std::string_view name = "branch_reply";
   std::vector<Checkpoint> denied_checkpoints;
-  ReplicaId accused_leader =
+  ReplicaId equivocating_leader =
       no_replica;                   // It has proposed one of the requested points, and a conflicting one.
   std::vector<BranchPoint> points;  // The sender's own.
   std::optional<CommitCertificate> certificate;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.denied_checkpoints, self.accused_leader, self.points, self.certificate);
+    return std::tie(self.denied_checkpoints, self.equivocating_leader, self.points, self.certificate);
   }
 };
 
@@ -302,7 +329,7 @@ using PeerMessage =
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
                  HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
-                 Complaint, BranchRequest, BranchReply, ConditionalBatch>;
+                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest>;
 
 struct Envelope {
   Stamp stamp;

@@ -29,41 +29,41 @@ struct SnapshotAnnouncement {
 
 struct SnapshotRequest {
   static constexpr std::string_view name = "snapshot_request";
-  uint64_t transfer_id = 0;
+  uint64_t download_id = 0;
 
-  static auto tie_fields(auto& self) { return std::tie(self.transfer_id); }
+  static auto tie_fields(auto& self) { return std::tie(self.download_id); }
 };
 
 // The sender keeps this snapshot's pieces while the transfer's requests continue.
 struct SnapshotOffer {
   static constexpr std::string_view name = "snapshot_offer";
-  uint64_t transfer_id = 0;
+  uint64_t download_id = 0;
   SnapshotProof proof;
 
-  static auto tie_fields(auto& self) { return std::tie(self.transfer_id, self.proof); }
+  static auto tie_fields(auto& self) { return std::tie(self.download_id, self.proof); }
 };
 
 struct ChunkRequest {
   static constexpr std::string_view name = "chunk_request";
-  uint64_t transfer_id = 0;
+  uint64_t download_id = 0;
   PieceId piece;
   uint64_t offset = 0;
   uint32_t size = 0;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.transfer_id, self.piece, self.offset, self.size);
+    return std::tie(self.download_id, self.piece, self.offset, self.size);
   }
 };
 
 struct SnapshotChunk {
   static constexpr std::string_view name = "snapshot_chunk";
-  uint64_t transfer_id = 0;
+  uint64_t download_id = 0;
   PieceId piece;
   uint64_t offset = 0;
   SharedBytes tail;  // Empty if the sender lacks the piece, or has no snapshot to offer.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.transfer_id, self.piece, self.offset, self.tail);
+    return std::tie(self.download_id, self.piece, self.offset, self.tail);
   }
 };
 

@@ -6,6 +6,7 @@ from graphlib import TopologicalSorter
 from support.programs import SOURCE_DIRECTORY
 
 SOURCE_ROOT = SOURCE_DIRECTORY / "src"
+COMPONENT_MODULES = {"service", "maintenance", "pipeline", "protocol", "runtime"}
 
 
 def read_module_layers():
@@ -36,6 +37,7 @@ def test_module_includes_only_lower_layers():
 def test_checkers_and_checked_code_are_independent():
     dependencies = read_dependencies(SOURCE_ROOT)
     replica_modules = {"replica", "consensus", "replication", "ledger", "storage", "snapshot", "history"}
+    replica_modules |= COMPONENT_MODULES
     assert (dependencies["client"] | dependencies["validator"]) & replica_modules == set()
     assert [name for name in replica_modules if "model" in dependencies[name]] == []
 
@@ -44,3 +46,25 @@ def test_command_directories_have_no_cycle():
     dependencies = read_dependencies(SOURCE_ROOT / "tools")
     assert dependencies["common"] == set() and "common" in dependencies["transfer"]
     TopologicalSorter(dependencies).prepare()
+
+
+def list_component_files():
+    paths = (path for module in COMPONENT_MODULES for path in (SOURCE_ROOT / module).iterdir())
+    return [path for path in paths if path.suffix in (".h", ".cc")]
+
+
+def test_components_have_no_cycle():
+    """A source file belongs to the header that it includes first."""
+    dependencies = {}
+    for path in list_component_files():
+        includes = re.findall(r'#include "(\w+/\w+\.h)"', path.read_text())
+        header = includes[0] if path.suffix == ".cc" else str(path.relative_to(SOURCE_ROOT))
+        dependencies.setdefault(header, set()).update(set(includes) - {header})
+    assert "protocol/leadership.h" in dependencies["protocol/election.h"]
+    TopologicalSorter(dependencies).prepare()
+
+
+def test_only_the_protocol_can_take_steps():
+    pattern = re.compile(r"(?<!const )\bConsensus[&*]")
+    modules = {path.parent.name for path in list_component_files() if pattern.search(path.read_text())}
+    assert modules == {"protocol"}

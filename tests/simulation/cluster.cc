@@ -111,7 +111,7 @@ void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch,
     callback(std::move(update));
   };
   send_request(replica, [=](Replica& target) {
-    target.submit_batch(batch, handle_update, may_forward, lookup_index);
+    target.submit_batch({batch, handle_update, may_forward, lookup_index});
   });
 }
 

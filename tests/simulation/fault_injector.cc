@@ -8,8 +8,9 @@ constexpr std::array trigger_steps{
     Step::restart,      Step::grant_vote, Step::send_vote,      Step::become_leader,    Step::lower_mark,
     Step::truncate_log, Step::find_nonce, Step::restore_signer, Step::install_snapshot, Step::stage_quorum};
 
-constexpr std::array all_lanes{Lane::log,     Lane::log,      Lane::signer,      Lane::signer, Lane::pool,
-                               Lane::history, Lane::snapshot, Lane::maintenance, Lane::archive};
+constexpr std::array all_queues{JobQueue::log,      JobQueue::log,         JobQueue::signer,
+                                JobQueue::signer,   JobQueue::pool,        JobQueue::history,
+                                JobQueue::snapshot, JobQueue::maintenance, JobQueue::archive};
 
 }  // namespace
 
@@ -33,7 +34,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
                                      {"fault.degraded_network", &FaultInjector::degrade_network},
                                      {"fault.clock_jump", &FaultInjector::jump_clock},
                                      {"fault.shared_clock_step", &FaultInjector::step_shared_clock},
-                                     {"fault.stalled_lane", &FaultInjector::stall_lane},
+                                     {"fault.stalled_queue", &FaultInjector::stall_queue},
                                      {"fault.late_completions", &FaultInjector::delay_completions},
                                      {"fault.full_disk", &FaultInjector::fill_disk},
                                      {"fault.failing_disk", &FaultInjector::fail_disk_calls},
@@ -259,15 +260,15 @@ void FaultInjector::jump_clock(ReplicaId replica) {
   schedule_host_repair(replica);
 }
 
-void FaultInjector::stall_lane(ReplicaId replica) {
+void FaultInjector::stall_queue(ReplicaId replica) {
   SimulatedHost& host = cluster_.get_host(replica);
-  if (host.is_running()) host.get_lanes().set_stalled(random_.draw_element(all_lanes), true);
+  if (host.is_running()) host.get_queues().set_stalled(random_.draw_element(all_queues), true);
   schedule_host_repair(replica);
 }
 
 void FaultInjector::delay_completions(ReplicaId replica) {
   SimulatedHost& host = cluster_.get_host(replica);
-  if (host.is_running()) host.get_lanes().set_completions_held(random_.draw_element(all_lanes), true);
+  if (host.is_running()) host.get_queues().set_completions_held(random_.draw_element(all_queues), true);
   schedule_host_repair(replica);
 }
 

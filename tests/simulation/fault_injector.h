@@ -53,7 +53,7 @@ class FaultInjector {
   void degrade_network(ReplicaId replica);
   void jump_clock(ReplicaId replica);
   void step_shared_clock(ReplicaId replica);
-  void stall_lane(ReplicaId replica);
+  void stall_queue(ReplicaId replica);
   void delay_completions(ReplicaId replica);
   void fill_disk(ReplicaId replica);
   void fail_disk_calls(ReplicaId replica);

@@ -22,7 +22,7 @@ constexpr uint64_t disk_capacity_bytes = uint64_t{1} << 40;
 struct SimulatedHost::Process {
   CheckedTraceSink trace_sink;
   std::unique_ptr<Replica> replica;
-  JobLanes lanes;
+  JobQueues queues;
   std::list<Completion> scheduled_tasks;
   std::vector<Completion> deferred_tasks;  // Tasks that became due during a pause.
   bool is_paused = false;
@@ -54,7 +54,7 @@ void SimulatedHost::start_process() {
   };
   process_.reset(new Process{// NOLINT(modernize-make-unique): aggregate initialization.
                              .trace_sink = CheckedTraceSink(options_.id, *this),
-                             .lanes = JobLanes(context_.get_random(), latencies_, schedule_task)});
+                             .queues = JobQueues(context_.get_random(), latencies_, schedule_task)});
   failure_count_at_start_ = disk_.get_injected_failure_count();
   Environment& environment = *this;
   run_task([&] { process_->replica = std::make_unique<Replica>(options_, environment); });
@@ -85,8 +85,8 @@ void SimulatedHost::hang_disk_reads() {
   if (!is_running() || read_stall_start_time_) return;
   context_.log_line("r{} has hung reads", options_.id);
   read_stall_start_time_ = context_.get_time();
-  for (const Lane lane : {Lane::pool, Lane::history, Lane::snapshot, Lane::archive})
-    process_->lanes.set_stalled(lane, true);
+  for (const JobQueue queue : {JobQueue::pool, JobQueue::history, JobQueue::snapshot, JobQueue::archive})
+    process_->queues.set_stalled(queue, true);
 }
 
 void SimulatedHost::crash_at_disk_call(uint64_t call_count, CrashKind kind) {
@@ -107,7 +107,7 @@ void SimulatedHost::clear_faults() {
   wall_clock_offset_ = {};
   read_stall_start_time_.reset();
   set_paused(false);
-  if (is_running()) process_->lanes.resume_all();
+  if (is_running()) process_->queues.resume_all();
 }
 
 void SimulatedHost::limit_available_bytes(uint64_t available_bytes) {
@@ -121,7 +121,7 @@ std::shared_ptr<const ConfigurationHistory> SimulatedHost::get_history() const {
   return process_->replica->get_history();
 }
 
-JobLanes& SimulatedHost::get_lanes() { return process_->lanes; }
+JobQueues& SimulatedHost::get_queues() { return process_->queues; }
 
 void SimulatedHost::post_call(std::function<void(Replica&)> call) {
   if (!is_running()) return;
@@ -201,7 +201,9 @@ void SimulatedHost::run_task(const Completion& task) {
   }
 }
 
-void SimulatedHost::submit_job(Lane lane, Job job) { process_->lanes.submit_job(lane, std::move(job)); }
+void SimulatedHost::submit_job(JobQueue queue, Job job) {
+  process_->queues.submit_job(queue, std::move(job));
+}
 
 void SimulatedHost::schedule_callback(Duration delay, Completion callback) {
   const auto position =

@@ -2,7 +2,7 @@
 
 #include "io/simulated_file_system.h"
 #include "replica/replica.h"
-#include "simulation/job_lanes.h"
+#include "simulation/job_queues.h"
 
 namespace lemark::simulation {
 
@@ -33,13 +33,13 @@ class SimulatedHost final : private Environment, private TraceSink {
   void start_process();
   void crash_process(CrashKind kind);
   void set_paused(bool is_paused);
-  // Until clear_faults or the end of the process, the lanes that read the disk are blocked in a read.
+  // Until clear_faults or the end of the process, the queues that read the disk are blocked in a read.
   void hang_disk_reads();
   // The process crashes inside the mutating file call that follows `call_count` others.
   void crash_at_disk_call(uint64_t call_count, CrashKind kind);
   // The process crashes directly after it has recorded `event_count` more trace events.
   void crash_at_trace_event(uint64_t event_count, CrashKind kind);
-  // Cancels pending crashes, and ends all disk, lane, pause and clock faults.
+  // Cancels pending crashes, and ends all disk, queue, pause and clock faults.
   void clear_faults();
 
   bool is_running() const { return process_ != nullptr; }
@@ -48,7 +48,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   // These require is_running().
   std::shared_ptr<const ConfigurationHistory> get_history() const;
   ReplicaStatus get_status() const;
-  JobLanes& get_lanes();
+  JobQueues& get_queues();
   // Runs `call` on the replica thread, unless the process is down or ends first.
   void post_call(std::function<void(Replica&)> call);
 
@@ -85,7 +85,7 @@ class SimulatedHost final : private Environment, private TraceSink {
     CrashKind kind = CrashKind::kill;
   };
 
-  void submit_job(Lane lane, Job job) override;
+  void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t /*helper_count*/, const LoopBody& body) override {
     run_serial_loop(count, body);
   }

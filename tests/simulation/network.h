@@ -1,6 +1,6 @@
 #pragma once
 
-#include "replica/environment.h"
+#include "runtime/environment.h"
 #include "simulation/context.h"
 
 namespace lemark::simulation {

@@ -13,7 +13,7 @@ void collect_cosignature(Interception& interception) {
   if (forged == interception.state.forged_certificates.end()) return;
   CommitCertificate certificate = forged->second;
   certificate.signatures.push_back({interception.peer, cosignature->signature});
-  const auto configuration = interception.context.get_configuration();
+  const auto configuration = interception.components.configurations.get_latest();
   const std::string text = format_checkpoint_text(configuration->origin, certificate.checkpoint);
   const Result<ReplicaSet> result = capture_error(
       [&] { return verify_replica_signatures(*configuration, to_byte_view(text), certificate.signatures); });
@@ -23,7 +23,7 @@ void collect_cosignature(Interception& interception) {
   interception.is_withheld = true;
   forged->second = certificate;
   if (!contains_majority(*signers, configuration->get_voters())) return;
-  interception.context.environment.increment_counter("forged_checkpoint_certified");
+  interception.components.runtime.environment.increment_counter("forged_checkpoint_certified");
   for (const ReplicaId signer : simulation::list_replica_ids(*signers)) {
     interception.send_message(signer, CertificateNotice{certificate});
   }
@@ -32,37 +32,38 @@ void collect_cosignature(Interception& interception) {
 }  // namespace
 
 void Interception::send_envelope(ReplicaId receiver, Envelope envelope) const {
-  if (receiver == context.get_self()) return;
+  if (receiver == components.runtime.get_self()) return;
   const Channel channel = select_channel(envelope.message);
   EncodedEnvelope encoded = encode_envelope(std::move(envelope));
-  context.environment.send_message(receiver, channel, std::move(encoded.head), std::move(encoded.tail));
+  components.runtime.environment.send_message(receiver, channel, std::move(encoded.head),
+                                              std::move(encoded.tail));
 }
 
 void Interception::send_message(ReplicaId receiver, PeerMessage added_message) const {
-  send_envelope(receiver, {context.consensus.get_stamp(), std::move(added_message)});
+  send_envelope(receiver, {components.consensus.get_stamp(), std::move(added_message)});
 }
 
 void Interception::broadcast_message(const PeerMessage& added_message) const {
-  for (const ReplicaRecord& replica : context.get_configuration()->replicas) {
+  for (const ReplicaRecord& replica : components.configurations.get_latest()->replicas) {
     send_message(replica.id, added_message);
   }
 }
 
 ReplicaId Interception::draw_peer() const {
-  return random.draw_replica(context.get_configuration()->get_replica_set() &
-                             ~to_replica_set(context.get_self()));
+  return random.draw_replica(components.configurations.get_latest()->get_replica_set() &
+                             ~to_replica_set(components.runtime.get_self()));
 }
 
 ReplicaSignature Interception::sign_statement(ByteView statement) const {
-  return {context.get_self(), context.signer->sign_message(statement)};
+  return {components.runtime.get_self(), components.signer.sign_message(statement)};
 }
 
 ReplicaSignature Interception::cosign_checkpoint(const Checkpoint& checkpoint) const {
-  return sign_statement(to_byte_view(format_checkpoint_text(context.get_origin(), checkpoint)));
+  return sign_statement(to_byte_view(format_checkpoint_text(components.runtime.get_origin(), checkpoint)));
 }
 
 Signature Interception::sign_proposal(const Checkpoint& checkpoint) const {
-  return sign_statement(encode_proposal_statement(context.get_origin(), checkpoint)).signature;
+  return sign_statement(encode_proposal_statement(components.runtime.get_origin(), checkpoint)).signature;
 }
 
 const std::vector<Attack>& get_attacks() {
@@ -96,29 +97,31 @@ bool withhold_certificates(Interception& interception) {
 }
 
 bool is_among_highest_peers(const Interception& interception, int count) {
-  const ReplicaContext& context = interception.context;
-  const ReplicaSet peers = context.get_configuration()->get_voters() & ~to_replica_set(context.get_self());
+  const ReplicaComponents& components = interception.components;
+  const ReplicaSet peers =
+      components.configurations.get_latest()->get_voters() & ~to_replica_set(components.runtime.get_self());
   return std::popcount(peers >> interception.peer) <= count;
 }
 
 int count_half_of_peers(const Interception& interception) {
-  return std::popcount(interception.context.get_configuration()->get_voters()) / 2;
+  return std::popcount(interception.components.configurations.get_latest()->get_voters()) / 2;
 }
 
 void repeat_election(Interception& interception, uint64_t heartbeat_count) {
   if (interception.find_outgoing<Heartbeat>() == nullptr) return;
   if (++interception.state.heartbeat_count % heartbeat_count != 0) return;
-  ReplicaContext& context = interception.context;
-  context.schedule_callback({}, [&context] {
-    if (!context.consensus.is_leader()) return;
-    context.consensus.step_down();
-    context.broadcast_message(Handover{context.consensus.get_term(), context.get_self()});
-    context.election->start_election();
+  ReplicaComponents& components = interception.components;
+  components.runtime.schedule_callback({}, [&components] {
+    if (!components.consensus.is_leader()) return;
+    components.consensus.step_down();
+    components.messenger.broadcast_message(
+        Handover{components.consensus.get_term(), components.runtime.get_self()});
+    components.election.start_election();
   });
 }
 
-std::optional<MerkleTree> copy_tree_prefix(const ReplicaContext& context, uint64_t tree_size) {
-  const MerkleTree& tree = context.ledger.get_tree();
+std::optional<MerkleTree> copy_tree_prefix(const ReplicaComponents& components, uint64_t tree_size) {
+  const MerkleTree& tree = components.ledger.get_tree();
   if (tree_size < tree.get_base_size() || tree_size > tree.get_size()) return std::nullopt;
   return MerkleTree(build_frontier(tree.get_node_reader(), tree_size));
 }
@@ -145,25 +148,26 @@ SharedFrame seal_forged_frame(Interception& interception, FrameContent content, 
   return encode_frame(content);
 }
 
-bool BadReplica::intercept_message(ReplicaContext& context, ReplicaId peer, bool is_outgoing,
+bool BadReplica::intercept_message(ReplicaComponents& components, ReplicaId peer, bool is_outgoing,
                                    const PeerMessage& message) {
-  if (context.get_self() != id_ || attacks_.empty()) return false;
-  Interception interception{context, random_, state_, peer, is_outgoing, message};
+  if (components.runtime.get_self() != id_ || attacks_.empty()) return false;
+  Interception interception{components, random_, state_, peer, is_outgoing, message};
   collect_cosignature(interception);
   for (const Attack& attack : attacks_) {
     if (interception.is_withheld) break;
     if (!attack.intercept_message(interception)) continue;
-    context.environment.increment_counter(fmt::format("attempted_{}", attack.name));
+    components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack.name));
   }
   if (is_outgoing && !interception.is_withheld) interception.send_message(peer, interception.message);
   return is_outgoing || interception.is_withheld;
 }
 
-bool BadReplica::intercept_batch(ReplicaContext& context, const SubmitCallback& callback) {
+bool BadReplica::intercept_batch(ReplicaComponents& components, const SubmitCallback& callback) {
   const auto attack =
       std::ranges::find_if(attacks_, [](const Attack& entry) { return entry.answer_batch != nullptr; });
-  if (context.get_self() != id_ || !context.consensus.is_leader() || attack == attacks_.end()) return false;
-  context.environment.increment_counter(fmt::format("attempted_{}", attack->name));
+  if (components.runtime.get_self() != id_ || !components.consensus.is_leader() || attack == attacks_.end())
+    return false;
+  components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack->name));
   attack->answer_batch(callback);
   return true;
 }

@@ -57,7 +57,7 @@ struct Interception {
   ReplicaSignature cosign_checkpoint(const Checkpoint& checkpoint) const;
   Signature sign_proposal(const Checkpoint& checkpoint) const;
 
-  ReplicaContext& context;
+  ReplicaComponents& components;
   simulation::RandomSource& random;
   AttackState& state;
   ReplicaId peer = 0;
@@ -96,7 +96,7 @@ int count_half_of_peers(const Interception& interception);
 // Resigns and stands again after every `heartbeat_count` heartbeats to followers.
 void repeat_election(Interception& interception, uint64_t heartbeat_count);
 // Returns nothing if the replica's tree has been pruned beyond `tree_size`.
-std::optional<MerkleTree> copy_tree_prefix(const ReplicaContext& context, uint64_t tree_size);
+std::optional<MerkleTree> copy_tree_prefix(const ReplicaComponents& components, uint64_t tree_size);
 
 // Counts each attempt as the event "attempted_<attack>". Replicas other than `id` are not affected.
 class BadReplica final : public MessageInterceptor {
@@ -107,9 +107,9 @@ class BadReplica final : public MessageInterceptor {
   void set_attacks(std::vector<Attack> attacks) { attacks_ = std::move(attacks); }
   const AttackState& get_state() const { return state_; }
 
-  bool intercept_message(ReplicaContext& context, ReplicaId peer, bool is_outgoing,
+  bool intercept_message(ReplicaComponents& components, ReplicaId peer, bool is_outgoing,
                          const PeerMessage& message) override;
-  bool intercept_batch(ReplicaContext& context, const SubmitCallback& callback) override;
+  bool intercept_batch(ReplicaComponents& components, const SubmitCallback& callback) override;
 
  private:
   ReplicaId id_;

@@ -12,12 +12,12 @@ constexpr uint32_t abstention_percent = 70;
 // Returns the frame of the log `number`, which differs only in its ledger time, or null before that log
 // starts.
 SharedFrame find_branch_frame(Interception& interception, int number, const Frame& frame) {
-  const Consensus& consensus = interception.context.consensus;
+  const Consensus& consensus = interception.components.consensus;
   auto& [tree, frames] = interception.state.branches[number];
   const LogIndex first_index = frame.header.first_index;
   const bool is_own_frame = frame.header.previous_term == consensus.get_term();
   if (!tree && is_own_frame && first_index > consensus.get_commit_id().index) {
-    tree = copy_tree_prefix(interception.context, first_index);
+    tree = copy_tree_prefix(interception.components, first_index);
   }
   if (is_own_frame && tree && tree->get_size() == first_index) {
     FrameContent content = frame;
@@ -33,7 +33,7 @@ SharedFrame find_branch_frame(Interception& interception, int number, const Fram
 // Sends log 1 to the group_sizes[0] peers with the highest IDs, log 2 to the next group, and so on. The
 // remaining peers get the replica's own log.
 bool send_branches(Interception& interception, std::initializer_list<int> group_sizes) {
-  const Consensus& consensus = interception.context.consensus;
+  const Consensus& consensus = interception.components.consensus;
   AttackState& state = interception.state;
   if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
   if (!consensus.is_leader()) return false;
@@ -62,7 +62,8 @@ bool send_branches(Interception& interception, std::initializer_list<int> group_
 bool send_branches_and_abstain(Interception& interception, std::initializer_list<int> group_sizes) {
   const bool has_equivocated = send_branches(interception, group_sizes);
   ReplicaSet& starved_peers = interception.state.starved_peers;
-  if (interception.context.consensus.is_leader() && interception.find_outgoing<FrameDelivery>() != nullptr) {
+  if (interception.components.consensus.is_leader() &&
+      interception.find_outgoing<FrameDelivery>() != nullptr) {
     interception.is_withheld = contains_replica(starved_peers, interception.peer);
     if (interception.random.draw_percent(starvation_percent))
       starved_peers |= to_replica_set(interception.peer);

@@ -26,7 +26,7 @@ Attack make_forgery(std::string_view name, AttackRole role, FrameEdit edit_frame
   return {name, role, [edit_frame](Interception& interception) {
             const SharedFrame frame = find_settling_frame(interception);
             auto tree =
-                frame ? copy_tree_prefix(interception.context, frame->header.first_index) : std::nullopt;
+                frame ? copy_tree_prefix(interception.components, frame->header.first_index) : std::nullopt;
             if (!tree) return false;
             FrameContent content = *frame;
             edit_frame(interception, content);
@@ -64,9 +64,10 @@ void replace_first_batch(const Interception& interception, FrameContent& content
                          fields.creditor_account, fields.amount_minor, fields.currency, payload});
   }
   ++transfers.front().amount_minor;
-  const SigningKey& key = interception.context.signer->get_key();
-  Bytes encoded = to_bytes(
-      sign_batch(interception.context.get_origin(), original->member, key, transfers)->encoded.get_view());
+  const SigningKey& key = interception.components.signer.get_key();
+  Bytes encoded =
+      to_bytes(sign_batch(interception.components.runtime.get_origin(), original->member, key, transfers)
+                   ->encoded.get_view());
   if (keeps_member_key) {
     std::ranges::copy(encode_fields(original->public_key, original->signature),
                       std::search(encoded.begin(), encoded.end(), key.get_public_key().begin(),
@@ -110,8 +111,8 @@ void alter_root(const Interception& interception, FrameContent& content) {
 
 // The replica makes itself the only governor, and signs that in the name of every governor.
 void forge_governance(const Interception& interception, FrameContent& content) {
-  const auto configuration = interception.context.ledger.get_configuration();
-  const SigningKey& key = interception.context.signer->get_key();
+  const auto configuration = interception.components.ledger.get_configuration();
+  const SigningKey& key = interception.components.signer.get_key();
   SignedProposal forged{start_proposal(*configuration)};
   forged.proposal.configuration.governors = {{"intruder", SigningKey(KeySeed{}).get_public_key()}};
   forged.proposal.configuration.governor_threshold = 1;
@@ -128,21 +129,21 @@ void forge_configuration(const Interception& /*interception*/, FrameContent& con
 void forge_snapshot_digest(const Interception& interception, FrameContent& content) {
   const SnapshotId snapshot{content.header.get_previous_id(),
                             content.proposal->checkpoint.configuration_number};
-  const Bytes statement = encode_snapshot_statement(interception.context.get_origin(), snapshot);
+  const Bytes statement = encode_snapshot_statement(interception.components.runtime.get_origin(), snapshot);
   const SnapshotAttestation attestation{snapshot, {interception.sign_statement(statement)}};
   content.control_entries.push_back({EntryKind::snapshot, encode_fields(attestation)});
 }
 
 void forge_term_start(const Interception& interception, FrameContent& content) {
-  const ReplicaContext& context = interception.context;
+  const ReplicaComponents& components = interception.components;
   const EntryId previous_id = content.header.get_previous_id();
   const Ballot ballot{
       ++content.header.term,
-      context.get_self(),
-      {previous_id, compute_root(context.ledger.get_tree().get_node_reader(), previous_id.index + 1),
+      components.runtime.get_self(),
+      {previous_id, compute_root(components.ledger.get_tree().get_node_reader(), previous_id.index + 1),
        content.proposal->checkpoint.configuration_number}};
   const ElectionCertificate election{
-      ballot, {interception.sign_statement(encode_vote_statement(context.get_origin(), ballot))}};
+      ballot, {interception.sign_statement(encode_vote_statement(components.runtime.get_origin(), ballot))}};
   content.control_entries = {{EntryKind::term_start, encode_fields(election)}};
 }
 

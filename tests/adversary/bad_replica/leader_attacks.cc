@@ -13,18 +13,19 @@ bool withhold_frames(Interception& interception) {
 
 // A valid frame: a nonce entry, and a large batch that execution skips because the key is not a member's.
 SharedFrame make_padded_frame(const Interception& interception, const FrameHeader& header) {
-  const ReplicaContext& context = interception.context;
+  const ReplicaComponents& components = interception.components;
   Bytes payload(padding_bytes);
   for (uint8_t& byte : payload) byte = interception.random.draw_number();
   const Transfer transfer{
       Operation::transfer, "padding", header.ledger_time, "bank01", "bank02", 1, "EUR", payload};
   const SharedBatch batch =
-      sign_batch(context.get_origin(), "bank01", context.signer->get_key(), {&transfer, 1});
+      sign_batch(components.runtime.get_origin(), "bank01", components.signer.get_key(), {&transfer, 1});
   const TransferResult result{Disposition::unauthorized};
-  return encode_frame({.header = header,
-                       .control_entries = {{EntryKind::nonce, encode_nonce_entry(context.get_self(), 0)}},
-                       .results = SharedBytes(encode_results({&result, 1})),
-                       .batches = compress_batches({&batch, 1})});
+  return encode_frame(
+      {.header = header,
+       .control_entries = {{EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)}},
+       .results = SharedBytes(encode_results({&result, 1})),
+       .batches = compress_batches({&batch, 1})});
 }
 
 // Replaces each subscriber's stream by valid frames that no checkpoint ever follows.
@@ -67,7 +68,7 @@ bool forge_candidacy(Interception& interception) {
   repeat_election(interception, 60);
   auto* request = interception.find_outgoing<VoteRequest>();
   if (request == nullptr || !request->evidence.election ||
-      request->evidence.election->ballot.candidate != interception.context.get_self()) {
+      request->evidence.election->ballot.candidate != interception.components.runtime.get_self()) {
     return false;
   }
   Checkpoint& checkpoint = request->ballot.checkpoint;
@@ -80,30 +81,30 @@ bool forge_candidacy(Interception& interception) {
 
 void send_divergence(Interception& interception, const Subscribe& subscribe, Divergence divergence) {
   divergence.subscription_id = subscribe.subscription_id;
-  divergence.source_checkpoint = interception.context.consensus.get_last_checkpoint().id;
+  divergence.source_checkpoint = interception.components.consensus.get_last_checkpoint().id;
   interception.send_message(interception.peer, divergence);
 }
 
 bool truncate_committed_entries(Interception& interception) {
   const auto* subscribe = interception.find_incoming<Subscribe>();
-  if (subscribe == nullptr || !interception.context.consensus.is_leader()) return false;
+  if (subscribe == nullptr || !interception.components.consensus.is_leader()) return false;
   send_divergence(interception, *subscribe, {});
   return true;
 }
 
 // Issues receipts, hides their certificates, wins the next term, and asks the followers to drop the entries.
 bool roll_back_receipts(Interception& interception, bool forges_leaf) {
-  const ReplicaContext& context = interception.context;
-  if (!context.consensus.is_leader() && !interception.state.first_elected_checkpoint) return false;
+  const ReplicaComponents& components = interception.components;
+  if (!components.consensus.is_leader() && !interception.state.first_elected_checkpoint) return false;
   withhold_certificates(interception);
   repeat_election(interception, 60);
-  const Checkpoint elected = context.log->get_last_proposal().election->ballot.checkpoint;
+  const Checkpoint elected = components.log.get_last_proposal().election->ballot.checkpoint;
   auto& first_elected = interception.state.first_elected_checkpoint;
   if (!first_elected) first_elected = elected;
   const auto* subscribe = interception.find_incoming<Subscribe>();
-  const MerkleTree& tree = context.ledger.get_tree();
+  const MerkleTree& tree = components.ledger.get_tree();
   const LogIndex next_index = first_elected->id.index + 1;
-  if (subscribe == nullptr || !context.consensus.is_leader() || elected == first_elected ||
+  if (subscribe == nullptr || !components.consensus.is_leader() || elected == first_elected ||
       next_index < tree.get_base_size()) {
     return false;
   }
@@ -117,10 +118,10 @@ bool roll_back_receipts(Interception& interception, bool forges_leaf) {
 
 // Commits with one half of the peers, while the other half lags and gets barrier replies that deny it.
 bool understate_cosignatures(Interception& interception) {
-  const ReplicaContext& context = interception.context;
+  const ReplicaComponents& components = interception.components;
   if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
   if (!is_among_highest_peers(interception, count_half_of_peers(interception))) return false;
-  if (context.get_time() / context.options.election_timeout % 2 == 0) {
+  if (components.runtime.get_time() / components.runtime.options.election_timeout % 2 == 0) {
     withhold_certificates(interception);
     interception.is_withheld |= interception.find_outgoing<FrameDelivery>() != nullptr;
   }

@@ -15,17 +15,19 @@ void refuse_batch(const SubmitCallback& callback) {
 }
 
 bool ignore_forwarded_batches(Interception& interception) {
-  return interception.is_withheld = interception.context.consensus.is_leader() &&
-                                    interception.find_incoming<ForwardedBatch>() != nullptr;
+  return interception.is_withheld = interception.components.consensus.is_leader() &&
+                                    (interception.find_incoming<ForwardedBatch>() != nullptr ||
+                                     interception.find_incoming<BatchGroup>() != nullptr);
 }
 
 // Commits entries of its own, so that it looks overloaded.
 bool feign_overload(Interception& interception) {
-  ReplicaContext& context = interception.context;
+  ReplicaComponents& components = interception.components;
   if (interception.find_outgoing<Heartbeat>() != nullptr && ++interception.state.heartbeat_count % 60 == 0) {
-    context.schedule_callback({}, [&context] {
-      if (!context.consensus.is_leader()) return;
-      context.proposer->append_control_entry({EntryKind::nonce, encode_nonce_entry(context.get_self(), 0)});
+    components.runtime.schedule_callback({}, [&components] {
+      if (!components.consensus.is_leader()) return;
+      components.proposer.append_control_entry(
+          {EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)});
     });
   }
   return ignore_forwarded_batches(interception);
@@ -42,25 +44,25 @@ bool freeze_ledger_time(Interception& interception) {
   auto* reply = interception.find_incoming<HeartbeatReply>();
   if (reply == nullptr) return false;
   reply->wall_time = 1;
-  ReplicaContext& context = interception.context;
-  context.ledger_clock = LedgerClock(1, context.get_time());
-  context.ledger_clock.observe_times(context.ledger.get_time(), 1, context.get_time());
-  context.leadership->handle_message({.sender = interception.peer}, *reply);
+  ReplicaComponents& components = interception.components;
+  components.ledger_clock = LedgerClock(1, components.runtime.get_time());
+  components.ledger_clock.observe_times(components.ledger.get_time(), 1, components.runtime.get_time());
+  components.leadership.record_reply({.sender = interception.peer}, *reply);
   return interception.is_withheld = true;
 }
 
 // Sends each follower one valid entry after another, slowly, and never a checkpoint.
 bool withhold_checkpoints(Interception& interception) {
-  const ReplicaContext& context = interception.context;
-  const EntryId last_id = context.consensus.get_last_id();
+  const ReplicaComponents& components = interception.components;
+  const EntryId last_id = components.consensus.get_last_id();
   if (auto* heartbeat = interception.find_outgoing<Heartbeat>()) heartbeat->relay = no_replica;
   ignore_forwarded_batches(interception);
   const auto* progress = interception.find_incoming<Progress>();
-  if (progress == nullptr || !context.consensus.is_leader() || progress->last_index < last_id.index)
+  if (progress == nullptr || !components.consensus.is_leader() || progress->last_index < last_id.index)
     return false;
   const SharedFrame frame = encode_frame(
-      {.header = {last_id.term, last_id.term, progress->last_index + 1, 1, context.ledger.get_time()},
-       .control_entries = {{EntryKind::nonce, encode_nonce_entry(context.get_self(), 0)}}});
+      {.header = {last_id.term, last_id.term, progress->last_index + 1, 1, components.ledger.get_time()},
+       .control_entries = {{EntryKind::nonce, encode_nonce_entry(components.runtime.get_self(), 0)}}});
   interception.send_message(interception.peer, FrameDelivery{progress->subscription_id, frame->encoded});
   return true;
 }
@@ -94,15 +96,15 @@ bool complain_about_correct_leader(Interception& interception) {
 
 bool forward_forged_batch(Interception& interception) {
   if (interception.find_outgoing<HeartbeatReply>() == nullptr) return false;
-  const ReplicaContext& context = interception.context;
+  const ReplicaComponents& components = interception.components;
   const Transfer transfer{
-      Operation::transfer, "forged", context.ledger.get_time(), "bank01", "bank02", 1, "EUR"};
-  Bytes encoded =
-      to_bytes(sign_batch(context.get_origin(), "bank01", context.signer->get_key(), {&transfer, 1})
-                   ->encoded.get_view());
-  const PublicKey own_key = context.signer->get_key().get_public_key();
+      Operation::transfer, "forged", components.ledger.get_time(), "bank01", "bank02", 1, "EUR"};
+  Bytes encoded = to_bytes(
+      sign_batch(components.runtime.get_origin(), "bank01", components.signer.get_key(), {&transfer, 1})
+          ->encoded.get_view());
+  const PublicKey own_key = components.signer.get_key().get_public_key();
   const auto key_position = std::search(encoded.begin(), encoded.end(), own_key.begin(), own_key.end());
-  std::ranges::copy(context.get_configuration()->find_member("bank01")->public_key, key_position);
+  std::ranges::copy(components.configurations.get_latest()->find_member("bank01")->public_key, key_position);
   interception.send_message(interception.peer, ForwardedBatch{SharedBytes(std::move(encoded))});
   return true;
 }

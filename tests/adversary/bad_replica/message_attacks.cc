@@ -52,14 +52,14 @@ PeerMessage impersonate_candidate(Interception& /*interception*/, const Heartbea
 }
 
 PeerMessage lead_without_votes(Interception& interception, const Heartbeat& heartbeat) {
-  const Ballot ballot{heartbeat.election.ballot.term + 1'000'000, interception.context.get_self(),
+  const Ballot ballot{heartbeat.election.ballot.term + 1'000'000, interception.components.runtime.get_self(),
                       heartbeat.certificate->checkpoint};
-  const Bytes statement = encode_vote_statement(interception.context.get_origin(), ballot);
+  const Bytes statement = encode_vote_statement(interception.components.runtime.get_origin(), ballot);
   return Heartbeat{{ballot, {interception.sign_statement(statement)}}};
 }
 
 PeerMessage forge_configuration_link(Interception& interception, const Heartbeat& /*heartbeat*/) {
-  const auto configuration = interception.context.get_configuration();
+  const auto configuration = interception.components.configurations.get_latest();
   const Bytes body = encode_fields(SignedProposal{start_proposal(*configuration)});
   ReceiptRange range{.first_index = 1};
   const Digest leaf_hash = hash_leaf(range.leaves.append({EntryKind::governance, {1, 1}, 0, ByteView(body)}));
@@ -111,7 +111,7 @@ bool disrupt_elections(Interception& interception) {
   if (request == nullptr) return false;
   const Term term = request->ballot.term + 1;
   interception.send_message(interception.peer, VoteReply{term});
-  interception.broadcast_message(VoteRequest{{term, interception.context.get_self()}});
+  interception.broadcast_message(VoteRequest{{term, interception.components.runtime.get_self()}});
   return true;
 }
 
@@ -133,14 +133,15 @@ bool send_truncated_message(Interception& interception) {
   if (interception.find_outgoing<HeartbeatReply>() == nullptr) return false;
   Bytes encoded = encode_envelope({{}, interception.message}).head;
   encoded.resize(interception.random.draw_in_range(1, encoded.size() - 1));
-  interception.context.environment.send_message(interception.draw_peer(), Channel::control, encoded, {});
+  interception.components.runtime.environment.send_message(interception.draw_peer(), Channel::control,
+                                                           encoded, {});
   return true;
 }
 
 // Records the messages of both directions, across terms and restarts, and returns one of them.
 Envelope draw_recorded_message(Interception& interception) {
   std::vector<Envelope>& messages = interception.state.recorded_messages;
-  const Envelope envelope{interception.context.consensus.get_stamp(), interception.message};
+  const Envelope envelope{interception.components.consensus.get_stamp(), interception.message};
   if (messages.size() < max_recorded_message_count) messages.push_back(envelope);
   messages[interception.random.draw_in_range(0, messages.size() - 1)] = envelope;
   // Rare types are as likely as heartbeats.
@@ -201,7 +202,7 @@ bool randomize_fields(Interception& interception) {
     interception.send_envelope(interception.draw_peer(), recorded);
   }
   if (!interception.is_outgoing || !random.draw_percent(10)) return false;
-  Envelope envelope{interception.context.consensus.get_stamp(), interception.message};
+  Envelope envelope{interception.components.consensus.get_stamp(), interception.message};
   if (auto* delivery = std::get_if<FrameDelivery>(&envelope.message)) {
     FrameContent content = *parse_frame(delivery->tail);
     randomize_integer(random, content);
@@ -217,7 +218,7 @@ bool randomize_fields(Interception& interception) {
 
 bool alter_snapshot_piece(Interception& interception) {
   auto* chunk = interception.find_outgoing<SnapshotChunk>();
-  const auto& certified = interception.context.snapshot_keeper->get_certified();
+  const auto& certified = interception.components.snapshotter.get_certified();
   if (chunk == nullptr || chunk->tail.empty() || chunk->piece == certified->snapshot->id.manifest)
     return false;
   Bytes content = to_bytes(chunk->tail.get_view());
@@ -233,12 +234,12 @@ bool forge_snapshot(Interception& interception) {
   if (request != nullptr && request->piece == compute_piece_id(forged_manifest)) {
     const SharedBytes content(to_bytes(ByteView(forged_manifest).subspan(request->offset, request->size)));
     interception.send_message(interception.peer,
-                              SnapshotChunk{request->transfer_id, request->piece, request->offset, content});
+                              SnapshotChunk{request->download_id, request->piece, request->offset, content});
     interception.is_withheld = true;
   }
   auto* offer = interception.find_outgoing<SnapshotOffer>();
   if (offer == nullptr) return false;
-  Manifest manifest = interception.context.snapshot_keeper->get_certified()->snapshot->manifest;
+  Manifest manifest = interception.components.snapshotter.get_certified()->snapshot->manifest;
   manifest.references.runs.clear();
   forged_manifest = encode_manifest(manifest);
   simulation::replace_attested_manifest(offer->proof, compute_piece_id(forged_manifest));

@@ -87,7 +87,7 @@ LEMARK_SCENARIO(vote_survives_power_loss, 5) {
 
 LEMARK_SCENARIO(vote_waits_for_signer_sync, 5) {
   const std::vector<Packet> requests = start_rival_candidates(script);
-  script.get_host(3).get_lanes().set_stalled(Lane::signer, true);
+  script.get_host(3).get_queues().set_stalled(JobQueue::signer, true);
   deliver_packets(script, requests, 1, make_set({3, 4}));
   LEMARK_REQUIRE(script.get_status(1).role == "candidate");
   script.get_host(3).clear_faults();
@@ -180,7 +180,7 @@ LEMARK_SCENARIO(leadership_transfer_to_lagging_follower_is_refused_at_once, 3) {
 // etcd issue 15247.
 LEMARK_SCENARIO(leader_with_stalled_disk_hands_over, 5) {
   script.start_cluster(3);
-  script.get_host(0).get_lanes().set_stalled(Lane::log, true);
+  script.get_host(0).get_queues().set_stalled(JobQueue::log, true);
   script.commit_transfer();
   script.wait_until([&] { return script.get_cluster().find_leader(make_set({1, 2})) != no_replica; });
   LEMARK_REQUIRE(script.get_counter("handover_for_stalled_disk") > 0);
@@ -219,7 +219,7 @@ LEMARK_SCENARIO(vote_request_that_overtakes_handover_is_answered, 3) {
 // Under overload, the completion of a sync waits behind the clients' batches.
 LEMARK_SCENARIO(late_completion_of_sync_causes_no_handover, 2) {
   script.start_cluster(3);
-  script.get_host(0).get_lanes().set_completions_held(Lane::log, true);
+  script.get_host(0).get_queues().set_completions_held(JobQueue::log, true);
   script.commit_transfer();
   script.run_for(2s);
   LEMARK_REQUIRE(script.get_counter("handover_for_stalled_disk") == 0 &&

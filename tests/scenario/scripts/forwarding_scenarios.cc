@@ -33,17 +33,16 @@ LEMARK_SCENARIO(follower_answers_forwarded_batch_and_its_retry, 3) {
 // The client reaches only r1, which must involve the other followers.
 LEMARK_SCENARIO(leader_that_ignores_forwarded_batch_is_replaced, 3) {
   script.start_cluster(5);
-  script.drop_messages<ForwardedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<BatchGroup, ForwardedBatch>(all_replicas, make_set({0}));
   const SharedBatch batch = script.make_batch();
   const auto record = forward_batch(script, 1, batch);
   script.run_for(7s);
-  LEMARK_REQUIRE(record->final_update && record->final_update->error->get_code() == ErrorCode::not_leader);
-  script.commit_batch(batch, followers);
+  LEMARK_REQUIRE(record->has_receipts() && script.get_status(0).role != "leader");
 }
 
 LEMARK_SCENARIO(complaints_of_minority_cause_no_election, 2) {
   script.start_cluster(5);
-  script.drop_messages<ForwardedBatch>(make_set({1, 2}));
+  script.drop_messages<BatchGroup, ForwardedBatch>(make_set({1, 2}));
   const auto record = forward_batch(script, 1, script.make_batch());
   forward_batch(script, 2, script.make_batch());
   script.wait_until([&] { return record->final_update.has_value(); });
@@ -61,7 +60,7 @@ LEMARK_SCENARIO(member_cannot_depose_correct_leader, 2) {
   const std::array batches{retry, make_test_batch("bank01", {{.reference = "expired", .created_at = 1}}),
                            make_test_batch("bank01", {{.reference = "future", .created_at = 2 * now}})};
   for (size_t round = 0; round < 300; ++round) {
-    for (int count = 0; count < 4; ++count) script.submit_batch(0, retry);
+    for (int count = 0; count < 4; ++count) script.submit_batch(0, script.make_batch());
     for (const ReplicaId follower : list_replica_ids(followers))
       forward_batch(script, follower, batches.at(round % batches.size()));
     script.run_for(100ms);

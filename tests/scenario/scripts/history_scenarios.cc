@@ -73,12 +73,12 @@ LEMARK_SCENARIO(crash_at_any_step_of_seal_and_eviction, 60) {
   start_cluster(script, true);
   const uint64_t seed = script.get_options().seed;
   for (const ReplicaId replica : {0, 1, 2}) {
-    script.get_host(replica).get_lanes().set_stalled(Lane::maintenance, true);
+    script.get_host(replica).get_queues().set_stalled(JobQueue::maintenance, true);
   }
   commit_batches(script, 12);
   script.run_for(1s);
   for (const ReplicaId replica : {0, 1, 2}) {
-    script.get_host(replica).get_lanes().set_stalled(Lane::maintenance, false);
+    script.get_host(replica).get_queues().set_stalled(JobQueue::maintenance, false);
     script.get_host(replica).crash_at_disk_call(seed - 1,
                                                 seed % 2 == 0 ? CrashKind::kill : CrashKind::power_loss);
   }

@@ -55,14 +55,14 @@ LEMARK_SCENARIO(lookup_behind_a_hung_read_fails_and_the_replica_is_unhealthy, 3)
 LEMARK_SCENARIO(replica_thread_does_not_repeat_a_stale_lookup, 3) {
   const ReferenceKey key = get_reference_key(start_cluster_with_old_batch(script));
   SimulatedHost& host = script.get_host(1);
-  host.get_lanes().set_completions_held(Lane::history, true);
+  host.get_queues().set_completions_held(JobQueue::history, true);
   std::optional<Result<StatusAnswer>> answer;
   script.get_cluster().read_status(1, {.key = ReferenceKey{key.member, key.reference}},
                                    [&](auto result) { answer = std::move(result); });
   const uint64_t built_count = script.get_counter("snapshot_built");
   while (script.get_counter("snapshot_built") < built_count + 6) script.commit_batch(script.make_batch(40));
-  host.get_lanes().set_stalled(Lane::history, true);
-  host.get_lanes().set_completions_held(Lane::history, false);
+  host.get_queues().set_stalled(JobQueue::history, true);
+  host.get_queues().set_completions_held(JobQueue::history, false);
   script.run_for(200ms);
   LEMARK_REQUIRE(!answer);
   host.clear_faults();
@@ -74,7 +74,7 @@ LEMARK_SCENARIO(backlog_of_one_members_lookups_delays_no_feed, 2) {
   const ReferenceKey key = get_reference_key(start_cluster_with_old_batch(script));
   constexpr size_t lookup_count = 3000;
   size_t answered_count = 0;
-  script.get_host(1).get_lanes().set_stalled(Lane::history, true);
+  script.get_host(1).get_queues().set_stalled(JobQueue::history, true);
   for (size_t count = 0; count < lookup_count; ++count) {
     script.get_cluster().read_status(1, {.key = key, .include_receipt = true},
                                      [&](const auto&) { ++answered_count; });

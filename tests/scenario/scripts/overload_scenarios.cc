@@ -46,7 +46,7 @@ LEMARK_SCENARIO(slow_relay_is_replaced_within_its_site, 3) {
   script.start_cluster(7);
   script.run_for(4s);
   const uint64_t direct_count = script.get_counter("subscribed_to_leader");
-  script.get_host(1).get_lanes().set_stalled(Lane::pool, true);
+  script.get_host(1).get_queues().set_stalled(JobQueue::pool, true);
   const EntryId id = script.commit_transfer();
   script.run_for(400ms);
   LEMARK_REQUIRE(script.get_status(4).commit_index > id.index);
@@ -73,7 +73,7 @@ LEMARK_SCENARIO(lagging_follower_trusts_leader_that_commits, 4) {
     script.drop_messages<CoSignature>(all_replicas);
     script.append_batch(0, script.make_batch());
     script.run_for(20ms);
-    script.get_host(2).get_lanes().set_stalled(Lane::pool, true);
+    script.get_host(2).get_queues().set_stalled(JobQueue::pool, true);
     script.append_batch(0, script.make_batch());
     script.run_for(20ms);
     script.heal_network();

@@ -1,4 +1,4 @@
-#include "replica/configuration_keeper.h"
+#include "maintenance/saved_configurations.h"
 #include "scenario/scripts/script.h"
 #include "simulation/reconfiguration.h"
 
@@ -263,7 +263,7 @@ LEMARK_SCENARIO(learner_that_diverges_from_every_voter_does_not_block_election, 
 LEMARK_SCENARIO(saving_the_configuration_history_delays_no_commit, 2) {
   script.start_cluster(3);
   for (const ReplicaId replica : {0, 1, 2})
-    script.get_host(replica).get_lanes().set_stalled(Lane::maintenance, true);
+    script.get_host(replica).get_queues().set_stalled(JobQueue::maintenance, true);
   commit_change(script, old_voters, make_set({3}));
   script.commit_transfer();
   SimulatedHost& leader = script.get_host(0);

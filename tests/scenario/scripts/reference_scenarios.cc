@@ -133,7 +133,7 @@ LEMARK_SCENARIO(reused_reference_is_never_stale_or_pending_again, 3) {
 
   const SharedBatch second = make_batch(script, "rent");
   LEMARK_REQUIRE(read_committed_id(script, 0, key) == first_id);
-  script.get_host(0).get_lanes().set_stalled(Lane::log, true);
+  script.get_host(0).get_queues().set_stalled(JobQueue::log, true);
   script.drop_messages<FrameDelivery>(make_set({0}));
   const EntryId second_id = script.append_batch(0, second);
   LEMARK_REQUIRE(read_committed_id(script, 0, key) == first_id);
@@ -195,7 +195,7 @@ LEMARK_SCENARIO(many_old_batches_are_answered_without_overload, 1) {
   std::vector<SharedBatch> batches(20);
   for (SharedBatch& batch : batches) batch = script.make_batch(1000);
   pass_duplicate_window(script);
-  script.get_host(0).get_lanes().set_stalled(Lane::history, true);
+  script.get_host(0).get_queues().set_stalled(JobQueue::history, true);
   std::vector<std::shared_ptr<const SubmitRecord>> records;
   records.reserve(batches.size());
   for (const SharedBatch& batch : batches) records.push_back(script.submit_batch(0, batch));
@@ -268,8 +268,9 @@ LEMARK_SCENARIO(leader_monotonic_clock_does_not_advance_ledger_time, 5) {
   start_cluster(script);
   const SharedBatch batch = script.make_batch();
   script.get_host(0).advance_monotonic_clock(240h);
-  script.get_host(0).post_call(
-      [&](Replica& leader) { leader.submit_batch(batch, [](const SubmitUpdate&) {}); });
+  script.get_host(0).post_call([&](Replica& leader) {
+    leader.submit_batch({batch, [](const SubmitUpdate&) {}});
+  });
   script.run_for(50ms);
   LEMARK_REQUIRE(script.get_status(0).commit_index == script.get_status(0).last_index);
   LEMARK_REQUIRE(script.read_status(0, get_reference_key(batch)) == TransferStatus::committed);

@@ -19,11 +19,11 @@ LEMARK_SCENARIO(replies_without_cosignature_commit_nothing, 3) {
   script.drop_messages<CoSignature>(all_replicas);
   // The first heartbeat replies report entries that the followers hold, but have not co-signed.
   for (const ReplicaId follower : {1, 2})
-    script.get_host(follower).get_lanes().set_stalled(Lane::signer, true);
+    script.get_host(follower).get_queues().set_stalled(JobQueue::signer, true);
   const EntryId id = script.append_batch(0, script.make_batch());
   script.run_for(2 * script.get_options().replica.heartbeat_interval);
   for (const ReplicaId follower : {1, 2})
-    script.get_host(follower).get_lanes().set_stalled(Lane::signer, false);
+    script.get_host(follower).get_queues().set_stalled(JobQueue::signer, false);
   script.run_for(1s);
   LEMARK_REQUIRE(script.get_status(1).durable_index > id.index &&
                  script.get_status(0).commit_index < id.index);
@@ -92,10 +92,10 @@ LEMARK_SCENARIO(dropped_unsigned_tail_is_sent_again, 3) {
   LEMARK_REQUIRE(script.read_status(1, id) == TransferStatus::committed);
 }
 
-static void require_no_receipt_while_stalled(Script& script, Lane lane) {
+static void require_no_receipt_while_stalled(Script& script, JobQueue queue) {
   script.start_cluster(3);
-  script.get_host(1).get_lanes().set_stalled(lane, true);
-  script.get_host(2).get_lanes().set_stalled(lane, true);
+  script.get_host(1).get_queues().set_stalled(queue, true);
+  script.get_host(2).get_queues().set_stalled(queue, true);
   const auto record = script.submit_batch(0, script.make_batch());
   script.run_for(500ms);
   LEMARK_REQUIRE(!record->pending.empty() && !record->final_update);
@@ -108,17 +108,19 @@ static void require_no_receipt_while_stalled(Script& script, Lane lane) {
 }
 
 // etcd issue 14370, and Jepsen's analysis of NATS 2.12.1.
-LEMARK_SCENARIO(receipt_waits_for_log_sync, 5) { require_no_receipt_while_stalled(script, Lane::log); }
+LEMARK_SCENARIO(receipt_waits_for_log_sync, 5) { require_no_receipt_while_stalled(script, JobQueue::log); }
 
-LEMARK_SCENARIO(receipt_waits_for_signer_sync, 5) { require_no_receipt_while_stalled(script, Lane::signer); }
+LEMARK_SCENARIO(receipt_waits_for_signer_sync, 5) {
+  require_no_receipt_while_stalled(script, JobQueue::signer);
+}
 
 // The sync of a longer, divergent tail completes after a truncation. It must not make the replacement
 // entries count as durable.
 LEMARK_SCENARIO(late_sync_does_not_cover_replacement_entries, 5) {
   script.start_cluster(5);
   script.get_network().isolate_group(make_set({0, 1}));
-  JobLanes& lanes = script.get_host(1).get_lanes();
-  lanes.set_completions_held(Lane::log, true);
+  JobQueues& queues = script.get_host(1).get_queues();
+  queues.set_completions_held(JobQueue::log, true);
   const EntryId id = script.append_batch(0, script.make_batch(10));
   script.run_for(20ms);
   script.crash_replicas(make_set({0}));
@@ -127,8 +129,8 @@ LEMARK_SCENARIO(late_sync_does_not_cover_replacement_entries, 5) {
   script.wait_for_step(1, Step::truncate_log);
   script.run_for(50ms);
   LEMARK_REQUIRE(script.get_status(1).last_index == id.index + 1);
-  lanes.set_stalled(Lane::log, true);
-  lanes.set_completions_held(Lane::log, false);
+  queues.set_stalled(JobQueue::log, true);
+  queues.set_completions_held(JobQueue::log, false);
   script.run_for(50ms);
   LEMARK_REQUIRE(script.get_status(1).durable_index < id.index);
 }
@@ -167,7 +169,7 @@ LEMARK_SCENARIO(rolled_back_transfer_settles_under_another_id, 5) {
 // CCF issue 8293. A batch waits in the pipeline of a leader that loses its term and later leads again.
 LEMARK_SCENARIO(refused_batch_does_not_enter_later_term, 3) {
   script.start_cluster(3);
-  script.get_host(0).get_lanes().set_stalled(Lane::pool, true);
+  script.get_host(0).get_queues().set_stalled(JobQueue::pool, true);
   const SharedBatch batch = script.make_batch();
   const auto record = script.submit_batch(0, batch);
   script.get_network().isolate_group(make_set({0}));

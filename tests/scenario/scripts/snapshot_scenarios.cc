@@ -69,7 +69,7 @@ LEMARK_SCENARIO(frames_do_not_race_with_snapshot_install, 3) {
   start_cluster(script);
   start_lagging_replica(script);
   script.wait_until([&] { return script.get_counter("snapshot_piece_fetched") > 0; });
-  script.get_host(2).get_lanes().set_stalled(Lane::snapshot, true);
+  script.get_host(2).get_queues().set_stalled(JobQueue::snapshot, true);
   script.heal_network();
   const EntryId id = script.commit_transfer();
   script.run_for(1s);
@@ -104,12 +104,12 @@ LEMARK_SCENARIO(snapshot_is_not_fetched_into_the_reserve, 4) {
 LEMARK_SCENARIO(snapshot_clears_a_sealing_error, 5) {
   start_cluster(script);
   SimulatedHost& host = script.get_host(2);
-  host.get_lanes().set_stalled(Lane::history, true);
+  host.get_queues().set_stalled(JobQueue::history, true);
   script.commit_batch(script.make_batch(200));
   script.commit_transfer();
   script.run_for(1s);
   host.limit_available_bytes(0);
-  host.get_lanes().set_stalled(Lane::history, false);
+  host.get_queues().set_stalled(JobQueue::history, false);
   script.drop_messages<FrameDelivery, SnapshotAnnouncement>(all_replicas, make_set({2}));
   script.commit_batch(script.make_batch(700), make_set({0, 1}));
   script.run_for(2s);
@@ -231,7 +231,7 @@ LEMARK_SCENARIO(snapshot_without_certificate_is_not_installed, 3) {
 LEMARK_SCENARIO(snapshot_needs_digests_of_majority, 2) {
   start_cluster(script);
   for (const ReplicaId replica : {1, 2})
-    script.get_host(replica).get_lanes().set_stalled(Lane::snapshot, true);
+    script.get_host(replica).get_queues().set_stalled(JobQueue::snapshot, true);
   script.commit_batch(script.make_batch(400));
   script.run_for(2s);
   LEMARK_REQUIRE(script.get_counter("snapshot_built") == 1 && script.get_counter("snapshot_certified") == 0);
@@ -244,7 +244,7 @@ LEMARK_SCENARIO(slow_snapshot_causes_no_election, 2) {
   start_cluster(script);
   const Term term = script.get_status(0).term;
   for (const ReplicaId replica : {0, 1, 2})
-    script.get_host(replica).get_lanes().set_stalled(Lane::snapshot, true);
+    script.get_host(replica).get_queues().set_stalled(JobQueue::snapshot, true);
   for (int count = 0; count < 3; ++count) grow_ledger(script);
   LEMARK_REQUIRE(script.get_status(0).role == "leader" && script.get_status(0).term == term);
 }
@@ -444,7 +444,7 @@ LEMARK_SCENARIO(replayed_tail_is_not_cosigned_before_its_references_are_checked,
   const uint64_t cosignature_count = script.get_step_count(2, Step::cosign_checkpoint);
   script.heal_network();
   script.start_processes(make_set({2}));
-  script.get_host(2).get_lanes().set_stalled(Lane::history, true);
+  script.get_host(2).get_queues().set_stalled(JobQueue::history, true);
   script.run_for(200ms);
   LEMARK_REQUIRE(script.get_step_count(2, Step::cosign_checkpoint) == cosignature_count);
   script.get_host(2).clear_faults();

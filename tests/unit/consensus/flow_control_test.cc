@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "replica/batch_queue.h"
+#include "pipeline/batch_queue.h"
 #include "replication/relay_plan.h"
 #include "replication/send_window.h"
 #include "testing/test_batch.h"
@@ -76,12 +76,10 @@ TEST(RelayPlan, EachTopologyGivesEveryFollowerItsSource) {
 TEST(BatchQueue, ABacklogOfOneMemberDoesNotDelayAnother) {
   BatchQueue queue;
   for (int count = 0; count < 100; ++count)
-    queue.push_submission({make_test_batch("bank01", {{.reference = "a"}})});
-  for (int count = 0; count < 10; ++count) queue.pop_submission();
-  queue.push_submission({make_test_batch("bank02", {{.reference = "b"}})});
-  EXPECT_EQ(queue.pop_submission().batch->member, "bank02");
-  EXPECT_TRUE(queue.find_overload_error({make_test_batch("bank01", {{}})}, 1));
-  EXPECT_FALSE(queue.find_overload_error({make_test_batch("bank02", {{}})}, 1));
+    queue.push_batch({make_test_batch("bank01", {{.reference = "a"}})});
+  for (int count = 0; count < 10; ++count) queue.pop_batch();
+  queue.push_batch({make_test_batch("bank02", {{.reference = "b"}})});
+  EXPECT_EQ(queue.pop_batch().batch->member, "bank02");
   EXPECT_EQ(queue.get_batch_count(), 90);
 }
 

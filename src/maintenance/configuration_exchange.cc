@@ -1,0 +1,89 @@
+#include "maintenance/configuration_exchange.h"
+
+#include <spdlog/spdlog.h>
+
+#include "maintenance/saved_configurations.h"
+
+namespace lemark {
+namespace {
+
+// In election timeouts.
+constexpr int removal_notice_duration = 3;
+
+}  // namespace
+
+void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationRequest& message) {
+  if (message.first_number == 0 || message.first_number > configurations_.get_latest()->number) return;
+  messenger_.send_message(cause.sender,
+                          ConfigurationReply{message.first_number,
+                                             configurations_.get_history()->get_page(message.first_number)});
+}
+
+void ConfigurationExchange::handle_message(const Cause& /*cause*/, const ConfigurationReply& message) {
+  if (message.first_number + message.page.links.size() <= configurations_.get_latest()->number + 1) return;
+  auto history = std::make_shared<ConfigurationHistory>(*configurations_.get_history());
+  history->append_page(message.first_number, message.page);
+  configurations_.adopt_history(std::move(history));
+  runtime_.environment.increment_counter("configuration_received_from_peer");
+}
+
+void ConfigurationExchange::handle_tick() {
+  if (!removed_replicas_.empty()) notify_removed_replicas();
+  if (runtime_.get_time() < next_poll_time_) return;
+  next_poll_time_ = runtime_.get_time() + runtime_.options.election_timeout;
+  // The leader may be a replica that this one does not know yet.
+  if (leader_monitor_.get_leader() == no_replica) {
+    messenger_.broadcast_message(ConfigurationRequest{configurations_.get_latest()->number + 1});
+  }
+}
+
+void ConfigurationExchange::notify_removed_replicas() {
+  if (runtime_.get_time() >= notice_deadline_) {
+    removed_replicas_.clear();
+    return announce_configuration();
+  }
+  if (!consensus_.is_leader() || runtime_.get_time() < next_notice_time_) return;
+  next_notice_time_ = runtime_.get_time() + runtime_.options.election_timeout / 4;
+  // The link before the removal is the one that demoted the replica, which it may lack too.
+  const uint64_t first_number = std::max<uint64_t>(configurations_.get_latest()->number - 1, 1);
+  for (const ReplicaRecord& replica : removed_replicas_) {
+    messenger_.send_message(
+        replica.id, ConfigurationReply{first_number, configurations_.get_history()->get_page(first_number)});
+  }
+}
+
+void ConfigurationExchange::announce_configuration() {
+  auto configuration = std::make_shared<Configuration>(configurations_.get_history()->get_latest());
+  for (const ReplicaRecord& replica : removed_replicas_) configuration->replicas.push_back(replica);
+  runtime_.environment.apply_configuration(std::move(configuration));
+}
+
+void ConfigurationExchange::make_progress() {
+  const uint64_t number = configurations_.get_latest()->number;
+  if (announced_number_ == number) return;
+  removed_replicas_.clear();
+  if (announced_number_ && consensus_.is_leader()) {
+    for (const ReplicaRecord& replica :
+         configurations_.get_history()->find_configuration(*announced_number_)->replicas) {
+      if (!configurations_.has_replica(replica.id)) removed_replicas_.push_back(replica);
+    }
+    notice_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * removal_notice_duration;
+  }
+  announced_number_ = number;
+  announce_configuration();
+  if (number == 0) return;
+  spdlog::info("the latest known configuration is {}", number);
+  // Replacing a file can take seconds on a busy disk. On the signer queue it would delay every co-signature.
+  runtime_.submit_job(
+      JobQueue::maintenance,
+      [this, &file_system = runtime_.environment.get_file_system(), history = configurations_.get_history(),
+       is_removed = !configurations_.has_replica(runtime_.get_self()),
+       path = get_saved_history_path(runtime_.options.signer_directory)]() -> Completion {
+        replace_file(file_system, path, to_byte_view(format_history(*history)));
+        return [this, is_removed] {
+          if (is_removed) signer_.erase_key();
+        };
+      });
+}
+
+}  // namespace lemark

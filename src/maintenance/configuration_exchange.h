@@ -1,0 +1,50 @@
+#pragma once
+
+#include "consensus/consensus.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/durable_signer.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/messenger.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Exchanges configurations with the peers, and saves and announces the latest.
+class ConfigurationExchange : public Component {
+ public:
+  ConfigurationExchange(Runtime& runtime, const Consensus& consensus, ConfigurationChain& configurations,
+                        Messenger& messenger, LeaderMonitor& leader_monitor, DurableSigner& signer)
+      : Component(runtime),
+        consensus_(consensus),
+        configurations_(configurations),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        signer_(signer) {}
+
+  void handle_message(const Cause& cause, const ConfigurationRequest& message);
+  void handle_message(const Cause& cause, const ConfigurationReply& message);
+
+  void handle_tick() override;
+  // Saves a new history and passes its peers and clients to the environment.
+  void make_progress() override;
+
+ private:
+  void announce_configuration();
+  void notify_removed_replicas();
+
+  const Consensus& consensus_;
+  ConfigurationChain& configurations_;
+  Messenger& messenger_;
+  LeaderMonitor& leader_monitor_;
+  DurableSigner& signer_;
+
+  std::optional<uint64_t> announced_number_;
+  // Replicas that the latest change removed. They stay connected until notice_deadline_, only to learn of it.
+  std::vector<ReplicaRecord> removed_replicas_;
+  Duration notice_deadline_{};
+  Duration next_notice_time_{};
+  Duration next_poll_time_{};
+};
+
+}  // namespace lemark

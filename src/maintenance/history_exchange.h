@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+
+#include "api/requests.h"
+#include "consensus/consensus.h"
+#include "history/rebuild.h"
+#include "maintenance/history_queries.h"
+#include "protocol/messenger.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// The requests of HistorySource between replicas: it serves peers, and asks them. Replies are untrusted.
+class HistoryExchange : public Component {
+ public:
+  HistoryExchange(Runtime& runtime, const Consensus& consensus, Messenger& messenger,
+                  HistoryQueries& history_queries);
+
+  void request_segment_start(ReplicaId peer, IndexRange candidates, Duration timeout,
+                             Callback<MerkleFrontier> callback);
+  void request_frames(ReplicaId peer, LogIndex index, Duration timeout,
+                      Callback<std::vector<SharedFrame>> callback);
+
+  void handle_message(const Cause& cause, const HistoryRequest& request);
+  void handle_message(const Cause& cause, const HistoryReply& reply);
+  void handle_tick() override;
+
+ private:
+  struct PendingRequest {
+    ReplicaId peer = no_replica;
+    Duration deadline{};
+    Callback<HistoryReply> callback;
+  };
+
+  void send_request(ReplicaId peer, HistoryRequest request, Duration timeout,
+                    Callback<HistoryReply> callback);
+
+  const Consensus& consensus_;
+  Messenger& messenger_;
+  HistoryQueries& history_queries_;
+
+  uint64_t next_request_id_;
+  std::map<uint64_t, PendingRequest> pending_requests_;
+  std::map<ReplicaId, size_t> serving_counts_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,118 @@
+#include "maintenance/log_replay.h"
+
+#include <spdlog/spdlog.h>
+
+namespace lemark {
+namespace {
+
+// A certificate costs several signature checks, so only one per this many entries is verified.
+constexpr uint64_t entries_per_commit = 20'000;
+
+}  // namespace
+
+bool LogReplay::accept_record(const LogRecord& record) {
+  if (const auto* frame = std::get_if<SharedFrame>(&record)) return accept_frame(*frame);
+  remember_certificate(std::get<CommitCertificate>(record));
+  return true;
+}
+
+void LogReplay::finish_replay() {
+  apply_certificate();
+  // A certified root covers the members' signatures, so only uncommitted frames need that check.
+  for (LogIndex index = consensus_.get_commit_id().index + 1; index <= consensus_.get_last_id().index;) {
+    const Frame& frame = *frame_log_.find_frame(index)->frame;
+    const auto batches = capture_error([&] { return verify_frame_batches(runtime_.get_origin(), frame); });
+    if (const auto* error = std::get_if<Error>(&batches)) {
+      throw_error(ErrorCode::corrupt_data,
+                  "the stored frame at index {} is forged: {}; move {} aside to recover from the peers",
+                  index, error->what(), runtime_.options.data_directory.string());
+    }
+    index += frame.header.entry_count;
+  }
+  if (consensus_.get_last_id() > consensus_.get_durable_id()) {
+    log_.record_sync(consensus_.get_last_id(), log_writer_.get_store().get_synced_index());
+  }
+}
+
+// A frame that needs a damaged run ends the log, as a damaged frame does. The peers then supply both.
+bool LogReplay::look_up_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                              std::vector<BatchLookup>& lookups) {
+  try {
+    lookups = replay_check_.look_up_frame(frame, batches);
+    return true;
+  } catch (const Error& error) {
+    const bool has_peer = ledger_.get_configuration()->replicas.size() > 1;
+    if (error.get_code() != ErrorCode::corrupt_data || !has_peer) throw;
+    spdlog::error("the stored frame at index {} cannot be replayed, so the log ends before it: {}",
+                  frame.header.first_index, error.what());
+    runtime_.environment.increment_counter("replay_ended_by_damaged_run");
+    return false;
+  }
+}
+
+bool LogReplay::accept_frame(const SharedFrame& frame) {
+  const auto batches = capture_error([&] { return decompress_batches(frame->batches); });
+  const auto* parsed_batches = std::get_if<std::vector<SharedBatch>>(&batches);
+  std::vector<BatchLookup> lookups;
+  if (parsed_batches != nullptr && !look_up_frame(*frame, *parsed_batches, lookups)) return false;
+  try {
+    if (parsed_batches == nullptr) throw Error(std::get<Error>(batches));
+    if (frame->header.get_previous_id() != consensus_.get_last_id()) {
+      throw_error(ErrorCode::corrupt_data, "it does not follow entry {}",
+                  format_transaction_id(consensus_.get_last_id()));
+    }
+    frame_log_.accept_frame(frame, *parsed_batches, lookups, {});
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::io_failure) throw;
+    spdlog::error("the stored frame at index {} is invalid, so the log ends before it: {}",
+                  frame->header.first_index, error.what());
+    runtime_.environment.increment_counter("stored_frame_invalid");
+    return false;
+  }
+  replay_check_.accept_frame(frame->header.get_last_id());
+  if (frame->certificate) remember_certificate(*frame->certificate);
+  return true;
+}
+
+void LogReplay::remember_certificate(const CommitCertificate& certificate) {
+  if (consensus_.find_checkpoint(certificate.checkpoint.id) == nullptr) return;
+  if (!certificate_ || certificate.checkpoint.id > certificate_->checkpoint.id) certificate_ = certificate;
+  if (log_.count_uncommitted_entries() >= entries_per_commit) apply_certificate();
+}
+
+void LogReplay::apply_certificate() {
+  if (!certificate_) return;
+  // The commit can build a snapshot. An Error from that leaves it half done, and must stop the replica.
+  const auto signers = capture_error([&] { return signatures_.verify_certificate(*certificate_); });
+  if (const auto* error = std::get_if<Error>(&signers)) {
+    spdlog::error("ignored an invalid stored certificate: {}", error->what());
+    runtime_.environment.increment_counter("stored_certificate_invalid");
+  } else {
+    certifier_.learn_certificate(*certificate_, {});
+  }
+  certificate_.reset();
+}
+
+void LogReplay::replay_log() {
+  frame_log_.set_replaying(true);
+  LogStore& store = log_writer_.get_store();
+  const LogIndex base_index = consensus_.get_last_id().index;
+  try {
+    store.replay_records(base_index + 1, [this](const LogRecord& record) { return accept_record(record); });
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::corrupt_data || !snapshotter_.is_repairing()) throw;
+    snapshotter_.get_store().get_pieces().remove_damaged_pieces();
+    throw_error(ErrorCode::corrupt_data,
+                "{}; it was removed from {}, and the next start rebuilds the snapshot", error.what(),
+                (runtime_.options.data_directory / "snapshots").string());
+  }
+  if (const auto& certified = snapshotter_.get_certified()) {
+    // A crash may have interrupted the snapshot's installation, and left a divergent tail below it.
+    if (consensus_.get_last_id().index == base_index) store.restart_at(base_index + 1);
+    certifier_.learn_certificate(certified->proof.certificate, {});
+  }
+  finish_replay();
+  frame_log_.set_replaying(false);
+}
+
+}  // namespace lemark

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "protocol/local_conditions.h"
+#include "runtime/runtime.h"
+
+namespace lemark {
+
+// Lets a start replay its log without the filters of the duplicate window, whose size is unbounded.
+//
+// The replay assumes that a reference is new wherever the stored results say so. For a committed frame,
+// the certified root confirms that. For the uncommitted frames, a job looks the references up afterwards,
+// and the replica co-signs nothing until it has finished or those frames have committed.
+class ReplayCheck : public Component {
+ public:
+  ReplayCheck(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+              const Consensus& consensus)
+      : Component(runtime), conditions_(conditions), ledger_(ledger), consensus_(consensus) {}
+
+  // Returns the lookups with which to execute the stored `frame`. Throws the errors of StoredReferences.
+  std::vector<BatchLookup> look_up_frame(const Frame& frame, std::span<const SharedBatch> batches);
+  // Call it once the frame of the last look_up_frame has executed.
+  void accept_frame(EntryId last_id);
+  // Ends the check of the frames through `last_index`, whose root a majority has certified.
+  void confirm_frames_through(LogIndex last_index);
+  bool is_finished() const { return frames_.empty(); }
+
+  void make_progress() override;
+
+ private:
+  struct UncheckedFrame {
+    EntryId last_id;
+    Timestamp retention_horizon = 0;
+    std::vector<RecordKey> keys;  // Assumed to have no retained record among the stored references.
+  };
+
+  void remove_decided_frames();
+  void check_records(const std::vector<ReferenceRecord>& records);
+
+  const LocalConditions& conditions_;
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+
+  std::vector<RecordKey> assumed_keys_;  // Of the last look_up_frame.
+  std::deque<UncheckedFrame> frames_;
+  bool is_running_ = false;
+};
+
+}  // namespace lemark

@@ -1,0 +1,312 @@
+#include "maintenance/snapshot_fetcher.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+// In election timeouts.
+constexpr int announcement_lifetime = 3;
+constexpr int replication_stall_timeout = 3;
+constexpr int request_timeout = 2;
+constexpr int startup_duration = 4;
+
+constexpr int max_retry_count = 3;
+// One connection between machines carries about 230 MB/s, so more senders would exceed a disk's rate.
+constexpr size_t max_sender_count = 4;
+// Bounds the downloaded pieces that wait for the disk.
+constexpr size_t max_running_job_count = 6;
+
+}  // namespace
+
+bool SnapshotFetcher::should_pause_replication() const {
+  const SnapshotOptions& options = runtime_.options.snapshots;
+  const bool is_far_behind = log_.get_highest_certified_id().index >= consensus_.get_last_id().index +
+                                                                          options.catch_up_entry_count +
+                                                                          options.interval_entry_count;
+  return get_target_index() != 0 || (is_far_behind && runtime_.get_time() < startup_deadline_);
+}
+
+LogIndex SnapshotFetcher::get_target_index() const {
+  if (!download_ || !download_->certified || download_->is_repair) return 0;
+  return download_->certified->snapshot->id.last_id.index;
+}
+
+bool SnapshotFetcher::is_current(const Cause& cause, uint64_t download_id) const {
+  return download_ && download_->senders.contains(cause.sender) && download_->id == download_id;
+}
+
+bool SnapshotFetcher::lacks_entry(EntryId id) const {
+  return id.index > consensus_.get_commit_id().index && !consensus_.get_terms().holds_entry(id);
+}
+
+bool SnapshotFetcher::should_fetch(LogIndex snapshot_index) const {
+  // The pieces would use up the reserve, without which the replica can neither run nor archive.
+  if (!log_writer_.has_space_for_writes()) return false;
+  const LogIndex last_index = consensus_.get_last_id().index;
+  if (snapshot_index > last_index &&
+      snapshot_index - last_index >= runtime_.options.snapshots.catch_up_entry_count) {
+    return true;
+  }
+  return snapshot_index > consensus_.get_commit_id().index &&
+         runtime_.get_time() - last_commit_time_ >
+             runtime_.options.election_timeout * replication_stall_timeout;
+}
+
+// Prefers a source that has not failed, then one in the same site, then one that does not lead.
+std::vector<ReplicaId> SnapshotFetcher::rank_sources() const {
+  const auto configuration = configurations_.get_latest();
+  const ReplicaRecord* self = configuration->find_replica(runtime_.get_self());
+  const Duration oldest_time =
+      runtime_.get_time() - runtime_.options.election_timeout * announcement_lifetime;
+  std::vector<std::tuple<uint64_t, bool, bool, ReplicaId>> ranks;
+  for (const auto& [replica, source] : sources_) {
+    if (source.announcement_time < oldest_time) continue;
+    const ReplicaRecord* record = configuration->find_replica(replica);
+    const bool is_remote = self == nullptr || record == nullptr || record->site != self->site;
+    ranks.emplace_back(source.failure_count, is_remote, replica == leader_monitor_.get_leader(), replica);
+  }
+  std::ranges::sort(ranks);
+  std::vector<ReplicaId> replicas(ranks.size());
+  std::ranges::transform(ranks, replicas.begin(), [](const auto& rank) { return std::get<3>(rank); });
+  return replicas;
+}
+
+ReplicaId SnapshotFetcher::select_source() const {
+  for (const ReplicaId replica : rank_sources()) {
+    if (snapshotter_.is_repairing() || should_fetch(sources_.at(replica).index)) return replica;
+  }
+  return no_replica;
+}
+
+void SnapshotFetcher::handle_message(const Cause& cause, const SnapshotAnnouncement& message) {
+  // Every peer announces once per election timeout, so waiting that long reveals the nearest source.
+  if (sources_.empty()) next_download_time_ = runtime_.get_time() + runtime_.options.election_timeout;
+  Source& source = sources_[cause.sender];
+  source.index = message.index;
+  source.announcement_time = runtime_.get_time();
+}
+
+void SnapshotFetcher::start_download(ReplicaId source) {
+  const uint64_t id = runtime_.environment.draw_random_number();
+  download_ = Download{.cause = {.sender = source},
+                       .id = id,
+                       .assembler = PieceAssembler(id, runtime_.options.snapshots.chunk_bytes),
+                       .senders = {{source, {runtime_.get_time()}}}};
+}
+
+// Before the first snapshot is certified, no peer announces or offers one, but they hold the same pieces.
+void SnapshotFetcher::start_repair_without_offer() {
+  std::vector<std::pair<uint64_t, ReplicaId>> peers;
+  for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
+    if (replica.id != runtime_.get_self()) peers.emplace_back(sources_[replica.id].failure_count, replica.id);
+  }
+  if (peers.empty()) return;
+  start_download(std::ranges::min(peers).second);
+  download_->is_repair = true;
+  request_damaged_pieces();
+  continue_download();
+}
+
+void SnapshotFetcher::request_damaged_pieces() {
+  const std::set<PieceId> pieces = snapshotter_.get_store().get_pieces().get_damaged_pieces();
+  request_pieces({pieces.begin(), pieces.end()});
+}
+
+void SnapshotFetcher::fail_download(ReplicaId source, std::string_view reason) {
+  spdlog::warn("the snapshot transfer from {} failed: {}", format_replica_name(source), reason);
+  runtime_.environment.increment_counter("snapshot_transfer_failed");
+  ++sources_[source].failure_count;
+  next_download_time_ = runtime_.get_time() + runtime_.options.election_timeout;
+  download_.reset();
+}
+
+void SnapshotFetcher::handle_message(const Cause& cause, const SnapshotOffer& message) {
+  if (!is_current(cause, message.download_id) || !download_->is_awaiting_offer()) return;
+  const SnapshotId snapshot = message.proof.parse_attestation().snapshot;
+  if (snapshot.manifest.size == 0 || snapshot.manifest.size > max_manifest_bytes) {
+    throw_error(ErrorCode::invalid_argument, "the offered manifest has {} bytes", snapshot.manifest.size);
+  }
+  const Snapshotter& keeper = snapshotter_;
+  download_->is_repair = !lacks_entry(snapshot.last_id);
+  if (download_->is_repair && !keeper.is_repairing()) {
+    return fail_download(cause.sender, "the log already holds the offered snapshot");
+  }
+  download_->cause = cause;
+  download_->proof = message.proof;
+  if (snapshot.last_id.index <= keeper.get_built_index()) {
+    request_damaged_pieces();
+  } else {
+    download_->assembler.add_piece(snapshot.manifest);
+  }
+  continue_download();
+}
+
+void SnapshotFetcher::handle_message(const Cause& cause, const SnapshotChunk& message) {
+  if (!is_current(cause, message.download_id)) return;
+  if (message.tail.empty()) {
+    if (cause.sender == download_->cause.sender) {
+      return fail_download(cause.sender, "the source cannot read the snapshot");
+    }
+    download_->assembler.reassign_piece(cause.sender, message.piece);
+    return continue_download();
+  }
+  if (!download_->assembler.accept_chunk(cause.sender, message)) return;
+  download_->senders[cause.sender] = {runtime_.get_time()};
+  for (AssembledPiece& piece : download_->assembler.take_complete_pieces()) {
+    if (!download_->has_piece_list) return store_manifest(std::move(piece));
+    runtime_.environment.increment_counter("snapshot_piece_fetched");
+    submit_download_job(JobQueue::history, cause.sender, [piece = std::move(piece)](SnapshotStore& store) {
+      store.get_pieces().write_piece(piece.id, piece.verify_content());
+      return Completion();
+    });
+  }
+  continue_download();
+}
+
+void SnapshotFetcher::submit_download_job(JobQueue queue, ReplicaId source, DownloadJob job) {
+  ++download_->running_job_count;
+  SnapshotStore& store = snapshotter_.get_store();
+  runtime_.submit_job(queue,
+                      [this, &store, source, id = download_->id, job = std::move(job)]() -> Completion {
+                        return [this, source, id, result = capture_error([&] { return job(store); })] {
+                          const auto* error = std::get_if<Error>(&result);
+                          if (error != nullptr && error->get_code() == ErrorCode::io_failure) throw *error;
+                          if (!download_ || download_->id != id) return;
+                          if (error != nullptr) return fail_download(source, error->what());
+                          --download_->running_job_count;
+                          if (const auto& completion = std::get<Completion>(result)) completion();
+                          if (download_) continue_download();
+                        };
+                      });
+}
+
+void SnapshotFetcher::store_manifest(AssembledPiece piece) {
+  submit_download_job(
+      JobQueue::snapshot, download_->cause.sender,
+      [this, piece = std::move(piece), proof = *download_->proof](SnapshotStore& store) -> Completion {
+        const CertifiedSnapshot certified =
+            store.add_manifest(runtime_.options.genesis, proof, piece.verify_content());
+        return [this, certified, missing_pieces = store.list_missing_pieces(*certified.snapshot)] {
+          download_->certified = certified;
+          partial_snapshot_ = certified.snapshot;
+          request_pieces(missing_pieces);
+          spdlog::info("fetching {} pieces of the snapshot at index {} from {} and {} more peers",
+                       missing_pieces.size(), certified.snapshot->id.last_id.index,
+                       format_replica_name(download_->cause.sender), download_->senders.size() - 1);
+        };
+      });
+}
+
+// The leader's uplink carries the live frames, so it sends pieces only if it is the source.
+void SnapshotFetcher::request_pieces(const std::vector<PieceId>& pieces) {
+  for (const PieceId& id : pieces) download_->assembler.add_piece(id);
+  download_->has_piece_list = true;
+  const uint64_t max_failure_count = sources_.at(download_->cause.sender).failure_count;
+  for (const ReplicaId replica : rank_sources()) {
+    if (replica != leader_monitor_.get_leader() && sources_.at(replica).failure_count <= max_failure_count &&
+        download_->senders.size() < max_sender_count) {
+      download_->senders.try_emplace(replica);
+    }
+  }
+}
+
+void SnapshotFetcher::continue_download() {
+  Download& download = *download_;
+  if (download.running_job_count >= max_running_job_count) return;
+  const auto send_requests = [&](ReplicaId replica) {
+    if (download.assembler.get_outstanding_requests(replica).empty()) {
+      download.senders.at(replica).last_progress_time = runtime_.get_time();
+    }
+    while (const auto request = download.assembler.take_next_request(replica)) {
+      messenger_.send_message(replica, *request);
+    }
+  };
+  send_requests(download.cause.sender);  // It is the nearest, and is sure to have every piece.
+  for (const auto& [replica, sender] : download.senders) send_requests(replica);
+  if (!download.has_piece_list || !download.assembler.is_finished() || download.running_job_count > 0) return;
+  if (download.certified) return load_snapshot();
+  finish_download();
+}
+
+void SnapshotFetcher::load_snapshot() {
+  submit_download_job(
+      JobQueue::snapshot, download_->cause.sender,
+      [this, certified = *download_->certified, is_repair = download_->is_repair,
+       hash_seed = runtime_.environment.draw_random_number()](SnapshotStore& store) -> Completion {
+        const auto loaded =
+            std::make_shared<LoadedSnapshot>(store.load_snapshot(certified.snapshot, hash_seed));
+        if (!is_repair) store.save_certified(certified);
+        return [this, certified, loaded, is_repair] {
+          const Cause cause = download_->cause;
+          finish_download();
+          if (is_repair) {
+            snapshotter_.replace_builds(certified.snapshot, std::move(*loaded));
+          } else if (lacks_entry(certified.snapshot->id.last_id)) {
+            snapshotter_.install_snapshot(certified, std::move(*loaded), cause);
+          }
+        };
+      });
+}
+
+void SnapshotFetcher::finish_download() {
+  if (download_->is_repair) next_download_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
+  download_.reset();
+  partial_snapshot_ = nullptr;
+  startup_deadline_ = {};
+  last_commit_time_ = runtime_.get_time();
+}
+
+// The source gets several tries. Another sender that is silent leaves its pieces to the rest.
+void SnapshotFetcher::retry_requests() {
+  Download& download = *download_;
+  const auto has_timed_out = [&](ReplicaId replica) {
+    const Duration elapsed_time = runtime_.get_time() - download.senders.at(replica).last_progress_time;
+    return elapsed_time > runtime_.options.election_timeout * request_timeout &&
+           (download.is_awaiting_offer() || !download.assembler.get_outstanding_requests(replica).empty());
+  };
+  const ReplicaId source = download.cause.sender;
+  if (has_timed_out(source)) {
+    Sender& sender = download.senders.at(source);
+    if (++sender.retry_count > max_retry_count) return fail_download(source, "the source does not answer");
+    sender.last_progress_time = runtime_.get_time();
+    if (download.is_awaiting_offer()) messenger_.send_message(source, SnapshotRequest{download.id});
+    for (const ChunkRequest& request : download.assembler.get_outstanding_requests(source)) {
+      messenger_.send_message(source, request);
+    }
+  }
+  const auto silent =
+      std::ranges::find_if(download.senders, [&](const auto& entry) { return has_timed_out(entry.first); });
+  if (silent == download.senders.end()) return;
+  download.assembler.reassign_pieces(silent->first);
+  download.senders.erase(silent);
+  continue_download();
+}
+
+void SnapshotFetcher::handle_tick() {
+  const Duration now = runtime_.get_time();
+  startup_deadline_ = std::min(startup_deadline_, now + runtime_.options.election_timeout * startup_duration);
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  const bool is_up_to_date =
+      std::ranges::none_of(sources_, [&](const auto& entry) { return entry.second.index > commit_index; });
+  if (std::exchange(observed_commit_index_, commit_index) != commit_index || is_up_to_date)
+    last_commit_time_ = now;
+  if (partial_snapshot_ && partial_snapshot_->id.last_id.index <= commit_index) partial_snapshot_ = nullptr;
+
+  if (get_target_index() != 0 && !download_->assembler.is_finished() && !log_writer_.has_space_for_writes()) {
+    fail_download(download_->cause.sender, "this replica's disk is nearly full");
+  } else if (download_) {
+    retry_requests();
+  } else if ((!is_up_to_date || snapshotter_.is_repairing()) && now >= next_download_time_) {
+    if (const ReplicaId source = select_source(); source != no_replica) {
+      start_download(source);
+      messenger_.send_message(source, SnapshotRequest{download_->id});
+    } else if (snapshotter_.is_repairing()) {
+      start_repair_without_offer();
+    }
+  }
+}
+
+}  // namespace lemark

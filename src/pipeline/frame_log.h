@@ -1,0 +1,109 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "pipeline/format_activation.h"
+#include "pipeline/log_writer.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/disaster_recovery.h"
+#include "protocol/local_conditions.h"
+#include "protocol/protocol_log.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+struct LogFrame {
+  SharedFrame frame;
+  std::shared_ptr<const LeafList> leaves;
+  SharedElection election;     // Of the frame's term.
+  uint64_t memory_offset = 0;  // The predecessor's, plus its estimate_memory_bytes.
+};
+
+size_t estimate_memory_bytes(const LogFrame& frame);
+
+// The content of a frame that the leader is about to append.
+struct FrameDraft {
+  std::vector<ControlEntry> control_entries;
+  std::vector<SharedBatch> batches;
+  SharedBytes compressed_batches;
+  std::vector<BatchLookup> lookups;
+  Timestamp ledger_time = 0;
+  bool ends_with_checkpoint = false;
+};
+
+class FrameObserver {
+ public:
+  virtual ~FrameObserver() = default;
+
+  // The log has gained `frame`, in any role.
+  virtual void handle_frame(const Frame& /*frame*/, std::span<const SharedBatch> /*batches*/) {}
+  // The log has lost its frames after `last_index`.
+  virtual void handle_rollback(LogIndex last_index) = 0;
+};
+
+// Executes frames and has them stored, and keeps the recent ones in memory: all that are uncommitted or not
+// durable, and older ones up to a byte limit.
+class FrameLog : public LogObserver {
+ public:
+  FrameLog(Runtime& runtime, const LocalConditions& conditions, Ledger& ledger, const Consensus& consensus,
+           const ConfigurationChain& configurations, DisasterRecovery& recovery, ProtocolLog& log,
+           LogWriter& log_writer);
+
+  void add_frame_observer(FrameObserver& observer) { observers_.push_back(&observer); }
+
+  // Executes and appends a leader's frame. Returns a result per transfer.
+  std::vector<TransferResult> append_frame(FrameDraft draft);
+  // Verifies, executes and appends a frame that follows the last entry. The signatures of `batches` are
+  // already verified. Throws an Error, and changes nothing, if the frame is invalid.
+  void accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches,
+                    std::span<const BatchLookup> lookups, const Cause& cause);
+
+  // Call it once a snapshot has replaced the ledger.
+  void forget_frames();
+
+  void handle_commit(LogIndex first_index) override;
+  void handle_truncation(LogIndex last_index) override;
+  void handle_term_start(const ElectionCertificate& election, Timestamp ledger_time) override;
+
+  // While replaying, frames and certificates come from the store and are not written to it again.
+  void set_replaying(bool is_replaying) { is_replaying_ = is_replaying; }
+  bool is_replaying() const { return is_replaying_; }
+
+  // Returns nullptr if the frame that holds `index` is not in memory. Valid until the log changes.
+  const LogFrame* find_frame(LogIndex index) const;
+  // The memory of the frames after `index`, which is at or above the commit index.
+  uint64_t count_bytes_after(LogIndex index) const;
+  // The latest version that every replica reads.
+  FormatVersion get_format_version() const;
+
+  // False if `lookups` predate the latest snapshot or have failed. Execution would then read the disk on this
+  // thread.
+  bool are_lookups_current(std::span<const BatchLookup> lookups) const;
+  // True if they are not current, and no repair of the duplicate window is in progress.
+  bool should_repeat_lookups(std::span<const BatchLookup> lookups) const;
+
+ private:
+  void store_frame(LogFrame frame, std::span<const SharedBatch> batches);
+  void evict_frames();
+
+  Runtime& runtime_;
+  const LocalConditions& conditions_;
+  Ledger& ledger_;
+  const Consensus& consensus_;
+  const ConfigurationChain& configurations_;
+  DisasterRecovery& recovery_;
+  ProtocolLog& log_;
+  LogWriter& log_writer_;
+
+  std::deque<LogFrame> frames_;
+  size_t frame_bytes_ = 0;
+  std::vector<FrameObserver*> observers_;
+  LogIndex embedded_certificate_index_ = 0;
+  FormatActivation format_activation_;
+  bool is_replaying_ = false;
+};
+
+}  // namespace lemark

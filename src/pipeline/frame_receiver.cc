@@ -1,0 +1,193 @@
+// The subscription: choosing a source, acknowledging it, and noticing that it has stalled.
+
+#include "pipeline/frame_receiver.h"
+
+namespace lemark {
+namespace {
+
+// The stall timeout doubles this many times before a leader that sends nothing is distrusted.
+constexpr int max_stall_count = 2;
+// In election timeouts.
+constexpr int relay_retry_delay = 10;
+constexpr int max_stale_frame_duration = 10;
+constexpr int max_certificate_age = 4;
+// Longer than a correct leader waits for a commit before it steps down.
+constexpr int commit_timeout = 25;
+
+}  // namespace
+
+bool FrameReceiver::is_current(const Cause& cause, uint64_t subscription_id) const {
+  return cause.sender == subscription_.source && subscription_id == subscription_.id;
+}
+
+ReplicaId FrameReceiver::select_source() const {
+  if (consensus_.get_role() != Role::follower) return no_replica;
+  if (conditions_.should_pause_replication()) return no_replica;
+  if (leader_monitor_.get_leader() != no_replica) {
+    // Only the leader resolves a divergence, and a log that reaches the current term has none.
+    const bool can_use_relay = leader_monitor_.get_relay() != no_replica &&
+                               runtime_.get_time() >= relay_retry_time_ &&
+                               consensus_.get_last_id().term == consensus_.get_term();
+    return can_use_relay ? leader_monitor_.get_relay() : leader_monitor_.get_leader();
+  }
+  // A subscription that precedes the successor's election saves a round trip before its first commit.
+  if (!consensus_.is_recovering())
+    return leader_monitor_.get_successor() == runtime_.get_self() ? no_replica
+                                                                  : leader_monitor_.get_successor();
+  const auto configuration = configurations_.get_latest();
+  const std::vector<ReplicaRecord>& replicas = configuration->replicas;
+  size_t offset = recovery_source_offset_ % replicas.size();
+  if (replicas[offset].id == runtime_.get_self()) offset = (offset + 1) % replicas.size();
+  return replicas[offset].id == runtime_.get_self() ? no_replica : replicas[offset].id;
+}
+
+void FrameReceiver::update_subscription() {
+  const uint64_t abandoned_count = log_.get_abandoned_branch_count();
+  if (std::exchange(abandoned_branch_count_, abandoned_count) != abandoned_count) cancel_subscription();
+  const ReplicaId source = select_source();
+  if (source == subscription_.source) return;
+  cancel_subscription();
+  const Duration now = runtime_.get_time();
+  if (source == no_replica || now < next_subscription_time_) return;
+  log_.drop_unsigned_tail();
+  subscription_ = {.source = source,
+                   .id = runtime_.environment.draw_random_number(),
+                   .last_acknowledgement_time = now,
+                   .start_time = now,
+                   .last_progress_time = now,
+                   .last_idle_time = now};
+  const ReplicaId leader = leader_monitor_.get_leader();
+  runtime_.environment.increment_counter(source == leader       ? "subscribed_to_leader"
+                                         : leader == no_replica ? "subscribed_without_leader"
+                                                                : "subscribed_to_relay");
+  messenger_.send_message(
+      source,
+      Subscribe{subscription_.id, consensus_.get_terms().list_run_ends(consensus_.get_commit_id().index)});
+}
+
+void FrameReceiver::cancel_subscription() {
+  if (subscription_.source == no_replica) return;
+  messenger_.send_message(subscription_.source, Unsubscribe{subscription_.id});
+  subscription_ = {};
+}
+
+void FrameReceiver::abandon_source() {
+  const Duration now = runtime_.get_time();
+  // Without a leader the relay is out of date, and may be selected again at once in another role.
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (subscription_.source == leader_monitor_.get_relay() && leader != no_replica &&
+      subscription_.source != leader) {
+    relay_retry_time_ = now + runtime_.options.election_timeout * relay_retry_delay;
+  } else {
+    next_subscription_time_ = now + runtime_.options.heartbeat_interval / 4;
+  }
+  ++recovery_source_offset_;
+  cancel_subscription();
+}
+
+void FrameReceiver::handle_message(const Cause& cause, const SubscriptionEnd& message) {
+  if (is_current(cause, message.subscription_id)) abandon_source();
+}
+
+void FrameReceiver::handle_disconnect(ReplicaId peer) {
+  if (peer == subscription_.source) abandon_source();
+}
+
+void FrameReceiver::acknowledge_frames() {
+  subscription_.unacknowledged_bytes = 0;
+  subscription_.unacknowledged_frame_count = 0;
+  subscription_.last_acknowledgement_time = runtime_.get_time();
+  messenger_.send_message(subscription_.source, Progress{subscription_.id, subscription_.appended_index});
+}
+
+// False while this replica is up to date, or is itself the cause of the delay.
+bool FrameReceiver::is_waiting_for_source() const {
+  if (subscription_.truncation) return false;
+  if (const IncomingFrame* next = find_next_frame()) {
+    return !is_time_acceptable(next->frame->header) || exceeds_uncommitted_limit(next->frame->header);
+  }
+  return leader_monitor_.get_leader() == no_replica ||
+         leader_monitor_.get_leader_last_id() > consensus_.get_last_id();
+}
+
+bool FrameReceiver::is_backlogged() const {
+  return subscription_.source != no_replica && runtime_.get_time() - subscription_.last_idle_time >
+                                                   runtime_.options.heartbeat_interval * min_significant_lag;
+}
+
+// This subscription's frames queue behind it. The limit stops a source that only ever sends such frames.
+void FrameReceiver::observe_stale_frame(ReplicaId sender) {
+  const Duration now = runtime_.get_time();
+  if (sender == subscription_.source &&
+      now - subscription_.start_time < runtime_.options.election_timeout * max_stale_frame_duration) {
+    subscription_.last_progress_time = now;
+  }
+}
+
+// A frame beyond a gap shows a loss. Silence more often means a full link, which subscribing again would fill
+// further.
+Duration FrameReceiver::get_stall_timeout() const {
+  const Duration timeout = runtime_.options.election_timeout * (subscription_.frames.empty() ? 3 : 1) / 2;
+  return timeout * (1 << stall_count_);
+}
+
+// A leader that commits serves a majority, which would not replace it. The fault is then probably here.
+void FrameReceiver::distrust_stalled_leader() {
+  if (runtime_.get_time() - certified_time_ > runtime_.options.election_timeout * max_certificate_age) {
+    leader_monitor_.distrust_replica(leader_monitor_.get_leader());
+  }
+}
+
+// A source can keep sending valid frames, or win one term after another, and never let anything commit.
+void FrameReceiver::check_commit_progress() {
+  const Duration now = runtime_.get_time();
+  const Duration elapsed_time = now - std::exchange(commit_check_time_, now);
+  const ReplicaId source = subscription_.source;
+  if (source == no_replica) return;
+  const std::pair position(source, consensus_.get_commit_id().index);
+  const bool is_waiting = std::exchange(commit_wait_position_, position) == position &&
+                          log_.count_uncommitted_entries() > 0 && log_writer_.has_space_for_frames();
+  commit_wait_time_ = is_waiting ? commit_wait_time_ + elapsed_time : Duration{};
+  if (commit_wait_time_ > runtime_.options.election_timeout * commit_timeout) {
+    commit_wait_time_ = {};
+    runtime_.environment.increment_counter("commit_stalled");
+    abandon_source();
+    if (source == leader_monitor_.get_leader()) distrust_stalled_leader();
+  }
+}
+
+void FrameReceiver::handle_tick() {
+  const Duration now = runtime_.get_time();
+  const EntryId certified_id = log_.get_highest_certified_id();
+  if (std::exchange(certified_id_, certified_id) != certified_id) certified_time_ = now;
+  check_commit_progress();
+  if (subscription_.source == no_replica) return;
+  const ReplicaOptions& options = runtime_.options;
+  if (now - subscription_.last_acknowledgement_time >= options.heartbeat_interval) acknowledge_frames();
+  if (!is_waiting_for_source()) subscription_.last_progress_time = now;
+  if (now - subscription_.last_progress_time <= get_stall_timeout()) return;
+
+  runtime_.environment.increment_counter("subscription_stalled");
+  if (const IncomingFrame* next = find_next_frame();
+      next != nullptr && exceeds_uncommitted_limit(next->frame->header))
+    runtime_.environment.increment_counter("uncommitted_limit_reached");
+  const ReplicaId source = subscription_.source;
+  abandon_source();
+  if (source == leader_monitor_.get_leader() && ++stall_count_ > max_stall_count) {
+    stall_count_ = 0;
+    distrust_stalled_leader();
+  }
+}
+
+void FrameReceiver::make_progress() {
+  update_subscription();
+  if (subscription_.truncation) apply_truncation();
+  if (!subscription_.frames.empty()) {
+    start_verifications();
+    append_frames();
+    start_verifications();
+  }
+  if (find_next_frame() == nullptr) subscription_.last_idle_time = runtime_.get_time();
+}
+
+}  // namespace lemark

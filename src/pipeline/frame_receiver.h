@@ -1,0 +1,139 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "pipeline/frame_log.h"
+#include "pipeline/log_writer.h"
+#include "protocol/certifier.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/durable_signer.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/ledger_clock.h"
+#include "protocol/local_conditions.h"
+#include "protocol/messenger.h"
+#include "protocol/protocol_log.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Keeps a follower subscribed to one source, and appends the frames that it sends.
+//
+// The source is the leader or its successor, the site's relay, or any peer while recovering without a leader.
+// No source is trusted: an unsigned tail counts for nothing until a checkpoint confirms it, and it is dropped
+// whenever a subscription starts.
+class FrameReceiver : public Component {
+ public:
+  FrameReceiver(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+                const Consensus& consensus, const ConfigurationChain& configurations,
+                LedgerClock& ledger_clock, Messenger& messenger, LeaderMonitor& leader_monitor,
+                DurableSigner& signer, ProtocolLog& log, Certifier& certifier, LogWriter& log_writer,
+                FrameLog& frame_log)
+      : Component(runtime),
+        conditions_(conditions),
+        ledger_(ledger),
+        consensus_(consensus),
+        configurations_(configurations),
+        ledger_clock_(ledger_clock),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        signer_(signer),
+        log_(log),
+        certifier_(certifier),
+        log_writer_(log_writer),
+        frame_log_(frame_log) {}
+
+  void handle_message(const Cause& cause, const FrameDelivery& message);
+  void handle_message(const Cause& cause, const Divergence& message);
+  void handle_message(const Cause& cause, const SubscriptionEnd& message);
+  void handle_disconnect(ReplicaId peer);
+  // True if received frames have waited to be appended for a while, without a break.
+  bool is_backlogged() const;
+
+  void handle_tick() override;
+  void make_progress() override;
+
+ private:
+  struct IncomingFrame {
+    SharedFrame frame;
+    Cause cause;
+    bool is_started = false;
+    std::optional<Result<std::vector<SharedBatch>>> batches;  // Set once verified on the pool.
+    std::vector<BatchLookup> lookups;
+  };
+  struct Truncation {
+    EntryId checkpoint;
+    Cause cause;
+  };
+  struct Subscription {
+    ReplicaId source = no_replica;
+    uint64_t id = 0;
+    std::map<LogIndex, std::shared_ptr<IncomingFrame>> frames;  // By first index.
+    size_t queued_bytes = 0;
+    std::optional<Truncation> truncation;  // Waits for a lowered mark to become durable.
+    LogIndex appended_index = 0;
+    size_t unacknowledged_bytes = 0;
+    size_t unacknowledged_frame_count = 0;
+    Duration last_acknowledgement_time{};
+    Duration start_time{};
+    Duration last_progress_time{};
+    Duration last_idle_time{};  // When no received frame was waiting.
+  };
+
+  bool is_current(const Cause& cause, uint64_t subscription_id) const;
+  ReplicaId select_source() const;
+  void update_subscription();
+  // The next subscription starts from the end of the log as it then is.
+  void cancel_subscription();
+  // Cancels the subscription, and prefers another source if there is one.
+  void abandon_source();
+  void acknowledge_frames();
+  bool is_waiting_for_source() const;
+  // Notes that a frame of an earlier subscription has arrived from `sender`.
+  void observe_stale_frame(ReplicaId sender);
+  Duration get_stall_timeout() const;
+  void check_commit_progress();
+  void distrust_stalled_leader();
+
+  void apply_truncation();
+  void start_verifications();
+  IncomingFrame* find_next_frame() const;
+  bool is_time_acceptable(const FrameHeader& header) const;
+  bool has_capacity_for(const Frame& frame) const;
+  bool exceeds_uncommitted_limit(const FrameHeader& header) const;
+  void reject_stream(const Cause& cause, std::string_view message_name, const Error& error);
+  void append_frames();
+  void append_frame(const IncomingFrame& incoming);
+
+  const LocalConditions& conditions_;
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  const ConfigurationChain& configurations_;
+  LedgerClock& ledger_clock_;
+  Messenger& messenger_;
+  LeaderMonitor& leader_monitor_;
+  DurableSigner& signer_;
+  ProtocolLog& log_;
+  Certifier& certifier_;
+  LogWriter& log_writer_;
+  FrameLog& frame_log_;
+
+  Subscription subscription_;
+  uint64_t abandoned_branch_count_ = 0;
+  int stall_count_ = 0;
+  size_t verifying_frame_count_ = 0;
+  size_t recovery_source_offset_ = 0;
+  Duration next_subscription_time_{};
+  Duration relay_retry_time_{};
+  // How long this source and commit index have lasted with uncommitted entries, while subscribed.
+  std::pair<ReplicaId, LogIndex> commit_wait_position_;
+  Duration commit_wait_time_{};
+  Duration commit_check_time_{};
+  // The highest certified checkpoint, and when it last changed.
+  EntryId certified_id_;
+  Duration certified_time_{};
+};
+
+}  // namespace lemark

@@ -1,0 +1,209 @@
+// The frames of a subscription: queueing, verifying on the pool, resolving a divergence, and appending.
+
+#include "pipeline/frame_receiver.h"
+#include "replication/send_window.h"
+
+namespace lemark {
+namespace {
+
+// Bounds the memory of decompressed frames.
+constexpr size_t max_verified_frame_count = 32;
+// A replica that catches up verifies one embedded certificate per this many entries or checkpoints.
+constexpr uint64_t entries_per_commit = 10'000;
+constexpr size_t checkpoints_per_commit = 32;
+// Multiples of max_uncommitted_bytes, which a correct leader exceeds by only a few frames.
+constexpr uint64_t tail_limit_factor = 2;
+constexpr uint64_t uncommitted_limit_factor = 4;
+// About 1 ms of work, which is worth a thread's wakeup.
+constexpr size_t signatures_per_thread = 16;
+
+Result<std::vector<SharedBatch>> verify_batches(Environment& environment, std::string_view origin,
+                                                const Frame& frame) {
+  const auto run_loop = [&](size_t count, const LoopBody& body) {
+    environment.run_parallel_loop(count, count / signatures_per_thread, body);
+  };
+  return capture_error([&] { return verify_frame_batches(origin, frame, run_loop); });
+}
+
+Error make_branch_error(EntryId id) {
+  return {ErrorCode::invalid_argument,
+          fmt::format("the two logs do not both end a frame at {}", format_transaction_id(id))};
+}
+
+}  // namespace
+
+void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& message) {
+  if (!is_current(cause, message.subscription_id)) return observe_stale_frame(cause.sender);
+  SharedFrame frame = parse_frame(message.tail);
+  if (frame->header.first_index <= subscription_.appended_index) return;
+  const EntryId last_id = consensus_.get_last_id();
+  if (frame->header.term == last_id.term && frame->header.first_index <= last_id.index &&
+      frame->header.get_last_id().index > last_id.index) {
+    return reject_stream(cause, FrameDelivery::name, make_branch_error(last_id));
+  }
+  if (subscription_.queued_bytes >= max_window_bytes + max_frame_bytes ||
+      subscription_.frames.size() > max_window_frame_count) {
+    throw_error(ErrorCode::invalid_argument, "the source exceeds its send window");
+  }
+  auto& incoming = subscription_.frames[frame->header.first_index];
+  if (incoming) return;
+  subscription_.queued_bytes += frame->encoded.size();
+  incoming = std::make_shared<IncomingFrame>(IncomingFrame{std::move(frame), cause});
+}
+
+void FrameReceiver::handle_message(const Cause& cause, const Divergence& message) {
+  if (!is_current(cause, message.subscription_id) || subscription_.appended_index != 0) return;
+  if (message.certificate) certifier_.learn_certificate(*message.certificate, cause);
+  // A leader that has restarted may have lost the entries of its term.
+  const bool is_from_leader =
+      cause.sender == leader_monitor_.get_leader() && message.source_checkpoint.term == consensus_.get_term();
+  if (!is_from_leader &&
+      (!consensus_.is_recovering() || message.source_checkpoint <= consensus_.get_last_checkpoint().id)) {
+    return abandon_source();
+  }
+  if (message.common_id == consensus_.get_last_id() || subscription_.truncation) return;
+  if (message.common_id.index > consensus_.get_commit_id().index &&
+      consensus_.find_checkpoint(message.common_id) == nullptr) {
+    return reject_stream(cause, Divergence::name, make_branch_error(message.common_id));
+  }
+  if (!consensus_.can_truncate_log(message.common_id, log_.get_highest_certified_id()) &&
+      message.common_id < consensus_.get_signer_state().mark) {
+    log_.lower_mark(message, cause);
+  }
+  subscription_.truncation = {message.common_id, cause};
+}
+
+void FrameReceiver::apply_truncation() {
+  const auto [checkpoint, cause] = *subscription_.truncation;
+  if (consensus_.can_truncate_log(checkpoint, log_.get_highest_certified_id())) {
+    if (checkpoint < consensus_.get_signer_state().mark)
+      runtime_.environment.increment_counter("truncated_below_mark");
+    log_.truncate_log(checkpoint, cause);
+  } else if (consensus_.get_signer_state().mark != consensus_.get_saved_signer_state().mark) {
+    return;
+  }
+  subscription_.truncation.reset();
+}
+
+void FrameReceiver::start_verifications() {
+  size_t frame_count = 0;
+  for (const auto& [first_index, incoming] : subscription_.frames) {
+    if (++frame_count > max_verified_frame_count || verifying_frame_count_ >= max_verified_frame_count)
+      return;
+    if (std::exchange(incoming->is_started, true) && !frame_log_.should_repeat_lookups(incoming->lookups))
+      continue;
+    if (incoming->frame->batches.empty()) {
+      incoming->batches.emplace();
+      continue;
+    }
+    ++verifying_frame_count_;
+    incoming->lookups.clear();
+    runtime_.submit_job(
+        JobQueue::pool,
+        [this, incoming = incoming, origin = runtime_.get_origin(),
+         verified = std::exchange(incoming->batches, std::nullopt),
+         stored = ledger_.get_stored_references()]() -> Completion {
+          auto batches =
+              verified ? *verified : verify_batches(runtime_.environment, origin, *incoming->frame);
+          std::vector<BatchLookup> lookups;
+          if (const auto* valid_batches = std::get_if<0>(&batches))
+            lookups = try_look_up_batches(stored, *valid_batches);
+          return [this, incoming, batches = std::move(batches), lookups = std::move(lookups)]() mutable {
+            --verifying_frame_count_;
+            incoming->batches = std::move(batches);
+            incoming->lookups = std::move(lookups);
+          };
+        });
+  }
+}
+
+FrameReceiver::IncomingFrame* FrameReceiver::find_next_frame() const {
+  if (subscription_.frames.empty() || subscription_.truncation) return nullptr;
+  IncomingFrame& incoming = *subscription_.frames.begin()->second;
+  return incoming.frame->header.get_previous_id() == consensus_.get_last_id() ? &incoming : nullptr;
+}
+
+// Ledger time never falls, so a frame from the future would expire references for good. It waits until
+// this replica's clock, or a majority's certificate, supports it.
+bool FrameReceiver::is_time_acceptable(const FrameHeader& header) const {
+  const Timestamp own_time =
+      std::max(runtime_.environment.get_wall_time(), ledger_clock_.get_own_time(runtime_.get_time()));
+  return header.ledger_time <= ledger_.get_time() ||
+         header.ledger_time <= own_time + max_clock_skew.count() ||
+         header.get_last_id() <= log_.get_highest_certified_id();
+}
+
+bool FrameReceiver::has_capacity_for(const Frame& frame) const {
+  const LogWriter& writer = log_writer_;
+  return writer.has_capacity() && (frame.batches.empty() || writer.has_space_for_frames()) &&
+         !signer_.is_awaiting_sync() && conditions_.has_snapshot_capacity();
+}
+
+// A certified frame commits soon, and a new term's first frame lets its leader commit the backlog.
+bool FrameReceiver::exceeds_uncommitted_limit(const FrameHeader& header) const {
+  const uint64_t uncommitted_bytes = frame_log_.count_bytes_after(consensus_.get_commit_id().index);
+  return uncommitted_bytes > runtime_.options.max_uncommitted_bytes * uncommitted_limit_factor &&
+         header.term == header.previous_term && header.get_last_id() > log_.get_highest_certified_id();
+}
+
+void FrameReceiver::reject_stream(const Cause& cause, std::string_view message_name, const Error& error) {
+  messenger_.reject_message(cause, message_name, error);
+  abandon_source();
+  log_.drop_unsigned_tail();
+  // The source may be correct, if an earlier leader has signed two logs and this replica has the one that
+  // was not certified. The logs' terms do not show where they differ, so it starts again from its commit.
+  const EntryId commit_id = consensus_.get_commit_id();
+  if (consensus_.get_last_id().term < consensus_.get_term() &&
+      consensus_.can_truncate_log(commit_id, log_.get_highest_certified_id())) {
+    runtime_.environment.increment_counter("uncommitted_log_discarded");
+    log_.truncate_log(commit_id, {});
+  } else if (cause.sender == leader_monitor_.get_leader()) {
+    leader_monitor_.distrust_replica(cause.sender);
+  }
+}
+
+void FrameReceiver::append_frames() {
+  while (IncomingFrame* next = find_next_frame()) {
+    if (!next->batches || !has_capacity_for(*next->frame) || !is_time_acceptable(next->frame->header)) break;
+    if (!frame_log_.are_lookups_current(next->lookups) || exceeds_uncommitted_limit(next->frame->header))
+      break;
+    const auto incoming = std::move(subscription_.frames.begin()->second);
+    subscription_.frames.erase(subscription_.frames.begin());
+    try {
+      append_frame(*incoming);
+    } catch (const Error& error) {
+      return reject_stream(incoming->cause, FrameDelivery::name, error);
+    }
+  }
+  if (subscription_.unacknowledged_bytes >= max_window_bytes / 8 ||
+      subscription_.unacknowledged_frame_count >= max_window_frame_count / 8) {
+    acknowledge_frames();
+  }
+}
+
+void FrameReceiver::append_frame(const IncomingFrame& incoming) {
+  if (const auto* error = std::get_if<Error>(&*incoming.batches)) throw *error;
+  const Frame& frame = *incoming.frame;
+  const uint64_t tail_bytes = frame_log_.count_bytes_after(consensus_.get_last_checkpoint().id.index);
+  if (tail_bytes > runtime_.options.max_uncommitted_bytes * tail_limit_factor) {
+    throw_error(ErrorCode::invalid_argument, "the unsigned tail has {} bytes", tail_bytes);
+  }
+  const bool needs_commit = log_.count_uncommitted_entries() >= entries_per_commit ||
+                            consensus_.get_checkpoints().size() >= checkpoints_per_commit;
+  if (frame.certificate &&
+      (needs_commit || frame.certificate->checkpoint.id > log_.get_highest_certified_id())) {
+    certifier_.learn_certificate(*frame.certificate, incoming.cause);
+  }
+  frame_log_.accept_frame(incoming.frame, std::get<std::vector<SharedBatch>>(*incoming.batches),
+                          incoming.lookups, incoming.cause);
+  if (frame.proposal) certifier_.apply_certificates();
+
+  stall_count_ = 0;
+  subscription_.last_progress_time = runtime_.get_time();
+  subscription_.appended_index = frame.header.get_last_id().index;
+  subscription_.queued_bytes -= frame.encoded.size();
+  subscription_.unacknowledged_bytes += frame.encoded.size();
+  ++subscription_.unacknowledged_frame_count;
+}
+
+}  // namespace lemark

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/consensus.h"
+#include "history/history.h"
+#include "ledger/ledger.h"
+#include "pipeline/frame_log.h"
+#include "pipeline/log_writer.h"
+#include "protocol/leadership.h"
+#include "protocol/messenger.h"
+#include "protocol/protocol_log.h"
+#include "replication/send_window.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Streams this replica's log to its subscribers. Every replica is a source: as the leader, as a relay,
+// or for a recovering peer.
+class FrameSender : public Component, public FrameObserver {
+ public:
+  FrameSender(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, Messenger& messenger,
+              ProtocolLog& log, Leadership& leadership, LogWriter& log_writer, const History& history,
+              FrameLog& frame_log);
+
+  void handle_message(const Cause& cause, const Subscribe& message);
+  void handle_message(const Cause& cause, const Progress& message);
+  void handle_message(const Cause& cause, const Unsubscribe& message);
+  void handle_rollback(LogIndex last_index) override;
+
+  void handle_tick() override;
+  void make_progress() override;
+
+ private:
+  struct Subscription {
+    uint64_t id = 0;
+    LogIndex next_index = 0;
+    SendWindow window;
+    Duration last_message_time{};
+  };
+
+  Subscription* find_subscription(ReplicaId peer, uint64_t id);
+  Divergence describe_divergence(uint64_t subscription_id, EntryId common_id) const;
+  void send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame);
+  void read_stored_frames(ReplicaId peer, const Subscription& subscription);
+  void hand_over_for_corruption();
+  void send_stored_frames(ReplicaId peer, Subscription& subscription,
+                          const Result<std::vector<SharedFrame>>& frames);
+
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  Messenger& messenger_;
+  ProtocolLog& log_;
+  Leadership& leadership_;
+  LogWriter& log_writer_;
+  const History& history_;
+  FrameLog& frame_log_;
+
+  std::map<ReplicaId, Subscription> subscriptions_;
+  Duration next_handover_time_{};
+  ReplicaSet reading_peers_ = 0;  // Each peer has at most one disk read in progress.
+};
+
+}  // namespace lemark

@@ -1,0 +1,99 @@
+#include "pipeline/governance.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/codec.h"
+#include "receipt/weak_keys.h"
+
+namespace lemark {
+
+// Transfers wait for the change, so it begins only if it can finish at once.
+void Governance::check_readiness(const Configuration& next) const {
+  const ReplicaSet ready_replicas =
+      leadership_.get_caught_up_followers() | to_replica_set(runtime_.get_self());
+  for (const ReplicaRecord& replica : next.replicas) {
+    if (!replica.is_voter || consensus_.is_voter(replica.id)) continue;
+    if (!contains_replica(ready_replicas, replica.id)) {
+      throw_error(ErrorCode::overloaded,
+                  "learner r{} has not caught up; check that it runs with a current history", replica.id);
+    }
+    // Otherwise a series of replacements could remove every copy of old entries. If every voter lacks some
+    // too, they may be lost, and waiting would block every replacement.
+    if (leadership_.is_backfilling(replica.id) && leadership_.has_whole_history()) {
+      throw_error(ErrorCode::overloaded, "learner r{} is still backfilling old entries", replica.id);
+    }
+  }
+  if (next.get_voters() != consensus_.get_quorum().voters &&
+      !contains_majority(ready_replicas, next.get_voters())) {
+    throw_error(ErrorCode::overloaded, "no majority of the voters of configuration {} has caught up",
+                next.number);
+  }
+}
+
+void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback) {
+  const Configuration& next = signed_proposal.proposal.configuration;
+  try {
+    if (!consensus_.is_leader() || !consensus_.is_voter(runtime_.get_self()) ||
+        leadership_.get_successor() != no_replica) {
+      throw_error(ErrorCode::not_leader, "r{} does not lead", runtime_.get_self());
+    }
+    const SharedConfigurationState& state = ledger_.get_configuration_state();
+    if (request_ || state->pending || state != ledger_.get_committed_configuration_state()) {
+      throw_error(ErrorCode::overloaded, "an earlier configuration change has not committed");
+    }
+    if (const Configuration* existing = state->history.find_configuration(next.number);
+        next.number > 0 && existing != nullptr && *existing == next) {
+      return callback(std::string(state->history.get_link(next.number)));
+    }
+    validate_governance(*state, signed_proposal);
+    reject_weak_keys(next, state->configuration);
+    check_readiness(next);
+  } catch (const Error& error) {
+    return callback(error);
+  }
+  spdlog::info("beginning the change to configuration {}", next.number);
+  proposer_.append_control_entry({EntryKind::governance, encode_fields(signed_proposal)});
+  runtime_.environment.increment_counter("configuration_change_begun");
+  request_ = {next, std::move(callback)};
+}
+
+void Governance::append_configuration_entry(const PendingChange& pending) {
+  ReceiptRange range{.first_index = pending.index, .certificate = log_.get_certificate()};
+  range.leaves.append_encoded(pending.leaf);
+  range.range_proof = build_range_proof(ledger_.get_tree().get_node_reader(), pending.index, 1,
+                                        range.certificate->checkpoint.get_tree_size());
+  const std::string link = format_receipt(*ledger_.get_configuration(), range, pending.index);
+  runtime_.environment.increment_counter(parse_leaf(pending.leaf).id.term == consensus_.get_term()
+                                             ? "configuration_change_finished"
+                                             : "configuration_change_finished_by_later_leader");
+  proposer_.append_control_entry({EntryKind::configuration, to_bytes(to_byte_view(link))});
+}
+
+void Governance::answer_request() {
+  const ConfigurationHistory& history = ledger_.get_committed_configuration_state()->history;
+  const uint64_t number = request_->configuration.number;
+  const Configuration* committed = history.find_configuration(number);
+  if (committed != nullptr && *committed == request_->configuration) {
+    std::exchange(request_, std::nullopt)->callback(std::string(history.get_link(number)));
+  } else if (committed != nullptr || !consensus_.is_leader()) {
+    std::exchange(request_, std::nullopt)
+        ->callback(Error(ErrorCode::not_leader, "the leader changed; the proposal may still commit"));
+  }
+}
+
+void Governance::hand_over_if_demoted() {
+  if (consensus_.is_eligible_to_lead() || leadership_.get_successor() != no_replica) return;
+  // Without a responsive successor, this is tried again after the next event.
+  leadership_.transfer_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
+}
+
+void Governance::make_progress() {
+  if (request_) answer_request();
+  if (!consensus_.is_leader()) return;
+  const SharedConfigurationState& state = ledger_.get_configuration_state();
+  if (state->pending && state == ledger_.get_committed_configuration_state())
+    append_configuration_entry(*state->pending);
+  hand_over_if_demoted();
+}
+
+}  // namespace lemark

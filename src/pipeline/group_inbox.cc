@@ -1,0 +1,89 @@
+#include "pipeline/group_inbox.h"
+
+namespace lemark {
+namespace {
+
+// A new stream repeats a window whose first copy may still be queued.
+constexpr size_t max_origin_bytes = 2 * (origin_window_bytes + max_batch_bytes);
+constexpr size_t max_group_count = 4096;
+// Bounds the memory of decompressed groups.
+constexpr size_t max_started_group_count = 8;
+// A bad origin can send old batches, which are stored again with skip marks. This bounds that waste.
+constexpr uint64_t max_skipped_bytes_per_microsecond = 8;
+constexpr Duration max_skipped_burst_duration = std::chrono::seconds(3);
+static_assert(max_skipped_burst_duration.count() * max_skipped_bytes_per_microsecond > max_origin_bytes,
+              "the repeated window of a correct origin must not throttle it");
+
+}  // namespace
+
+void GroupInbox::handle_message(const Cause& cause, const BatchGroup& message) {
+  if (message.lookup_indexes.size() > max_group_batch_count)
+    throw_error(ErrorCode::invalid_argument, "the group has {} batches", message.lookup_indexes.size());
+  if (!proposer_.accepts_batches()) return;
+  Stream& stream = streams_[cause.sender];
+  if (message.sequence == 0 && std::exchange(stream.id, message.stream_id) != message.stream_id)
+    stream.next_sequence = 0;
+  const uint64_t expected_sequence = message.stream_id == stream.id ? stream.next_sequence : 0;
+  if (message.sequence < expected_sequence) return;
+
+  const bool is_disk_full = !leadership_.has_disk_space();
+  if (message.sequence > expected_sequence || is_disk_full || stream.compressed_bytes >= max_origin_bytes ||
+      stream.groups.size() >= max_group_count) {
+    runtime_.environment.increment_counter(is_disk_full ? "write_refused_for_full_disk"
+                                                        : "batch_group_dropped");
+    if (runtime_.get_time() < stream.next_request_time) return;
+    stream.next_request_time = runtime_.get_time() + runtime_.options.heartbeat_interval / 2;
+    return messenger_.send_message(cause.sender,
+                                   GroupRequest{message.stream_id, expected_sequence, is_disk_full});
+  }
+  ++stream.next_sequence;
+  if (message.tail.empty()) return;
+  stream.compressed_bytes += message.tail.size();
+  stream.groups.push_back(std::make_shared<ReceivedGroup>(ReceivedGroup{cause, message}));
+}
+
+bool GroupInbox::may_start_verification(ReplicaId origin, Stream& stream) {
+  if (stream.started_group_count == std::min(stream.groups.size(), max_started_group_count)) return false;
+  const Duration now = runtime_.get_time();
+  stream.repayment_time = std::max(stream.repayment_time, now) +
+                          Duration(proposer_.take_skipped_bytes(origin) / max_skipped_bytes_per_microsecond);
+  return stream.repayment_time - now <= max_skipped_burst_duration &&
+         proposer_.get_queued_bytes(origin) < max_origin_bytes;
+}
+
+void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
+  runtime_.submit_job(JobQueue::pool, [group, origin = runtime_.get_origin()]() -> Completion {
+    auto result = capture_error([&] {
+      std::vector<SharedBatch> batches = decompress_batches(group->message.tail);
+      if (batches.size() != group->message.lookup_indexes.size()) {
+        throw_error(ErrorCode::invalid_argument, "the group has {} batches, and states {}", batches.size(),
+                    group->message.lookup_indexes.size());
+      }
+      for (const SharedBatch& batch : batches) verify_batch_signature(origin, *batch);
+      return batches;
+    });
+    return [group, result = std::move(result)]() mutable { group->batches = std::move(result); };
+  });
+}
+
+void GroupInbox::queue_batches(const ReceivedGroup& group) {
+  if (const auto* error = std::get_if<Error>(&*group.batches))
+    return messenger_.reject_message(group.cause, BatchGroup::name, *error);
+  auto lookup_index = group.message.lookup_indexes.begin();
+  for (const SharedBatch& batch : std::get<0>(*group.batches))
+    proposer_.enqueue_batch({batch, group.cause.sender, *lookup_index++});
+}
+
+void GroupInbox::make_progress() {
+  for (auto& [origin, stream] : streams_) {
+    for (; !stream.groups.empty() && stream.groups.front()->batches; stream.groups.pop_front()) {
+      --stream.started_group_count;
+      stream.compressed_bytes -= stream.groups.front()->message.tail.size();
+      queue_batches(*stream.groups.front());
+    }
+    while (may_start_verification(origin, stream))
+      start_verification(stream.groups[stream.started_group_count++]);
+  }
+}
+
+}  // namespace lemark

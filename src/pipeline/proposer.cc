@@ -1,0 +1,175 @@
+#include "pipeline/proposer.h"
+
+namespace lemark {
+namespace {
+
+// The frames on the pool. Fair queueing no longer reorders them, so the limits are a few milliseconds of
+// work.
+constexpr size_t max_pending_frame_count = 24;
+constexpr size_t max_pending_bytes = size_t{6} << 20;
+// Nothing commits before the next checkpoint, so until then a smaller frame would only add overhead.
+constexpr size_t min_early_frame_bytes = size_t{128} << 10;
+// Each frame costs every replica several wakeups, but followers cannot verify a batch before its frame closes
+// (journal/single-signature.md).
+constexpr size_t max_frame_batch_count = 64;
+
+}  // namespace
+
+bool Proposer::accepts_batches() const { return consensus_.is_leader() || leader_monitor_.is_taking_over(); }
+
+// The batch's origin answers its client, and notices by itself why a batch is dropped.
+void Proposer::enqueue_batch(QueuedBatch queued) {
+  const SignedBatch& batch = *queued.batch;
+  if (!is_batch_authorized(ledger_.get_configuration_state()->configuration, batch) ||
+      (batch.get_version() > initial_format_version &&
+       batch.get_version() > frame_log_.get_format_version())) {
+    return;
+  }
+  queue_.push_batch(std::move(queued));
+  runtime_.request_progress();
+}
+
+void Proposer::handle_message(const Cause& cause, const NonceRequest& message) {
+  Duration& next_nonce_time = next_nonce_times_.at(cause.sender);
+  if (!consensus_.is_leader() || runtime_.get_time() < next_nonce_time) return;
+  next_nonce_time = runtime_.get_time() + runtime_.options.election_timeout / 2;
+  log_.append_nonce(message.nonce, cause);
+  append_control_entry({EntryKind::nonce, encode_nonce_entry(cause.sender, message.nonce)});
+}
+
+void Proposer::append_control_entry(ControlEntry entry) {
+  append_draft({.control_entries = {std::move(entry)}, .ends_with_checkpoint = true});
+}
+
+std::vector<TransferResult> Proposer::append_draft(FrameDraft draft) {
+  draft.ledger_time = leadership_.select_frame_time(draft.batches);
+  if (draft.ends_with_checkpoint)
+    next_checkpoint_time_ = runtime_.get_time() + runtime_.options.checkpoint_interval;
+  return frame_log_.append_frame(std::move(draft));
+}
+
+bool Proposer::is_checkpoint_due() const {
+  return runtime_.get_time() >= next_checkpoint_time_ || leadership_.get_successor() != no_replica;
+}
+
+bool Proposer::should_close_frame() const {
+  const ReplicaOptions& options = runtime_.options;
+  if (queue_.empty() || pending_frames_.size() >= max_pending_frame_count ||
+      pending_bytes_ >= max_pending_bytes || leadership_.get_successor() != no_replica ||
+      !log_writer_.has_capacity() ||
+      frame_log_.count_bytes_after(consensus_.get_commit_id().index) >= options.max_uncommitted_bytes ||
+      log_.count_uncommitted_entries() + pending_transfer_count_ >= options.max_uncommitted_entry_count) {
+    return false;
+  }
+  if (queue_.get_byte_count() >= options.frame_target_bytes ||
+      queue_.get_batch_count() >= max_frame_batch_count) {
+    return true;
+  }
+  return pending_frames_.empty() && (is_checkpoint_due() || queue_.get_byte_count() >= min_early_frame_bytes);
+}
+
+void Proposer::close_frame() {
+  const auto frame = pending_frames_.emplace_back(std::make_shared<PendingFrame>());
+  const size_t target_bytes = std::min(runtime_.options.frame_target_bytes, max_frame_batch_bytes);
+  size_t& byte_count = frame->byte_count;
+  do {
+    auto [batch, sender, lookup_index] = queue_.pop_batch();
+    byte_count += batch->encoded.size();
+    frame->transfer_count += batch->items.size();
+    frame->batches.push_back(std::move(batch));
+    frame->senders.push_back(sender);
+    frame->lookup_indexes.push_back(lookup_index);
+  } while (!queue_.empty() && frame->batches.size() < max_frame_batch_count &&
+           byte_count + queue_.get_next().batch->encoded.size() <= target_bytes);
+  pending_transfer_count_ += frame->transfer_count;
+  pending_bytes_ += byte_count;
+  prepare_frame(frame);
+}
+
+Duration Proposer::get_preparation_duration() const {
+  if (pending_frames_.empty() || pending_frames_.front()->compressed_batches) return {};
+  return runtime_.get_time() - pending_frames_.front()->preparation_start_time;
+}
+
+// Compresses the frame unless that is done, and looks up its references.
+void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
+  frame->preparation_start_time = runtime_.get_time();
+  runtime_.submit_job(JobQueue::pool,
+                      [frame, compressed = std::exchange(frame->compressed_batches, std::nullopt),
+                       stored = ledger_.get_stored_references()]() -> Completion {
+                        return
+                            [frame, compressed = compressed ? *compressed : compress_batches(frame->batches),
+                             lookups = try_look_up_batches(stored, frame->batches)]() mutable {
+                              frame->compressed_batches = compressed;
+                              frame->lookups = std::move(lookups);
+                            };
+                      });
+}
+
+bool Proposer::drop_stale_batches(PendingFrame& frame) {
+  const size_t batch_count = frame.batches.size();
+  for (auto offset = std::ssize(frame.batches) - 1; offset >= 0; --offset) {
+    const std::optional<LogIndex> lookup_index = frame.lookup_indexes[offset];
+    if (!lookup_index || !ledger_.is_lookup_stale(*frame.batches[offset], *lookup_index)) continue;
+    frame.batches.erase(frame.batches.begin() + offset);
+    frame.senders.erase(frame.senders.begin() + offset);
+    frame.lookup_indexes.erase(frame.lookup_indexes.begin() + offset);
+  }
+  return frame.batches.size() < batch_count;
+}
+
+void Proposer::append_pending_frame(PendingFrame& frame) {
+  const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
+  const std::vector<TransferResult> results =
+      append_draft({.batches = frame.batches,
+                    .compressed_batches = std::move(*frame.compressed_batches),
+                    .lookups = std::move(frame.lookups),
+                    .ends_with_checkpoint = is_last_ready && is_checkpoint_due()});
+  auto first_result = results.begin();
+  for (size_t offset = 0; offset < frame.batches.size(); ++offset) {
+    const ptrdiff_t count = std::ssize(frame.batches[offset]->items);
+    const ptrdiff_t appended_count = std::ranges::count(first_result, first_result + count,
+                                                        Disposition::appended, &TransferResult::disposition);
+    skipped_bytes_.at(frame.senders[offset]) +=
+        frame.batches[offset]->encoded.size() * (count - appended_count) / count;
+    first_result += count;
+  }
+}
+
+void Proposer::drop_waiting_batches() {
+  pending_frames_.clear();
+  pending_transfer_count_ = 0;
+  pending_bytes_ = 0;
+  while (!queue_.empty()) queue_.pop_batch();
+}
+
+void Proposer::make_progress() {
+  if (!accepts_batches()) return drop_waiting_batches();
+  if (!consensus_.is_leader() || ledger_.get_configuration_state()->pending) return;
+  for (const auto& frame : pending_frames_) {
+    if (frame->compressed_batches && frame_log_.should_repeat_lookups(frame->lookups)) prepare_frame(frame);
+  }
+  while (!pending_frames_.empty() && pending_frames_.front()->compressed_batches &&
+         frame_log_.are_lookups_current(pending_frames_.front()->lookups)) {
+    const auto frame = pending_frames_.front();
+    if (drop_stale_batches(*frame) && !frame->batches.empty()) {
+      frame->compressed_batches.reset();
+      prepare_frame(frame);
+      break;
+    }
+    pending_frames_.pop_front();
+    pending_transfer_count_ -= frame->transfer_count;
+    pending_bytes_ -= frame->byte_count;
+    if (!frame->batches.empty()) append_pending_frame(*frame);
+  }
+  while (should_close_frame()) close_frame();
+
+  const bool needs_checkpoint = consensus_.get_last_id() != consensus_.get_last_checkpoint().id;
+  if (!is_checkpoint_due()) {
+    if (needs_checkpoint || !queue_.empty()) timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
+  } else if (needs_checkpoint && pending_frames_.empty()) {
+    append_draft({.ends_with_checkpoint = true});
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "pipeline/batch_queue.h"
+#include "pipeline/frame_log.h"
+#include "pipeline/log_writer.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/leadership.h"
+#include "protocol/protocol_log.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// The leader's write pipeline: queues batches fairly, closes them into frames, compresses those on the pool,
+// appends them in order, and paces checkpoints.
+class Proposer : public Component {
+ public:
+  Proposer(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, LeaderMonitor& leader_monitor,
+           ProtocolLog& log, Leadership& leadership, LogWriter& log_writer, FrameLog& frame_log)
+      : Component(runtime),
+        ledger_(ledger),
+        consensus_(consensus),
+        leader_monitor_(leader_monitor),
+        log_(log),
+        leadership_(leadership),
+        log_writer_(log_writer),
+        frame_log_(frame_log) {}
+
+  bool accepts_batches() const;
+  void enqueue_batch(QueuedBatch queued);
+  size_t get_queued_bytes(ReplicaId sender) const { return queue_.get_byte_count(sender); }
+  // The stored bytes of the transfers from `sender` that execution has skipped since the last call.
+  uint64_t take_skipped_bytes(ReplicaId sender) { return std::exchange(skipped_bytes_.at(sender), 0); }
+  void handle_message(const Cause& cause, const NonceRequest& message);
+  // Appends `entry` at once, first in a frame that ends with a checkpoint. Requires leadership.
+  // Throws Error(invalid_argument), and appends nothing, if the ledger refuses the entry.
+  void append_control_entry(ControlEntry entry);
+  // How long the next frame has been on the pool, or zero.
+  Duration get_preparation_duration() const;
+
+  void make_progress() override;
+
+ private:
+  struct PendingFrame {
+    std::vector<SharedBatch> batches;
+    std::vector<ReplicaId> senders;
+    std::vector<std::optional<LogIndex>> lookup_indexes;
+    size_t transfer_count = 0;
+    size_t byte_count = 0;
+    std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
+    Duration preparation_start_time{};
+    std::vector<BatchLookup> lookups;
+  };
+
+  void drop_waiting_batches();
+  bool is_checkpoint_due() const;
+  bool should_close_frame() const;
+  void close_frame();
+  void prepare_frame(const std::shared_ptr<PendingFrame>& frame);
+  // Removes the batches whose lookup_index is stale. Returns true if there was one.
+  bool drop_stale_batches(PendingFrame& frame);
+  void append_pending_frame(PendingFrame& frame);
+  std::vector<TransferResult> append_draft(FrameDraft draft);
+
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  LeaderMonitor& leader_monitor_;
+  ProtocolLog& log_;
+  Leadership& leadership_;
+  LogWriter& log_writer_;
+  FrameLog& frame_log_;
+
+  BatchQueue queue_;
+  std::deque<std::shared_ptr<PendingFrame>> pending_frames_;
+  size_t pending_transfer_count_ = 0;
+  size_t pending_bytes_ = 0;
+  Duration next_checkpoint_time_{};
+  WakeupTimer timer_;
+  std::array<uint64_t, max_replica_count> skipped_bytes_{};
+  std::array<Duration, max_replica_count> next_nonce_times_{};
+};
+
+}  // namespace lemark

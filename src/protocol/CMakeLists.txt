@@ -1,0 +1,1 @@
+lemark_add_library(protocol lemark_runtime lemark_consensus lemark_ledger lemark_signer lemark_wire spdlog::spdlog)

@@ -1,0 +1,118 @@
+#include "protocol/certifier.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t max_early_certificate_count = 64;
+
+}  // namespace
+
+Bytes Certifier::encode_checkpoint(const Checkpoint& checkpoint) const {
+  return to_bytes(to_byte_view(format_checkpoint_text(runtime_.get_origin(), checkpoint)));
+}
+
+void Certifier::handle_message(const Cause& cause, const CoSignature& message) {
+  leadership_.observe_cosignature(cause.sender, message.checkpoint);
+  const Checkpoint* checkpoint = consensus_.find_checkpoint(message.checkpoint);
+  if (checkpoint == nullptr || message.checkpoint <= consensus_.get_commit_id()) return;
+  if (contains_replica(cosignatures_[message.checkpoint].signers, cause.sender)) return;
+  if (!consensus_.get_quorum_at(message.checkpoint.index).has_voter(cause.sender)) return;
+  signatures_.verify_replica_signature(*checkpoint, cause.sender, encode_checkpoint(*checkpoint),
+                                       message.signature);
+  add_cosignature(*checkpoint, {cause.sender, message.signature}, cause);
+}
+
+void Certifier::handle_message(const Cause& cause, const CertificateNotice& message) {
+  learn_certificate(message.certificate, cause);
+}
+
+void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSignature& signature,
+                                const Cause& cause) {
+  SignatureSet& set = cosignatures_[checkpoint.id];
+  set.signatures.push_back(signature);
+  set.signers |= to_replica_set(signature.replica);
+  if (!consensus_.can_advance_commit(checkpoint, set.signers)) return;
+  const CertificateNotice notice{{checkpoint, std::move(set.signatures)}};
+  log_.commit_checkpoint(std::make_shared<const CommitCertificate>(notice.certificate), set.signers, cause);
+  messenger_.broadcast_message(notice);
+}
+
+void Certifier::learn_certificate(const CommitCertificate& certificate, const Cause& cause) {
+  const EntryId id = certificate.checkpoint.id;
+  if (id <= consensus_.get_commit_id() || early_certificates_.contains(id)) return;
+  if (id <= log_.get_highest_certified_id() && consensus_.find_checkpoint(id) == nullptr) return;
+  const ReplicaSet signers = signatures_.verify_certificate(certificate);
+  log_.record_certified_id(id);
+  signer_.check_freshness(certificate, signers, cause);
+  // A lagging replica keeps the certificates that it reaches first, and the newest.
+  if (early_certificates_.size() == max_early_certificate_count) {
+    early_certificates_.erase(std::prev(early_certificates_.end(), 2));
+  }
+  early_certificates_[id] = {std::make_shared<const CommitCertificate>(certificate), signers, cause};
+  apply_certificates();
+}
+
+void Certifier::apply_certificates() {
+  auto entry = early_certificates_.upper_bound(consensus_.get_last_checkpoint().id);
+  while (entry != early_certificates_.begin()) {
+    const auto& [certificate, signers, cause] = (--entry)->second;
+    if (consensus_.can_advance_commit(certificate->checkpoint, signers)) {
+      log_.commit_checkpoint(certificate, signers, cause);
+      break;
+    }
+  }
+  early_certificates_.erase(early_certificates_.begin(),
+                            early_certificates_.upper_bound(consensus_.get_commit_id()));
+}
+
+void Certifier::make_progress() {
+  cosignatures_.erase(cosignatures_.begin(), cosignatures_.upper_bound(consensus_.get_commit_id()));
+  signer_.restore_state(log_.get_commit_signers());
+  if (!consensus_.is_voter(runtime_.get_self())) return;
+  if (!conditions_.is_replay_checked()) return;
+  if (consensus_.get_saved_signer_state().mark > last_cosignature_.checkpoint) cosign_checkpoints();
+  // A mark that changed during every save would never become durable.
+  if (!signer_.is_saving()) raise_mark();
+}
+
+// A certificate needs a majority on one checkpoint, so the replica signs every one that a save covers.
+void Certifier::cosign_checkpoints() {
+  std::vector<Checkpoint> checkpoints;
+  for (const Checkpoint& checkpoint : consensus_.get_checkpoints()) {
+    if (checkpoint.id > last_cosignature_.checkpoint && consensus_.can_cosign_checkpoint(checkpoint.id) &&
+        consensus_.get_quorum_at(checkpoint.id.index).has_voter(runtime_.get_self())) {
+      checkpoints.push_back(checkpoint);
+    }
+  }
+  for (const Checkpoint& checkpoint : checkpoints) {
+    consensus_.cosign_checkpoint(checkpoint);
+    last_cosignature_ = {checkpoint.id, signer_.sign_message(encode_checkpoint(checkpoint))};
+    send_cosignature(last_cosignature_);
+    add_cosignature(checkpoint, {runtime_.get_self(), last_cosignature_.signature}, {});
+  }
+}
+
+void Certifier::raise_mark() {
+  const std::deque<Checkpoint>& checkpoints = consensus_.get_checkpoints();
+  for (auto checkpoint = checkpoints.rbegin(); checkpoint != checkpoints.rend(); ++checkpoint) {
+    if (checkpoint->id.index > consensus_.get_durable_id().index) continue;
+    if (consensus_.can_raise_mark(checkpoint->id)) consensus_.raise_mark(checkpoint->id);
+    return;
+  }
+}
+
+void Certifier::send_cosignature(const CoSignature& cosignature) {
+  last_send_time_ = runtime_.get_time();
+  const ReplicaId leader = log_.get_last_proposal().election->ballot.candidate;
+  if (leader != runtime_.get_self()) messenger_.send_message(leader, cosignature);
+}
+
+void Certifier::handle_tick() {
+  const EntryId checkpoint = last_cosignature_.checkpoint;
+  if (consensus_.can_cosign_checkpoint(checkpoint) &&
+      runtime_.get_time() - last_send_time_ >= runtime_.options.heartbeat_interval) {
+    send_cosignature(last_cosignature_);
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/consensus.h"
+#include "protocol/durable_signer.h"
+#include "protocol/leadership.h"
+#include "protocol/local_conditions.h"
+#include "protocol/messenger.h"
+#include "protocol/protocol_log.h"
+#include "protocol/signature_checks.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Co-signs durable checkpoints, assembles co-signatures into certificates, and commits on certificates.
+class Certifier : public Component {
+ public:
+  Certifier(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus, Messenger& messenger,
+            const SignatureChecks& signatures, DurableSigner& signer, ProtocolLog& log,
+            Leadership& leadership)
+      : Component(runtime),
+        conditions_(conditions),
+        consensus_(consensus),
+        messenger_(messenger),
+        signatures_(signatures),
+        signer_(signer),
+        log_(log),
+        leadership_(leadership) {}
+
+  void handle_message(const Cause& cause, const CoSignature& message);
+  void handle_message(const Cause& cause, const CertificateNotice& message);
+
+  // Verifies `certificate` if it is useful, and commits on it once the log holds its checkpoint.
+  // Throws Error(bad_signature).
+  void learn_certificate(const CommitCertificate& certificate, const Cause& cause);
+  // Commits on the highest verified certificate whose checkpoint is in the log.
+  void apply_certificates();
+
+  void handle_tick() override;
+  void make_progress() override;
+
+ private:
+  struct VerifiedCertificate {
+    SharedCertificate certificate;
+    ReplicaSet signers = 0;
+    Cause cause;
+  };
+  struct SignatureSet {
+    std::vector<ReplicaSignature> signatures;
+    ReplicaSet signers = 0;
+  };
+
+  Bytes encode_checkpoint(const Checkpoint& checkpoint) const;
+  void cosign_checkpoints();
+  void raise_mark();
+  void send_cosignature(const CoSignature& cosignature);
+  void add_cosignature(const Checkpoint& checkpoint, const ReplicaSignature& signature, const Cause& cause);
+
+  const LocalConditions& conditions_;
+  Consensus& consensus_;
+  Messenger& messenger_;
+  const SignatureChecks& signatures_;
+  DurableSigner& signer_;
+  ProtocolLog& log_;
+  Leadership& leadership_;
+
+  std::map<EntryId, VerifiedCertificate> early_certificates_;  // For checkpoints not yet in the log.
+  std::map<EntryId, SignatureSet> cosignatures_;
+  CoSignature last_cosignature_;
+  Duration last_send_time_{};
+};
+
+}  // namespace lemark

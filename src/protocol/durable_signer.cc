@@ -1,0 +1,125 @@
+#include "protocol/durable_signer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/codec.h"
+
+namespace lemark {
+
+Bytes encode_nonce_entry(ReplicaId replica, uint64_t nonce) { return encode_fields(replica, nonce); }
+
+DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
+                             Messenger& messenger, LeaderMonitor& leader_monitor)
+    : Component(runtime),
+      consensus_(consensus),
+      configurations_(configurations),
+      messenger_(messenger),
+      leader_monitor_(leader_monitor),
+      signer_(runtime_.environment.get_file_system(), runtime_.options.signer_directory) {
+  const auto configuration = configurations_.get_latest();
+  const ReplicaRecord* record = configuration->find_replica(runtime_.get_self());
+  if (record->public_key != signer_.get_key().get_public_key()) {
+    throw_error(ErrorCode::invalid_argument, "the key in {} is not the key of {} in the configuration",
+                runtime_.options.signer_directory.string(), format_replica_name(record->id));
+  }
+  if (const auto& state = signer_.get_initial_state()) {
+    consensus_.restart(*state);
+    return;
+  }
+  spdlog::warn("the signer state is missing, corrupt or a copy; recovering through a nonce entry");
+  runtime_.environment.increment_counter("signer_lost_at_start");
+  consensus_.lose_signer(runtime_.environment.draw_random_number(), /*is_restart=*/true, {});
+}
+
+void DurableSigner::check_freshness(const CommitCertificate& certificate, ReplicaSet signers,
+                                    const Cause& cause) {
+  // Every replica is new after a disaster recovery, so an earlier certificate says nothing about its state.
+  if (consensus_.is_signer_lost() || certificate.checkpoint.id.index <= consensus_.get_resume_index()) return;
+  const bool is_behind_own_signature =
+      contains_replica(signers, runtime_.get_self()) &&
+      certificate.checkpoint.id > consensus_.get_signer_state().highest_signed;
+  // An unused state may have replaced one that made promises, unless the ledger is new too.
+  if (!is_behind_own_signature && !consensus_.is_signer_unused()) return;
+  spdlog::info("the signer state predates the certificate of {}; recovering through a nonce entry",
+               format_transaction_id(certificate.checkpoint.id));
+  runtime_.environment.increment_counter(is_behind_own_signature ? "signer_behind_own_signature"
+                                                                 : "signer_unused");
+  consensus_.lose_signer(runtime_.environment.draw_random_number(), /*is_restart=*/false, cause);
+  runtime_.submit_job(JobQueue::signer, [this] {
+    signer_.discard_state();
+    return Completion();
+  });
+}
+
+void DurableSigner::erase_key() {
+  spdlog::warn("governors have removed this replica; erasing its key");
+  runtime_.submit_job(JobQueue::signer, [&file_system = runtime_.environment.get_file_system(),
+                                         directory = runtime_.options.signer_directory] {
+    Signer::erase_key(file_system, directory);
+    return Completion();
+  });
+}
+
+void DurableSigner::find_nonce(const Frame& frame, const Cause& cause) {
+  if (!consensus_.is_signer_lost() || consensus_.get_nonce_index() != 0) return;
+  const Bytes expected_body = encode_nonce_entry(runtime_.get_self(), consensus_.get_nonce());
+  for (size_t offset = 0; offset < frame.control_entries.size(); ++offset) {
+    const ControlEntry& entry = frame.control_entries[offset];
+    if (entry.kind == EntryKind::nonce && entry.body == expected_body) {
+      consensus_.find_nonce({frame.header.term, frame.header.first_index + offset}, cause);
+      return;
+    }
+  }
+}
+
+bool DurableSigner::is_awaiting_sync() const {
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  return consensus_.is_signer_lost() && consensus_.get_nonce_index() != 0 &&
+         consensus_.get_nonce_index() <= commit_index && consensus_.get_durable_id().index < commit_index;
+}
+
+void DurableSigner::handle_tick() {
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (!consensus_.is_signer_lost() || consensus_.get_nonce_index() != 0 || leader == no_replica) return;
+  if (runtime_.get_time() < next_nonce_request_time_) return;
+  next_nonce_request_time_ = runtime_.get_time() + runtime_.options.election_timeout;
+  messenger_.send_message(leader, NonceRequest{consensus_.get_nonce()});
+}
+
+void DurableSigner::restore_state(ReplicaSet commit_signers) {
+  if (!consensus_.can_restore_signer(commit_signers)) return;
+  consensus_.restore_signer(commit_signers);
+  spdlog::info("restored the signer state at {}", format_transaction_id(consensus_.get_commit_id()));
+}
+
+void DurableSigner::make_progress() {
+  if (is_saving_ || consensus_.is_signer_lost()) return;
+  // A term without a vote promises nothing, so it is saved only along with a promise.
+  const SignerState& state = consensus_.get_signer_state();
+  const SignerState& saved_state = consensus_.get_saved_signer_state();
+  if (state.mark != saved_state.mark || state.highest_signed != saved_state.highest_signed ||
+      (state.vote != no_replica && state != saved_state) ||
+      saved_state.term < std::min(required_term_, state.term)) {
+    save_state();
+  }
+}
+
+void DurableSigner::save_state() {
+  is_saving_ = true;
+  runtime_.submit_job(JobQueue::signer, [this, state = consensus_.get_signer_state()]() -> Completion {
+    signer_.save_state(state);
+    return [this, state] {
+      is_saving_ = false;
+      if (consensus_.is_signer_lost()) return;
+      // The disk now differs from the saved state that Consensus knows, until a save completes
+      // with the current state.
+      if (state == consensus_.get_signer_state()) {
+        consensus_.save_signer();
+      } else {
+        save_state();
+      }
+    };
+  });
+}
+
+}  // namespace lemark

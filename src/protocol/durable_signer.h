@@ -1,0 +1,58 @@
+#pragma once
+
+#include "consensus/consensus.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/messenger.h"
+#include "runtime/runtime.h"
+#include "signer/signer.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Signs with the replica's key, saves the signer state whenever it holds a new promise, and recovers
+// from the loss of that state.
+class DurableSigner : public Component {
+ public:
+  // Records the first step of the process: restart, or lose_signer.
+  DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
+                Messenger& messenger, LeaderMonitor& leader_monitor);
+
+  Signature sign_message(ByteView message) const { return signer_.get_key().sign_message(message); }
+  const SigningKey& get_key() const { return signer_.get_key(); }
+  bool is_saving() const { return is_saving_; }
+
+  // Saves the current term even without a vote, so that no restart returns to an earlier one.
+  void request_term_save() { required_term_ = consensus_.get_term(); }
+  // Treats the state as lost if the verified `certificate` shows that it is stale.
+  void check_freshness(const CommitCertificate& certificate, ReplicaSet signers, const Cause& cause);
+  // For a removed replica, whose key must not outlive its membership.
+  void erase_key();
+  // Looks for this replica's nonce in a frame that it has just appended.
+  void find_nonce(const Frame& frame, const Cause& cause);
+  // Ends the loss of the state, if the certificate of `commit_signers` covers the nonce.
+  void restore_state(ReplicaSet commit_signers);
+  // True while the log must become durable through the commit index before it grows again.
+  bool is_awaiting_sync() const;
+
+  void handle_tick() override;
+  void make_progress() override;
+
+ private:
+  void save_state();
+
+  Consensus& consensus_;
+  const ConfigurationChain& configurations_;
+  Messenger& messenger_;
+  LeaderMonitor& leader_monitor_;
+
+  Signer signer_;
+  bool is_saving_ = false;
+  Term required_term_ = 0;
+  Duration next_nonce_request_time_{};
+};
+
+// The body of a nonce entry.
+Bytes encode_nonce_entry(ReplicaId replica, uint64_t nonce);
+
+}  // namespace lemark

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "consensus/consensus.h"
+#include "protocol/certifier.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/election.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/local_conditions.h"
+#include "protocol/messenger.h"
+#include "protocol/signature_checks.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Follows the leader whose heartbeats hold a valid election, until it hands over.
+class HeartbeatHandler {
+ public:
+  HeartbeatHandler(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
+                   const ConfigurationChain& configurations, Messenger& messenger,
+                   const SignatureChecks& signatures, LeaderMonitor& leader_monitor, Certifier& certifier,
+                   Election& election)
+      : runtime_(runtime),
+        conditions_(conditions),
+        consensus_(consensus),
+        configurations_(configurations),
+        messenger_(messenger),
+        signatures_(signatures),
+        leader_monitor_(leader_monitor),
+        certifier_(certifier),
+        election_(election) {}
+
+  void handle_message(const Cause& cause, const Heartbeat& message);
+  void handle_message(const Cause& cause, const Handover& message);
+
+ private:
+  HeartbeatReply build_heartbeat_reply() const;
+
+  Runtime& runtime_;
+  const LocalConditions& conditions_;
+  Consensus& consensus_;
+  const ConfigurationChain& configurations_;
+  Messenger& messenger_;
+  const SignatureChecks& signatures_;
+  LeaderMonitor& leader_monitor_;
+  Certifier& certifier_;
+  Election& election_;
+};
+
+}  // namespace lemark

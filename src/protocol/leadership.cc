@@ -1,0 +1,216 @@
+// Heartbeats, and what their replies show: the clocks, the lags and the health of the term.
+
+#include "protocol/leadership.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+// In election timeouts.
+constexpr int check_quorum_timeout = 2;
+constexpr int disk_stall_timeout = 2;
+constexpr int commit_timeout = 20;
+constexpr int reelection_interval = 20;
+constexpr int min_term_duration = 2;
+constexpr int min_relay_duration = 10;
+
+constexpr size_t max_announced_index_count = 256;
+constexpr Timestamp max_wall_time = Timestamp{1} << 62;
+
+}  // namespace
+
+void Leadership::start_term(const ElectionCertificate& election, const Cause& cause) {
+  spdlog::info("leading term {}", election.ballot.term);
+  election_ = election;
+  term_start_time_ = last_commit_time_ = runtime_.get_time();
+  relay_plan_ = RelayPlan(runtime_.options.topology, runtime_.options.election_timeout * min_relay_duration);
+  announced_indexes_.clear();
+  successor_ = no_replica;
+  log_.start_term(election, select_frame_time({}), cause);
+  send_heartbeats();
+}
+
+void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
+  Follower& follower = followers_.at(peer);
+  follower.wall_time = std::min(wall_time, max_wall_time);
+  follower.wall_time_arrival = runtime_.environment.get_monotonic_time();
+}
+
+Timestamp Leadership::select_frame_time(std::span<const SharedBatch> batches) {
+  const Duration now = runtime_.get_time();
+  ledger_clock_.observe_times(ledger_.get_time(), runtime_.environment.get_wall_time(), now);
+  const Timestamp majority_time = get_supported_time();
+  const Timestamp time = ledger_clock_.select_frame_time(
+      majority_time, batches, ledger_.get_configuration()->duplicate_window_seconds, now);
+  if (time + max_clock_skew.count() < majority_time)
+    runtime_.environment.increment_counter("clock_step_ignored");
+  return time;
+}
+
+Timestamp Leadership::get_supported_time() const {
+  std::vector<std::pair<Timestamp, ReplicaId>> clocks = {
+      {runtime_.environment.get_wall_time(), runtime_.get_self()}};
+  const Duration now = runtime_.environment.get_monotonic_time();
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    // Extrapolating an old report would let this replica's monotonic clock speak for the majority.
+    const Follower& follower = followers_[peer];
+    const Duration age = now - follower.wall_time_arrival;
+    if (follower.wall_time != 0 && age <= runtime_.options.election_timeout * check_quorum_timeout) {
+      clocks.emplace_back(follower.wall_time + age.count(), peer);
+    }
+  }
+  std::ranges::sort(clocks, std::greater());
+  ReplicaSet supporters = 0;
+  for (const auto& [time, replica] : clocks) {
+    supporters |= to_replica_set(replica);
+    if (consensus_.has_quorum(supporters)) return time;
+  }
+  return 0;
+}
+
+void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message) {
+  Follower& follower = followers_.at(cause.sender);
+  follower.reply = message;
+  follower.reply_time = runtime_.get_time();
+  observe_clock(cause.sender, message.wall_time);
+}
+
+bool Leadership::resign_for_reelection() {
+  const Duration first_time = term_start_time_ + runtime_.options.election_timeout * min_term_duration;
+  if (runtime_.get_time() < std::max(first_time, next_reelection_time_)) return false;
+  next_reelection_time_ = runtime_.get_time() + runtime_.options.election_timeout * reelection_interval;
+  runtime_.environment.increment_counter("leader_saw_higher_term");
+  resign_leadership(runtime_.get_self());
+  return true;
+}
+
+ReplicaSet Leadership::get_responsive_followers(Duration max_silence) const {
+  ReplicaSet followers = 0;
+  const Duration now = runtime_.get_time();
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    const Follower& follower = followers_[peer];
+    if (follower.reply.term == election_.ballot.term && !follower.reply.is_recovering &&
+        now - follower.reply_time <= max_silence) {
+      followers |= to_replica_set(peer);
+    }
+  }
+  return followers;
+}
+
+FollowerLags Leadership::measure_lags(Duration max_silence) const {
+  FollowerLags lags;
+  const ReplicaSet followers = get_responsive_followers(max_silence);
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    const HeartbeatReply& reply = followers_[peer].reply;
+    if (!contains_replica(followers, peer) || reply.last_id.term < election_.ballot.term) continue;
+    const auto first_missing = std::ranges::upper_bound(announced_indexes_, reply.last_id.index);
+    lags[peer] = {static_cast<size_t>(announced_indexes_.end() - first_missing), reply.is_backlogged};
+  }
+  return lags;
+}
+
+ReplicaSet Leadership::get_caught_up_followers() const {
+  ReplicaSet followers = 0;
+  for (const auto& [peer, lag] : measure_lags(runtime_.options.heartbeat_interval * min_significant_lag)) {
+    if (lag.heartbeat_count < min_significant_lag) followers |= to_replica_set(peer);
+  }
+  return followers;
+}
+
+bool Leadership::has_whole_history() const {
+  const ReplicaSet followers = get_responsive_followers(runtime_.options.election_timeout);
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (contains_replica(followers, peer) && consensus_.is_voter(peer) && !is_backfilling(peer)) return true;
+  }
+  return !conditions_.is_backfilling();
+}
+
+bool Leadership::has_disk_space() const {
+  ReplicaSet replicas = 0;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    const HeartbeatReply& reply = followers_[peer].reply;
+    if (reply.has_disk_space || reply.term != election_.ballot.term) replicas |= to_replica_set(peer);
+  }
+  return conditions_.has_space_for_writes() && consensus_.has_quorum(replicas);
+}
+
+void Leadership::send_heartbeats() {
+  const ReplicaOptions& options = runtime_.options;
+  const LogIndex last_index = consensus_.get_last_id().index;
+  const auto configuration = configurations_.get_latest();
+  if (runtime_.get_time() >= next_heartbeat_time_ || announced_indexes_.empty()) {
+    next_heartbeat_time_ = runtime_.get_time() + options.heartbeat_interval;
+    announced_indexes_.push_back(last_index);
+    if (announced_indexes_.size() > max_announced_index_count) announced_indexes_.pop_front();
+  }
+  relay_plan_.update_relays(*configuration, runtime_.get_self(), measure_lags(options.election_timeout),
+                            runtime_.get_time());
+  Heartbeat heartbeat{election_, log_.copy_certificate(), last_index};
+  for (const ReplicaRecord& replica : configuration->replicas) {
+    if (replica.id == runtime_.get_self()) continue;
+    heartbeat.relay = relay_plan_.get_relay(replica);
+    messenger_.send_message(replica.id, heartbeat);
+  }
+}
+
+void Leadership::handle_tick() {
+  ledger_clock_.observe_times(ledger_.get_time(), runtime_.environment.get_wall_time(), runtime_.get_time());
+  if (!consensus_.is_leader()) return;
+  if (runtime_.get_time() >= next_heartbeat_time_ || successor_ != no_replica) send_heartbeats();
+  check_health();
+}
+
+void Leadership::check_health() {
+  const Duration now = runtime_.get_time();
+  const Duration election_timeout = runtime_.options.election_timeout;
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  if (std::exchange(last_commit_index_, commit_index) != commit_index ||
+      commit_index == consensus_.get_last_checkpoint().id.index) {
+    last_commit_time_ = now;
+  }
+  const Duration max_silence = election_timeout * check_quorum_timeout;
+  const bool has_lost_quorum =
+      now - term_start_time_ > max_silence &&
+      !consensus_.has_quorum(get_responsive_followers(max_silence) | to_replica_set(runtime_.get_self()));
+  if (has_lost_quorum || now - last_commit_time_ > election_timeout * commit_timeout) {
+    spdlog::warn("stepping down in term {}: {}", consensus_.get_term(),
+                 has_lost_quorum ? "no majority responds" : "checkpoints do not commit");
+    runtime_.environment.increment_counter(has_lost_quorum ? "leader_lost_quorum" : "leader_commit_timeout");
+    return resign_leadership(no_replica);
+  }
+
+  // It may be unable to execute the waiting frames, and so to drain them for a handover.
+  if (std::min(conditions_.get_repair_duration(), now - term_start_time_) >
+      election_timeout * disk_stall_timeout) {
+    runtime_.environment.increment_counter("leader_resigned_for_repair");
+    return resign_leadership(select_successor());
+  }
+
+  // The minimum term limits the rate of elections if a shared disk hangs for all.
+  if (((conditions_.has_hung_query() && now - term_start_time_ > election_timeout) ||
+       conditions_.has_hung_frame()) &&
+      select_successor() != no_replica) {
+    spdlog::warn("stepping down in term {}: a read of the local disk has not returned",
+                 consensus_.get_term());
+    runtime_.environment.increment_counter("leader_resigned_for_hung_read");
+    return resign_leadership(select_successor());
+  }
+
+  // Hand over only to a follower that is better off, since a shared disk stalls or fills for all.
+  const bool is_disk_stalled = conditions_.get_log_stall_duration() > election_timeout * disk_stall_timeout;
+  const bool is_disk_full = !conditions_.has_space_for_writes();
+  if (successor_ != no_replica || (!is_disk_stalled && !is_disk_full)) return;
+  const ReplicaId successor = select_successor();
+  if (successor == no_replica) return;
+  const HeartbeatReply& reply = followers_.at(successor).reply;
+  if (reply.has_disk_space && (is_disk_full || commit_index > consensus_.get_durable_id().index)) {
+    runtime_.environment.increment_counter(is_disk_full ? "handover_for_full_disk"
+                                                        : "handover_for_stalled_disk");
+    start_handover(successor);
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,114 @@
+#pragma once
+
+#include "api/requests.h"
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/ledger_clock.h"
+#include "protocol/local_conditions.h"
+#include "protocol/messenger.h"
+#include "protocol/protocol_log.h"
+#include "replication/relay_plan.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// The leader's view of its followers: heartbeats, check-quorum, ledger time, relays and handover.
+class Leadership : public Component {
+ public:
+  Leadership(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger, Consensus& consensus,
+             const ConfigurationChain& configurations, LedgerClock& ledger_clock, Messenger& messenger,
+             LeaderMonitor& leader_monitor, ProtocolLog& log)
+      : Component(runtime),
+        conditions_(conditions),
+        ledger_(ledger),
+        consensus_(consensus),
+        configurations_(configurations),
+        ledger_clock_(ledger_clock),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        log_(log) {}
+
+  void start_term(const ElectionCertificate& election, const Cause& cause);
+  // `message` has this term.
+  void record_reply(const Cause& cause, const HeartbeatReply& message);
+  // Steps down in order to stand again. Returns false, and does nothing, if that would exceed its rate limit.
+  bool resign_for_reelection();
+  // A co-signature shows sooner than a heartbeat reply that `peer` holds `checkpoint`.
+  void observe_cosignature(ReplicaId peer, EntryId checkpoint) {
+    followers_.at(peer).cosigned_id = checkpoint;
+  }
+  void observe_clock(ReplicaId peer, Timestamp wall_time);
+
+  // Returns the ledger time for a frame with `batches`, or an earlier time if it must not advance.
+  Timestamp select_frame_time(std::span<const SharedBatch> batches);
+  // The followers that are not recovering and lag by at most a few heartbeats. Requires leadership.
+  ReplicaSet get_caught_up_followers() const;
+  bool is_backfilling(ReplicaId peer) const { return followers_.at(peer).reply.is_backfilling; }
+  // Whether the leader, or a voter that responds, lacks no entry of the history.
+  bool has_whole_history() const;
+  // Whether the leader and a majority have disk space for more writes.
+  bool has_disk_space() const;
+  // The target of a handover in progress, or no_replica. The leader appends no transfer meanwhile.
+  ReplicaId get_successor() const { return successor_; }
+  void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+
+  void handle_tick() override;
+  void make_progress() override;
+
+ private:
+  struct Follower {
+    HeartbeatReply reply;
+    Duration reply_time{};
+    EntryId cosigned_id;
+    Timestamp wall_time = 0;       // The latest that it has reported, or 0.
+    Duration wall_time_arrival{};  // On this replica's monotonic clock.
+  };
+  struct HandoverRequest {
+    Callback<ReplicaId> callback;
+    Duration deadline{};
+  };
+
+  // The followers that replied in this term within `max_silence`, and are not recovering.
+  ReplicaSet get_responsive_followers(Duration max_silence) const;
+  // Of those among them whose logs have reached this term.
+  FollowerLags measure_lags(Duration max_silence) const;
+  // The latest time that the clocks of a majority have reached, or 0 if too few are known.
+  Timestamp get_supported_time() const;
+  ReplicaId select_successor() const;
+  void send_heartbeats();
+  void check_health();
+  void start_handover(ReplicaId successor);
+  void advance_handover();
+  void resign_leadership(ReplicaId successor);
+  void answer_handover_requests();
+
+  const LocalConditions& conditions_;
+  const Ledger& ledger_;
+  Consensus& consensus_;
+  const ConfigurationChain& configurations_;
+  LedgerClock& ledger_clock_;
+  Messenger& messenger_;
+  LeaderMonitor& leader_monitor_;
+  ProtocolLog& log_;
+
+  ElectionCertificate election_;
+  std::array<Follower, max_replica_count> followers_{};
+  RelayPlan relay_plan_;
+  Duration term_start_time_{};
+  Duration next_heartbeat_time_{};
+  // The last index of recent heartbeats, oldest first.
+  std::deque<LogIndex> announced_indexes_;
+  LogIndex last_commit_index_ = 0;
+  Duration last_commit_time_{};
+  Duration next_reelection_time_{};
+
+  ReplicaId successor_ = no_replica;
+  Duration handover_deadline_{};
+  bool is_drained_ = false;
+  std::vector<HandoverRequest> handover_requests_;
+};
+
+}  // namespace lemark

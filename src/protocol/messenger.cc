@@ -1,0 +1,81 @@
+#include "protocol/messenger.h"
+
+#include <spdlog/spdlog.h>
+
+#include "common/local_failure.h"
+
+namespace lemark {
+namespace {
+
+template <typename... Messages>
+bool holds_any(const PeerMessage& message) {
+  return (std::holds_alternative<Messages>(message) || ...);
+}
+
+}  // namespace
+
+// Messages that concern the position in a frame stream travel in order with its frames.
+Channel select_channel(const PeerMessage& message) {
+  if (holds_any<SnapshotChunk, HistoryReply, ForwardedBatch, ConditionalBatch>(message)) return Channel::bulk;
+  return holds_any<FrameDelivery, Divergence, SubscriptionEnd, BatchGroup>(message) ? Channel::frames
+                                                                                    : Channel::control;
+}
+
+void Messenger::send_message(ReplicaId peer, PeerMessage message) {
+  if (filter_ && filter_(peer, true, message)) return;
+  const Channel channel = select_channel(message);
+  EncodedEnvelope encoded = encode_envelope({consensus_.get_stamp(), std::move(message)});
+  runtime_.environment.send_message(peer, channel, std::move(encoded.head), std::move(encoded.tail));
+}
+
+void Messenger::broadcast_message(const PeerMessage& message) {
+  for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
+    if (replica.id != runtime_.get_self()) send_message(replica.id, message);
+  }
+}
+
+void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, const Handler& handle_message) {
+  if (sender >= max_replica_count || sender == runtime_.get_self() || peer_throttle_.is_throttled(sender))
+    return;
+  Cause cause{.sender = sender};
+  std::string_view message_name = "message";
+  try {
+    const Envelope envelope = decode_envelope(encoded);
+    peer_throttle_.charge_message(sender, envelope.message, encoded.size());
+    cause.stamp = envelope.stamp;
+    consensus_.observe_stamp(envelope.stamp);
+    if (!configurations_.has_replica(sender))
+      return runtime_.environment.increment_counter("message_from_removed_replica");
+    if (filter_ && filter_(sender, false, envelope.message)) return;
+    message_name = std::visit([](const auto& body) { return body.name; }, envelope.message);
+    handle_message(cause, envelope.message);
+  } catch (const Error& error) {
+    reject_message(cause, message_name, error);
+  }
+}
+
+void Messenger::reject_message(const Cause& cause, std::string_view message_name, const Error& error) {
+  // No message can cause this code, so the sender is not at fault.
+  if (error.get_code() == ErrorCode::io_failure) throw LocalFailure(error);
+  if (cause.sender != no_replica) peer_throttle_.charge_rejection(cause.sender);
+  // The message names a configuration that this replica lacks, which is no fault of the sender.
+  if (error.get_code() == ErrorCode::not_found && cause.sender != no_replica)
+    return request_configurations(cause.sender);
+  consensus_.reject_message(cause);
+  const std::string_view reason = error.get_code() == ErrorCode::bad_signature       ? "bad_signature"
+                                  : error.get_code() == ErrorCode::permission_denied ? "wrong_sender"
+                                                                                     : "invalid";
+  runtime_.environment.increment_counter(fmt::format("rejected_{}_{}", message_name, reason));
+  if (runtime_.get_time() < next_rejection_log_time_) return;
+  next_rejection_log_time_ = runtime_.get_time() + std::chrono::milliseconds(100);
+  spdlog::warn("rejected {} from {}: {}", message_name, format_replica_name(cause.sender), error.what());
+}
+
+void Messenger::request_configurations(ReplicaId peer) {
+  Duration& next_request_time = next_request_times_.at(peer);
+  if (runtime_.get_time() < next_request_time) return;
+  next_request_time = runtime_.get_time() + runtime_.options.heartbeat_interval;
+  send_message(peer, ConfigurationRequest{configurations_.get_latest()->number + 1});
+}
+
+}  // namespace lemark

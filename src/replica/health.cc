@@ -1,0 +1,56 @@
+#include "replica/health.h"
+
+namespace lemark {
+namespace {
+
+// In multiples of max_uncommitted_entry_count.
+constexpr uint64_t max_healthy_lag_factor = 8;
+
+}  // namespace
+
+std::string describe_health_problem(const ReplicaComponents& components) {
+  const Consensus& consensus = components.consensus;
+  if (const LogIndex index = components.snapshot_fetcher.get_target_index(); index != 0) {
+    return fmt::format("fetching the snapshot at index {}", index);
+  }
+  if (!components.configurations.has_replica(components.runtime.get_self()))
+    return "governors have removed this replica";
+  if (consensus.is_signer_lost()) {
+    return "the signer state is lost; waiting for the other replicas to certify this replica's nonce";
+  }
+  if (consensus.get_durable_id().index < consensus.get_resume_index()) {
+    return fmt::format(
+        "the log ends before index {}, from which the disaster recovery resumes; waiting for a peer that has "
+        "it",
+        consensus.get_resume_index());
+  }
+  if (consensus.is_recovering()) {
+    return fmt::format(
+        "the log ends at {}, before the co-signed checkpoint {}; waiting for a peer that has it",
+        format_transaction_id(consensus.get_durable_id()),
+        format_transaction_id(consensus.get_signer_state().mark));
+  }
+  if (components.leader_monitor.get_leader() == no_replica) return "no leader is known";
+  if (!consensus.can_answer() || consensus.get_commit_id().term < consensus.get_term()) {
+    return fmt::format("no checkpoint of term {} has committed here yet", consensus.get_term());
+  }
+  // A replica that has just started has not known of its lag for long, but needs long to catch up.
+  const uint64_t lag_entry_count = components.commit_lag.get_entry_count();
+  if (components.commit_lag.get_duration() > components.runtime.options.read_timeout ||
+      lag_entry_count / max_healthy_lag_factor > components.runtime.options.max_uncommitted_entry_count) {
+    return fmt::format("the commit index is {} entries behind", lag_entry_count);
+  }
+  const Timestamp wall_time = components.runtime.environment.get_wall_time();
+  if (components.ledger.get_retention_horizon() > wall_time) {
+    return fmt::format("ledger time is {} s ahead of this replica's clock, by which new transfers expire",
+                       Duration(components.ledger.get_time() - wall_time) / std::chrono::seconds(1));
+  }
+  if (components.snapshotter.is_repairing()) return "repairing the duplicate window from a peer";
+  if (!components.replay_check.is_finished()) return "loading the duplicate window";
+  if (!components.log_writer.has_space_for_writes()) return "the data directory's disk is nearly full";
+  if (components.history_queries.is_blocked_by_hung_read())
+    return "a read of the local disk has not returned";
+  return components.history_indexer.describe_health_problem();
+}
+
+}  // namespace lemark

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "common/bytes.h"
+#include "common/parallel_loop.h"
+#include "common/types.h"
+#include "io/file_system.h"
+#include "receipt/configuration.h"
+#include "receipt/format_version.h"
+#include "trace/event.h"
+
+namespace lemark {
+
+// Jobs of one queue run one at a time and in order, except those of `pool` and `history`.
+enum class JobQueue : uint8_t {
+  log,          // Appends, truncates and syncs the log.
+  signer,       // Saves the signer state.
+  pool,         // CPU work on the write path.
+  history,      // Reads old data for clients and lagging peers.
+  snapshot,     // Writes, receives and deletes snapshots, and compacts reference runs.
+  maintenance,  // Indexes and seals committed history.
+  archive,      // Uploads, verifies and scrubs sealed segments. Its jobs can block for seconds.
+};
+
+// Each channel is a separate connection, so that frames never delay votes and heartbeats.
+enum class Channel : uint8_t { control, frames, bulk };
+
+// A completion runs on the replica thread. A job runs on its queue, touches only data that it owns or
+// that is thread-safe, and returns its completion, which may be empty. Completions of an ordered
+// queue run in job order. An Error that escapes a job or a completion stops the replica.
+using Completion = std::function<void()>;
+using Job = std::function<Completion()>;
+
+// Everything outside the replica: threads, sockets, clocks and randomness. lemarkd and the simulator
+// implement it. Only the replica thread calls these methods, and none calls back synchronously, apart from
+// run_parallel_loop.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual void submit_job(JobQueue queue, Job job) = 0;
+  // For jobs of JobQueue::pool: a ParallelLoop on the calling thread and up to `helper_count` others of the
+  // queue.
+  virtual void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) = 0;
+  virtual void schedule_callback(Duration delay, Completion callback) = 0;
+  // The peer receives `head` and `tail` as one message. A message may be lost, duplicated or reordered.
+  virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) = 0;
+  // Announces the peers and clients to accept: once at start, and after each change.
+  virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;
+  // The latest version that `replica` reads, as of its last connection, or 0 if it has not connected.
+  virtual FormatVersion get_announced_version(ReplicaId replica) = 0;
+
+  virtual Duration get_monotonic_time() = 0;
+  virtual Timestamp get_wall_time() = 0;
+  // Unpredictable in lemarkd, and seeded in the simulator.
+  virtual uint64_t draw_random_number() = 0;
+  virtual FileSystem& get_file_system() = 0;
+  // How long the oldest read of that file system has been in progress, or zero.
+  virtual Duration get_read_stall_duration() = 0;
+  virtual TraceSink& get_trace_sink() = 0;
+
+  // Counts an occurrence of `name`, for metrics and for the simulator's coverage.
+  virtual void increment_counter(std::string_view name) = 0;
+};
+
+}  // namespace lemark

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+
+#include "history/options.h"
+#include "receipt/history.h"
+#include "replication/relay_plan.h"
+#include "runtime/snapshot_options.h"
+#include "storage/log_store.h"
+
+namespace lemark {
+
+class MessageInterceptor;
+
+struct ReplicaOptions {
+  ReplicaId id = 0;
+  Configuration genesis;
+  // Later configurations. A replica that is not in genesis needs at least the one that added it.
+  std::optional<ConfigurationHistory> configuration_history;
+  std::filesystem::path data_directory;
+  std::filesystem::path signer_directory;
+  LogStoreOptions log;
+  SnapshotOptions snapshots;
+  HistoryOptions history;
+
+  Duration heartbeat_interval = std::chrono::milliseconds(40);
+  // A follower stands for election after 1 to 1.5 times this long without its leader.
+  Duration election_timeout = std::chrono::milliseconds(300);
+  // The least time between checkpoints, each of which costs every replica two syncs.
+  Duration checkpoint_interval = std::chrono::milliseconds(6);
+  // A read that no majority confirms within this time fails with `unavailable`.
+  Duration read_timeout = std::chrono::seconds(2);
+
+  // A frame is closed at this many uncompressed bytes, or earlier if the pipeline is free.
+  size_t frame_target_bytes = size_t{512} << 10;
+  // Committed frames stay in memory up to this size, for lagging peers and recent receipts.
+  size_t frame_cache_bytes = size_t{96} << 20;
+  // The leader stops appending at this many uncommitted entries. Beyond it, batches wait in the fair queue,
+  // so it bounds the delay that one member's backlog causes the others.
+  uint64_t max_uncommitted_entry_count = 16'000;
+  // It also stops at this much memory of uncommitted frames. Followers accept a small multiple of it.
+  uint64_t max_uncommitted_bytes = uint64_t{256} << 20;
+  // A member whose waiting batches exceed this size gets `overloaded`.
+  size_t max_member_queue_bytes = size_t{16} << 20;
+  // Writes are refused while the data directory's file system has less space than this.
+  uint64_t min_available_disk_bytes = uint64_t{512} << 20;
+  Topology topology = Topology::site_relays;
+
+  // For test programs only. A random order shows that no component depends on running before another.
+  bool shuffles_components = false;
+  std::shared_ptr<MessageInterceptor> interceptor;
+};
+
+}  // namespace lemark

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <vector>
+
+#include "runtime/environment.h"
+#include "runtime/options.h"
+#include "runtime/running_clock.h"
+
+namespace lemark {
+
+class Runtime;
+
+// A level-triggered part of a replica. A message, completion or timer only updates state; then make_progress
+// acts on the current state, so no transition needs a notification. A component may call only those that its
+// constructor takes, and must be correct in any order of these calls.
+class Component {
+ public:
+  explicit Component(Runtime& runtime);
+  Component(const Component&) = delete;
+  Component& operator=(const Component&) = delete;
+  virtual ~Component() = default;
+
+  // Runs four times per heartbeat interval.
+  virtual void handle_tick() {}
+  virtual void make_progress() {}
+
+ protected:
+  Runtime& runtime_;
+};
+
+// The options, clock and scheduler of one replica. As the replica's TraceSink, it sees every protocol step.
+class Runtime final : public TraceSink {
+ public:
+  Runtime(ReplicaOptions replica_options, Environment& replica_environment);
+
+  void start_ticks();
+  // Runs the components until none takes a step or calls request_progress.
+  void make_progress();
+  // Call it after a change that another component waits for, unless that change is a protocol step.
+  void request_progress() { has_changed_ = true; }
+  // These run make_progress after the completion or callback.
+  void submit_job(JobQueue queue, Job job);
+  void schedule_callback(Duration delay, Completion callback);
+
+  ReplicaId get_self() const { return options.id; }
+  std::string_view get_origin() const { return options.genesis.origin; }
+  // The time of every timeout. See RunningClock.
+  Duration get_time() const { return clock_.get_time(environment.get_monotonic_time()); }
+  // Returns a uniform random duration in [0, limit].
+  Duration draw_duration(Duration limit) const;
+  // Returns a delay for background work that recurs every `interval` at the same entries on all replicas.
+  // Without it, they would all load their disks at once, and a majority would be slow together.
+  Duration draw_stagger_delay(Duration interval) const;
+
+  void record_event(const TraceEvent& event) override;
+
+  const ReplicaOptions options;
+  Environment& environment;
+
+ private:
+  friend class Component;
+
+  Completion append_progress(Completion completion);
+
+  RunningClock clock_;
+  std::vector<Component*> components_;
+  bool has_changed_ = false;
+};
+
+// Makes the components run at a given time, with at most one callback scheduled.
+class WakeupTimer {
+ public:
+  void schedule_wakeup(Runtime& runtime, Duration time) {
+    if (std::exchange(is_scheduled_, true)) return;
+    runtime.schedule_callback(time - runtime.get_time(), [this] { is_scheduled_ = false; });
+  }
+
+ private:
+  bool is_scheduled_ = false;
+};
+
+}  // namespace lemark

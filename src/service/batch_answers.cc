@@ -1,0 +1,154 @@
+#include "service/batch_answers.h"
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+// Without this limit, a few batches of old transfers fill the queue of the history, and each loses some
+// lookups.
+constexpr size_t max_batch_lookup_count = 32;
+
+void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id, bool is_replay) {
+  if (!runs.empty()) {
+    PendingRun& run = runs.back();
+    if (run.first_offset + run.count == offset && run.is_replay == is_replay &&
+        EntryId{run.first_id.term, run.first_id.index + run.count} == id) {
+      ++run.count;
+      return;
+    }
+  }
+  runs.push_back({offset, 1, id, is_replay});
+}
+
+}  // namespace
+
+std::vector<PendingRun> BatchAnswers::list_runs(const BatchExecution& execution) const {
+  const TermHistory& terms = consensus_.get_terms();
+  std::vector<PendingRun> runs;
+  LogIndex next_index = execution.first_index;
+  for (uint32_t offset = 0; offset < execution.results.size(); ++offset) {
+    const auto& [disposition, result] = execution.results[offset];
+    if (disposition == Disposition::appended) {
+      extend_runs(runs, offset, terms.get_entry_id(next_index++), execution.is_replay);
+    } else if (disposition == Disposition::retry) {
+      extend_runs(runs, offset, terms.get_entry_id(static_cast<LogIndex>(result.detail)), /*is_replay=*/true);
+    }
+  }
+  return runs;
+}
+
+void BatchAnswers::report_pending(const Submission& submission, const BatchExecution& execution) const {
+  if (auto runs = list_runs(execution); !runs.empty()) submission.callback({.pending = std::move(runs)});
+}
+
+void BatchAnswers::answer_committed_batch(Submission submission, const BatchExecution& execution) {
+  const SharedBatch& batch = submission.batch;
+  const auto tracked =
+      std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission.callback), list_runs(execution)});
+  std::optional<Error>& error = tracked->final_update.error;
+  for (uint32_t offset = 0; offset < execution.results.size(); ++offset) {
+    const TransferFields& fields = batch->items[offset].fields;
+    switch (execution.results[offset].disposition) {
+      case Disposition::appended:
+      case Disposition::retry:
+        break;
+      case Disposition::too_old:
+        tracked->batch = batch;
+        tracked->old_offsets.push_back(offset);
+        break;
+      case Disposition::in_future:
+        if (error) break;
+        error =
+            Error(ErrorCode::unavailable,
+                  fmt::format("created_at of reference {} is ahead of ledger time; check the clock and retry",
+                              fields.reference));
+        break;
+      case Disposition::unauthorized:
+        error =
+            Error(ErrorCode::permission_denied, fmt::format("the key of {} is not active", fields.member));
+        break;
+    }
+  }
+  answer_batch(tracked);
+}
+
+void BatchAnswers::answer_batch(const SharedTrackedBatch& tracked) {
+  if (std::exchange(tracked->is_starting_lookups, true)) return;  // A lookup has finished synchronously.
+  const std::optional<Error>& error = tracked->final_update.error;
+  const size_t run_count = tracked->runs.size();
+  while (tracked->lookup_count < max_batch_lookup_count &&
+         tracked->started_lookup_count < run_count + tracked->old_offsets.size() &&
+         !(error && error->get_code() == ErrorCode::overloaded)) {
+    ++tracked->lookup_count;
+    const size_t position = tracked->started_lookup_count++;
+    if (position < run_count) {
+      resolve_run(tracked, tracked->runs[position]);
+    } else {
+      resolve_old_transfer(tracked, tracked->old_offsets[position - run_count]);
+    }
+  }
+  tracked->is_starting_lookups = false;
+  if (tracked->lookup_count > 0) return;
+  tracked->final_update.is_final = true;
+  tracked->callback(std::move(tracked->final_update));
+}
+
+void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run) {
+  receipt_lookup_.read_receipts(
+      run.first_id.index, run.count, [this, tracked, run](Result<ReceiptRange> result) {
+        auto* receipts = std::get_if<ReceiptRange>(&result);
+        if (receipts == nullptr) {
+          tracked->final_update.error = std::get<Error>(result);
+          return finish_lookup(tracked);
+        }
+        const auto count = static_cast<uint32_t>(receipts->leaves.size());
+        tracked->final_update.receipts.push_back({run.first_offset, std::move(*receipts), {}, run.is_replay});
+        if (count == run.count) return finish_lookup(tracked);
+        resolve_run(tracked, {run.first_offset + count,
+                              run.count - count,
+                              {run.first_id.term, run.first_id.index + count},
+                              run.is_replay});
+      });
+}
+
+// A transfer from before the duplicate window gets its receipt from history, or `expired`.
+void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset) {
+  const TransferFields& fields = tracked->batch->items[offset].fields;
+  if (fields.created_at >= ledger_.get_committed_retention_horizon()) {
+    tracked->final_update.error =
+        Error(ErrorCode::unavailable,
+              fmt::format("committed time has not passed the window of {}", fields.reference));
+    return finish_lookup(tracked);
+  }
+  receipt_lookup_.search_history(
+      {std::string(fields.member),
+       std::string(fields.reference),
+       {fields.created_at, fields.created_at},
+       tracked->batch->items[offset].transfer_digest},
+      [this, tracked, offset](Result<std::optional<ReceiptRange>> result) {
+        SubmitUpdate& update = tracked->final_update;
+        if (const auto* error = std::get_if<Error>(&result)) {
+          update.error = *error;
+        } else if (auto& receipt = std::get<std::optional<ReceiptRange>>(result)) {
+          update.receipts.push_back({offset, std::move(*receipt), {}, /*is_replay=*/true});
+        } else {
+          update.expired_offsets.push_back(offset);
+        }
+        finish_lookup(tracked);
+      });
+}
+
+void BatchAnswers::finish_lookup(const SharedTrackedBatch& tracked) {
+  // The events come from the answer itself, so that no path can add `expired` unchecked.
+  const auto& expired_offsets = tracked->final_update.expired_offsets;
+  while (tracked->recorded_expiry_count < expired_offsets.size()) {
+    const TransferFields& fields =
+        tracked->batch->items[expired_offsets[tracked->recorded_expiry_count++]].fields;
+    receipt_lookup_.record_expiry(fields.member, fields.reference, fields.created_at);
+  }
+  --tracked->lookup_count;
+  answer_batch(tracked);
+}
+
+}  // namespace lemark

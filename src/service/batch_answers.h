@@ -1,0 +1,52 @@
+#pragma once
+
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "service/receipt_lookup.h"
+#include "service/submission.h"
+#include "wire/frame.h"
+
+namespace lemark {
+
+struct BatchExecution {
+  std::span<const TransferResult> results;
+  LogIndex first_index = 0;  // Of the batch's first new entry.
+  bool is_replay = false;    // An earlier submission of the same batch has caused the execution.
+};
+
+// Turns the execution of a batch into its client's answers.
+class BatchAnswers {
+ public:
+  BatchAnswers(const Ledger& ledger, const Consensus& consensus, ReceiptLookup& receipt_lookup)
+      : ledger_(ledger), consensus_(consensus), receipt_lookup_(receipt_lookup) {}
+
+  void report_pending(const Submission& submission, const BatchExecution& execution) const;
+  void answer_committed_batch(Submission submission, const BatchExecution& execution);
+
+ private:
+  struct TrackedBatch {
+    SubmitCallback callback;
+    std::vector<PendingRun> runs;
+    SharedBatch batch;  // Kept only for the transfers in old_offsets.
+    std::vector<uint32_t> old_offsets;
+    SubmitUpdate final_update;
+    size_t recorded_expiry_count = 0;  // Of final_update.expired_offsets.
+    size_t started_lookup_count = 0;   // Among `runs` and then `old_offsets`.
+    size_t lookup_count = 0;           // In progress.
+    bool is_starting_lookups = false;
+  };
+  using SharedTrackedBatch = std::shared_ptr<TrackedBatch>;
+
+  std::vector<PendingRun> list_runs(const BatchExecution& execution) const;
+  // Starts the next lookups, or sends the final update once none remains.
+  void answer_batch(const SharedTrackedBatch& tracked);
+  void resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run);
+  void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);
+  void finish_lookup(const SharedTrackedBatch& tracked);
+
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  ReceiptLookup& receipt_lookup_;
+};
+
+}  // namespace lemark

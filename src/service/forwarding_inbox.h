@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "protocol/messenger.h"
+#include "runtime/runtime.h"
+#include "service/intake.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Verifies the single batches that peers pass on, at a limited rate per peer.
+class ForwardingInbox : public Component {
+ public:
+  ForwardingInbox(Runtime& runtime, Messenger& messenger, Intake& intake)
+      : Component(runtime), messenger_(messenger), intake_(intake) {}
+
+  void handle_message(const Cause& cause, const ForwardedBatch& message);
+  void handle_message(const Cause& cause, const ConditionalBatch& message);
+  void make_progress() override;
+
+ private:
+  struct ReceivedBatch {
+    Cause cause;
+    SharedBytes encoded;
+    std::optional<LogIndex> lookup_index;
+  };
+  struct Inbox {
+    std::deque<ReceivedBatch> batches;  // The first may be on the pool.
+    size_t byte_count = 0;
+    bool is_verifying = false;
+    Duration next_start_time{};
+  };
+
+  void enqueue_batch(ReceivedBatch received);
+  void start_verification(Inbox& inbox);
+
+  Messenger& messenger_;
+  Intake& intake_;
+
+  std::map<ReplicaId, Inbox> inboxes_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,277 @@
+#include "service/intake.h"
+
+#include <algorithm>
+
+#include "pipeline/group_inbox.h"
+
+namespace lemark {
+namespace {
+
+// In election timeouts. The last three are compared with wait_time_.
+constexpr int leader_timeout = 3;
+constexpr int resend_interval = 3;
+constexpr int broadcast_timeout = 2;
+constexpr int complaint_timeout = 16;
+constexpr int abandon_timeout = 48;
+static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_timeout,
+              "the peers' complaints must overlap the origin's");
+// A leader that commits other entries may only be overloaded, so it gets this many times as long.
+constexpr int busy_timeout_factor = 4;
+
+SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
+
+Error create_full_disk_error() {
+  return {ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full"};
+}
+
+std::optional<Error> find_member_error(const Configuration& configuration, const SignedBatch& batch) {
+  if (is_batch_authorized(configuration, batch)) return std::nullopt;
+  return Error(
+      ErrorCode::permission_denied,
+      fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
+}
+
+bool is_cancelled(const Submission& submission) {
+  return submission.is_cancelled && *submission.is_cancelled;
+}
+
+}  // namespace
+
+// A follower that lags would set its clients' latency, which the quorum otherwise hides.
+bool Intake::accepts_submissions(bool may_forward) const {
+  if (proposer_.accepts_batches()) return true;
+  const bool is_lagging = log_.get_highest_certified_id() > consensus_.get_commit_id() &&
+                          commit_lag_.get_duration() > runtime_.options.election_timeout / 2;
+  return may_forward && !consensus_.is_recovering() && !is_lagging &&
+         (leader_monitor_.get_leader() != no_replica || runtime_.get_time() < leader_deadline_);
+}
+
+SubmitUpdate Intake::create_redirection() const {
+  const ReplicaId leader = leader_monitor_.get_leader();
+  return {
+      .error = Error(ErrorCode::not_leader, format_replica_name(runtime_.get_self()) + " is not the leader"),
+      .leader_hint = leader != no_replica ? leader : leadership_.get_successor(),
+      .is_final = true};
+}
+
+std::optional<Error> Intake::find_admission_error(const SignedBatch& batch) const {
+  if (batch.get_version() > initial_format_version &&
+      batch.get_version() > conditions_.get_format_version()) {
+    return Error(ErrorCode::unavailable,
+                 fmt::format("not every replica reads batch version {} yet", batch.get_version()));
+  }
+  if (!conditions_.has_space_for_writes() || runtime_.get_time() < full_disk_deadline_) {
+    runtime_.environment.increment_counter("write_refused_for_full_disk");
+    return create_full_disk_error();
+  }
+  const size_t waiting_bytes = open_batches_.get_waiting_bytes(batch.member);
+  if (waiting_bytes < runtime_.options.max_member_queue_bytes) return std::nullopt;
+  runtime_.environment.increment_counter("write_refused_for_overload");
+  return Error(ErrorCode::overloaded,
+               fmt::format("{} bytes from {} are waiting", waiting_bytes, batch.member));
+}
+
+void Intake::submit_batch(Submission submission) {
+  if (!accepts_submissions(submission.may_forward)) return submission.callback(create_redirection());
+  const SignedBatch& batch = *submission.batch;
+  if (auto error = find_member_error(ledger_.get_configuration_state()->configuration, batch))
+    return submission.callback(create_refusal(std::move(*error)));
+  if (const auto open = open_batches_.find_batch(batch)) {
+    return open->submissions.push_back(std::move(submission));
+  }
+  if (const auto results = ledger_.find_committed_originals(batch))
+    return batch_answers_.answer_committed_batch(std::move(submission), {*results});
+  if (auto error = find_admission_error(batch)) return submission.callback(create_refusal(std::move(*error)));
+
+  const QueuedBatch queued{submission.batch, runtime_.get_self(), submission.lookup_index};
+  open_batches_.add_batch(queued).submissions.push_back(std::move(submission));
+  enqueue_batch(queued);
+}
+
+// The peer waits to see the batch in its log, so even a committed one is ordered again.
+void Intake::forward_batch(const QueuedBatch& queued) {
+  const size_t max_batch_count = proposer_.accepts_batches() ? forwarding_window_batch_count : 1;
+  const SignedBatch& batch = *queued.batch;
+  if (!accepts_submissions(true) || open_batches_.get_batch_count(queued.sender) >= max_batch_count ||
+      open_batches_.find_batch(batch) || find_member_error(*ledger_.get_configuration(), batch) ||
+      find_admission_error(batch)) {
+    return;
+  }
+  open_batches_.add_batch(queued);
+  enqueue_batch(queued);
+}
+
+void Intake::enqueue_batch(const QueuedBatch& queued) {
+  queue_.push_batch(queued);
+  runtime_.request_progress();
+}
+
+void Intake::redirect_batches() {
+  while (!queue_.empty()) {
+    if (auto open = open_batches_.find_batch(*queue_.pop_batch().batch)) window_.push_back(std::move(open));
+  }
+  const SubmitUpdate redirection = create_redirection();
+  for (const auto& open : std::exchange(window_, {})) open_batches_.refuse_batch(*open, redirection);
+  next_send_offset_ = 0;
+  wait_time_ = {};
+}
+
+// Only a log that has reached the leader's term shows which batches the leader already has.
+ReplicaId Intake::select_leader() const {
+  if (proposer_.accepts_batches()) return runtime_.get_self();
+  return consensus_.get_last_id().term == consensus_.get_term() ? leader_monitor_.get_leader() : no_replica;
+}
+
+void Intake::restart_stream(uint64_t first_group_number) {
+  group_sender_.start_stream(stream_.first);
+  for (const auto& open : window_) {
+    const bool is_delivered = open->group_number && *open->group_number < first_group_number;
+    open_batches_.set_group_number(*open, is_delivered ? std::optional<uint64_t>(0) : std::nullopt);
+  }
+  next_send_offset_ = 0;
+}
+
+void Intake::handle_message(const Cause& cause, const GroupRequest& message) {
+  if (cause.sender != stream_.first || message.stream_id != group_sender_.get_stream_id()) return;
+  runtime_.environment.increment_counter("origin_stream_restarted");
+  restart_stream(message.next_sequence + 1);
+  if (!message.is_disk_full) return;
+  // The oldest batch stays, so that a leader which only claims this is replaced.
+  full_disk_deadline_ = runtime_.get_time() + runtime_.options.election_timeout;
+  for (const auto& open : window_) {
+    if (open != window_.front() && open->is_waiting() && !open->group_number)
+      open_batches_.refuse_batch(*open, create_refusal(create_full_disk_error()));
+  }
+}
+
+bool Intake::has_window_capacity() const {
+  const size_t sent_bytes = open_batches_.get_sent_bytes();
+  if (group_sender_.uses_groups()) return sent_bytes < origin_window_bytes;
+  return sent_bytes < forwarding_window_bytes && next_send_offset_ < forwarding_window_batch_count;
+}
+
+void Intake::send_batch(OpenBatch& open) {
+  if (!open.is_waiting() || open.group_number) return;
+  if (!open.submissions.empty() && std::ranges::all_of(open.submissions, is_cancelled)) {
+    runtime_.environment.increment_counter("cancelled_batch_dropped");
+    return open_batches_.refuse_batch(open, create_redirection());
+  }
+  open.send_time = runtime_.get_time();
+  open.send_wall_time = runtime_.environment.get_wall_time();
+  open_batches_.set_group_number(open, group_sender_.send_batch(open.queued) + 1);
+}
+
+void Intake::send_waiting_batches() {
+  while ((next_send_offset_ < window_.size() || !queue_.empty()) && has_window_capacity()) {
+    if (next_send_offset_ == window_.size()) {
+      auto open = open_batches_.find_batch(*queue_.pop_batch().batch);
+      if (!open) continue;
+      if (window_.empty())
+        next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+      window_.push_back(std::move(open));
+    }
+    send_batch(*window_[next_send_offset_++]);
+  }
+}
+
+// The leader drops these without a message.
+void Intake::refuse_unorderable_batches() {
+  constexpr size_t max_checked_batch_count = 256;
+  const Configuration& configuration = ledger_.get_configuration_state()->configuration;
+  const Duration overdue_time = runtime_.get_time() - runtime_.options.heartbeat_interval;
+  size_t checked_batch_count = 0;
+  for (const auto& open : window_) {
+    if (!open->is_waiting()) continue;
+    if (open->send_time > overdue_time || ++checked_batch_count > max_checked_batch_count) return;
+    const auto& [batch, sender, lookup_index] = open->queued;
+    if (auto error = find_member_error(configuration, *batch)) {
+      open_batches_.refuse_batch(*open, create_refusal(std::move(*error)));
+    } else if (lookup_index && ledger_.is_lookup_stale(*batch, *lookup_index)) {
+      SubmitUpdate refusal = create_refusal(
+          {ErrorCode::unavailable, "a reference of the batch may have been used after lookup_index"});
+      refusal.is_lookup_stale = true;
+      open_batches_.refuse_batch(*open, refusal);
+    }
+  }
+}
+
+void Intake::resend_batches() {
+  next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+  // A busy leader probably still has the batches, and each copy would be stored.
+  if (runtime_.get_time() >= busy_deadline_) restart_stream(0);
+  next_send_offset_ = 0;
+  OpenBatch& oldest = *window_.front();
+  if (!oldest.is_waiting()) return;
+  if (stream_.first == runtime_.get_self()) return open_batches_.set_group_number(oldest, std::nullopt);
+  // A batch from a peer is not passed on again, so that it cannot circulate.
+  if (oldest.queued.sender == runtime_.get_self() &&
+      wait_time_ >= runtime_.options.election_timeout * broadcast_timeout) {
+    messenger_.broadcast_message(create_forwarding_message(oldest.queued));
+  } else if (oldest.group_number) {
+    messenger_.send_message(stream_.first, create_forwarding_message(oldest.queued));
+  }
+}
+
+void Intake::handle_tick() {
+  const ReplicaOptions& options = runtime_.options;
+  const Duration now = runtime_.get_time();
+  const Duration elapsed_time = now - std::exchange(last_tick_time_, now);
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  if (std::exchange(observed_commit_index_, commit_index) != commit_index ||
+      log_.count_uncommitted_entries() > 0) {
+    busy_deadline_ = now + options.election_timeout * resend_interval;
+  }
+  const ReplicaId leader = leader_monitor_.get_leader();
+  if (leader != no_replica) leader_deadline_ = now + options.election_timeout * leader_timeout;
+  if (leader == runtime_.get_self() && !leadership_.has_disk_space())
+    full_disk_deadline_ = now + options.heartbeat_interval;
+  if (window_.empty() || leader == no_replica || leader != stream_.first) return;
+  refuse_unorderable_batches();
+  if (now >= next_resend_time_) resend_batches();
+  if (leader == runtime_.get_self()) return;
+
+  if (open_batches_.get_sent_bytes() > 0) group_sender_.probe_stream();
+  // A correct leader refuses writes while a majority lacks space, so one of any majority is silent then. It
+  // also orders nothing until the first entry of a configuration change has committed.
+  const bool is_changing = ledger_.get_configuration_state() != ledger_.get_committed_configuration_state();
+  if (!conditions_.has_space_for_writes() || is_changing) return;
+  wait_time_ += now < busy_deadline_ ? elapsed_time / busy_timeout_factor : elapsed_time;
+  if (wait_time_ > options.election_timeout * complaint_timeout) leader_monitor_.send_complaint();
+  if (wait_time_ > options.election_timeout * abandon_timeout) {
+    open_batches_.refuse_batch(
+        *window_.front(),
+        create_refusal({ErrorCode::unavailable,
+                        fmt::format("{} does not commit the forwarded batch", format_replica_name(leader))}));
+  }
+}
+
+void Intake::make_progress() {
+  const bool is_leading = proposer_.accepts_batches();
+  if (std::exchange(was_leading_, is_leading) && !is_leading) {
+    stream_.first = no_replica;
+    // What has committed gets its receipts, and not a redirection.
+    open_batches_.make_progress();
+    open_batches_.refuse_submissions([](const Submission& submission) { return !submission.may_forward; },
+                                     create_redirection());
+  }
+  if (window_.empty() && queue_.empty()) return;
+  // Batches outlast an election, or a leader could restart their timeout by resigning and winning again.
+  const bool has_leader = is_leading || leader_monitor_.get_leader() != no_replica;
+  if (consensus_.is_recovering() || (!has_leader && runtime_.get_time() >= leader_deadline_))
+    return redirect_batches();
+
+  if (!window_.empty() && window_.front()->is_finished) {
+    wait_time_ = {};
+    next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+  }
+  for (; !window_.empty() && window_.front()->is_finished; window_.pop_front()) {
+    if (next_send_offset_ > 0) --next_send_offset_;
+  }
+  const std::pair stream(select_leader(), consensus_.get_term());
+  if (stream.first == no_replica) return;
+  if (stream.first != stream_.first) wait_time_ = {};
+  if (std::exchange(stream_, stream) != stream) restart_stream(0);
+  send_waiting_batches();
+}
+
+}  // namespace lemark

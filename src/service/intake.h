@@ -1,0 +1,105 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "pipeline/group_sender.h"
+#include "pipeline/proposer.h"
+#include "protocol/commit_lag.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/leadership.h"
+#include "protocol/local_conditions.h"
+#include "protocol/messenger.h"
+#include "protocol/protocol_log.h"
+#include "runtime/runtime.h"
+#include "service/batch_answers.h"
+#include "service/open_batches.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// A replica of format version 1 forwards at most this much at a time, plus one batch.
+constexpr size_t forwarding_window_bytes = size_t{2} << 20;
+constexpr size_t forwarding_window_batch_count = 64;
+
+// Admits the batches of this replica's clients, and gets them ordered by whichever replica leads. Members get
+// equal shares, and one member's batches reach each leader in order.
+//
+// A correct leader gives each origin a fair share even under overload. So if the oldest batch is not ordered,
+// the origin passes it to the other followers, who send it too, and complains.
+class Intake : public Component {
+ public:
+  Intake(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+         const Consensus& consensus, Messenger& messenger, LeaderMonitor& leader_monitor, ProtocolLog& log,
+         const CommitLag& commit_lag, Leadership& leadership, Proposer& proposer, GroupSender& group_sender,
+         BatchAnswers& batch_answers, OpenBatches& open_batches)
+      : Component(runtime),
+        conditions_(conditions),
+        ledger_(ledger),
+        consensus_(consensus),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        log_(log),
+        commit_lag_(commit_lag),
+        leadership_(leadership),
+        proposer_(proposer),
+        group_sender_(group_sender),
+        batch_answers_(batch_answers),
+        open_batches_(open_batches) {}
+
+  // Whether a request with `may_forward` would be served now, and not redirected.
+  bool accepts_submissions(bool may_forward) const;
+  void submit_batch(Submission submission);
+  // For a verified batch that the peer `queued.sender` has passed on.
+  void forward_batch(const QueuedBatch& queued);
+
+  void handle_message(const Cause& cause, const GroupRequest& message);
+  void handle_tick() override;
+  void make_progress() override;
+
+ private:
+  std::optional<Error> find_admission_error(const SignedBatch& batch) const;
+  SubmitUpdate create_redirection() const;
+  void enqueue_batch(const QueuedBatch& queued);
+  void redirect_batches();
+  // The replica that takes this origin's batches now, or no_replica.
+  ReplicaId select_leader() const;
+  // Sends again every batch that the log lacks, from the group `first_group_number` on.
+  void restart_stream(uint64_t first_group_number);
+  bool has_window_capacity() const;
+  void send_batch(OpenBatch& open);
+  void send_waiting_batches();
+  void refuse_unorderable_batches();
+  void resend_batches();
+
+  const LocalConditions& conditions_;
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  Messenger& messenger_;
+  LeaderMonitor& leader_monitor_;
+  ProtocolLog& log_;
+  const CommitLag& commit_lag_;
+  Leadership& leadership_;
+  Proposer& proposer_;
+  GroupSender& group_sender_;
+  BatchAnswers& batch_answers_;
+  OpenBatches& open_batches_;
+
+  BatchQueue queue_;
+  // The batches that have left the queue, in order. A finished one leaves only after all older ones.
+  std::deque<OpenBatches::SharedOpenBatch> window_;
+  size_t next_send_offset_ = 0;
+  std::pair<ReplicaId, Term> stream_{no_replica, 0};  // The leader that the batches were sent to.
+  bool was_leading_ = false;
+  Duration leader_deadline_{};  // Batches wait for a leader until then.
+  Duration full_disk_deadline_{};
+
+  Duration wait_time_{};  // Of the oldest batch. It runs slower while the ledger is busy.
+  Duration last_tick_time_{};
+  Duration next_resend_time_{};
+  LogIndex observed_commit_index_ = 0;
+  Duration busy_deadline_{};
+};
+
+}  // namespace lemark

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "api/requests.h"
+#include "api/signed_transfer.h"
+#include "api/watch.h"
+#include "consensus/consensus.h"
+#include "maintenance/history_queries.h"
+#include "protocol/answer_steps.h"
+#include "protocol/read_barrier.h"
+#include "runtime/runtime.h"
+#include "service/receipt_lookup.h"
+
+namespace lemark {
+
+// Reads members' transfers from the history.
+class MemberReads : public Component {
+ public:
+  MemberReads(Runtime& runtime, const Consensus& consensus, AnswerSteps& answer_steps,
+              ReadBarrier& read_barrier, HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
+      : Component(runtime),
+        consensus_(consensus),
+        answer_steps_(answer_steps),
+        read_barrier_(read_barrier),
+        history_queries_(history_queries),
+        receipt_lookup_(receipt_lookup) {}
+
+  // Answers with one page. Nothing is kept between pages, so a slow consumer costs nothing.
+  void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
+  void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
+  void handle_tick() override;
+
+ private:
+  struct Watch {
+    WatchQuery query;  // Its cursor is set, and advances over the entries of other members.
+    Duration deadline{};
+    Callback<WatchAnswer> callback;
+  };
+
+  // Scans the new entries, answers an expired watch, or makes the watch wait.
+  void advance_watch(Watch watch);
+  void finish_scan(Watch watch, WatchAnswer answer);
+
+  const Consensus& consensus_;
+  AnswerSteps& answer_steps_;
+  ReadBarrier& read_barrier_;
+  HistoryQueries& history_queries_;
+  ReceiptLookup& receipt_lookup_;
+
+  std::vector<Watch> waiting_watches_;
+};
+
+}  // namespace lemark

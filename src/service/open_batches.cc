@@ -1,0 +1,168 @@
+#include "service/open_batches.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+
+namespace lemark {
+namespace {
+
+// A leader could refuse every transfer as being in the future, by holding ledger time back.
+bool is_refusal_unfounded(const SignedBatch& batch, std::span<const TransferResult> results,
+                          Timestamp wall_time) {
+  for (size_t offset = 0; offset < results.size(); ++offset) {
+    if (results[offset].disposition == Disposition::in_future &&
+        batch.items[offset].fields.created_at <= wall_time) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+size_t OpenBatches::DigestHash::operator()(const Digest& digest) const {
+  return ByteReader(digest).read_value<uint64_t>() * odd_multiplier;
+}
+
+OpenBatches::OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log,
+                         BatchAnswers& batch_answers)
+    : Component(runtime),
+      consensus_(consensus),
+      frame_log_(frame_log),
+      batch_answers_(batch_answers),
+      batches_(0, DigestHash{runtime_.environment.draw_random_number() | 1}) {
+  frame_log_.add_frame_observer(*this);
+}
+
+OpenBatches::SharedOpenBatch OpenBatches::find_batch(const SignedBatch& batch) const {
+  const auto entry = batches_.find(batch.signature_commitment);
+  return entry == batches_.end() ? nullptr : entry->second;
+}
+
+size_t OpenBatches::get_waiting_bytes(std::string_view member) const {
+  const auto entry = waiting_bytes_by_member_.find(std::string(member));
+  return entry == waiting_bytes_by_member_.end() ? 0 : entry->second;
+}
+
+void OpenBatches::count_batch(const OpenBatch& open, int sign) {
+  if (!open.is_waiting()) return;
+  const size_t change = sign * get_charged_bytes(*open.queued.batch);
+  // A peer's replays must not use up the member's share.
+  if (open.queued.sender == runtime_.get_self())
+    waiting_bytes_by_member_[std::string(open.queued.batch->member)] += change;
+  if (open.group_number) sent_bytes_ += change;
+}
+
+OpenBatch& OpenBatches::add_batch(const QueuedBatch& queued) {
+  const auto [entry, is_new] =
+      batches_.emplace(queued.batch->signature_commitment, std::make_shared<OpenBatch>(OpenBatch{queued}));
+  LEMARK_CHECK(is_new, "a batch of {} is already open", queued.batch->member);
+  ++batch_counts_.at(queued.sender);
+  count_batch(*entry->second, 1);
+  return *entry->second;
+}
+
+void OpenBatches::set_group_number(OpenBatch& open, std::optional<uint64_t> group_number) {
+  if (open.is_waiting()) {
+    const size_t batch_bytes = get_charged_bytes(*open.queued.batch);
+    sent_bytes_ += (group_number ? batch_bytes : 0) - (open.group_number ? batch_bytes : 0);
+  }
+  open.group_number = group_number;
+}
+
+// The caller holds a reference count of `open`.
+void OpenBatches::finish_batch(OpenBatch& open) {
+  count_batch(open, -1);
+  open.is_finished = true;
+  --batch_counts_[open.queued.sender];
+  batches_.erase(open.queued.batch->signature_commitment);
+  open.queued.batch = nullptr;
+  LEMARK_CHECK(!batches_.empty() || sent_bytes_ == 0, "{} sent bytes remain without an open batch",
+               sent_bytes_);
+}
+
+void OpenBatches::refuse_batch(OpenBatch& open, const SubmitUpdate& refusal) {
+  if (open.is_finished) return;
+  for (const Submission& submission : std::exchange(open.submissions, {})) submission.callback(refusal);
+  finish_batch(open);
+}
+
+void OpenBatches::refuse_submissions(const std::function<bool(const Submission&)>& is_selected,
+                                     const SubmitUpdate& refusal) {
+  for (auto entry = batches_.begin(); entry != batches_.end();) {
+    const SharedOpenBatch open = (entry++)->second;
+    const size_t refused_count = std::erase_if(open->submissions, [&](const Submission& submission) {
+      if (!is_selected(submission)) return false;
+      submission.callback(refusal);
+      return true;
+    });
+    if (refused_count > 0 && open->submissions.empty()) finish_batch(*open);
+  }
+}
+
+void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> batches) {
+  if (batches_.empty()) return;
+  const std::vector<TransferResult> frame_results = decode_results(frame.results.get_view());
+  std::span<const TransferResult> remaining_results = frame_results;
+  LogIndex next_index = frame.header.first_index + frame.control_entries.size();
+  for (const SharedBatch& batch : batches) {
+    const auto results = remaining_results.first(batch->items.size());
+    remaining_results = remaining_results.subspan(results.size());
+    SharedOpenBatch open = find_batch(*batch);
+    if (open && open->is_waiting() &&
+        (consensus_.is_leader() || !is_refusal_unfounded(*batch, results, open->send_wall_time))) {
+      count_batch(*open, -1);
+      open->execution = {{results.begin(), results.end()}, next_index, frame.header.get_last_id().index};
+      executed_batches_.push_back(std::move(open));
+    }
+    next_index += std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
+  }
+}
+
+void OpenBatches::handle_rollback(LogIndex last_index) {
+  while (!executed_batches_.empty() && executed_batches_.back()->execution->frame_last_index > last_index) {
+    executed_batches_.back()->execution.reset();
+    count_batch(*executed_batches_.back(), 1);
+    executed_batches_.pop_back();
+  }
+  reported_batch_count_ = std::min(reported_batch_count_, executed_batches_.size());
+}
+
+// A relay could forge an unsigned tail, in which a transaction ID would name a transfer that never has it.
+void OpenBatches::report_pending_batches() {
+  const EntryId trusted_id =
+      consensus_.is_leader() ? consensus_.get_last_id() : consensus_.get_last_checkpoint().id;
+  for (; reported_batch_count_ < executed_batches_.size(); ++reported_batch_count_) {
+    OpenBatch& open = *executed_batches_[reported_batch_count_];
+    if (open.execution->frame_last_index > trusted_id.index) return;
+    for (Submission& submission : open.submissions) {
+      if (std::exchange(submission.omits_pending, true)) continue;
+      batch_answers_.report_pending(submission, {open.execution->results, open.execution->first_index,
+                                                 &submission != open.submissions.data()});
+    }
+  }
+}
+
+void OpenBatches::make_progress() {
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  bool has_answered = false;
+  for (; !executed_batches_.empty() && executed_batches_.front()->execution->frame_last_index <= commit_index;
+       executed_batches_.pop_front()) {
+    if (reported_batch_count_ > 0) --reported_batch_count_;
+    OpenBatch& open = *executed_batches_.front();
+    if (open.is_finished) continue;
+    if (!consensus_.is_leader() && !open.submissions.empty() && !std::exchange(has_answered, true))
+      runtime_.environment.increment_counter("forwarded_batch_answered");
+    bool is_replay = false;
+    for (Submission& submission : std::exchange(open.submissions, {})) {
+      batch_answers_.answer_committed_batch(
+          std::move(submission),
+          {open.execution->results, open.execution->first_index, std::exchange(is_replay, true)});
+    }
+    finish_batch(open);
+  }
+  report_pending_batches();
+}
+
+}  // namespace lemark

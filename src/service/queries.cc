@@ -1,0 +1,305 @@
+#include "service/queries.h"
+
+namespace lemark {
+namespace {
+
+constexpr uint64_t microseconds_per_day = Duration(std::chrono::days(1)).count();
+
+TransferStatus to_transfer_status(EntryStatus status) {
+  switch (status) {
+    case EntryStatus::pending:
+      return TransferStatus::pending;
+    case EntryStatus::committed:
+      return TransferStatus::committed;
+    case EntryStatus::invalid:
+      return TransferStatus::invalid;
+    default:
+      return TransferStatus::unknown;
+  }
+}
+
+Error create_repair_error() { return {ErrorCode::unavailable, "the duplicate window is being repaired"}; }
+
+TimeRange get_created_at_range(const ReferenceKey& key) {
+  if (key.created_at) return {*key.created_at, *key.created_at};
+  return key.created_day ? TimeRange{*key.created_day * microseconds_per_day,
+                                     (*key.created_day + uint64_t{1}) * microseconds_per_day - 1}
+                         : all_times;
+}
+
+bool has_time(const ReferenceKey& key) { return key.created_at || key.created_day; }
+
+bool matches_time(const ReferenceKey& key, ByteView encoded_leaf) {
+  const Timestamp created_at = std::get<TransferBody>(parse_leaf(encoded_leaf).body).fields.created_at;
+  return get_created_at_range(key).overlaps_range({created_at, created_at});
+}
+
+Timestamp get_window_length(const Configuration& configuration) {
+  return Duration(std::chrono::seconds(configuration.duplicate_window_seconds)).count();
+}
+
+// The shortest duplicate window of the ledger through `index`.
+Timestamp find_min_window_length(const ConfigurationHistory& history, LogIndex index) {
+  Timestamp length = get_window_length(history.get_genesis());
+  for (uint64_t number = 1; number <= history.get_latest().number; ++number) {
+    const Timestamp new_length = get_window_length(*history.find_configuration(number));
+    if (new_length >= length) continue;
+    const Checkpoint* resumed = history.find_resume_checkpoint(number - 1);
+    const EntryId start_id = resumed != nullptr
+                                 ? resumed->id
+                                 : parse_leaf(verify_receipt(history, history.get_link(number)).leaf).id;
+    if (start_id.index <= index) length = new_length;
+  }
+  return length;
+}
+
+// True if `created_at` is within the window of `use`, and had not expired when that executed. No later entry
+// changes the result, so neither `committed` nor `expired` ever changes.
+bool is_conflicting_use(const ConfigurationHistory& history, const Leaf& use, Timestamp created_at) {
+  const Timestamp length = find_min_window_length(history, use.id.index);
+  return created_at <= std::get<TransferBody>(use.body).fields.created_at + length &&
+         created_at + length >= use.ledger_time;
+}
+
+}  // namespace
+
+struct Queries::ReferenceRead {
+  StatusQuery query;
+  Callback<StatusAnswer> callback;
+  BatchLookup lookup;
+  bool has_passed_barrier = false;
+  // The committed state for which the search in progress answers.
+  LogIndex commit_index = 0;
+  Timestamp horizon = 0;
+
+  const ReferenceKey& get_key() const { return std::get<ReferenceKey>(query.key); }
+
+  void capture_state(const Consensus& consensus, const Ledger& ledger) {
+    commit_index = consensus.get_commit_id().index;
+    horizon = ledger.get_committed_retention_horizon();
+  }
+
+  void answer_with_receipt(ReceiptRange receipt) const {
+    const EntryId id = parse_leaf(receipt.leaves.get_leaf(0)).id;
+    StatusAnswer answer{TransferStatus::committed, id, {}, std::max(commit_index, id.index)};
+    if (query.include_receipt) answer.receipt = std::move(receipt);
+    callback(std::move(answer));
+  }
+};
+
+void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
+  const LogIndex min_commit_index = query.min_commit_index;
+  read_barrier_.wait_for_barrier(
+      min_commit_index,
+      [this, query = std::move(query), callback = std::move(callback)](const std::optional<Error>& error) {
+        if (error) return callback(*error);
+        answer_steps_.answer_read();
+        const auto account = ledger_.find_committed_account(query.account, query.currency);
+        if (!account) {
+          return callback(Error(ErrorCode::not_found,
+                                fmt::format("there is no account {} in {}", query.account, query.currency)));
+        }
+        callback(BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence,
+                               consensus_.get_commit_id().index});
+      });
+}
+
+bool Queries::can_answer_final_status(const StatusQuery& query) const {
+  return consensus_.can_answer() && consensus_.get_commit_id().index >= query.min_commit_index;
+}
+
+void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  if (std::holds_alternative<EntryId>(query.key))
+    return read_entry_status(std::move(query), std::move(callback));
+  const auto read = std::make_shared<ReferenceRead>(ReferenceRead{std::move(query), std::move(callback)});
+  resolve_reference(read);
+}
+
+bool Queries::needs_lookup(const ReferenceRead& read) const {
+  return read.lookup.source != ledger_.get_stored_references() && !precedes_window(read.get_key());
+}
+
+void Queries::look_up_stored_reference(const SharedRead& read) {
+  using Lookup = std::optional<BatchLookup>;
+  const ReferenceKey& key = read->get_key();
+  history_queries_.run_query<Lookup>(
+      key.member, 0,
+      [key, stored = ledger_.get_stored_references()](const History&) {
+        return try_lookup([&] { return look_up_reference(stored, key.member, key.reference); });
+      },
+      [this, read](Result<Lookup> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& lookup = std::get<Lookup>(result);
+        if (!lookup) return read->callback(create_repair_error());
+        read->lookup = std::move(*lookup);
+        resolve_reference(read);
+      });
+}
+
+void Queries::read_entry_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  const EntryId id = std::get<EntryId>(query.key);
+  auto answer_query = [this, id, include_receipt = query.include_receipt,
+                       callback = std::move(callback)](const std::optional<Error>& error) {
+    if (error) return callback(*error);
+    answer_entry_status(id, consensus_.get_commit_id().index, include_receipt, callback);
+  };
+  if (can_answer_final_status(query)) {
+    const EntryStatus status = consensus_.get_entry_status(id);
+    if (status == EntryStatus::committed || status == EntryStatus::invalid) return answer_query(std::nullopt);
+  }
+  read_barrier_.wait_for_barrier(query.min_commit_index, std::move(answer_query));
+}
+
+bool Queries::precedes_window(const ReferenceKey& key) const {
+  return get_created_at_range(key).max_time < ledger_.get_committed_retention_horizon();
+}
+
+Result<std::optional<EntryId>> Queries::find_retained_entry(const ReferenceRead& read) const {
+  const ReferenceKey& key = read.get_key();
+  // A reference may have been reused since then.
+  if (precedes_window(key)) return std::optional<EntryId>();
+  const auto index =
+      try_lookup([&] { return ledger_.find_reference(key.member, key.reference, read.lookup); });
+  if (!index) return create_repair_error();
+  return *index ? std::optional(consensus_.get_terms().get_entry_id(**index)) : std::nullopt;
+}
+
+// A time or a date names its first match, so only the absence of one needs a barrier.
+void Queries::resolve_reference(const SharedRead& read) {
+  if (needs_lookup(*read)) return look_up_stored_reference(read);
+  if (!has_time(read->get_key()) || !can_answer_final_status(read->query)) return resolve_after_barrier(read);
+  const auto entry = find_retained_entry(*read);
+  if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
+  read->capture_state(consensus_, ledger_);
+  find_committed_match(read, std::get<0>(entry), [this, read] { resolve_after_barrier(read); });
+}
+
+void Queries::resolve_after_barrier(const SharedRead& read) {
+  read_barrier_.wait_for_barrier(read->query.min_commit_index,
+                                 [this, read](const std::optional<Error>& error) {
+                                   if (error) return read->callback(*error);
+                                   resolve_current_reference(read);
+                                 });
+}
+
+// The answer for the case that nothing has committed is fixed here, while the barrier holds.
+void Queries::resolve_current_reference(const SharedRead& read) {
+  if (needs_lookup(*read)) return look_up_stored_reference(read);
+  const ReferenceKey& key = read->get_key();
+  read->has_passed_barrier = true;
+  read->capture_state(consensus_, ledger_);
+  const auto entry = find_retained_entry(*read);
+  if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
+  const std::optional<EntryId> id = std::get<0>(entry);
+  answer_steps_.answer_read();
+  StatusAnswer answer{.commit_index = read->commit_index};
+  if (id && id->index > answer.commit_index) {
+    const LogFrame& frame = *frame_log_.find_frame(id->index);
+    if (matches_time(key, frame.leaves->get_leaf(id->index - frame.frame->header.first_index))) {
+      answer.status = to_transfer_status(answer_steps_.answer_status(*id));
+      answer.id = id;
+    }
+  } else if (key.created_at && precedes_window(key)) {
+    answer.status = TransferStatus::expired;
+  }
+  auto find_match = [this, read, id, answer](const std::optional<ReceiptRange>& conflicting_use) {
+    find_committed_match(read, id, [this, read, answer, conflicting_use] {
+      if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
+      if (answer.status == TransferStatus::expired) {
+        const auto& [member, reference, created_at, created_day] = read->get_key();
+        receipt_lookup_.record_expiry(member, reference, created_at.value_or(0));
+      }
+      read->callback(answer);
+    });
+  };
+  if (!key.created_at) return find_match(std::nullopt);
+  find_conflicting_use(read, 1, std::move(find_match));
+}
+
+void Queries::find_conflicting_use(const SharedRead& read, Timestamp min_created_at,
+                                   std::function<void(std::optional<ReceiptRange>)> handle_result) {
+  const ReferenceKey& key = read->get_key();
+  const Timestamp created_at = std::min(key.created_at.value_or(0), max_timestamp);
+  const Timestamp length = get_window_length(runtime_.options.genesis);
+  const TimeRange range{std::max(min_created_at + length, created_at) - length,
+                        created_at + length + max_clock_skew.count()};
+  receipt_lookup_.find_reference(
+      {key.member, key.reference, range}, [this, read, created_at, handle_result = std::move(handle_result)](
+                                              Result<std::optional<ReceiptRange>> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& receipt = std::get<std::optional<ReceiptRange>>(result);
+        if (!receipt) return handle_result(std::nullopt);
+        const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
+        const auto& transfer = std::get<TransferBody>(leaf.body);
+        if (transfer.result.outcome == Outcome::duplicate) return handle_result(std::nullopt);
+        const Result<bool> is_conflict = capture_error([&] {
+          return is_conflicting_use(ledger_.get_committed_configuration_state()->history, leaf, created_at);
+        });
+        if (const auto* error = std::get_if<Error>(&is_conflict)) return read->callback(*error);
+        if (std::get<bool>(is_conflict)) return handle_result(std::move(receipt));
+        find_conflicting_use(read, transfer.fields.created_at + 1, handle_result);
+      });
+}
+
+void Queries::find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
+                                   std::function<void()> handle_absence) {
+  const ReferenceKey& key = read->get_key();
+  const bool is_committed = retained_id && retained_id->index <= read->commit_index;
+  if (is_committed && !has_time(key))
+    return answer_entry_status(*retained_id, read->commit_index, read->query.include_receipt, read->callback);
+  if (get_created_at_range(key).min_time < read->horizon)
+    return search_history(read, std::move(handle_absence));
+  // A transfer inside the duplicate window is retained, so its absence needs no search.
+  if (!is_committed) return handle_absence();
+  receipt_lookup_.read_receipts(
+      retained_id->index, 1,
+      [this, read, handle_absence = std::move(handle_absence)](Result<ReceiptRange> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& receipt = std::get<ReceiptRange>(result);
+        // If the original has another time, one of its rejected duplicates may match.
+        if (!matches_time(read->get_key(), receipt.leaves.get_leaf(0)))
+          return search_history(read, handle_absence);
+        read->answer_with_receipt(std::move(receipt));
+      });
+}
+
+void Queries::search_history(const SharedRead& read, std::function<void()> handle_absence) {
+  auto handle_result =
+      [this, read, handle_absence = std::move(handle_absence)](Result<std::optional<ReceiptRange>> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
+        auto& receipt = std::get<std::optional<ReceiptRange>>(result);
+        if (!receipt) return handle_absence();
+        const ExecutionResult execution =
+            std::get<TransferBody>(parse_leaf(receipt->leaves.get_leaf(0)).body).result;
+        if (execution.outcome != Outcome::duplicate) return read->answer_with_receipt(std::move(*receipt));
+        // A later use on the same date takes precedence over a rejected duplicate.
+        if (!read->get_key().created_at && !read->has_passed_barrier) return handle_absence();
+        // The status of a reference is that of its original.
+        answer_entry_status(consensus_.get_terms().get_entry_id(execution.detail),
+                            std::max(read->commit_index, receipt->first_index), read->query.include_receipt,
+                            read->callback);
+      };
+  const ReferenceKey& key = read->get_key();
+  ReferenceSearch search{key.member, key.reference, get_created_at_range(key)};
+  // The caller has found no committed use inside the window.
+  if (!has_time(key)) search.created_at.max_time = read->horizon - 1;
+  if (search.created_at.max_time < read->horizon) {
+    receipt_lookup_.search_history(std::move(search), std::move(handle_result));
+  } else {
+    receipt_lookup_.find_reference(std::move(search), std::move(handle_result));
+  }
+}
+
+void Queries::answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
+                                  const Callback<StatusAnswer>& callback) {
+  StatusAnswer answer{
+      .status = to_transfer_status(answer_steps_.answer_status(id)), .id = id, .commit_index = commit_index};
+  if (answer.status != TransferStatus::committed || !include_receipt) return callback(std::move(answer));
+  receipt_lookup_.read_receipts(id.index, 1, [answer, callback](Result<ReceiptRange> receipt) mutable {
+    if (const auto* error = std::get_if<Error>(&receipt)) return callback(*error);
+    answer.receipt = std::get<ReceiptRange>(std::move(receipt));
+    callback(std::move(answer));
+  });
+}
+
+}  // namespace lemark

@@ -1,0 +1,74 @@
+#pragma once
+
+#include "api/requests.h"
+#include "consensus/consensus.h"
+#include "ledger/ledger.h"
+#include "maintenance/history_queries.h"
+#include "pipeline/frame_log.h"
+#include "protocol/answer_steps.h"
+#include "protocol/read_barrier.h"
+#include "runtime/runtime.h"
+#include "service/receipt_lookup.h"
+
+namespace lemark {
+
+// Answers balance and status queries. An answer that never changes needs no barrier. A reference alone names
+// its latest use, which does change.
+class Queries {
+ public:
+  Queries(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
+          ReadBarrier& read_barrier, FrameLog& frame_log, HistoryQueries& history_queries,
+          ReceiptLookup& receipt_lookup)
+      : runtime_(runtime),
+        ledger_(ledger),
+        consensus_(consensus),
+        answer_steps_(answer_steps),
+        read_barrier_(read_barrier),
+        frame_log_(frame_log),
+        history_queries_(history_queries),
+        receipt_lookup_(receipt_lookup) {}
+
+  void read_balance(BalanceQuery query, Callback<BalanceAnswer> callback);
+  void read_status(StatusQuery query, Callback<StatusAnswer> callback);
+
+ private:
+  struct ReferenceRead;
+  using SharedRead = std::shared_ptr<ReferenceRead>;
+
+  // True if a status that never changes may be answered without a barrier.
+  bool can_answer_final_status(const StatusQuery& query) const;
+  void read_entry_status(StatusQuery query, Callback<StatusAnswer> callback);
+
+  // True if the time that `key` gives is before the duplicate window.
+  bool precedes_window(const ReferenceKey& key) const;
+  // True if `read` has no lookup in the current stored references, which a snapshot may have replaced.
+  bool needs_lookup(const ReferenceRead& read) const;
+  // Reads the disk on another thread, and then starts again at resolve_reference.
+  void look_up_stored_reference(const SharedRead& read);
+  void resolve_reference(const SharedRead& read);
+  void resolve_after_barrier(const SharedRead& read);
+  void resolve_current_reference(const SharedRead& read);
+  // Returns the ID of the use that the duplicate window retains, which may be uncommitted.
+  Result<std::optional<EntryId>> find_retained_entry(const ReferenceRead& read) const;
+  // Passes on the first use from `min_created_at` on with which a transfer of the key's created_at conflicts.
+  void find_conflicting_use(const SharedRead& read, Timestamp min_created_at,
+                            std::function<void(std::optional<ReceiptRange>)> handle_result);
+  // These two answer `read` with a committed match, or call `handle_absence`.
+  void find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
+                            std::function<void()> handle_absence);
+  void search_history(const SharedRead& read, std::function<void()> handle_absence);
+
+  void answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
+                           const Callback<StatusAnswer>& callback);
+
+  Runtime& runtime_;
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  AnswerSteps& answer_steps_;
+  ReadBarrier& read_barrier_;
+  FrameLog& frame_log_;
+  HistoryQueries& history_queries_;
+  ReceiptLookup& receipt_lookup_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,126 @@
+#include "service/receipt_lookup.h"
+
+#include "io/checksum.h"
+
+namespace lemark {
+namespace {
+
+uint64_t compute_trace_reference(std::string_view member, std::string_view reference, Timestamp created_at) {
+  return compute_checksum(to_byte_view(reference), compute_checksum(to_byte_view(member), created_at)) | 1;
+}
+
+}  // namespace
+
+void ReceiptLookup::record_expiry(std::string_view member, std::string_view reference, Timestamp created_at) {
+  answer_steps_.answer_expired(compute_trace_reference(member, reference, created_at));
+}
+
+void ReceiptLookup::record_receipts(const ReceiptRange& receipts) {
+  const LogIndex last_index = receipts.first_index + receipts.leaves.size() - 1;
+  // After a restart, the history can be ahead of the commit index.
+  if (consensus_.is_recovering() || last_index > consensus_.get_commit_id().index) {
+    throw_error(ErrorCode::unavailable, "{} is recovering", format_replica_name(runtime_.get_self()));
+  }
+  answer_steps_.issue_receipts(last_index);
+}
+
+std::optional<LeafList> ReceiptLookup::copy_recent_leaves(IndexRange range) const {
+  if (!log_.get_certificate() || range.first_index < ledger_.get_tree().get_base_size()) {
+    return std::nullopt;
+  }
+  LeafList leaves;
+  const size_t leaf_count = range.last_index - range.first_index + 1;
+  leaves.reserve(leaf_count, leaf_count * typical_leaf_bytes);
+  for (LogIndex index = range.first_index; index <= range.last_index;) {
+    const LogFrame* frame = frame_log_.find_frame(index);
+    if (frame == nullptr) return std::nullopt;
+    const FrameHeader& header = frame->frame->header;
+    for (; index <= std::min(range.last_index, header.get_last_id().index); ++index) {
+      leaves.append_encoded(frame->leaves->get_leaf(index - header.first_index));
+    }
+  }
+  return leaves;
+}
+
+void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback) {
+  if (first_index == 0) return callback(Error(ErrorCode::not_found, "the genesis entry has no receipt"));
+  auto issue_receipts = [this, callback = std::move(callback)](Result<ReceiptRange> result) {
+    if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+    callback(capture_error([&] {
+      record_receipts(std::get<ReceiptRange>(result));
+      return std::get<ReceiptRange>(std::move(result));
+    }));
+  };
+  const LogIndex last_index = first_index + max_count - 1;
+  if (auto leaves = copy_recent_leaves({first_index, last_index})) {
+    const SharedCertificate& certificate = log_.get_certificate();
+    MerkleProof proof = build_range_proof(ledger_.get_tree().get_node_reader(), first_index, max_count,
+                                          certificate->checkpoint.get_tree_size());
+    return issue_receipts(ReceiptRange{first_index, std::move(*leaves), std::move(proof), certificate});
+  }
+  history_queries_.run_query<ReceiptRange>(
+      HistoryQueries::unnamed_party, last_index,
+      [=](const History& history) { return history.read_receipts(first_index, max_count); },
+      std::move(issue_receipts));
+}
+
+void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
+  using Receipt = std::optional<ReceiptRange>;
+  const std::string member = search.member;
+  history_queries_.run_query<Receipt>(
+      member, consensus_.get_commit_id().index,
+      [search = std::move(search)](const History& history) { return history.find_reference(search); },
+      [this, callback = std::move(callback)](Result<Receipt> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+        callback(capture_error([&] {
+          auto& receipt = std::get<Receipt>(result);
+          if (receipt) record_receipts(*receipt);
+          return std::move(receipt);
+        }));
+      });
+}
+
+void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
+  const Timestamp created_at = search.created_at.max_time;
+  const Timestamp horizon = ledger_.get_committed_retention_horizon();
+  const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
+  find_reference(std::move(search),
+                 [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
+                   if (const auto* receipt = std::get_if<0>(&result); receipt != nullptr && !*receipt)
+                     answer_steps_.confirm_absence(reference, created_at, horizon);
+                   callback(std::move(result));
+                 });
+}
+
+void ReceiptLookup::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {
+  read_barrier_.wait_for_barrier(query.min_commit_index, [this, query, callback = std::move(callback)](
+                                                             const std::optional<Error>& error) {
+    if (error) return callback(*error);
+    answer_steps_.answer_read();
+    answer_consistency(query, callback);
+  });
+}
+
+void ReceiptLookup::answer_consistency(const ConsistencyQuery& query,
+                                       const Callback<ConsistencyAnswer>& callback) {
+  const SharedCertificate& certificate = log_.get_certificate();
+  if (!certificate) return callback(Error(ErrorCode::unavailable, "no checkpoint has committed yet"));
+  const ConsistencyAnswer answer{{}, *certificate, certificate->checkpoint.id.index};
+  if (!query.old_checkpoint || !query.new_checkpoint) return callback(answer);
+  const uint64_t old_size = query.old_checkpoint->get_tree_size();
+  const uint64_t new_size = query.new_checkpoint->get_tree_size();
+  if (new_size > answer.commit_index + 1) {
+    return callback(Error(
+        ErrorCode::unavailable,
+        fmt::format("new_tree_size {} exceeds the {} committed entries", new_size, answer.commit_index + 1)));
+  }
+  history_queries_.run_query<ConsistencyAnswer>(
+      HistoryQueries::unnamed_party, new_size - 1,
+      [=](const History& history) {
+        return ConsistencyAnswer{build_consistency_proof(history.open_node_reader(), old_size, new_size),
+                                 answer.certificate, answer.commit_index};
+      },
+      callback);
+}
+
+}  // namespace lemark

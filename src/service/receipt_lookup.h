@@ -1,0 +1,60 @@
+#pragma once
+
+#include "api/requests.h"
+#include "consensus/consensus.h"
+#include "history/history.h"
+#include "ledger/ledger.h"
+#include "maintenance/history_queries.h"
+#include "pipeline/frame_log.h"
+#include "protocol/answer_steps.h"
+#include "protocol/protocol_log.h"
+#include "protocol/read_barrier.h"
+#include "runtime/runtime.h"
+
+namespace lemark {
+
+// Builds receipts for committed entries, from the frames in memory or from the history.
+// A callback may run synchronously. Unreadable or edited data is Error(unavailable).
+class ReceiptLookup {
+ public:
+  ReceiptLookup(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
+                ProtocolLog& log, ReadBarrier& read_barrier, FrameLog& frame_log,
+                HistoryQueries& history_queries)
+      : runtime_(runtime),
+        ledger_(ledger),
+        consensus_(consensus),
+        answer_steps_(answer_steps),
+        log_(log),
+        read_barrier_(read_barrier),
+        frame_log_(frame_log),
+        history_queries_(history_queries) {}
+
+  // Returns the receipts of the first entries of the range: at least one, and all of them unless the
+  // range is old and spans segments. Requires first_index + max_count - 1 <= the commit index.
+  void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
+  // Searches every committed entry, as History::find_reference does.
+  void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
+  // The same for times before the duplicate window. Without a match, it takes the confirm_absence step.
+  void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
+  // Waits for a read barrier first.
+  void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
+  // Takes the issue_receipts step. Throws Error(unavailable) if the replica may not.
+  void record_receipts(const ReceiptRange& receipts);
+  // Takes the answer_expired step. Call it from the callback of the search that found nothing.
+  void record_expiry(std::string_view member, std::string_view reference, Timestamp created_at);
+
+ private:
+  std::optional<LeafList> copy_recent_leaves(IndexRange range) const;
+  void answer_consistency(const ConsistencyQuery& query, const Callback<ConsistencyAnswer>& callback);
+
+  Runtime& runtime_;
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  AnswerSteps& answer_steps_;
+  ProtocolLog& log_;
+  ReadBarrier& read_barrier_;
+  FrameLog& frame_log_;
+  HistoryQueries& history_queries_;
+};
+
+}  // namespace lemark
