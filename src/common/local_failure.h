@@ -8,6 +8,7 @@ namespace lemark {
 // handler that refuses a peer's message, a stored frame or a client's request catches it.
 class LocalFailure : public std::exception {
  public:
+  // NOLINTNEXTLINE(bugprone-throw-keyword-missing)
   explicit LocalFailure(Error cause) : cause_(std::move(cause)) {}
 
   const Error& get_cause() const { return cause_; }

@@ -110,6 +110,7 @@ void FrameLog::accept_frame(const SharedFrame& frame, std::span<const SharedBatc
 void FrameLog::store_frame(LogFrame frame, std::span<const SharedBatch> batches) {
   for (FrameObserver* observer : observers_) observer->handle_frame(*frame.frame, batches);
   if (!is_replaying_) log_writer_.write_frame(frame.frame);
+  appended_bytes_ += frame.frame->encoded.size();
   frame_bytes_ += estimate_memory_bytes(frame);
   if (!frames_.empty()) frame.memory_offset = get_end_offset(frames_.back());
   frames_.push_back(std::move(frame));

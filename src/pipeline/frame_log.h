@@ -76,6 +76,7 @@ class FrameLog : public LogObserver {
   const LogFrame* find_frame(LogIndex index) const;
   // The memory of the frames after `index`, which is at or above the commit index.
   uint64_t count_bytes_after(LogIndex index) const;
+  uint64_t get_appended_bytes() const { return appended_bytes_; }
   // The latest version that every replica reads.
   FormatVersion get_format_version() const;
 
@@ -100,6 +101,7 @@ class FrameLog : public LogObserver {
 
   std::deque<LogFrame> frames_;
   size_t frame_bytes_ = 0;
+  uint64_t appended_bytes_ = 0;
   std::vector<FrameObserver*> observers_;
   LogIndex embedded_certificate_index_ = 0;
   FormatActivation format_activation_;

@@ -59,6 +59,7 @@ class FrameReceiver : public Component {
   struct IncomingFrame {
     SharedFrame frame;
     Cause cause;
+    Duration arrival_time{};
     bool is_started = false;
     std::optional<Result<std::vector<SharedBatch>>> batches;  // Set once verified on the pool.
     std::vector<BatchLookup> lookups;

@@ -48,7 +48,7 @@ void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& mess
   auto& incoming = subscription_.frames[frame->header.first_index];
   if (incoming) return;
   subscription_.queued_bytes += frame->encoded.size();
-  incoming = std::make_shared<IncomingFrame>(IncomingFrame{std::move(frame), cause});
+  incoming = std::make_shared<IncomingFrame>(IncomingFrame{std::move(frame), cause, runtime_.get_time()});
 }
 
 void FrameReceiver::handle_message(const Cause& cause, const Divergence& message) {
@@ -196,6 +196,7 @@ void FrameReceiver::append_frame(const IncomingFrame& incoming) {
   }
   frame_log_.accept_frame(incoming.frame, std::get<std::vector<SharedBatch>>(*incoming.batches),
                           incoming.lookups, incoming.cause);
+  runtime_.record_stage("frame_verification", incoming.arrival_time);
   if (frame.proposal) certifier_.apply_certificates();
 
   stall_count_ = 0;

@@ -9,10 +9,9 @@ constexpr size_t max_group_count = 4096;
 // Bounds the memory of decompressed groups.
 constexpr size_t max_started_group_count = 8;
 // A bad origin can send old batches, which are stored again with skip marks. This bounds that waste.
-constexpr uint64_t max_skipped_bytes_per_microsecond = 8;
+// With the default max_uncommitted_bytes, an origin may waste 8 MiB a second.
+constexpr Duration skipped_allowance_interval = std::chrono::seconds(32);
 constexpr Duration max_skipped_burst_duration = std::chrono::seconds(3);
-static_assert(max_skipped_burst_duration.count() * max_skipped_bytes_per_microsecond > max_origin_bytes,
-              "the repeated window of a correct origin must not throttle it");
 
 }  // namespace
 
@@ -39,16 +38,20 @@ void GroupInbox::handle_message(const Cause& cause, const BatchGroup& message) {
   ++stream.next_sequence;
   if (message.tail.empty()) return;
   stream.compressed_bytes += message.tail.size();
-  stream.groups.push_back(std::make_shared<ReceivedGroup>(ReceivedGroup{cause, message}));
+  stream.groups.push_back(
+      std::make_shared<ReceivedGroup>(ReceivedGroup{cause, message, runtime_.get_time()}));
 }
 
 bool GroupInbox::may_start_verification(ReplicaId origin, Stream& stream) {
   if (stream.started_group_count == std::min(stream.groups.size(), max_started_group_count)) return false;
   const Duration now = runtime_.get_time();
   stream.repayment_time = std::max(stream.repayment_time, now) +
-                          Duration(proposer_.take_skipped_bytes(origin) / max_skipped_bytes_per_microsecond);
-  return stream.repayment_time - now <= max_skipped_burst_duration &&
-         proposer_.get_queued_bytes(origin) < max_origin_bytes;
+                          Duration(proposer_.take_skipped_bytes(origin) * skipped_allowance_interval.count() /
+                                   runtime_.options.max_uncommitted_bytes);
+  const bool is_throttled = stream.repayment_time - now > max_skipped_burst_duration;
+  if (!std::exchange(stream.is_throttled, is_throttled) && is_throttled)
+    runtime_.environment.increment_counter("origin_throttled");
+  return !is_throttled && proposer_.get_queued_bytes(origin) < max_origin_bytes;
 }
 
 void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
@@ -69,6 +72,7 @@ void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group)
 void GroupInbox::queue_batches(const ReceivedGroup& group) {
   if (const auto* error = std::get_if<Error>(&*group.batches))
     return messenger_.reject_message(group.cause, BatchGroup::name, *error);
+  runtime_.record_stage("group_verification", group.arrival_time);
   auto lookup_index = group.message.lookup_indexes.begin();
   for (const SharedBatch& batch : std::get<0>(*group.batches))
     proposer_.enqueue_batch({batch, group.cause.sender, *lookup_index++});

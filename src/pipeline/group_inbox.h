@@ -28,6 +28,7 @@ class GroupInbox : public Component {
   struct ReceivedGroup {
     Cause cause;
     BatchGroup message;
+    Duration arrival_time{};
     std::optional<Result<std::vector<SharedBatch>>> batches;  // Set once verified.
   };
   struct Stream {
@@ -36,6 +37,7 @@ class GroupInbox : public Component {
     std::deque<std::shared_ptr<ReceivedGroup>> groups;
     size_t started_group_count = 0;  // The first ones, which are on the pool or verified.
     size_t compressed_bytes = 0;
+    bool is_throttled = false;
     Duration next_request_time{};
     Duration repayment_time{};  // When its allowance has covered the bytes that execution has skipped.
   };

@@ -88,6 +88,7 @@ void LogWriter::start_job() {
         return [=, this, stored_index = store_.get_synced_index()] {
           is_running_ = false;
           running_bytes_ = 0;
+          if (needs_sync) runtime_.record_stage("log_sync", job_start_time_);
           available_bytes_ = available_bytes;
           if (needs_sync && log_epoch == log_epoch_ && last_id.index > consensus_.get_durable_id().index) {
             log_.record_sync(last_id, stored_index);

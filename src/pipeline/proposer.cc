@@ -125,6 +125,7 @@ void Proposer::append_pending_frame(PendingFrame& frame) {
                     .compressed_batches = std::move(*frame.compressed_batches),
                     .lookups = std::move(frame.lookups),
                     .ends_with_checkpoint = is_last_ready && is_checkpoint_due()});
+  runtime_.record_stage("frame_preparation", frame.preparation_start_time);
   auto first_result = results.begin();
   for (size_t offset = 0; offset < frame.batches.size(); ++offset) {
     const ptrdiff_t count = std::ssize(frame.batches[offset]->items);

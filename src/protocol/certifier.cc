@@ -4,6 +4,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_early_certificate_count = 64;
+constexpr size_t max_early_cosignature_count = 64;  // Per sender.
 
 }  // namespace
 
@@ -13,6 +14,34 @@ Bytes Certifier::encode_checkpoint(const Checkpoint& checkpoint) const {
 
 void Certifier::handle_message(const Cause& cause, const CoSignature& message) {
   leadership_.observe_cosignature(cause.sender, message.checkpoint);
+  PeerSignatures& peer = peers_[cause.sender];
+  const bool is_repeated = std::exchange(peer.last_checkpoint, message.checkpoint) == message.checkpoint;
+  if (message.checkpoint > consensus_.get_last_checkpoint().id) {
+    if (is_repeated) return;
+    if (peer.early_cosignatures.size() == max_early_cosignature_count) peer.early_cosignatures.pop_front();
+    return peer.early_cosignatures.push_back({cause, message});
+  }
+  // A signer may have crashed after it reached some peers, who then committed without signing.
+  if (is_repeated && message.checkpoint <= consensus_.get_commit_id() && log_.get_certificate())
+    return messenger_.send_message(cause.sender, CertificateNotice{*log_.get_certificate()});
+  verify_cosignature(cause, message);
+}
+
+void Certifier::apply_early_cosignatures() {
+  for (auto& [replica, peer] : peers_) {
+    auto& queue = peer.early_cosignatures;
+    for (; !queue.empty() && queue.front().message.checkpoint <= consensus_.get_last_checkpoint().id;
+         queue.pop_front()) {
+      try {
+        verify_cosignature(queue.front().cause, queue.front().message);
+      } catch (const Error& error) {
+        messenger_.reject_message(queue.front().cause, CoSignature::name, error);
+      }
+    }
+  }
+}
+
+void Certifier::verify_cosignature(const Cause& cause, const CoSignature& message) {
   const Checkpoint* checkpoint = consensus_.find_checkpoint(message.checkpoint);
   if (checkpoint == nullptr || message.checkpoint <= consensus_.get_commit_id()) return;
   if (contains_replica(cosignatures_[message.checkpoint].signers, cause.sender)) return;
@@ -32,9 +61,11 @@ void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSigna
   set.signatures.push_back(signature);
   set.signers |= to_replica_set(signature.replica);
   if (!consensus_.can_advance_commit(checkpoint, set.signers)) return;
-  const CertificateNotice notice{{checkpoint, std::move(set.signatures)}};
-  log_.commit_checkpoint(std::make_shared<const CommitCertificate>(notice.certificate), set.signers, cause);
-  messenger_.broadcast_message(notice);
+  const auto certificate =
+      std::make_shared<const CommitCertificate>(CommitCertificate{checkpoint, std::move(set.signatures)});
+  signer_.check_freshness(*certificate, set.signers, cause);
+  log_.commit_checkpoint(certificate, set.signers, cause);
+  if (!are_cosignatures_shared()) messenger_.broadcast_message(CertificateNotice{*certificate});
 }
 
 void Certifier::learn_certificate(const CommitCertificate& certificate, const Cause& cause) {
@@ -68,6 +99,7 @@ void Certifier::apply_certificates() {
 void Certifier::make_progress() {
   cosignatures_.erase(cosignatures_.begin(), cosignatures_.upper_bound(consensus_.get_commit_id()));
   signer_.restore_state(log_.get_commit_signers());
+  apply_early_cosignatures();
   if (!consensus_.is_voter(runtime_.get_self())) return;
   if (!conditions_.is_replay_checked()) return;
   if (consensus_.get_saved_signer_state().mark > last_cosignature_.checkpoint) cosign_checkpoints();
@@ -103,6 +135,7 @@ void Certifier::raise_mark() {
 
 void Certifier::send_cosignature(const CoSignature& cosignature) {
   last_send_time_ = runtime_.get_time();
+  if (are_cosignatures_shared()) return messenger_.broadcast_message(cosignature);
   const ReplicaId leader = log_.get_last_proposal().election->ballot.candidate;
   if (leader != runtime_.get_self()) messenger_.send_message(leader, cosignature);
 }

@@ -15,6 +15,7 @@
 namespace lemark {
 
 // Co-signs durable checkpoints, assembles co-signatures into certificates, and commits on certificates.
+// Co-signatures go to every replica, so each learns of a commit one trip after the signers' syncs.
 class Certifier : public Component {
  public:
   Certifier(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus, Messenger& messenger,
@@ -52,6 +53,19 @@ class Certifier : public Component {
     ReplicaSet signers = 0;
   };
 
+  struct ReceivedCosignature {
+    Cause cause;
+    CoSignature message;
+  };
+  struct PeerSignatures {
+    EntryId last_checkpoint;
+    std::deque<ReceivedCosignature> early_cosignatures;  // They have overtaken their frames.
+  };
+
+  // In format version 1, the leader collects them and sends the certificate.
+  bool are_cosignatures_shared() const { return conditions_.get_format_version() > initial_format_version; }
+  void verify_cosignature(const Cause& cause, const CoSignature& message);
+  void apply_early_cosignatures();
   Bytes encode_checkpoint(const Checkpoint& checkpoint) const;
   void cosign_checkpoints();
   void raise_mark();
@@ -68,6 +82,7 @@ class Certifier : public Component {
 
   std::map<EntryId, VerifiedCertificate> early_certificates_;  // For checkpoints not yet in the log.
   std::map<EntryId, SignatureSet> cosignatures_;
+  std::map<ReplicaId, PeerSignatures> peers_;
   CoSignature last_cosignature_;
   Duration last_send_time_{};
 };

@@ -106,10 +106,12 @@ void DurableSigner::make_progress() {
 
 void DurableSigner::save_state() {
   is_saving_ = true;
+  save_start_time_ = runtime_.get_time();
   runtime_.submit_job(JobQueue::signer, [this, state = consensus_.get_signer_state()]() -> Completion {
     signer_.save_state(state);
     return [this, state] {
       is_saving_ = false;
+      runtime_.record_stage("signer_sync", save_start_time_);
       if (consensus_.is_signer_lost()) return;
       // The disk now differs from the saved state that Consensus knows, until a save completes
       // with the current state.

@@ -48,6 +48,7 @@ class DurableSigner : public Component {
 
   Signer signer_;
   bool is_saving_ = false;
+  Duration save_start_time_{};
   Term required_term_ = 0;
   Duration next_nonce_request_time_{};
 };

@@ -146,6 +146,11 @@ void Leadership::send_heartbeats() {
     announced_indexes_.push_back(last_index);
     if (announced_indexes_.size() > max_announced_index_count) announced_indexes_.pop_front();
   }
+  if (options.topology == Topology::adaptive) {
+    const uint64_t direct_bytes = conditions_.get_appended_bytes() * (configuration->replicas.size() - 1);
+    relay_plan_.set_topology(topology_selector_.select_topology(
+        direct_bytes, options.max_direct_bytes_per_second, runtime_.get_time()));
+  }
   relay_plan_.update_relays(*configuration, runtime_.get_self(), measure_lags(options.election_timeout),
                             runtime_.get_time());
   Heartbeat heartbeat{election_, log_.copy_certificate(), last_index};

@@ -97,6 +97,7 @@ class Leadership : public Component {
   ElectionCertificate election_;
   std::array<Follower, max_replica_count> followers_{};
   RelayPlan relay_plan_;
+  TopologySelector topology_selector_;
   Duration term_start_time_{};
   Duration next_heartbeat_time_{};
   // The last index of recent heartbeats, oldest first.

@@ -57,6 +57,7 @@ struct ReplicaComponents final : LocalConditions {
   ReplicaComponents(ReplicaOptions options, Environment& environment);
 
   FormatVersion get_format_version() const override { return frame_log.get_format_version(); }
+  uint64_t get_appended_bytes() const override { return frame_log.get_appended_bytes(); }
   bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
   Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
   bool is_backlogged() const override { return frame_receiver.is_backlogged(); }

@@ -14,6 +14,22 @@ bool is_faster(const FollowerLag& lag, const FollowerLag& other_lag) {
 
 }  // namespace
 
+Topology TopologySelector::select_topology(uint64_t direct_bytes, uint64_t max_bytes_per_second,
+                                           Duration now) {
+  constexpr Duration sample_interval = std::chrono::milliseconds(500);
+  constexpr Duration min_relay_duration = std::chrono::seconds(5);
+  if (const Duration elapsed_time = now - sample_time_; elapsed_time >= sample_interval) {
+    const uint64_t new_bytes =
+        direct_bytes - std::min(direct_bytes, std::exchange(sample_bytes_, direct_bytes));
+    const uint64_t bytes_per_second =
+        new_bytes * Duration(std::chrono::seconds(1)).count() / elapsed_time.count();
+    const uint64_t limit = now < relay_deadline_ ? max_bytes_per_second / 5 * 4 : max_bytes_per_second;
+    if (bytes_per_second > limit) relay_deadline_ = now + min_relay_duration;
+    sample_time_ = now;
+  }
+  return now < relay_deadline_ ? Topology::site_relays : Topology::direct;
+}
+
 void RelayPlan::update_relays(const Configuration& configuration, ReplicaId leader, const FollowerLags& lags,
                               Duration now) {
   if (topology_ == Topology::direct) return;

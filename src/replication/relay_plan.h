@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 
 #include "receipt/configuration.h"
 
@@ -15,6 +16,7 @@ enum class Topology : uint8_t {
   remote_relays,  // One relay in each other site sends to the followers there.
   site_relays,    // The leader's own site has a relay too.
   chain,          // Each remote relay also sends to the next one, in the order of the sites' names.
+  adaptive,       // direct while the leader's uplink has room, and otherwise site_relays.
 };
 
 // In heartbeats. A smaller lag, or difference of lags, is normal under load.
@@ -25,6 +27,19 @@ struct FollowerLag {
   bool is_backlogged = false;  // The follower itself is the cause, and not its link or its source.
 };
 using FollowerLags = std::map<ReplicaId, FollowerLag>;
+
+// Selects the routes of Topology::adaptive from the rate of the leader's frames. A change makes followers
+// subscribe again, so a short burst causes none, and the return to direct routes is slow.
+class TopologySelector {
+ public:
+  // `direct_bytes` is the total that direct routes would have sent so far.
+  Topology select_topology(uint64_t direct_bytes, uint64_t max_bytes_per_second, Duration now);
+
+ private:
+  Duration sample_time_{};
+  uint64_t sample_bytes_ = 0;
+  Duration relay_deadline_{};
+};
 
 // The leader's choice of relays. A site has a relay however far it lags, because its followers would
 // otherwise each take a copy from an uplink that may be the cause.
@@ -38,6 +53,9 @@ class RelayPlan {
   // better, because a change makes its followers subscribe again.
   void update_relays(const Configuration& configuration, ReplicaId leader, const FollowerLags& lags,
                      Duration now);
+  void set_topology(Topology topology) {
+    if (std::exchange(topology_, topology) != topology) relay_by_site_.clear();
+  }
   // Returns the relay that `follower` should subscribe to, or no_replica for the leader.
   ReplicaId get_relay(const ReplicaRecord& follower) const;
 

@@ -63,6 +63,8 @@ class Environment {
 
   // Counts an occurrence of `name`, for metrics and for the simulator's coverage.
   virtual void increment_counter(std::string_view name) = 0;
+  // Records one sample of the time that transfers spend in the stage `name`.
+  virtual void record_stage(std::string_view /*name*/, Duration /*duration*/) {}
 };
 
 }  // namespace lemark

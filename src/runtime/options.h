@@ -27,7 +27,7 @@ struct ReplicaOptions {
   // A follower stands for election after 1 to 1.5 times this long without its leader.
   Duration election_timeout = std::chrono::milliseconds(300);
   // The least time between checkpoints, each of which costs every replica two syncs.
-  Duration checkpoint_interval = std::chrono::milliseconds(6);
+  Duration checkpoint_interval = std::chrono::milliseconds(3);
   // A read that no majority confirms within this time fails with `unavailable`.
   Duration read_timeout = std::chrono::seconds(2);
 
@@ -44,7 +44,9 @@ struct ReplicaOptions {
   size_t max_member_queue_bytes = size_t{16} << 20;
   // Writes are refused while the data directory's file system has less space than this.
   uint64_t min_available_disk_bytes = uint64_t{512} << 20;
-  Topology topology = Topology::site_relays;
+  Topology topology = Topology::adaptive;
+  // With Topology::adaptive, the leader sends up to this much itself.
+  uint64_t max_direct_bytes_per_second = 160'000'000;
 
   // For test programs only. A random order shows that no component depends on running before another.
   bool shuffles_components = false;

@@ -52,6 +52,10 @@ class Runtime final : public TraceSink {
   // Without it, they would all load their disks at once, and a majority would be slow together.
   Duration draw_stagger_delay(Duration interval) const;
 
+  // Records a sample of the stage `name`, which began at `start_time` and ends now.
+  void record_stage(std::string_view name, Duration start_time) const {
+    environment.record_stage(name, get_time() - start_time);
+  }
   void record_event(const TraceEvent& event) override;
 
   const ReplicaOptions options;

@@ -6,8 +6,8 @@ namespace lemark {
 namespace {
 
 prometheus::Histogram::BucketBoundaries get_latency_bounds() {
-  return {0.0005, 0.001, 0.002, 0.005, 0.0075, 0.01, 0.015, 0.02, 0.03,
-          0.05,   0.075, 0.1,   0.25,  0.5,    1,    2.5,   5};
+  return {0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.015, 0.02,
+          0.03,    0.05,   0.075, 0.1,   0.25,  0.5,   1,      2.5,  5};
 }
 
 auto& register_family(auto builder, prometheus::Registry& registry, std::string_view name,
@@ -53,6 +53,8 @@ Metrics::Metrics()
                                       "Client requests that ended with an error, by code.")),
       job_durations_(register_family(prometheus::BuildHistogram(), registry_, "job_duration_seconds",
                                      "Run time of background jobs, by lane. The log and signer lanes sync.")),
+      stage_durations_(register_family(prometheus::BuildHistogram(), registry_, "stage_seconds",
+                                       "Samples of the time that transfers spend in each stage.")),
       receipted_transfers_(register_family(prometheus::BuildCounter(), registry_, "receipted_transfers_total",
                                            "Receipts returned on Submit streams.")
                                .Add({})),
@@ -85,6 +87,13 @@ void Metrics::record_job(std::string_view queue_name, Duration duration) {
   const std::scoped_lock lock(mutex_);
   find_or_add(histograms_by_queue_, queue_name, [&] {
     return &job_durations_.Add({{"lane", std::string(queue_name)}}, get_latency_bounds());
+  }).Observe(to_seconds(duration));
+}
+
+void Metrics::record_stage(std::string_view stage_name, Duration duration) {
+  const std::scoped_lock lock(mutex_);
+  find_or_add(histograms_by_stage_, stage_name, [&] {
+    return &stage_durations_.Add({{"stage", std::string(stage_name)}}, get_latency_bounds());
   }).Observe(to_seconds(duration));
 }
 

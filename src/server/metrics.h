@@ -24,6 +24,7 @@ class Metrics {
   void count_request_error(ErrorCode code);
   void record_receipts(size_t transfer_count, Duration latency);
   void record_call(Duration latency);
+  void record_stage(std::string_view stage_name, Duration duration);
   void record_job(std::string_view queue_name, Duration duration);
   // Both name the metric lemark_`name`. A `total` never decreases.
   void set_gauge(std::string_view name, std::string_view help, double value,
@@ -41,6 +42,7 @@ class Metrics {
   prometheus::Family<prometheus::Counter>& events_;
   prometheus::Family<prometheus::Counter>& request_errors_;
   prometheus::Family<prometheus::Histogram>& job_durations_;
+  prometheus::Family<prometheus::Histogram>& stage_durations_;
   prometheus::Counter& receipted_transfers_;
   prometheus::Histogram& submit_latency_;
   prometheus::Histogram& call_latency_;
@@ -49,6 +51,7 @@ class Metrics {
   std::mutex mutex_;
   std::map<std::string, prometheus::Counter*, std::less<>> counters_by_event_;
   std::map<std::string, prometheus::Histogram*, std::less<>> histograms_by_queue_;
+  std::map<std::string, prometheus::Histogram*, std::less<>> histograms_by_stage_;
 };
 
 }  // namespace lemark

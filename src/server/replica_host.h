@@ -47,6 +47,9 @@ class ReplicaHost : private Environment {
   Duration get_read_stall_duration() override { return file_system_.get_read_stall_duration(); }
   TraceSink& get_trace_sink() override { return trace_sink_; }
   void increment_counter(std::string_view name) override { metrics_.count_event(name); }
+  void record_stage(std::string_view name, Duration duration) override {
+    metrics_.record_stage(name, duration);
+  }
 
   TransportHandlers create_transport_handlers();
 

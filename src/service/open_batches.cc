@@ -56,7 +56,8 @@ void OpenBatches::count_batch(const OpenBatch& open, int sign) {
 
 OpenBatch& OpenBatches::add_batch(const QueuedBatch& queued) {
   const auto [entry, is_new] =
-      batches_.emplace(queued.batch->signature_commitment, std::make_shared<OpenBatch>(OpenBatch{queued}));
+      batches_.emplace(queued.batch->signature_commitment,
+                       std::make_shared<OpenBatch>(OpenBatch{queued, runtime_.get_time()}));
   LEMARK_CHECK(is_new, "a batch of {} is already open", queued.batch->member);
   ++batch_counts_.at(queued.sender);
   count_batch(*entry->second, 1);
@@ -106,6 +107,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
   const std::vector<TransferResult> frame_results = decode_results(frame.results.get_view());
   std::span<const TransferResult> remaining_results = frame_results;
   LogIndex next_index = frame.header.first_index + frame.control_entries.size();
+  const size_t first_offset = executed_batches_.size();
   for (const SharedBatch& batch : batches) {
     const auto results = remaining_results.first(batch->items.size());
     remaining_results = remaining_results.subspan(results.size());
@@ -118,6 +120,10 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     }
     next_index += std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
   }
+  if (executed_batches_.size() == first_offset) return;
+  const size_t sample_offset =
+      first_offset + frame.header.ledger_time % (executed_batches_.size() - first_offset);
+  executed_batches_[sample_offset]->execution->sample_time = runtime_.get_time();
 }
 
 void OpenBatches::handle_rollback(LogIndex last_index) {
@@ -144,16 +150,22 @@ void OpenBatches::report_pending_batches() {
   }
 }
 
+void OpenBatches::record_stages(const OpenBatch& open) {
+  if (!consensus_.is_leader() && !open.submissions.empty())
+    runtime_.environment.increment_counter("forwarded_batch_answered");
+  runtime_.environment.record_stage("origin_queue", open.send_time - open.arrival_time);
+  runtime_.environment.record_stage("ordering", *open.execution->sample_time - open.send_time);
+  runtime_.record_stage("commit", *open.execution->sample_time);
+}
+
 void OpenBatches::make_progress() {
   const LogIndex commit_index = consensus_.get_commit_id().index;
-  bool has_answered = false;
   for (; !executed_batches_.empty() && executed_batches_.front()->execution->frame_last_index <= commit_index;
        executed_batches_.pop_front()) {
     if (reported_batch_count_ > 0) --reported_batch_count_;
     OpenBatch& open = *executed_batches_.front();
     if (open.is_finished) continue;
-    if (!consensus_.is_leader() && !open.submissions.empty() && !std::exchange(has_answered, true))
-      runtime_.environment.increment_counter("forwarded_batch_answered");
+    if (open.execution->sample_time && open.group_number) record_stages(open);
     bool is_replay = false;
     for (Submission& submission : std::exchange(open.submissions, {})) {
       batch_answers_.answer_committed_batch(

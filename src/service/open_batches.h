@@ -16,11 +16,13 @@ namespace lemark {
 struct OpenBatch {
   struct Execution {
     std::vector<TransferResult> results;
-    LogIndex first_index = 0;       // Of the batch's first new entry.
-    LogIndex frame_last_index = 0;  // The batch is answered once this has committed.
+    LogIndex first_index = 0;             // Of the batch's first new entry.
+    LogIndex frame_last_index = 0;        // The batch is answered once this has committed.
+    std::optional<Duration> sample_time;  // Of the execution. One batch per frame is a sample of the stages.
   };
 
   QueuedBatch queued;
+  Duration arrival_time{};
   std::vector<Submission> submissions;  // The first, and its retries. None if only a peer has passed it on.
   std::optional<Execution> execution;
   bool is_finished = false;
@@ -70,6 +72,7 @@ class OpenBatches : public Component, public FrameObserver {
   void count_batch(const OpenBatch& open, int sign);
   void finish_batch(OpenBatch& open);
   void report_pending_batches();
+  void record_stages(const OpenBatch& open);
 
   const Consensus& consensus_;
   FrameLog& frame_log_;

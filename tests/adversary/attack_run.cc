@@ -101,6 +101,14 @@ void AttackRun::provoke_refusal(const Attack& attack, AttackRole role, const Exp
            log_.str().find(refusal.log_text) != std::string::npos;
   };
   bad_replica_->set_attacks({attack});
+  if (refusal.controls_cosignatures) {
+    cluster_.get_network().set_filter([this, last_leader = no_replica](const Packet& packet) mutable {
+      if (const ReplicaId leader = cluster_.find_leader(); leader != no_replica) last_leader = leader;
+      const bool is_hidden =
+          packet.receiver != bad_id && is_message<CoSignature>(packet) && last_leader == bad_id;
+      return is_hidden ? FilterAction::drop : FilterAction::deliver;
+    });
+  }
   for (const Duration deadline = context.get_time() + refusal_timeout; !is_refused(); context.run_for(1s)) {
     require_condition(context.get_time() < deadline,
                       "no refusal: after {} attempts, {} is {} and the log is\n{}",
@@ -161,6 +169,7 @@ void AttackRun::require_progress(const ExpectedRefusal& refusal) {
 
 void AttackRun::verify_outcome() {
   for (SimulatedClient& client : clients_) client.stop_new_requests();
+  cluster_.get_network().heal_network();
   cluster_.get_host(bad_id).crash_process(CrashKind::kill);
   wait_until_converged(cluster_, correct_replicas);
 

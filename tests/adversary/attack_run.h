@@ -15,6 +15,7 @@ struct ExpectedRefusal {
   bool loses_leadership = false;
   bool has_mutant = false;
   bool needs_forwarding = false;
+  bool controls_cosignatures = false;
 };
 
 // Seven simulated replicas under load, of which r1 is bad. Methods throw SimulationFailure.

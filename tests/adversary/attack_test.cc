@@ -27,7 +27,8 @@ std::vector<ExpectedRefusal> load_refusals(bool needs_mutant) {
                                   fields["log_text"].value_or(""),
                                   fields["loses_leadership"].value_or(false),
                                   !fields["edits"].as_array()->empty(),
-                                  fields["needs_forwarding"].value_or(false)};
+                                  fields["needs_forwarding"].value_or(false),
+                                  fields["controls_cosignatures"].value_or(false)};
     if (refusal.has_mutant || !needs_mutant) refusals.push_back(refusal);
   }
   return refusals;

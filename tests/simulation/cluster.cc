@@ -14,6 +14,7 @@ ClusterOptions make_cluster_options(size_t replica_count) {
   options.replica.data_directory = "/data";
   options.replica.signer_directory = "/signer";
   options.replica.log.segment_bytes = 64 << 10;
+  options.replica.topology = Topology::site_relays;
   return options;
 }
 

@@ -21,7 +21,8 @@ void draw_replica_options(RandomSource& random, ReplicaOptions& options) {
   options.max_member_queue_bytes = random.draw_log_uniform(16 << 10, 1 << 20);
   options.min_available_disk_bytes = 4 * options.log.segment_bytes;
   options.shuffles_components = random.draw_percent(50);
-  options.topology = static_cast<Topology>(random.draw_in_range(0, 3));
+  options.topology = static_cast<Topology>(random.draw_in_range(0, 4));
+  options.max_direct_bytes_per_second = random.draw_log_uniform(10'000, 1'000'000);
 }
 
 void draw_history_options(RandomSource& random, ClusterOptions& options) {

@@ -126,6 +126,7 @@ LEMARK_SCENARIO(truncation_below_mark_needs_proof, 3) {
   script.start_cluster(3);
   const Checkpoint older = intercept_message<Heartbeat>(script, 0, 1).certificate->checkpoint;
   script.drop_messages<CertificateNotice, Heartbeat>(make_set({0}));
+  script.drop_messages<CoSignature>(all_replicas, ~make_set({0}));
   const EntryId id = script.commit_transfer();
   script.run_for(20ms);
   script.crash_replicas(make_set({0}));
@@ -145,6 +146,7 @@ LEMARK_SCENARIO(one_accusation_abandons_no_checkpoint, 3) {
   script.start_cluster(7);
   script.get_network().isolate_group(make_set({0, 1, 2, 3}));
   script.drop_messages<CertificateNotice>(all_replicas);
+  script.drop_messages<CoSignature>(all_replicas, ~make_set({0}));
   script.drop_messages<Heartbeat>(all_replicas, make_set({2}));
   const EntryId id = script.commit_transfer();
   script.crash_replicas(make_set({0, 1, 3}));

@@ -104,7 +104,7 @@ LEMARK_SCENARIO(resumed_leader_does_not_depose_its_successor, 3) {
   script.start_cluster(3);
   script.run_for(1s);
   script.get_host(0).set_paused(true);
-  script.drop_messages<Heartbeat, VoteRequest, CertificateNotice>(all_replicas, make_set({0}));
+  script.drop_messages<Heartbeat, VoteRequest, CertificateNotice, CoSignature>(all_replicas, make_set({0}));
   script.elect_leader(1);
   script.run_for(1s);
   script.get_host(0).set_paused(false);

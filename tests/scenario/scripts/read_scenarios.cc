@@ -8,6 +8,7 @@ LEMARK_SCENARIO(read_waits_for_highest_cosigned_checkpoint, 5) {
   script.start_cluster(3);
   script.get_network().isolate_group(make_set({2}));
   script.drop_messages<CertificateNotice, Heartbeat, PreVoteRequest>(all_replicas);
+  script.drop_messages<CoSignature>(all_replicas, ~make_set({0}));
   const EntryId id = script.commit_transfer();
   script.crash_replicas(make_set({0}));
   script.get_network().unblock_links(all_replicas, all_replicas);
@@ -45,6 +46,7 @@ LEMARK_SCENARIO(paused_leader_serves_no_stale_read, 5) {
 LEMARK_SCENARIO(own_write_is_visible_across_election, 5) {
   script.start_cluster(3);
   script.drop_messages<CertificateNotice, Heartbeat>(make_set({0}));
+  script.drop_messages<CoSignature>(all_replicas, ~make_set({0}));
   const EntryId id = script.commit_transfer();
   script.run_for(20ms);
   script.crash_replicas(make_set({0}));

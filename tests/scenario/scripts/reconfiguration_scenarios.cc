@@ -76,7 +76,8 @@ LEMARK_SCENARIO(election_needs_majority_of_each_voter_set, 5) {
 LEMARK_SCENARIO(joint_checkpoint_needs_both_majorities, 6) {
   start_with_learners(script);
   const LogIndex commit_index = script.get_status(0).commit_index;
-  script.drop_messages<CoSignature>(script.get_options().seed % 2 == 0 ? make_set({1, 2}) : make_set({4, 5}));
+  script.drop_messages<CoSignature, CertificateNotice>(script.get_options().seed % 2 == 0 ? make_set({1, 2})
+                                                                                          : make_set({4, 5}));
   begin_swap(script);
   const auto record = script.submit_batch(0, script.make_batch());
   script.run_for(1s);
@@ -121,7 +122,7 @@ LEMARK_SCENARIO(demoted_replica_finishes_change, 5) {
 LEMARK_SCENARIO(barrier_is_repeated_across_change, 5) {
   start_with_learners(script);
   script.drop_messages<BarrierReply>(old_voters);
-  script.drop_messages<CertificateNotice, Heartbeat, FrameDelivery>(all_replicas, make_set({5}));
+  script.drop_messages<CertificateNotice, CoSignature, Heartbeat, FrameDelivery>(all_replicas, make_set({5}));
   script.commit_transfer();
   const auto answer = std::make_shared<std::optional<Result<BalanceAnswer>>>();
   script.get_cluster().read_balance(5, {"bank02", "EUR"},

@@ -126,7 +126,7 @@ LEMARK_SCENARIO(uncertified_nonce_restores_nothing, 3) {
   script.start_cluster(3);
   script.crash_replicas(make_set({1}));
   script.get_host(1).remove_signer_state();
-  script.drop_messages<CoSignature>(make_set({2}));
+  script.drop_messages<CoSignature, CertificateNotice>(make_set({2}));
   script.start_processes(make_set({1}));
   script.wait_for_step(1, Step::find_nonce);
   script.run_for(2s);

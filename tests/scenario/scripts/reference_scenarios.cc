@@ -152,10 +152,11 @@ LEMARK_SCENARIO(rebatched_retry_gets_original_receipt, 5) {
                               .amount_minor = 1};
   TestTransfer other = transfer;
   other.reference = "other";
-  script.drop_messages<CoSignature>(all_replicas, make_set({0}));
+  script.drop_messages<CoSignature>(all_replicas);
   const EntryId id = script.append_batch(0, make_test_batch("bank01", {transfer}));
   script.run_for(20ms);
   script.crash_replicas(make_set({0}));
+  script.clear_message_rules();
   const SubmitUpdate update = script.commit_batch(make_test_batch("bank01", {other, transfer, transfer}));
   LEMARK_REQUIRE(std::ranges::count_if(update.receipts, [&](const ReceiptRun& run) {
                    return run.receipts.first_index == id.index;

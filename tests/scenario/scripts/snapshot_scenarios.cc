@@ -403,6 +403,7 @@ LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
     script.commit_batch(script.make_batch(400));
     script.run_for(1s);
   }
+  script.drop_messages<CoSignature>(all_replicas, make_set({1, 2}));
   script.hold_messages<CoSignature>(all_replicas);
   script.append_batch(0, script.make_batch(400));
   const std::vector<Packet> cosignatures = script.wait_for_held_packets();
@@ -414,6 +415,7 @@ LEMARK_SCENARIO(repair_uses_snapshot_that_is_uncommitted_in_own_log, 6) {
   script.append_batch(0, make_test_batch("bank01", transfers));
   script.heal_network();
   script.drop_messages<SnapshotRequest, ChunkRequest, CoSignature>(make_set({2}));
+  script.drop_messages<CoSignature>(all_replicas, make_set({2}));
   script.run_for(2s);
   if (script.get_options().seed % 2 == 0) {
     script.crash_replicas(make_set({2}), CrashKind::kill);

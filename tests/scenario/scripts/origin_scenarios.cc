@@ -1,0 +1,178 @@
+// Every replica takes writes, and forms certificates itself.
+
+#include "scenario/scripts/script.h"
+
+namespace lemark::simulation {
+namespace {
+
+using SharedRecord = std::shared_ptr<const SubmitRecord>;
+
+SharedRecord submit_to_origin(Script& script, ReplicaId origin, const SharedBatch& batch) {
+  return script.submit_batch(origin, batch, /*may_forward=*/true);
+}
+
+EntryId wait_for_receipt(Script& script, const SharedRecord& record) {
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(record->has_receipts());
+  return get_first_leaf(*record->final_update).id;
+}
+
+// The copies of `batch` in all frames that any replica has sent.
+size_t count_stored_copies(Script& script, const SharedBatch& batch) {
+  std::map<EntryId, SharedFrame> frames;
+  for (const Packet& packet : script.get_network().get_sent_packets()) {
+    if (!is_message<FrameDelivery>(packet)) continue;
+    const SharedFrame frame =
+        parse_frame(std::get<FrameDelivery>(decode_envelope(packet.bytes).message).tail);
+    frames[frame->header.get_last_id()] = frame;
+  }
+  size_t copy_count = 0;
+  for (const auto& [id, frame] : frames)
+    copy_count += std::ranges::count(decompress_batches(frame->batches), batch->root, &SignedBatch::root);
+  return copy_count;
+}
+
+}  // namespace
+
+// A spend must not overtake its funding when a group is lost.
+LEMARK_SCENARIO(lost_group_keeps_order_of_batches, 5) {
+  script.start_cluster(3);
+  script.drop_messages<BatchGroup>(all_replicas);
+  const SharedBatch funding = script.make_batch();
+  const auto first = submit_to_origin(script, 1, funding);
+  script.run_for(10ms);
+  script.clear_message_rules();
+  const auto second = submit_to_origin(script, 1, script.make_batch());
+  LEMARK_REQUIRE(wait_for_receipt(script, first) < wait_for_receipt(script, second));
+  LEMARK_REQUIRE(count_stored_copies(script, funding) == 1);
+}
+
+LEMARK_SCENARIO(lost_last_group_is_sent_again_promptly, 3) {
+  script.start_cluster(3);
+  script.drop_messages<BatchGroup>(all_replicas);
+  const auto record = submit_to_origin(script, 1, script.make_batch());
+  script.run_for(10ms);
+  script.clear_message_rules();
+  script.run_for(150ms);
+  LEMARK_REQUIRE(record->has_receipts());
+}
+
+// The first batch is in the new leader's log, and the second reached only the old leader.
+LEMARK_SCENARIO(origin_offers_new_leader_only_what_its_log_lacks, 5) {
+  script.start_cluster(5);
+  script.drop_messages<CoSignature>(all_replicas);
+  const std::array batches{script.make_batch(), script.make_batch()};
+  const auto kept = submit_to_origin(script, 1, batches[0]);
+  script.run_for(50ms);
+  script.drop_messages<FrameDelivery>(make_set({0}));
+  script.drop_messages<BatchGroup>(all_replicas, make_set({0}));
+  const auto lost = submit_to_origin(script, 1, batches[1]);
+  script.run_for(10ms);
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(2);
+  script.clear_message_rules();
+  LEMARK_REQUIRE(wait_for_receipt(script, kept).term == 1 && wait_for_receipt(script, lost).term > 1);
+  for (const SharedBatch& batch : batches) LEMARK_REQUIRE(count_stored_copies(script, batch) == 1);
+}
+
+LEMARK_SCENARIO(batch_of_departed_client_reaches_no_new_leader, 3) {
+  script.start_cluster(3);
+  script.crash_replicas(make_set({0}));
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>();
+  script.get_host(1).post_call([&](Replica& origin) {
+    origin.submit_batch({.batch = script.make_batch(),
+                         .callback = [](const SubmitUpdate&) {},
+                         .may_forward = true,
+                         .is_cancelled = is_cancelled});
+  });
+  *is_cancelled = true;
+  script.commit_transfer();
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_counter("cancelled_batch_dropped") == 1 && script.read_settled_count(1) == 2);
+}
+
+LEMARK_SCENARIO(retries_are_answered_without_being_ordered, 3) {
+  script.start_cluster(3);
+  script.drop_messages<CoSignature>(all_replicas);
+  const SharedBatch batch = script.make_batch(2);
+  std::vector<SharedRecord> records;
+  for (int count = 0; count < 5; ++count) {
+    records.push_back(submit_to_origin(script, 1, batch));
+    script.run_for(5ms);
+  }
+  script.clear_message_rules();
+  const EntryId id = wait_for_receipt(script, records.front());
+  script.wait_until_converged();
+  for (const ReplicaId origin : {0, 1, 2}) records.push_back(submit_to_origin(script, origin, batch));
+  for (const SharedRecord& record : records) {
+    LEMARK_REQUIRE(wait_for_receipt(script, record) == id);
+    LEMARK_REQUIRE(record->final_update->receipts.front().is_replay == (record != records.front()));
+  }
+  LEMARK_REQUIRE(count_stored_copies(script, batch) == 1);
+}
+
+// A relay could have forged the unsigned tail.
+LEMARK_SCENARIO(origin_reports_pending_only_under_signed_checkpoint, 3) {
+  script.get_options().replica.checkpoint_interval = 1s;
+  script.get_options().replica.frame_target_bytes = 1;
+  script.start_cluster(3);
+  script.drop_messages<CoSignature>(all_replicas);
+  const auto record = submit_to_origin(script, 1, script.make_batch());
+  script.wait_until(
+      [&] { return script.get_status(1).last_index > script.get_status(1).last_checkpoint_index; });
+  script.run_for(50ms);
+  LEMARK_REQUIRE(record->pending.empty());
+  script.wait_until([&] { return !record->pending.empty(); });
+  LEMARK_REQUIRE(script.get_status(1).last_checkpoint_index > record->pending.front().first_id.index);
+}
+
+LEMARK_SCENARIO(lagging_or_isolated_origin_redirects, 2) {
+  script.start_cluster(3);
+  if (script.get_options().seed == 1) {
+    script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  } else {
+    script.get_network().isolate_group(make_set({2}));
+  }
+  script.commit_transfer(make_set({0}));
+  script.run_for(2s);
+  const auto record = submit_to_origin(script, 2, script.make_batch());
+  script.run_for(10ms);
+  LEMARK_REQUIRE(record->final_update && record->final_update->error->get_code() == ErrorCode::not_leader);
+}
+
+// r2 cannot sync, so it needs both co-signatures, which arrive before the frame.
+LEMARK_SCENARIO(cosignatures_that_precede_their_frame_commit_it, 3) {
+  script.start_cluster(3);
+  script.get_host(2).get_queues().set_stalled(JobQueue::log, true);
+  script.drop_messages<Heartbeat, CertificateNotice>(all_replicas, make_set({2}));
+  script.hold_messages<FrameDelivery>(all_replicas, make_set({2}));
+  const EntryId id = script.commit_transfer(make_set({0}));
+  script.run_for(10ms);
+  for (const Packet& packet : script.wait_for_held_packets()) script.get_network().inject_packet(packet);
+  script.run_for(20ms);
+  LEMARK_REQUIRE(script.get_status(2).commit_index > id.index);
+}
+
+// The others have committed, so they repeat no co-signature.
+LEMARK_SCENARIO(repeated_cosignature_is_answered_with_certificate, 3) {
+  script.start_cluster(3);
+  script.drop_messages<CoSignature>(all_replicas, make_set({0}));
+  const auto record = script.submit_batch(0, script.make_batch());
+  script.run_for(150ms);
+  LEMARK_REQUIRE(record->has_receipts());
+}
+
+LEMARK_SCENARIO(leader_uses_relays_only_while_its_uplink_is_full, 2) {
+  script.get_options().replica.topology = Topology::adaptive;
+  script.get_options().replica.max_direct_bytes_per_second = 50'000;
+  script.start_cluster(7);
+  script.run_for(1s);
+  LEMARK_REQUIRE(script.get_counter("subscribed_to_relay") == 0);
+  for (int count = 0; count < 400; ++count) script.commit_batch(script.make_batch(50));
+  LEMARK_REQUIRE(script.get_counter("subscribed_to_relay") == 3);
+  const uint64_t direct_count = script.get_counter("subscribed_to_leader");
+  script.run_for(7s);
+  LEMARK_REQUIRE(script.get_counter("subscribed_to_leader") == direct_count + 3);
+}
+
+}  // namespace lemark::simulation
