@@ -11,9 +11,15 @@ from harness.common import Report
 from multisite.run import Run
 
 
-def read_busy_seconds() -> float:
-    user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK")
+def read_cpu_seconds() -> dict[str, float]:
+    """Stolen time is what the hypervisor gave to other tenants."""
+    user, nice, system, _, _, irq, soft_irq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    ticks = {"busy": user + nice + system + irq + soft_irq, "stolen": steal}
+    return {name: count / os.sysconf("SC_CLK_TCK") for name, count in ticks.items()}
+
+
+def read_free_memory_gb() -> float:
+    return os.sysconf("SC_AVPHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 1e9
 
 
 def read_sent_bytes(address: str) -> dict[tuple[str, str, str], int]:
@@ -28,12 +34,13 @@ def measure_host_usage(run: Run) -> Report:
     """Measures the load's time before the fault, since a connection that closes takes its count with it."""
     initial_bytes = read_sent_bytes(run.host.address)
     run.sleep_until(0)
-    initial_busy_seconds = read_busy_seconds()
+    initial_cpu_seconds = read_cpu_seconds()
     seconds = run.point.case.fault_start or run.point.case.duration
     run.sleep_until(max(seconds - 1, seconds / 2))
-    busy_seconds = read_busy_seconds() - initial_busy_seconds
     elapsed_seconds = time.monotonic() - run.start_time
+    cores = {f"{name}_cores": round((total - initial_cpu_seconds[name]) / elapsed_seconds, 1)
+             for name, total in read_cpu_seconds().items()}
     rates: dict[str, float] = defaultdict(float)
     for connection, count in read_sent_bytes(run.host.address).items():
         rates[connection[1]] += max(count - initial_bytes.get(connection, 0), 0) / elapsed_seconds
-    return {"busy_cores": round(busy_seconds / elapsed_seconds, 1), "byte_rates": rates}
+    return {**cores, "byte_rates": rates}

@@ -12,11 +12,16 @@ from harness.common import Report
 from multisite.echo import measure_echo
 from multisite.etcd_run import merge_etcd_results, run_etcd
 from multisite.exchange import Exchange, RunAborted, serve_exchange
+from multisite.host_usage import read_free_memory_gb
 from multisite.layout import Host, Layout
 from multisite.lemark_run import LOAD_BARRIERS, run_lemark
 from multisite.reports import merge_lemark_results
 from multisite.run import Point, Run
 from multisite.summary import Results
+
+# A virtual machine stalls for a while after it frees much memory and disk (journal/bank-traffic.md).
+SETTLE_SECONDS_PER_GB = 3
+MAX_SETTLE_SECONDS = 40
 
 
 def list_points(options: argparse.Namespace) -> list[Point]:
@@ -39,12 +44,18 @@ def measure_point(run: Run, is_resumed: bool) -> Report:
         result = run_etcd(run) if is_etcd else run_lemark(run, is_resumed)
         # Deleting the run's data would stall the hosts during the echo.
         result["echo"] = asyncio.run(measure_echo(run, result.get("byte_rates", {})))
+        free_memory_gb = read_free_memory_gb()
+    if not run.options.one_host:
+        released_gb = max(read_free_memory_gb() - free_memory_gb, 0)
+        time.sleep(min(SETTLE_SECONDS_PER_GB * released_gb, MAX_SETTLE_SECONDS))
     if not (results := run.exchange.report_value("results", result)):
         return {}
     report = merge_etcd_results(results) if is_etcd else merge_lemark_results(run.point.case, results)
     paths = {f"{name}>{peer}": path for name, part in results.items() for peer, path in part["echo"].items()}
+    for key in ("busy_cores", "stolen_cores"):
+        report[key] = {name: part[key] for name, part in results.items() if key in part}
     return report | {"echo_p99_ms": max(path["p99_ms"] for path in paths.values()), "echo": paths,
-                     "busy_cores": {name: part.get("busy_cores") for name, part in results.items()}}
+                     "max_stolen_cores": max(report["stolen_cores"].values())}
 
 
 def run_points(options: argparse.Namespace, layout: Layout, host: Host, results: Results) -> None:
