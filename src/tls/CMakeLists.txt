@@ -1,1 +1,1 @@
-lemark_add_library(tls lemark_crypto OpenSSL::Crypto)
+lemark_add_library(tls lemark_crypto OpenSSL::SSL)

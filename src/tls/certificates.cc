@@ -4,6 +4,7 @@
 #include <openssl/ec.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include <memory>
@@ -26,6 +27,9 @@ using ExtensionPointer = std::unique_ptr<X509_EXTENSION, Deleter<X509_EXTENSION_
 
 // RFC 5280, section 4.1.2.5: 9999-12-31T23:59:59Z means that there is no expiry.
 constexpr time_t no_expiry_time = 253'402'300'799;
+// Every party has the same name, because Go clients send only a certificate whose issuer the
+// server listed, and a server cannot list parties that governance adds later.
+constexpr const char* party_name = "Lemark party";
 
 void check_openssl(bool has_succeeded, std::string_view function_name) {
   LEMARK_CHECK(has_succeeded, "{} failed: {}", function_name, ERR_error_string(ERR_get_error(), nullptr));
@@ -103,14 +107,15 @@ CertificatePointer parse_certificate(std::string_view pem) {
   return parse_pem<CertificatePointer>(pem, PEM_read_bio_X509, "an X.509 certificate");
 }
 
+KeyPointer parse_private_key(std::string_view pem) {
+  return parse_pem<KeyPointer>(pem, PEM_read_bio_PrivateKey, "an unencrypted private key");
+}
+
 }  // namespace
 
 TlsIdentity create_party_identity(const SigningKey& key) {
   const KeyPointer private_key = import_private_key(key);
-  // Every party has the same name, because Go clients send only a certificate whose issuer the
-  // server listed, and a server cannot list parties that governance adds later.
-  const std::string name = "Lemark party";
-  return {sign_certificate({.subject = name, .issuer = name}, private_key, private_key),
+  return {sign_certificate({.subject = party_name, .issuer = party_name}, private_key, private_key),
           format_private_key(private_key)};
 }
 
@@ -140,8 +145,7 @@ std::string create_trust_anchor(const PublicKey& issuer_key) {
 
 std::chrono::sys_seconds verify_server_identity(const TlsIdentity& identity, const PublicKey& issuer_key) {
   const CertificatePointer certificate = parse_certificate(identity.certificate_pem);
-  const auto private_key =
-      parse_pem<KeyPointer>(identity.private_key_pem, PEM_read_bio_PrivateKey, "an unencrypted private key");
+  const KeyPointer private_key = parse_private_key(identity.private_key_pem);
   const bool has_issuer = X509_verify(certificate.get(), import_public_key(issuer_key).get()) == 1;
   const bool has_matching_key = X509_check_private_key(certificate.get(), private_key.get()) == 1;
   ERR_clear_error();
@@ -159,6 +163,26 @@ std::chrono::sys_seconds verify_server_identity(const TlsIdentity& identity, con
     throw_error(ErrorCode::invalid_argument, "the certificate expired at {:%FT%TZ}", expiry);
   }
   return std::chrono::sys_seconds(std::chrono::seconds(expiry_time));
+}
+
+bool is_server_certificate_valid(X509& certificate, const PublicKey& issuer_key) {
+  return X509_verify(&certificate, import_public_key(issuer_key).get()) == 1 &&
+         X509_cmp_current_time(X509_get0_notAfter(&certificate)) > 0;
+}
+
+void install_identity(SSL_CTX& context, const TlsIdentity& identity) {
+  check_openssl(SSL_CTX_use_certificate(&context, parse_certificate(identity.certificate_pem).get()) == 1,
+                "SSL_CTX_use_certificate");
+  check_openssl(SSL_CTX_use_PrivateKey(&context, parse_private_key(identity.private_key_pem).get()) == 1,
+                "SSL_CTX_use_PrivateKey");
+}
+
+void request_party_certificate(SSL_CTX& context) {
+  X509_NAME* name = X509_NAME_new();
+  set_common_name(name, party_name);
+  STACK_OF(X509_NAME)* names = sk_X509_NAME_new_null();
+  sk_X509_NAME_push(names, name);
+  SSL_CTX_set_client_CA_list(&context, names);
 }
 
 std::optional<PublicKey> get_certificate_key(const X509& certificate) {

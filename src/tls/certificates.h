@@ -41,6 +41,14 @@ std::string create_trust_anchor(const PublicKey& issuer_key);
 // issued it, it has not expired, and it matches the private key.
 std::chrono::sys_seconds verify_server_identity(const TlsIdentity& identity, const PublicKey& issuer_key);
 
+// Whether `issuer_key` issued `certificate`, and it has not expired.
+bool is_server_certificate_valid(X509& certificate, const PublicKey& issuer_key);
+
+// Makes `context` present `identity`.
+void install_identity(SSL_CTX& context, const TlsIdentity& identity);
+// Makes a server's `context` list the issuer name of the parties' certificates.
+void request_party_certificate(SSL_CTX& context);
+
 // Both are empty if the certificate's key is not an Ed25519 key.
 std::optional<PublicKey> get_certificate_key(const X509& certificate);
 std::optional<PublicKey> parse_certificate_key(std::string_view certificate_pem);

@@ -33,7 +33,7 @@ Connection::Connection(Tcp::socket socket, asio::ssl::context& tls_context, Opti
       options_(std::move(options)),
       handlers_(std::move(handlers)),
       max_message_bytes_(max_hello_bytes),
-      tls_(tls_context) {}
+      tls_(*tls_context.native_handle()) {}
 
 template <typename Continuation>
 auto Connection::continue_with(Continuation continuation) {
@@ -51,15 +51,15 @@ auto Connection::continue_with(Continuation continuation) {
 
 void Connection::start_client(const Tcp::endpoint& endpoint) {
   schedule_tick();
-  socket_.async_connect(endpoint, continue_with([this] { start_handshake(asio::ssl::stream_base::client); }));
+  socket_.async_connect(endpoint, continue_with([this] { start_handshake(TlsRole::client); }));
 }
 
 void Connection::start_server() {
   schedule_tick();
-  start_handshake(asio::ssl::stream_base::server);
+  start_handshake(TlsRole::server);
 }
 
-void Connection::start_handshake(asio::ssl::stream_base::handshake_type type) {
+void Connection::start_handshake(TlsRole type) {
   silent_tick_count_ = 0;
   SocketError error;
   socket_.set_option(Tcp::no_delay(true), error);

@@ -8,7 +8,7 @@
 
 #include "common/bytes.h"
 #include "common/types.h"
-#include "transport/tls_session.h"
+#include "transport/tls_context.h"
 
 namespace lemark {
 
@@ -59,7 +59,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // instead.
   template <typename Continuation>
   auto continue_with(Continuation continuation);
-  void start_handshake(asio::ssl::stream_base::handshake_type type);
+  void start_handshake(TlsRole type);
   void set_phase(Phase phase);
   void schedule_tick();
   void read_input();

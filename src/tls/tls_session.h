@@ -1,26 +1,25 @@
 #pragma once
 
+#include <openssl/bio.h>
+
 #include "common/bytes.h"
 #include "tls/certificates.h"
-#include "transport/asio.h"
-
-// This header needs the one above.
-#include <boost/asio/ssl.hpp>
 
 namespace lemark {
 
-// A TLS 1.3 context that presents `key` and requires a certificate, whose key the caller must check.
-asio::ssl::context create_tls_context(const SigningKey& key);
+enum class TlsRole : uint8_t { client, server };
 
 // The TLS state of one connection, without I/O. Unlike asio::ssl::stream, it lets one system call move many
 // records. Methods throw Error(io_failure) when TLS fails or the peer closes it.
 class TlsSession {
  public:
-  explicit TlsSession(asio::ssl::context& context);
+  explicit TlsSession(SSL_CTX& context);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
-  void start_handshake(asio::ssl::stream_base::handshake_type type);
+  // For the callbacks of the context.
+  void set_application_data(void* pointer);
+  void start_handshake(TlsRole role);
   // Returns whether the handshake is complete. If not, it has consumed all input.
   bool continue_handshake();
   // Requires a complete handshake.
@@ -28,6 +27,8 @@ class TlsSession {
 
   // `ciphertext` must stay valid until it is consumed.
   void set_input(ByteView ciphertext) { input_ = ciphertext; }
+  // What is not yet consumed.
+  ByteView get_input() const { return input_; }
   // Returns the number of bytes stored in `plaintext`, or 0 once all input is consumed.
   size_t decrypt_bytes(std::span<uint8_t> plaintext);
   // Appends to the output. Requires a complete handshake.
@@ -40,7 +41,7 @@ class TlsSession {
   // Runs an OpenSSL call on the session. Returns false if the call needs more input.
   bool run_operation(const auto& operation);
 
-  const std::unique_ptr<SSL, decltype(&SSL_free)> ssl_;
+  const std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   ByteView input_;
   Bytes output_;
 };

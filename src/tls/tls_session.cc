@@ -1,20 +1,13 @@
-#include "transport/tls_session.h"
+#include "tls/tls_session.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <cstring>
 
 #include "common/error.h"
 
 namespace lemark {
-
-asio::ssl::context create_tls_context(const SigningKey& key) {
-  const TlsIdentity identity = create_party_identity(key);
-  asio::ssl::context context(asio::ssl::context::tlsv13);
-  context.use_certificate(asio::buffer(identity.certificate_pem), asio::ssl::context::pem);
-  context.use_private_key(asio::buffer(identity.private_key_pem), asio::ssl::context::pem);
-  SSL_CTX_set_verify(context.native_handle(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
-                     [](int /*is_trusted*/, X509_STORE_CTX* /*chain*/) { return 1; });
-  SSL_CTX_set_num_tickets(context.native_handle(), 0);
-  SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
-  return context;
-}
 
 // OpenSSL's memory BIO would copy every byte once more.
 const BIO_METHOD* TlsSession::get_bio_method() {
@@ -47,7 +40,7 @@ const BIO_METHOD* TlsSession::get_bio_method() {
   return shared_method;
 }
 
-TlsSession::TlsSession(asio::ssl::context& context) : ssl_(SSL_new(context.native_handle()), SSL_free) {
+TlsSession::TlsSession(SSL_CTX& context) : ssl_(SSL_new(&context), SSL_free) {
   BIO* bio = BIO_new(get_bio_method());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
@@ -56,15 +49,17 @@ TlsSession::TlsSession(asio::ssl::context& context) : ssl_(SSL_new(context.nativ
 
 bool TlsSession::run_operation(const auto& operation) {
   // SSL_get_error would report an error that another user of OpenSSL left on this thread.
-  ERR_clear_error();
+  if (ERR_peek_error() != 0) ERR_clear_error();
   const int status = SSL_get_error(ssl_.get(), operation());
   if (status == SSL_ERROR_NONE || status == SSL_ERROR_WANT_READ) return status == SSL_ERROR_NONE;
   const char* reason = ERR_reason_error_string(ERR_get_error());
   throw_error(ErrorCode::io_failure, "TLS: {}", reason != nullptr ? reason : "the peer closed the session");
 }
 
-void TlsSession::start_handshake(asio::ssl::stream_base::handshake_type type) {
-  (type == asio::ssl::stream_base::client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+void TlsSession::set_application_data(void* pointer) { SSL_set_app_data(ssl_.get(), pointer); }
+
+void TlsSession::start_handshake(TlsRole role) {
+  (role == TlsRole::client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
 }
 
 bool TlsSession::continue_handshake() {

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "http2/stream.h"
+#include "tls/tls_session.h"
+
+struct nghttp2_session;
+
+namespace lemark::http2 {
+
+struct CallHeaders {
+  std::string path;  // Such as "/lemark.v1.Ledger/Submit".
+  // Both ends cancel the call at this time.
+  std::optional<TimePoint> deadline;
+  // The latest that the client knows, so that a lagging replica does not mistake a new key for an
+  // unauthorised one. 0 if the client stated none.
+  uint64_t configuration_number = 0;
+};
+
+// What both ends of a connection share: a socket, TLS, HTTP/2 and the open streams. Methods run on the
+// loop's thread, and call no handler of a stream before they return.
+class Connection : public SocketHandler, public std::enable_shared_from_this<Connection> {
+ public:
+  ~Connection() override;
+
+  // Whether the handshake is complete, and the connection is not closed.
+  bool is_established() const { return is_established_ && !is_closed(); }
+  // A closed connection never opens again.
+  bool is_closed() const { return close_reason_.has_value(); }
+  // Ends each stream with the status `unavailable` and the message `reason`.
+  void close_connection(std::string reason);
+  size_t get_stream_count() const { return streams_.size(); }
+
+ protected:
+  // After `keepalive_interval` without input it sends a ping, and after another it closes.
+  Connection(EventLoop& loop, SSL_CTX& tls_context, TlsRole role, Clock::duration keepalive_interval);
+
+  // The handshake is complete. An override must lead to start_session or close_connection.
+  virtual void handle_handshake() { start_session(); }
+  // On a server, returns the stream for a new call, or null if there is no such method.
+  virtual std::shared_ptr<Stream> accept_call(const CallHeaders& /*headers*/) { return nullptr; }
+  // Runs before the socket is closed.
+  virtual void handle_close() {}
+  void handle_events(uint32_t events) override;
+  void handle_stop() override { close_connection("the event loop has stopped"); }
+
+  // Takes ownership of a non-blocking socket, in place of the current one, or of none if `descriptor` is -1.
+  void replace_socket(int descriptor, uint32_t events);
+  // Replaces the connection's only timer.
+  void set_timer(Clock::duration delay, Task task);
+  void start_session();
+  // Continues with start_session on the thread of `loop`.
+  void move_to_loop(EventLoop& loop);
+  void submit_call(const CallHeaders& headers, const std::shared_ptr<Stream>& stream);
+
+  EventLoop* loop_;
+  TlsSession tls_;
+  int descriptor_ = -1;
+  std::shared_ptr<Quota> quota_;  // Only on a server.
+
+ private:
+  friend class Stream;
+  friend struct SessionCallbacks;
+
+  void request_output(Stream& stream);
+  void reset_stream(const Stream& stream);
+  void acknowledge_input(const Stream& stream, size_t byte_count);
+
+  nghttp2_session* get_session();
+  Stream* find_stream(int32_t stream_id) const;
+  void add_stream(int32_t stream_id, const std::shared_ptr<Stream>& stream,
+                  std::optional<TimePoint> deadline);
+  void remove_stream(int32_t stream_id, const Status& status);
+  void receive_call(int32_t stream_id);
+  void read_socket();
+  void process_input();
+  void throttle_input();
+  void request_flush();
+  void flush_output();
+  // Returns whether the socket took all ciphertext.
+  bool write_socket();
+  void update_events();
+  void check_liveness();
+
+  const Clock::duration keepalive_interval_;
+  nghttp2_session* session_ = nullptr;
+  std::unordered_map<int32_t, std::shared_ptr<Stream>> streams_;
+  std::vector<std::shared_ptr<Stream>> drained_streams_;
+  CallHeaders incoming_headers_;
+  std::optional<std::string> close_reason_;
+  EventLoop::TimerId timer_;
+  Bytes early_input_;  // Ciphertext that arrived with the end of the handshake.
+  size_t input_cost_bytes_ = 0;
+  uint32_t events_ = 0;
+  int silent_interval_count_ = 0;
+  bool is_established_ = false;
+  bool is_flush_requested_ = false;
+  bool is_throttled_ = false;
+};
+
+}  // namespace lemark::http2

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <unordered_map>
+#include <vector>
+
+#include "common/named_thread.h"
+
+namespace lemark::http2 {
+
+using Clock = std::chrono::steady_clock;
+using TimePoint = Clock::time_point;
+using Task = std::function<void()>;
+
+// The owner of a socket in an EventLoop.
+class SocketHandler {
+ public:
+  virtual ~SocketHandler() = default;
+  // `events` are those of epoll, which is level-triggered here.
+  virtual void handle_events(uint32_t events) = 0;
+  // The loop is about to end.
+  virtual void handle_stop() {}
+};
+
+// A thread that serves sockets. Each iteration runs the ready sockets, the posted tasks, the due timers and
+// the deferred tasks, in this order.
+class EventLoop {
+ public:
+  using TimerId = std::pair<TimePoint, uint64_t>;
+
+  // Iterations start 2 us apart per socket, and at most `max_poll_interval` apart. One wakeup then serves
+  // many sockets, and a loop with few sockets adds no latency.
+  EventLoop(std::string_view thread_name, ThreadClass thread_class, Clock::duration max_poll_interval = {});
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+  ~EventLoop();
+
+  // Runs the posted tasks, closes the connections, drops the timers, and joins the thread. Tasks that are
+  // posted later never run. Not on the loop's thread.
+  void stop_loop();
+  // Thread-safe. Tasks run in order. It makes a system call only if the loop is waiting.
+  void post_task(Task task);
+  // Returns a post_task that may outlive the loop.
+  std::function<void(Task)> create_task_poster();
+  bool is_current_thread() const { return std::this_thread::get_id() == thread_.get_id(); }
+
+  // The other methods run only on the loop's thread.
+  TimerId schedule_task(TimePoint time, Task task);
+  // Has no effect on a task that has run.
+  void cancel_task(const TimerId& timer) { timers_.erase(timer); }
+  // Runs `task` at the end of the current iteration.
+  void defer_task(Task task) { deferred_tasks_.push_back(std::move(task)); }
+
+  // The loop keeps `handler` alive until the end of the iteration that removes it.
+  void add_socket(int descriptor, uint32_t events, std::shared_ptr<SocketHandler> handler);
+  void set_socket_events(int descriptor, uint32_t events);
+  void remove_socket(int descriptor);
+
+ private:
+  struct Inbox;
+
+  void run_loop();
+  void poll_sockets();
+  // Returns false once the loop must stop.
+  bool run_posted_tasks();
+  void run_deferred_tasks();
+
+  const Clock::duration max_poll_interval_;
+  const std::shared_ptr<Inbox> inbox_;
+  const int epoll_descriptor_;
+  std::unordered_map<int, std::shared_ptr<SocketHandler>> handlers_;
+  std::map<TimerId, Task> timers_;
+  uint64_t timer_count_ = 0;
+  std::vector<Task> running_tasks_;
+  std::vector<Task> deferred_tasks_;
+  TimePoint next_poll_time_;
+  std::jthread thread_;
+};
+
+}  // namespace lemark::http2

@@ -1,0 +1,1 @@
+lemark_add_test(http2 lemark_http2)
