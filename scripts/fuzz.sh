@@ -7,8 +7,10 @@ source "$(dirname "$0")/common.sh"
 
 run_target() {
   local output_directory="build/fuzz/output/$2"
+  local program=build/fuzz/bin/lemark-fuzz
+  [[ $2 != signature ]] || program+=-signature
   mkdir -p "$output_directory/corpus"
-  if LEMARK_FUZZ_TARGET="$2" build/fuzz/bin/lemark-fuzz "$output_directory/corpus" -max_total_time="$1" \
+  if LEMARK_FUZZ_TARGET="$2" "$program" "$output_directory/corpus" -max_total_time="$1" \
     -timeout=60 -max_len=16384 -artifact_prefix="$output_directory/" >"$output_directory/log" 2>&1; then
     echo "$2: $(grep DONE "$output_directory/log")"
   else
@@ -20,6 +22,6 @@ run_target() {
 export -f run_target
 
 targets=("${@:2}")
-((${#targets[@]} > 0)) || targets=(message frame batch receipt log_segment sealed_segment snapshot trace)
-build_preset fuzz lemark-fuzz
+((${#targets[@]} > 0)) || targets=(message frame batch receipt log_segment sealed_segment snapshot trace signature)
+build_preset fuzz lemark-fuzz lemark-fuzz-signature
 printf '%s\n' "${targets[@]}" | xargs -n 1 -P "$(get_job_count)" bash -c 'run_target "$@"' run_target "${1:-10}"

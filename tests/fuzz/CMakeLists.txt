@@ -8,3 +8,5 @@ if(LEMARK_SANITIZERS MATCHES "fuzzer")
   target_link_libraries(lemark-fuzz PRIVATE lemark_fuzz_targets)
   target_link_options(lemark-fuzz PRIVATE -fsanitize=fuzzer)
 endif()
+
+add_subdirectory(signatures)

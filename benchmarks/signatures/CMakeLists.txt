@@ -1,0 +1,3 @@
+find_package(benchmark REQUIRED)
+add_executable(signature_benchmark signature_benchmark.cc)
+target_link_libraries(signature_benchmark PRIVATE lemark_crypto benchmark::benchmark)

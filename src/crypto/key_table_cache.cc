@@ -1,0 +1,51 @@
+#include "crypto/key_table_cache.h"
+
+#include <algorithm>
+
+namespace lemark {
+
+void KeyTableCache::register_key(const PublicKey& public_key) {
+  const std::scoped_lock lock(mutex_);
+  entries_.try_emplace(std::bit_cast<ed25519::Words>(public_key));
+}
+
+bool KeyTableCache::admit_entry(Entry& entry) {
+  if (admitted_entries_.size() == max_table_count_) {
+    const auto least_used = std::ranges::min_element(admitted_entries_, {}, &Entry::use_count);
+    // The factor keeps keys of similar frequency from evicting one another.
+    if (entry.use_count <= 2 * (*least_used)->use_count) return false;
+    (*least_used)->is_admitted = false;
+    (*least_used)->table = nullptr;
+    admitted_entries_.erase(least_used);
+  }
+  entry.is_admitted = true;
+  admitted_entries_.push_back(&entry);
+  return true;
+}
+
+std::vector<KeyTableCache::SharedTable> KeyTableCache::find_tables(std::span<const SignatureCheck> checks) {
+  std::vector<SharedTable> tables(checks.size());
+  std::vector<std::pair<const PublicKey*, Entry*>> due_entries;
+  std::unique_lock lock(mutex_);
+  for (size_t index = 0; index < checks.size(); ++index) {
+    const auto found = entries_.find(std::bit_cast<ed25519::Words>(*checks[index].public_key));
+    if (found == entries_.end()) continue;
+    Entry& entry = found->second;
+    tables[index] = entry.table;
+    if (++entry.use_count % uses_per_admission == 0 && !entry.is_admitted && admit_entry(entry)) {
+      due_entries.emplace_back(checks[index].public_key, &entry);
+    }
+    if (++total_use_count_ % uses_per_decay == 0) {
+      for (auto& [public_key, decayed] : entries_) decayed.use_count /= 2;
+    }
+  }
+  for (const auto& [public_key, entry] : due_entries) {
+    lock.unlock();
+    SharedTable table = ed25519::build_key_table(*public_key);
+    lock.lock();
+    if (entry->is_admitted) entry->table = std::move(table);
+  }
+  return tables;
+}
+
+}  // namespace lemark
