@@ -1,5 +1,7 @@
 #include "client/certificate_cache.h"
 
+#include "crypto/known_keys.h"
+
 namespace lemark {
 namespace {
 
@@ -17,6 +19,7 @@ CertificateCache::SharedCertificate CertificateCache::verify_certificate(const C
       entries_.find_or_create({id, root, configuration_number}, 1, [] { return std::make_shared<Entry>(); });
   const std::lock_guard lock(entry->mutex);
   if (!entry->certificate) {
+    for (const ReplicaRecord& replica : configuration.replicas) register_known_key(replica.public_key);
     verify_commit_certificate(configuration, *certificate);
     entry->certificate = std::move(certificate);
   }

@@ -40,10 +40,16 @@ std::vector<std::optional<Error>> find_batch_signature_errors(std::string_view o
   return errors;
 }
 
-void verify_batch_signatures(std::string_view origin, std::span<const SharedBatch> batches) {
-  for (const std::optional<Error>& error : find_batch_signature_errors(origin, batches)) {
-    if (error) throw Error(*error);
-  }
+void verify_batch_signatures(std::string_view origin, std::span<const SharedBatch> batches,
+                             const ParallelLoop& run_loop) {
+  static constexpr size_t group_size = 64;
+  run_loop((batches.size() + group_size - 1) / group_size, [&](size_t group_index) {
+    const auto remaining = batches.subspan(group_index * group_size);
+    const auto group = remaining.first(std::min(group_size, remaining.size()));
+    for (const std::optional<Error>& error : find_batch_signature_errors(origin, group)) {
+      if (error) throw Error(*error);
+    }
+  });
 }
 
 }  // namespace lemark

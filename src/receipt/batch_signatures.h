@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "common/error.h"
+#include "common/parallel_loop.h"
 #include "receipt/batch.h"
 
 namespace lemark {
@@ -11,7 +12,8 @@ namespace lemark {
 // signature falls with the size of the group, up to about 32. Thread-safe.
 std::vector<std::optional<Error>> find_batch_signature_errors(std::string_view origin,
                                                               std::span<const SharedBatch> batches);
-// Throws the first of those errors.
-void verify_batch_signatures(std::string_view origin, std::span<const SharedBatch> batches);
+// Throws one of those errors. Each call of the body of `run_loop` verifies up to 64 batches.
+void verify_batch_signatures(std::string_view origin, std::span<const SharedBatch> batches,
+                             const ParallelLoop& run_loop = run_serial_loop);
 
 }  // namespace lemark

@@ -2,6 +2,7 @@
 
 #include "common/codec.h"
 #include "common/text.h"
+#include "crypto/known_keys.h"
 #include "receipt/line_reader.h"
 
 namespace lemark {
@@ -65,12 +66,18 @@ std::string format_checkpoint_text(std::string_view origin, const Checkpoint& ch
 ReplicaSet verify_replica_signatures(const Configuration& configuration, ByteView message,
                                      const std::vector<ReplicaSignature>& signatures) {
   ReplicaSet signers = 0;
+  std::vector<SignatureCheck> checks;
   for (const auto& [id, signature] : signatures) {
     if (contains_replica(signers, id)) throw_error(ErrorCode::bad_signature, "signer r{} is repeated", id);
-    if (!is_signature_valid(get_signer(configuration, id).public_key, message, signature)) {
-      throw_error(ErrorCode::bad_signature, "the signature of r{} does not verify", id);
-    }
+    checks.push_back({&get_signer(configuration, id).public_key, message, &signature});
     signers |= to_replica_set(id);
+  }
+  check_signatures(checks);
+  for (size_t index = 0; index < checks.size(); ++index) {
+    if (!checks[index].is_valid) {
+      throw_error(ErrorCode::bad_signature, "the signature of r{} does not verify",
+                  signatures[index].replica);
+    }
   }
   return signers;
 }

@@ -2,6 +2,7 @@
 
 #include "common/clock.h"
 #include "common/named_thread.h"
+#include "crypto/known_keys.h"
 #include "server/process.h"
 
 namespace lemark {
@@ -106,6 +107,8 @@ void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, Shar
 }
 
 void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
+  for (const ReplicaRecord& replica : configuration->replicas) register_known_key(replica.public_key);
+  for (const MemberRecord& member : configuration->members) register_known_key(member.public_key);
   transport_.apply_configuration(configuration);
   callers_.apply_configuration(*configuration);
   const std::scoped_lock lock(configuration_mutex_);
