@@ -193,7 +193,7 @@ void run_daemon(const ServerConfig& config) {
     const SigningKey key = load_replica_key(config);
     verify_directory_identities(config, key.get_public_key());
     lock_directories(config);
-    write_directory_identities(config);
+    write_directory_identities(config, key.get_public_key());
     restrict_replica_directories(config);
     Daemon daemon(config, key);
     // Threads use the daemon from here on, so the process must end without unwinding.

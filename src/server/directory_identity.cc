@@ -17,12 +17,13 @@ constexpr size_t max_inspected_record_count = 1024;
 // The file holds a checksum and these fields.
 struct DirectoryIdentity {
   uint8_t version = 1;
-  std::string config_key;  // "data_directory" or "signer_directory".
+  std::string config_key;  // Such as "data_directory".
   Digest genesis_digest{};
   std::string origin;
+  PublicKey public_key{};  // Of the replica that used the directory last.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.version, self.config_key, self.genesis_digest, self.origin);
+    return std::tie(self.version, self.config_key, self.genesis_digest, self.origin, self.public_key);
   }
 };
 
@@ -113,10 +114,11 @@ std::optional<SegmentHeader> find_trace_header(const std::filesystem::path& dire
               directory.string(), cause);
 }
 
-// Returns true if the identity file of `directory` names this ledger.
-bool verify_directory(std::string_view config_key, const std::filesystem::path& directory,
-                      const Configuration& genesis) {
-  const std::optional<DirectoryIdentity> identity = read_identity(directory);
+// Returns the content of the identity file, unless that is absent or damaged.
+std::optional<DirectoryIdentity> verify_directory(std::string_view config_key,
+                                                  const std::filesystem::path& directory,
+                                                  const Configuration& genesis) {
+  std::optional<DirectoryIdentity> identity = read_identity(directory);
   if (identity && identity->genesis_digest != compute_configuration_digest(genesis)) {
     refuse_directory(config_key, directory,
                      fmt::format("belongs to another ledger, with origin {} and genesis digest {}",
@@ -132,7 +134,7 @@ bool verify_directory(std::string_view config_key, const std::filesystem::path& 
     actual_key = "data_directory";
   }
   if (actual_key != config_key) refuse_directory(config_key, directory, fmt::format("is a {}", actual_key));
-  return identity.has_value();
+  return identity;
 }
 
 }  // namespace
@@ -145,7 +147,8 @@ void verify_directory_identities(const ServerConfig& config, const PublicKey& pu
                          options.data_directory) == LedgerMatch::other) {
     refuse_directory("data_directory", options.data_directory, "belongs to another ledger");
   }
-  verify_directory("trace_directory", config.trace_directory, options.genesis);
+  const auto identity = verify_directory("trace_directory", config.trace_directory, options.genesis);
+  if (identity && identity->public_key == public_key) return;
   if (const auto header = find_trace_header(config.trace_directory);
       header && header->public_key != public_key) {
     refuse_directory(
@@ -154,14 +157,16 @@ void verify_directory_identities(const ServerConfig& config, const PublicKey& pu
   }
 }
 
-void write_directory_identities(const ServerConfig& config) {
+void write_directory_identities(const ServerConfig& config, const PublicKey& public_key) {
   const ReplicaOptions& options = config.replica;
   for (const auto& [config_key, directory] : {std::pair("signer_directory", options.signer_directory),
-                                              std::pair("data_directory", options.data_directory)}) {
-    if (read_identity(directory)) continue;
+                                              std::pair("data_directory", options.data_directory),
+                                              std::pair("trace_directory", config.trace_directory)}) {
+    if (const auto stored = read_identity(directory); stored && stored->public_key == public_key) continue;
     const DirectoryIdentity identity{.config_key = config_key,
                                      .genesis_digest = compute_configuration_digest(options.genesis),
-                                     .origin = options.genesis.origin};
+                                     .origin = options.genesis.origin,
+                                     .public_key = public_key};
     replace_file(get_posix_file_system(), directory / identity_file_name,
                  encode_fields(compute_checksum(encode_fields(identity)), identity));
   }

@@ -11,8 +11,8 @@ namespace lemark {
 // a peer's data. Changes no file.
 void verify_directory_identities(const ServerConfig& config, const PublicKey& public_key);
 
-// Writes the file `identity` into the data and signer directories, unless it is intact. Requires that they
+// Writes the file `identity` into each of the three directories, unless it is intact. Requires that they
 // exist and are verified.
-void write_directory_identities(const ServerConfig& config);
+void write_directory_identities(const ServerConfig& config, const PublicKey& public_key);
 
 }  // namespace lemark
