@@ -2,6 +2,7 @@
 
 // Checks of long-lived state in memory against hardware faults. They do not detect deliberate edits.
 
+#include <algorithm>
 #include <cstdint>
 #include <stdexcept>
 #include <string>
@@ -23,13 +24,14 @@ inline void require_intact(bool is_intact, const char* object_name) {
   if (!is_intact) throw_memory_corruption(object_name);
 }
 
-// A sum with an odd factor for each position, so any change of one word changes it. It is linear: an update
-// adds the sum of its differences, and so never makes a checksum match a corrupt value.
-constexpr uint64_t sum_words(auto... words) {
-  uint64_t factor = 1;
-  uint64_t sum = 0;
-  ((sum += static_cast<uint64_t>(words) * factor, factor *= 0x9e3779b97f4a7c15), ...);
-  return sum;
+// The sum modulo 2^64, which any change of one word changes. An update adds the sum of its differences, and
+// so never makes a checksum match a corrupt value.
+constexpr uint64_t sum_words(auto... words) { return (static_cast<uint64_t>(words) + ...); }
+
+// The XOR of the four 16-bit parts of `word`.
+constexpr uint16_t fold_word(uint64_t word) {
+  word ^= word >> 32;
+  return static_cast<uint16_t>(word ^ word >> 16);
 }
 
 // The positions [begin, end) of an array that one step of a scrub checks.

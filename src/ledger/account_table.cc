@@ -9,8 +9,9 @@
 namespace lemark {
 
 uint64_t AccountTable::hash_account(std::string_view name, std::string_view currency) const {
-  const uint64_t currency_seed = XXH3_64bits_withSeed(currency.data(), currency.size(), hash_seed_);
-  return XXH3_64bits_withSeed(name.data(), name.size(), currency_seed);
+  uint64_t currency_code = 0;
+  for (const char character : currency) currency_code = currency_code << 8 | static_cast<uint8_t>(character);
+  return XXH3_64bits_withSeed(name.data(), name.size(), hash_seed_ * (2 * currency_code + 1));
 }
 
 AccountId AccountTable::add_account(std::string_view name, std::string_view currency,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <map>
 #include <string>
 #include <string_view>
@@ -62,10 +63,10 @@ struct alignas(64) Account {
   }
   void add_to_committed(int64_t amount_minor) {
     committed.add_difference(amount_minor, 1);
-    checksum += sum_words(0, 0, amount_minor, 1);
+    checksum += sum_words(amount_minor, 1);
   }
   void set_debit_cap(uint64_t cap_minor) {
-    checksum += sum_words(0, 0, 0, 0, cap_minor - debit_cap_minor);
+    checksum += cap_minor - debit_cap_minor;
     debit_cap_minor = cap_minor;
   }
 };
@@ -80,9 +81,11 @@ class AccountTable {
   // `hash` is hash_account(name, currency). Returns an account that matches its checksum, or no_account.
   AccountId find_account(uint64_t hash, std::string_view name, std::string_view currency) const {
     return index_.find_position(hash, [&](AccountId id) {
+      if (id >= accounts_.size()) return false;
       const Account& account = accounts_[id];
       if (account.checksum == hash + account.sum_fields() && account.get_name() == name &&
-          account.get_currency() == currency) {
+          currency.size() == Account::currency_bytes &&
+          std::memcmp(account.currency.data(), currency.data(), Account::currency_bytes) == 0) {
         return true;
       }
       verify_account(id);
@@ -96,7 +99,7 @@ class AccountTable {
   void prefetch_slot(uint64_t hash) const { index_.prefetch_slot(hash); }
   void prefetch_account(uint64_t hash) const {
     const AccountId id = index_.find_position(hash, [](AccountId) { return true; });
-    if (id == no_account) return;
+    if (id >= accounts_.size()) return;
     prefetch_address(&accounts_[id]);
     prefetch_address(&accounts_[id].name.back());
   }

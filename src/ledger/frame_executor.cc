@@ -144,13 +144,18 @@ TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer)
   }
 
   const uint64_t content_tag = get_content_tag(transfer.item->transfer_digest);
-  if (const ReferenceRecord* original =
-          find_retained_record(*transfer.lookup, transfer.identity_hash, transfer.identity_key)) {
+  const ReferenceRecord* original =
+      state_.references.find_record(*transfer.lookup, transfer.identity_hash, transfer.identity_key);
+  if (is_retained(original)) {
     if (original->content_tag == content_tag) return make_retry_result(original->index);
     return execute_duplicate(transfer, *original);
   }
-  store_record(transfer.identity_hash,
-               {transfer.identity_key, content_tag, get_next_index(), fields.created_at});
+  const ReferenceRecord record{transfer.identity_key, content_tag, get_next_index(), fields.created_at};
+  if (original == nullptr) {
+    state_.references.get_newest_table().insert_record(transfer.identity_hash, record);
+  } else {
+    store_record(transfer.identity_hash, record);
+  }
   return append_transfer(transfer, execute_operation(get_configuration(), fields, transfer.account_hashes,
                                                      state_.accounts, changes_.movements));
 }
@@ -159,7 +164,8 @@ TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer
   const BatchItem& item = *transfer.item;
   const RecordKey key = get_conflict_key(item.transfer_digest);
   const uint64_t hash = state_.references.hash_key(key);
-  if (const ReferenceRecord* conflict = find_retained_record(*transfer.lookup, hash, key)) {
+  if (const ReferenceRecord* conflict = state_.references.find_record(*transfer.lookup, hash, key);
+      is_retained(conflict)) {
     return make_retry_result(conflict->index);
   }
   store_record(hash, {key, get_content_tag(item.transfer_digest), get_next_index(), item.fields.created_at});
@@ -179,10 +185,8 @@ TransferResult FrameExecutor::append_transfer(const PreparedTransfer& transfer,
   return {Disposition::appended, result};
 }
 
-const ReferenceRecord* FrameExecutor::find_retained_record(const BatchLookup& lookup, uint64_t hash,
-                                                           const RecordKey& key) const {
-  const ReferenceRecord* record = state_.references.find_record(lookup, hash, key);
-  return record != nullptr && record->created_at >= changes_.end.retention_horizon ? record : nullptr;
+bool FrameExecutor::is_retained(const ReferenceRecord* record) const {
+  return record != nullptr && record->created_at >= changes_.end.retention_horizon;
 }
 
 void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {

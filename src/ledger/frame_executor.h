@@ -32,8 +32,7 @@ class FrameExecutor {
   TransferResult execute_transfer(const PreparedTransfer& transfer);
   TransferResult execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original);
   TransferResult append_transfer(const PreparedTransfer& transfer, const ExecutionResult& result);
-  const ReferenceRecord* find_retained_record(const BatchLookup& lookup, uint64_t hash,
-                                              const RecordKey& key) const;
+  bool is_retained(const ReferenceRecord* record) const;
   void store_record(uint64_t hash, const ReferenceRecord& record);
   void append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body);
   LogIndex get_next_index() const { return output_.first_index + output_.entry_count; }

@@ -16,12 +16,18 @@ void HashIndex::store_slot(Shard& shard, Slot slot) {
 void HashIndex::grow_shard(Shard& shard) {
   constexpr size_t min_slot_count = 8;
   const size_t slot_count = std::max(min_slot_count, 2 * shard.slots.size());
-  const std::vector<Slot> old_slots = std::exchange(shard.slots, std::vector<Slot>(slot_count));
+  std::vector<Slot> old_slots = std::exchange(shard.slots, std::vector<Slot>(slot_count));
   shard.mask = static_cast<uint32_t>(slot_count - 1);
-  for (const Slot& slot : old_slots) {
-    slot.verify_parity();
-    if (slot.position != no_position) store_slot(shard, slot);
+  // Half of the slots are empty, so a branch on that would be mispredicted.
+  size_t used_count = 0;
+  uint32_t slot_bits = 0;
+  for (const Slot slot : old_slots) {
+    slot_bits ^= slot.tag ^ slot.position;
+    old_slots[used_count] = slot;
+    used_count += slot.position != no_position ? 1 : 0;
   }
+  verify_parity(slot_bits);
+  for (size_t index = 0; index < used_count; ++index) store_slot(shard, old_slots[index]);
 }
 
 void HashIndex::insert_position(uint64_t hash, uint32_t position) {
@@ -38,7 +44,7 @@ void HashIndex::scrub_memory(uint64_t step_number) const {
   for (size_t index = step_number % stride; index < shards_.size(); index += stride) {
     const Shard& shard = shards_[index];
     require_intact(shard.mask + size_t{1} == std::max<size_t>(shard.slots.size(), 1), "a hash index");
-    for (const Slot& slot : shard.slots) slot.verify_parity();
+    for (const Slot& slot : shard.slots) verify_parity(slot.tag ^ slot.position);
   }
 }
 

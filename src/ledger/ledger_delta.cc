@@ -1,7 +1,6 @@
 #include "ledger/ledger_delta.h"
 
-#include <xxhash.h>
-
+#include <bit>
 #include <numeric>
 
 namespace lemark {
@@ -9,7 +8,12 @@ namespace lemark {
 uint64_t sum_bytes(ByteView bytes) { return std::accumulate(bytes.begin(), bytes.end(), uint64_t{0}); }
 
 uint64_t compute_movement_checksum(std::span<const Movement> movements) {
-  return movements.empty() ? 0 : XXH3_64bits(movements.data(), movements.size_bytes());
+  uint64_t checksum = 0;
+  for (const Movement& movement : movements) {
+    const auto words = std::bit_cast<std::array<uint64_t, 2>>(movement);
+    checksum += words[0] + words[1];
+  }
+  return checksum;
 }
 
 void LedgerDelta::verify_checksums() const {

@@ -7,8 +7,9 @@
 namespace lemark {
 namespace {
 
-uint64_t compute_record_checksum(uint64_t key_hash, const ReferenceRecord& record) {
-  return key_hash + sum_words(record.content_tag, record.index, record.created_at);
+// The XOR of the record's 16-bit words. A wider checksum would cost more in page faults than in arithmetic.
+uint16_t compute_record_checksum(const ReferenceRecord& record) {
+  return fold_word(record.key.high ^ record.key.low ^ record.content_tag ^ record.index ^ record.created_at);
 }
 
 }  // namespace
@@ -19,15 +20,18 @@ uint64_t ReferenceTable::hash_key(const RecordKey& key) const {
 
 std::optional<ReferenceRecord> ReferenceTable::store_record(uint64_t hash, const ReferenceRecord& record) {
   const uint32_t position = find_position(hash, record.key);
-  const uint64_t checksum = compute_record_checksum(hash, record);
   if (position != HashIndex::no_position) {
-    checksums_[position] = checksum;
+    checksums_[position] = compute_record_checksum(record);
     return std::exchange(records_[position], record);
   }
+  insert_record(hash, record);
+  return std::nullopt;
+}
+
+void ReferenceTable::insert_record(uint64_t hash, const ReferenceRecord& record) {
   index_.insert_position(hash, static_cast<uint32_t>(records_.size()));
   records_.append_element(record);
-  checksums_.append_element(checksum);
-  return std::nullopt;
+  checksums_.append_element(compute_record_checksum(record));
 }
 
 void ReferenceTable::truncate_to(size_t record_count) {
@@ -41,10 +45,9 @@ void ReferenceTable::truncate_to(size_t record_count) {
 }
 
 void ReferenceTable::verify_record(size_t position) const {
-  require_intact(position < records_.size() &&
-                     checksums_[position] ==
-                         compute_record_checksum(hash_key(records_[position].key), records_[position]),
-                 "a reference record");
+  require_intact(
+      position < records_.size() && checksums_[position] == compute_record_checksum(records_[position]),
+      "a reference record");
 }
 
 void ReferenceTable::verify_records() const {

@@ -24,6 +24,8 @@ class ReferenceTable {
 
   // Inserts `record`, or replaces the record with its key and returns that.
   std::optional<ReferenceRecord> store_record(uint64_t hash, const ReferenceRecord& record);
+  // Requires that there is no record with its key.
+  void insert_record(uint64_t hash, const ReferenceRecord& record);
   // Removes the records that were inserted last.
   void truncate_to(size_t record_count);
 
@@ -44,7 +46,7 @@ class ReferenceTable {
   uint64_t hash_seed_;
   HashIndex index_;
   ChunkedArray<ReferenceRecord> records_;
-  ChunkedArray<uint64_t> checksums_;
+  ChunkedArray<uint16_t> checksums_;
 };
 
 }  // namespace lemark

@@ -70,7 +70,7 @@ uint16_t RunFilter::compute_bucket_checksum(size_t index) const {
   require_intact(begin <= end && end <= fingerprints_.size(), filter_name);
   uint64_t checksum = buckets_[index].slot_counts ^ begin ^ end;
   for (uint32_t position = begin; position < end; ++position) checksum ^= fingerprints_[position];
-  return static_cast<uint16_t>(checksum ^ checksum >> 16 ^ checksum >> 32 ^ checksum >> 48);
+  return fold_word(checksum);
 }
 
 uint64_t RunFilter::compute_header_checksum() const {
