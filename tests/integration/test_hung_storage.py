@@ -30,7 +30,7 @@ def run_default_transfer(cluster, reference):
 
 def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, tmp_path_factory):
     archives = [tmp_path_factory.mktemp("archive") for _ in range(2)]
-    option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+    option = format_archives_option(*({"directory": str(archive), "timeout_seconds": 3} for archive in archives))
     cluster = start_cluster(option, "--duplicate-window", 4, settings=SMALL_HISTORY)
     restart_with_hung_read_library(cluster)
     client = cluster.connect_client("bank01")
@@ -43,6 +43,7 @@ def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, tmp_path_f
         return cluster.get_metric("r0", "lemark_stalled_archives")
 
     with hang_reads(cluster, archives[0]):
+        wait_until(count_stalled_archives, "a scrub has timed out")
         evicted_count = get_history_metric(cluster, "r0", "evicted_segments")
         history += submit_history(client, "new", batch_count=4)
         run_default_transfer(cluster, "default")

@@ -63,6 +63,8 @@ def test_directories_of_others_are_refused_unchanged(start_cluster):
     check_refusal(cluster, "data/r0", cluster.directory / "traces/r0", "is a trace_directory")
     check_refusal(cluster, "data/r0", cluster.directory / "signers/r1", "is a signer_directory")
     check_refusal(cluster, "traces/r0", cluster.directory / "data/r0", "is a data_directory")
+    check_refusal(cluster, "traces/r0", other.directory / "traces/r0", "belongs to another ledger")
+    (other.directory / "traces/r0/identity").unlink()
     for trace_directory in (cluster.directory / "traces/r1", other.directory / "traces/r0"):
         check_refusal(cluster, "traces/r0", trace_directory, "holds the trace of another replica")
     shutil.copy(cluster.directory / "signers/r0/key.pem", other_signer)
@@ -91,8 +93,9 @@ def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(start_clu
     volumes = [archive.rename(archive.with_suffix(".volume")) for archive in archives]
     for archive in archives:
         archive.mkdir()
-    cluster.start_all()
-    evicted_count = get_history_metric(cluster, "r0", "evicted_segments")
+    # It may be unhealthy for now: indexing the entries before its snapshot needs the last archived segment.
+    cluster.start_replica("r0")
+    evicted_count = wait_until(lambda: get_history_metric(cluster, "r0", "evicted_segments"), "r0 is sampled")
     history += submit_history(client, "unmounted")
     wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") > 3, "segments accumulate")
     wait_for_log(cluster, "r0", "probably unmounted")
@@ -103,6 +106,7 @@ def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(start_clu
     adopt_command = ["lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive"]
     assert "not among the configured" in run_program(*adopt_command, volumes[1], check=False).stderr
     run_program(*adopt_command, f"{archives[1]}/")
+    cluster.wait_until_healthy()
     wait_until_evicted(cluster)
     check_receipts(cluster, "r0", history)
 
