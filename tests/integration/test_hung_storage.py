@@ -24,20 +24,41 @@ def restart_with_hung_read_library(cluster):
 
 def run_default_transfer(cluster, reference):
     """Without --created-at, the command first searches the whole history for `reference`."""
-    options = ["--from", "bank01", "--to", "bank02", "--amount", "0.01", "--currency", "EUR"]
-    cluster.run_command("transfer", *options, "--reference", reference, "--timeout", TIMEOUT_SECONDS // 2)
+    options = [
+        "--from",
+        "bank01",
+        "--to",
+        "bank02",
+        "--amount",
+        "0.01",
+        "--currency",
+        "EUR",
+    ]
+    cluster.run_command(
+        "transfer",
+        *options,
+        "--reference",
+        reference,
+        "--timeout",
+        TIMEOUT_SECONDS // 2,
+    )
 
 
 def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, tmp_path_factory):
     archives = [tmp_path_factory.mktemp("archive") for _ in range(2)]
-    option = format_archives_option(*({"directory": str(archive), "timeout_seconds": 3} for archive in archives))
+    option = format_archives_option(
+        *({"directory": str(archive), "timeout_seconds": 3} for archive in archives)
+    )
     cluster = start_cluster(option, "--duplicate-window", 4, settings=SMALL_HISTORY)
     restart_with_hung_read_library(cluster)
     client = cluster.connect_client("bank01")
     history = submit_history(client, "old")
     wait_until_evicted(cluster)
     last_created_at = history[-1][0].created_at
-    wait_until(lambda: (datetime.now(timezone.utc) - last_created_at).seconds >= 4, "the window has passed")
+    wait_until(
+        lambda: (datetime.now(timezone.utc) - last_created_at).seconds >= 4,
+        "the window has passed",
+    )
 
     def count_stalled_archives():
         return cluster.get_metric("r0", "lemark_stalled_archives")
@@ -49,10 +70,14 @@ def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, tmp_path_f
         run_default_transfer(cluster, "default")
         for name in cluster.get_replica_names():
             check_receipts(cluster, name, history)
-        feed = cluster.run_command("watch", "--member", "bank02", "--cursor", 0, "--no-follow", "--json")
+        feed = cluster.run_command(
+            "watch", "--member", "bank02", "--cursor", 0, "--no-follow", "--json"
+        )
         assert all(f'"{transfer.reference}"' in feed.stdout for transfer, _ in history)
         assert f"{archives[0]} is stalled" in cluster.read_log("r0")
-        wait_until(lambda: count_stalled_archives() == 1, "only the first archive is stalled")
+        wait_until(
+            lambda: count_stalled_archives() == 1, "only the first archive is stalled"
+        )
         assert get_history_metric(cluster, "r0", "evicted_segments") == evicted_count
     wait_until(lambda: count_stalled_archives() == 0, "the stall has ended")
     wait_until_evicted(cluster)
@@ -68,12 +93,19 @@ def test_leader_with_hung_reads_hands_over(start_cluster):
     def count_events(event):
         return cluster.get_metric(leader, "lemark_events_total", event=event)
 
-    wait_until(lambda: count_events("snapshot_certified"), "the first reference is on the disk")
+    wait_until(
+        lambda: count_events("snapshot_certified"), "the first reference is on the disk"
+    )
     with hang_reads(cluster, cluster.directory / "data" / leader):
-        new_transfer = Transfer("new", "bank01", "bank02", 1, "EUR", datetime.now(timezone.utc))
+        new_transfer = Transfer(
+            "new", "bank01", "bank02", 1, "EUR", datetime.now(timezone.utc)
+        )
         old_answer, new_answer = client.submit_transfers([old_transfer, new_transfer])
         assert old_answer.receipt.leaf.transaction_id == old_receipt.leaf.transaction_id
         assert new_answer.receipt
         assert count_events("leader_resigned_for_hung_read") > 0
-        wait_until(lambda: "has not returned" in cluster.fetch_page(leader, "/healthz")[1], "it is unhealthy")
+        wait_until(
+            lambda: "has not returned" in cluster.fetch_page(leader, "/healthz")[1],
+            "it is unhealthy",
+        )
     cluster.wait_until_healthy()

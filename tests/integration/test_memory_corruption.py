@@ -19,7 +19,11 @@ REFERENCE_KEY_BYTES = hashlib.sha256(b"R1\x06bank01first").digest()[:16]
 
 def flip_bits(pid, pattern, offset):
     """Flips one bit at `offset` from each occurrence of `pattern` in the anonymous memory of the process."""
-    regions = re.findall(r"^(\w+)-(\w+) rw-p 0+ 00:00 0\b", Path(f"/proc/{pid}/maps").read_text(), re.MULTILINE)
+    regions = re.findall(
+        r"^(\w+)-(\w+) rw-p 0+ 00:00 0\b",
+        Path(f"/proc/{pid}/maps").read_text(),
+        re.MULTILINE,
+    )
     flip_count = 0
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         for start, end in ((int(start, 16), int(end, 16)) for start, end in regions):
@@ -43,20 +47,31 @@ def flip_bits(pid, pattern, offset):
 )
 def test_replica_reloads_after_a_bit_flip(cluster, role, pattern, offset, object_name):
     client = cluster.connect_client("bank01")
-    transfer = Transfer("first", "bank01", "bank02", BALANCE_MINOR, "EUR", datetime.now(timezone.utc))
+    transfer = Transfer(
+        "first", "bank01", "bank02", BALANCE_MINOR, "EUR", datetime.now(timezone.utc)
+    )
     receipt = client.submit_transfer(transfer).receipt
     leader = cluster.wait_for_leader()
-    name = next(name for name in cluster.get_replica_names() if (name == leader) == (role == "leader"))
+    name = next(
+        name
+        for name in cluster.get_replica_names()
+        if (name == leader) == (role == "leader")
+    )
     pid = cluster.get_pid(name)
 
     def read_balance():
         options = ["--account", "bank02", "--currency", "EUR", "--replica", name]
-        return cluster.run_json("balance", *options, "--timeout", TIMEOUT_SECONDS // 2)["balance_minor"]
+        return cluster.run_json("balance", *options, "--timeout", TIMEOUT_SECONDS // 2)[
+            "balance_minor"
+        ]
 
     assert read_balance() == BALANCE_MINOR
     cluster.pause_replica(name)
     try:
-        wait_until(lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text(), f"{name} is paused")
+        wait_until(
+            lambda: "\nState:\tT" in Path(f"/proc/{pid}/status").read_text(),
+            f"{name} is paused",
+        )
         flip_bits(pid, pattern, offset)
     except PermissionError:
         pytest.skip("this user may not write to the memory of the replica's process")
@@ -64,9 +79,18 @@ def test_replica_reloads_after_a_bit_flip(cluster, role, pattern, offset, object
         cluster.resume_replica(name)
 
     assert read_balance() == BALANCE_MINOR
-    assert client.submit_transfer(transfer).receipt.leaf.transaction_id == receipt.leaf.transaction_id
-    wait_until(lambda: cluster.read_log(name).count("serves clients") == 2, f"{name} has reloaded")
+    assert (
+        client.submit_transfer(transfer).receipt.leaf.transaction_id
+        == receipt.leaf.transaction_id
+    )
+    wait_until(
+        lambda: cluster.read_log(name).count("serves clients") == 2,
+        f"{name} has reloaded",
+    )
     assert f"memory is corrupt: {object_name}" in cluster.read_log(name)
     cluster.wait_until_healthy()
-    assert (cluster.get_pid(name), cluster.get_metric(name, "lemark_memory_reloads_total")) == (pid, 1)
+    assert (
+        cluster.get_pid(name),
+        cluster.get_metric(name, "lemark_memory_reloads_total"),
+    ) == (pid, 1)
     assert read_balance() == BALANCE_MINOR

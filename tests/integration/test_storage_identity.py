@@ -21,7 +21,9 @@ def archives(tmp_path_factory):
 
 
 def start_archiving_cluster(start_cluster, archives, replicas=1):
-    option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+    option = format_archives_option(
+        *({"directory": str(archive)} for archive in archives)
+    )
     return start_cluster(option, replicas=replicas, settings=SMALL_HISTORY)
 
 
@@ -41,8 +43,16 @@ def check_refusal(cluster, own_directory, other_directory, cause):
     expected_files = read_files(own_directory)
     try:
         for arguments in (["check"], []):
-            result = run_program("lemarkd", "--config", cluster.get_config_path("r0"), *arguments, check=False)
-            assert result.returncode == 1 and f"{own_directory} {cause}" in result.stderr
+            result = run_program(
+                "lemarkd",
+                "--config",
+                cluster.get_config_path("r0"),
+                *arguments,
+                check=False,
+            )
+            assert (
+                result.returncode == 1 and f"{own_directory} {cause}" in result.stderr
+            )
         assert read_files(own_directory) == expected_files
     finally:
         shutil.rmtree(own_directory)
@@ -50,30 +60,50 @@ def check_refusal(cluster, own_directory, other_directory, cause):
 
 
 def test_directories_of_others_are_refused_unchanged(start_cluster):
-    cluster, other = (start_cluster(replicas=count, settings=SMALL_HISTORY) for count in (3, 1))
+    cluster, other = (
+        start_cluster(replicas=count, settings=SMALL_HISTORY) for count in (3, 1)
+    )
     cluster.stop_all()
     other.stop_all()
-    other_data, other_signer = other.directory / "data/r0", other.directory / "signers/r0"
+    other_data, other_signer = (
+        other.directory / "data/r0",
+        other.directory / "signers/r0",
+    )
     check_refusal(cluster, "data/r0", other_data, "belongs to another ledger")
     # Without the identity file, the log decides, or the snapshot.
     (other_data / "identity").unlink()
     check_refusal(cluster, "data/r0", other_data, "belongs to another ledger")
     stored_data = next((SOURCE_DIRECTORY / "tests/fixtures/v1/data").iterdir())
     check_refusal(cluster, "data/r0", stored_data, "belongs to another ledger")
-    check_refusal(cluster, "data/r0", cluster.directory / "traces/r0", "is a trace_directory")
-    check_refusal(cluster, "data/r0", cluster.directory / "signers/r1", "is a signer_directory")
-    check_refusal(cluster, "traces/r0", cluster.directory / "data/r0", "is a data_directory")
-    check_refusal(cluster, "traces/r0", other.directory / "traces/r0", "belongs to another ledger")
+    check_refusal(
+        cluster, "data/r0", cluster.directory / "traces/r0", "is a trace_directory"
+    )
+    check_refusal(
+        cluster, "data/r0", cluster.directory / "signers/r1", "is a signer_directory"
+    )
+    check_refusal(
+        cluster, "traces/r0", cluster.directory / "data/r0", "is a data_directory"
+    )
+    check_refusal(
+        cluster, "traces/r0", other.directory / "traces/r0", "belongs to another ledger"
+    )
     (other.directory / "traces/r0/identity").unlink()
-    for trace_directory in (cluster.directory / "traces/r1", other.directory / "traces/r0"):
-        check_refusal(cluster, "traces/r0", trace_directory, "holds the trace of another replica")
+    for trace_directory in (
+        cluster.directory / "traces/r1",
+        other.directory / "traces/r0",
+    ):
+        check_refusal(
+            cluster, "traces/r0", trace_directory, "holds the trace of another replica"
+        )
     shutil.copy(cluster.directory / "signers/r0/key.pem", other_signer)
     check_refusal(cluster, "signers/r0", other_signer, "belongs to another ledger")
     cluster.start_all()
 
 
 @pytest.mark.parametrize("batch_count", [1, 12], ids=["log", "snapshot"])
-def test_copy_of_a_peers_data_without_an_identity_file_is_accepted(start_cluster, batch_count):
+def test_copy_of_a_peers_data_without_an_identity_file_is_accepted(
+    start_cluster, batch_count
+):
     cluster = start_cluster(settings=SMALL_HISTORY)
     history = submit_history(cluster.connect_client("bank01"), "old", batch_count)
     cluster.stop_all()
@@ -84,7 +114,9 @@ def test_copy_of_a_peers_data_without_an_identity_file_is_accepted(start_cluster
     check_receipts(cluster, "r0", history)
 
 
-def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(start_cluster, archives):
+def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(
+    start_cluster, archives
+):
     cluster = start_archiving_cluster(start_cluster, archives)
     client = cluster.connect_client("bank01")
     history = submit_history(client, "mounted")
@@ -95,23 +127,38 @@ def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(start_clu
         archive.mkdir()
     # It may be unhealthy for now: indexing the entries before its snapshot needs the last archived segment.
     cluster.start_replica("r0")
-    evicted_count = wait_until(lambda: get_history_metric(cluster, "r0", "evicted_segments"), "r0 is sampled")
+    evicted_count = wait_until(
+        lambda: get_history_metric(cluster, "r0", "evicted_segments"), "r0 is sampled"
+    )
     history += submit_history(client, "unmounted")
-    wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") > 3, "segments accumulate")
+    wait_until(
+        lambda: get_history_metric(cluster, "r0", "unarchived_segments") > 3,
+        "segments accumulate",
+    )
     wait_for_log(cluster, "r0", "probably unmounted")
     assert get_history_metric(cluster, "r0", "evicted_segments") == evicted_count
     assert not read_files(archives[0]) and not read_files(archives[1])
 
     volumes[0].rename(archives[0])
-    adopt_command = ["lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive"]
-    assert "not among the configured" in run_program(*adopt_command, volumes[1], check=False).stderr
+    adopt_command = [
+        "lemarkd",
+        "--config",
+        cluster.get_config_path("r0"),
+        "adopt-archive",
+    ]
+    assert (
+        "not among the configured"
+        in run_program(*adopt_command, volumes[1], check=False).stderr
+    )
     run_program(*adopt_command, f"{archives[1]}/")
     cluster.wait_until_healthy()
     wait_until_evicted(cluster)
     check_receipts(cluster, "r0", history)
 
 
-def test_new_replica_does_not_take_an_empty_mount_point_for_an_archive(start_cluster, archives):
+def test_new_replica_does_not_take_an_empty_mount_point_for_an_archive(
+    start_cluster, archives
+):
     cluster = start_archiving_cluster(start_cluster, archives, replicas=3)
     history = submit_history(cluster.connect_client("bank01"), "old")
     wait_until_evicted(cluster)
