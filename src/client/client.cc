@@ -7,6 +7,9 @@
 namespace lemark {
 namespace {
 
+// Each transfer can need a lookup, so this is below the reader's limit on unanswered reads.
+constexpr size_t max_window_transfer_count = 90'000;
+
 // Calls `start` with a callback, and returns the value that the callback gets or throws its error.
 template <typename Value, typename Start>
 Value wait_for_result(const Start& start) {
@@ -82,7 +85,8 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<T
   std::condition_variable answer_condition;
   size_t unanswered_bytes = 0;
   for (size_t index = 0; index < transfers.size(); ++index) {
-    const size_t byte_count = estimate_transfer_bytes(transfers[index].get_view());
+    const size_t byte_count = std::max(estimate_transfer_bytes(transfers[index].get_view()),
+                                       window_bytes / max_window_transfer_count);
     {
       std::unique_lock lock(mutex);
       answer_condition.wait(lock, [&] { return unanswered_bytes <= window_bytes; });
@@ -139,6 +143,10 @@ void Client::get_signed_transfer_async(LogIndex index, Callback<SignedTransfer> 
 SignedTransfer Client::get_signed_transfer(LogIndex index) {
   return wait_for_result<SignedTransfer>(
       [&](auto callback) { get_signed_transfer_async(index, std::move(callback)); });
+}
+
+void Client::find_original_async(std::string reference, Callback<TransferAnswer> callback) {
+  resolver_->find_original(std::move(reference), std::move(callback));
 }
 
 void Client::resolve_created_at_async(std::string reference, Callback<Timestamp> callback) {

@@ -38,7 +38,8 @@ class Client {
   // Transfers are sent in the order of the calls, but a retry can reorder them. Fails at once with
   // `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
   // the outcome is unknown: submit the same transfer again, or query its reference.
-  // A reference that normalize_reference changes is looked up first, so later transfers can pass it.
+  // A UUID, or a reference that normalize_reference changes, is looked up first. A UUID executes once at any
+  // age, whatever its created_at.
   void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_transfer(const TransferRequest& transfer);
   // The same for a caller that has no created_at: `transfer` gets that of its reference's first use, or the
@@ -71,6 +72,8 @@ class Client {
   // Returns the latest certificate and, if the query has checkpoints, the proof between them, both verified.
   ConsistencyAnswer get_consistency_proof(const ConsistencyQuery& query, ReplicaId replica = no_replica);
 
+  // Reads this member's latest use of `reference` with its receipt, and waits while it is pending.
+  void find_original_async(std::string reference, Callback<TransferAnswer> callback);
   // The created_at for a transfer whose caller has only a reference: that of this member's transfer
   // with the same reference (waiting while it is pending), or the current time if there is none.
   void resolve_created_at_async(std::string reference, Callback<Timestamp> callback);

@@ -1,6 +1,7 @@
 #include "client/reference_resolver.h"
 
 #include "api/reference.h"
+#include "client/original_transfer.h"
 #include "common/text.h"
 
 namespace lemark {
@@ -17,10 +18,13 @@ Error create_reused_reference_error(const Leaf& leaf) {
       fmt::format(
           "reference {} was already used before the duplicate window, by the {} transaction {}, so this "
           "request moved no money. To get that transfer's receipt, repeat the request with created_at {}. "
-          "To make a new payment, use a new reference, or set created_at to the current time",
+          "To make a new payment, use a new reference{}",
           quote_text(original.fields.reference),
           original.result.outcome == Outcome::settled ? "settled" : "rejected",
-          format_transaction_id(leaf.id), format_timestamp(original.fields.created_at))};
+          format_transaction_id(leaf.id), format_timestamp(original.fields.created_at),
+          is_uuid(normalize_reference(original.fields.reference))
+              ? ""
+              : ", or set created_at to the current time")};
 }
 
 }  // namespace
@@ -54,21 +58,90 @@ void ReferenceResolver::find_original(std::string reference, Callback<TransferAn
 }
 
 void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
-  std::string reference = normalize_reference(transfer.reference);
-  if (reference == transfer.reference) return submitter_.submit_transfer(transfer, std::move(callback));
-  TransferRequest normalized = transfer;
-  normalized.reference = std::move(reference);
-  if (!is_storable(transfer.reference)) return submitter_.submit_transfer(normalized, std::move(callback));
-  reader_.read_status(
-      {.key = ReferenceKey{connections_.get_name(), transfer.reference}, .include_receipt = true},
-      {.wait_while_pending = true},
-      [this, request = std::move(normalized),
-       callback = std::move(callback)](const Result<TransferAnswer>& result) mutable {
-        if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-        if (const auto& receipt = std::get<TransferAnswer>(result).receipt)
-          request.reference = receipt->get_transfer().fields.reference;
-        submitter_.submit_transfer(request, std::move(callback));
-      });
+  if (send_order_.is_empty() && !is_uuid(transfer.reference) &&
+      normalize_reference(transfer.reference) == transfer.reference) {
+    return submitter_.submit_transfer(transfer, std::move(callback));
+  }
+  try {
+    validate_normalized_transfer(transfer.get_view());
+  } catch (const Error& error) {
+    return callback(error);
+  }
+  const ClientOptions& options = connections_.get_options();
+  const size_t byte_count = estimate_transfer_bytes(transfer.get_view());
+  if (waiting_bytes_ + byte_count > options.max_queue_bytes) {
+    return callback(Error(ErrorCode::overloaded,
+                          fmt::format("the transfers that wait for a lookup exceed max_queue_bytes {}",
+                                      options.max_queue_bytes)));
+  }
+  start_ordered_call(std::make_shared<OrderedCall>(
+      OrderedCall{transfer, std::move(callback), Clock::now() + options.timeout, byte_count}));
+}
+
+void ReferenceResolver::start_ordered_call(const SharedOrderedCall& call) {
+  waiting_bytes_ += call->byte_count;
+  call->slot = send_order_.reserve_slot();
+  // Filling a slot can run the callbacks of other calls, which must not happen inside this one.
+  connections_.get_executor().post_task([this, call] { look_up_ordered_call(call); });
+}
+
+void ReferenceResolver::look_up_ordered_call(const SharedOrderedCall& call) {
+  auto handle_lookup = [this, call](Result<TransferAnswer> result) {
+    send_order_.fill_slot(call->slot,
+                          [this, call, result = std::move(result)] { send_ordered_call(call, result); });
+  };
+  const std::string& spelling = call->transfer.reference;
+  const std::string reference = normalize_reference(spelling);
+  if (is_uuid(reference)) return find_original(spelling, std::move(handle_lookup));
+  if (reference == spelling || !is_storable(spelling)) return handle_lookup(TransferAnswer{});
+  reader_.read_status({.key = ReferenceKey{connections_.get_name(), spelling}, .include_receipt = true},
+                      {.wait_while_pending = true}, std::move(handle_lookup));
+}
+
+void ReferenceResolver::send_ordered_call(const SharedOrderedCall& call,
+                                          const Result<TransferAnswer>& lookup_result) {
+  waiting_bytes_ -= call->byte_count;
+  if (const auto* error = std::get_if<Error>(&lookup_result)) return call->callback(*error);
+  const auto& answer = std::get<TransferAnswer>(lookup_result);
+  if (answer.receipt) return submit_used_reference(*call, *answer.receipt);
+  call->transfer.reference = normalize_reference(call->transfer.reference);
+  if (is_uuid(call->transfer.reference)) return submit_unused_uuid(call, answer.commit_index);
+  submitter_.submit_transfer(call->transfer, std::move(call->callback));
+}
+
+// If a concurrent call uses the reference first, the next lookup finds its transfer.
+void ReferenceResolver::submit_unused_uuid(const SharedOrderedCall& call, LogIndex lookup_index) {
+  auto handle_result = [this, call](Result<TransferAnswer> result) {
+    const auto* answer = std::get_if<TransferAnswer>(&result);
+    if (answer == nullptr || (answer->status != TransferStatus::unknown && !is_rejected_as_duplicate(result)))
+      return call->callback(std::move(result));
+    if (Clock::now() < call->deadline) return start_ordered_call(call);
+    call->callback(
+        create_timeout_error(connections_.get_options().timeout, "the lookup of its reference was outdated"));
+  };
+  submitter_.submit_transfer(call->transfer, std::move(handle_result), lookup_index);
+}
+
+void ReferenceResolver::submit_used_reference(OrderedCall& call, const Receipt& original) {
+  const Leaf leaf = original.get_leaf();
+  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+  const auto configuration = connections_.get_context().get_configuration();
+  const Duration window = std::chrono::seconds(configuration->duplicate_window_seconds);
+  TransferRequest& transfer = call.transfer;
+  // Such a time can be that of an even earlier use, whose receipt the ledger returns.
+  const bool had_expired = transfer.created_at + window.count() < leaf.ledger_time;
+  if (is_uuid(normalize_reference(fields.reference)) && !had_expired) {
+    if (moves_same_money(transfer, fields) && has_same_payload(transfer, fields))
+      return call.callback(TransferAnswer{TransferStatus::committed, leaf.id, original, /*is_replay=*/true});
+    if (transfer.created_at > fields.created_at && !is_safely_retained(fields, *configuration)) {
+      return call.callback(Error(
+          ErrorCode::invalid_argument,
+          fmt::format("reference '{}' belongs to transaction {}, with other content; a UUID cannot be reused",
+                      fields.reference, format_transaction_id(leaf.id))));
+    }
+  }
+  transfer.reference = fields.reference;
+  submitter_.submit_transfer(transfer, std::move(call.callback));
 }
 
 void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback) {

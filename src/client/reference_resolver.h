@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/send_order.h"
 #include "client/submitter.h"
 
 namespace lemark {
@@ -8,7 +9,7 @@ namespace lemark {
 // recognised as one. Thread-safe.
 //
 // New transfers are stored under normalize_reference. Replicas accept any spelling, so a transfer that is
-// stored under exactly the caller's spelling takes precedence.
+// stored under exactly the caller's spelling takes precedence. A UUID names one payment at any age.
 class ReferenceResolver {
  public:
   ReferenceResolver(Connections& connections, Reader& reader, Submitter& submitter)
@@ -31,6 +32,21 @@ class ReferenceResolver {
   };
   using SharedCall = std::shared_ptr<Call>;
 
+  // A transfer with a created_at that waits for its own lookup, or for that of an earlier transfer.
+  struct OrderedCall {
+    TransferRequest transfer;
+    Callback<TransferAnswer> callback;
+    TimePoint deadline;
+    size_t byte_count = 0;
+    SendOrder::Slot slot = nullptr;
+  };
+  using SharedOrderedCall = std::shared_ptr<OrderedCall>;
+
+  void start_ordered_call(const SharedOrderedCall& call);
+  void look_up_ordered_call(const SharedOrderedCall& call);
+  void send_ordered_call(const SharedOrderedCall& call, const Result<TransferAnswer>& lookup_result);
+  void submit_unused_uuid(const SharedOrderedCall& call, LogIndex lookup_index);
+  void submit_used_reference(OrderedCall& call, const Receipt& original);
   void start_lookup(const SharedCall& call);
   void submit_as_new(const SharedCall& call, LogIndex lookup_index);
   void submit_as_retry(const SharedCall& call, const Receipt& original);
@@ -38,6 +54,8 @@ class ReferenceResolver {
   Connections& connections_;
   Reader& reader_;
   Submitter& submitter_;
+  SendOrder send_order_;
+  std::atomic<size_t> waiting_bytes_ = 0;
 };
 
 }  // namespace lemark

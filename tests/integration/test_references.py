@@ -65,6 +65,14 @@ class PythonInterface:
         return str(self.client.get_status(reference).receipt.leaf.transaction_id)
 
 
+class AsyncPythonInterface(PythonInterface):
+    def submit_transfer(self, reference, created_at):
+        transfer = Transfer(reference, "bank01", "bank02", 100, "EUR", created_at)
+        answer = self.client.submit_transfer_async(transfer).result()
+        assert answer.is_settled
+        return str(answer.receipt.leaf.transaction_id), answer.is_replay
+
+
 INTERFACE_TYPES = [CommandInterface, GatewayInterface, PythonInterface]
 
 
@@ -136,6 +144,54 @@ def test_reference_from_before_the_window_is_an_error_with_both_ways_forward(sta
         new_id, is_replay = interface.submit_transfer(reference, datetime.now(timezone.utc))
         assert not is_replay and interface.find_transaction(reference) == new_id != ids[reference]
     assert count_payments(cluster) == 2 * len(interfaces)
+
+
+def test_uuid_with_a_new_time_pays_once_at_any_age(start_cluster, tmp_path):
+    cluster = start_cluster("--duplicate-window", 60)
+    client = cluster.connect_client("bank01")
+    interfaces = [kind(cluster, tmp_path) for kind in (*INTERFACE_TYPES, AsyncPythonInterface)]
+    expiry_time = time.time() + 2 * WINDOW_SECONDS
+    created_at = datetime.fromtimestamp(expiry_time - 60, timezone.utc)
+    same, other = (
+        Transfer(str(uuid.uuid4()), "bank01", "bank02", amount, "EUR", created_at) for amount in (100, 101)
+    )
+    same_id, other_id = (
+        str(answer.receipt.leaf.transaction_id) for answer in client.submit_transfers([same, other])
+    )
+    for start_time in (0, expiry_time + 1):
+        time.sleep(max(0, start_time - time.time()))
+        for interface in interfaces:
+            assert interface.submit_transfer(same.reference, datetime.now(timezone.utc)) == (same_id, True)
+            with pytest.raises(InvalidArgumentError, match=f"transaction {other_id}, with other content"):
+                interface.submit_transfer(other.reference, datetime.now(timezone.utc))
+    assert count_payments(cluster) == 2
+
+
+def test_concurrent_uses_of_a_uuid_with_different_times_pay_once(shared_cluster, tmp_path):
+    interfaces = [kind(shared_cluster, tmp_path) for kind in (*INTERFACE_TYPES, AsyncPythonInterface)] * 2
+
+    def submit_now(interface, reference):
+        return interface.submit_transfer(reference, datetime.now(timezone.utc))
+
+    with ThreadPoolExecutor(len(interfaces)) as pool:
+        for _ in range(5):
+            answers = sorted(pool.map(submit_now, interfaces, [str(uuid.uuid4())] * len(interfaces)))
+            assert answers == [(answers[0][0], index > 0) for index in range(len(interfaces))]
+
+
+def test_no_transfer_passes_one_that_waits_for_a_lookup(shared_cluster, tmp_path):
+    def list_references():
+        return [pattern.format(uuid.uuid4()) for pattern in ("{}", "a{}", "b{} ", "c{}") * 5]
+
+    now, client = datetime.now(timezone.utc), shared_cluster.connect_client("bank01")
+    fields = {"creditor_account": "bank02", "amount": "1", "currency": "EUR", "created_at": now.isoformat()}
+    _, answers = Gateway(shared_cluster, "bank01", tmp_path / "token").send_request(
+        "POST", "/v1/transfers", [{"reference": reference, **fields} for reference in list_references()]
+    )
+    indexes = [int(answer["transaction_id"].split(".")[1]) for answer in answers]
+    transfers = [Transfer(reference, "bank01", "bank02", 1, "EUR", now) for reference in list_references()]
+    indexes += [item.result().receipt.index for item in list(map(client.submit_transfer_async, transfers))]
+    assert indexes == sorted(indexes)
 
 
 def test_python_list_without_times_pays_each_reference_once(shared_cluster):

@@ -19,9 +19,10 @@ from .errors import InvalidArgumentError, LemarkError, PermissionDeniedError, Un
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .keys import load_signing_key
 from .leaf import TransactionId
+from .lookup_queue import AsyncCall, LookupQueue
 from .reader import read_balance, read_status
 from .receipt import Receipt
-from .references import ResolvedTransfer, list_spellings, resolve_transfers
+from .references import ResolvedTransfer, list_spellings, needs_lookup, resolve_transfers
 from .submitter import ResultCallback, Submission, Submitter
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
 from .v1 import ledger_pb2
@@ -29,6 +30,11 @@ from .verifier import Verifier
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
+
+
+def _check_deadline(deadline: float) -> None:
+    if time.monotonic() >= deadline:
+        raise UnavailableError("the request timed out; it reached the leader too late to execute")
 
 
 class Client:
@@ -50,6 +56,7 @@ class Client:
         self._timeout = timeout
         self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
         self._submitter = Submitter(self._connections, name, key, timeout)
+        self._lookup_queue = LookupQueue(self._send_async_calls)
 
     @classmethod
     def from_directory(
@@ -89,6 +96,7 @@ class Client:
         """Fails the unanswered submissions, which may still commit."""
         self._connections.close_channels()
         self._submitter.join_workers()
+        self._lookup_queue.join_worker()
 
     @property
     def configuration(self) -> Configuration:
@@ -111,14 +119,17 @@ class Client:
     def submit_transfer_async(self, transfer: Transfer) -> "Future[Answer]":
         """Requires created_at. The future's callbacks must not block.
 
-        Blocks only while the queue is full, or to look up a reference that normalize_reference changes.
+        Blocks only while the queue is full.
         """
         if transfer.created_at is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
         validate_transfer(transfer)
         future = AnswerFuture()
-        (resolved,) = self._resolve_transfers([transfer], were_unused=False)
-        self._submitter.add_submissions([self._create_submission(resolved, AnswerFuture.set_outcome, future)])
+        if self._lookup_queue.unsent_count or needs_lookup(transfer):
+            self._lookup_queue.add_call(AsyncCall(transfer, future, self._get_deadline()), may_block=True)
+        else:
+            submission = self._create_submission((transfer, None), AnswerFuture.set_outcome, future)
+            self._submitter.add_submissions([submission])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -135,11 +146,11 @@ class Client:
         indexes = [
             index
             for index, answer in enumerate(answers)
-            if transfers[index].created_at is None and answer.receipt is None
+            if answer.receipt is None
+            and (transfers[index].created_at is None or answer.status == Status.UNKNOWN)
         ]
         while indexes:
-            if time.monotonic() >= deadline:
-                raise UnavailableError("the request timed out; it reached the leader too late to execute")
+            _check_deadline(deadline)
             repeated_transfers = [transfers[index] for index in indexes]
             for index, answer in zip(indexes, self._send_transfers(repeated_transfers, were_unused=True)):
                 answers[index] = answer
@@ -215,8 +226,37 @@ class Client:
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout
 
-    def _resolve_transfers(self, transfers: list[Transfer], were_unused: bool) -> list[ResolvedTransfer]:
-        return resolve_transfers(self._connections, self.name, transfers, self._get_deadline(), were_unused)
+    def _start_transfers(
+        self,
+        transfers: list[Transfer],
+        were_unused: bool,
+        deliver_result: ResultCallback,
+        keys: Iterable[object],
+    ) -> None:
+        """Either raises an error, or delivers one result per key."""
+        deadline = self._get_deadline()
+        resolutions = resolve_transfers(self._connections, self.name, transfers, deadline, were_unused)
+        submissions, results = [], []
+        for key, resolution in zip(keys, resolutions):
+            if isinstance(resolution, tuple):
+                submissions.append(self._create_submission(resolution, deliver_result, key))
+            else:
+                results.append((key, resolution))
+        self._submitter.add_submissions(submissions)
+        for key, result in results:
+            deliver_result(key, result)
+
+    def _send_async_calls(self, calls: list[AsyncCall]) -> None:
+        self._start_transfers([call.transfer for call in calls], False, self._finish_async_call, calls)
+
+    def _finish_async_call(self, call: AsyncCall, result: Answer | Exception) -> None:
+        if isinstance(result, Exception) or result.status != Status.UNKNOWN:
+            return call.future.set_outcome(result)
+        try:
+            _check_deadline(call.deadline)
+            self._lookup_queue.add_call(call, may_block=False)
+        except UnavailableError as error:
+            call.future.set_exception(error)
 
     def _create_submission(
         self, resolved: ResolvedTransfer, deliver_result: ResultCallback, key: object
@@ -248,16 +288,10 @@ class Client:
         while sent_count < len(transfers) and not errors:
             group = transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT]
             try:
-                resolved_transfers = self._resolve_transfers(group, were_unused)
+                self._start_transfers(group, were_unused, deliver_result, range(sent_count, len(transfers)))
             except LemarkError as error:
                 errors.append(error)
                 break
-            self._submitter.add_submissions(
-                [
-                    self._create_submission(resolved, deliver_result, index)
-                    for index, resolved in enumerate(resolved_transfers, sent_count)
-                ]
-            )
             sent_count += len(group)
         for _ in range(sent_count):
             completions.get()

@@ -1,22 +1,33 @@
 """Finds the spelling and the created_at under which the ledger knows a reference.
 
 New transfers are stored under normalize_reference. Replicas accept any spelling, so a transfer that is stored
-under exactly the caller's spelling takes precedence.
+under exactly the caller's spelling takes precedence. A UUID names one payment at any age.
 """
 
 from collections.abc import Iterable
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
+from hashlib import sha256
+from operator import attrgetter
 
 from .answers import Answer, Status
 from .connections import Connections, RetrySchedule
-from .errors import ReusedReferenceError
+from .errors import InvalidArgumentError, ReusedReferenceError
 from .reader import MAX_QUERY_COUNT, read_references
 from .receipt import Receipt
-from .transfer import Transfer, is_valid_name, normalize_reference
+from .transfer import Transfer, is_uuid, is_valid_name, normalize_reference
 
-# A transfer as it is sent and, if the client chose its time, the commit index of the lookup.
+# A transfer as it is sent and, if it requires that its reference is unused, the commit index of the lookup.
 ResolvedTransfer = tuple[Transfer, int | None]
+# The lookup can also end a call, without a submission.
+Resolution = ResolvedTransfer | Answer | InvalidArgumentError
+
+_get_money_fields = attrgetter("operation", "debtor_account", "creditor_account", "amount_minor", "currency")
+
+
+def needs_lookup(transfer: Transfer) -> bool:
+    reference = transfer.reference
+    return transfer.created_at is None or is_uuid(reference) or normalize_reference(reference) != reference
 
 
 def list_spellings(reference: str) -> list[str]:
@@ -41,40 +52,63 @@ def _find_originals(
     return answers
 
 
-def _require_inside_window(original: Receipt, window_seconds: int) -> None:
+def _require_inside_window(original: Receipt, window: timedelta) -> None:
     """Beyond it, the caller may as well mean a new payment, such as the next month's rent."""
     transfer = original.transfer
-    if datetime.now(timezone.utc) - transfer.created_at > timedelta(seconds=window_seconds):
+    if datetime.now(timezone.utc) - transfer.created_at > window:
         raise ReusedReferenceError(
             f"reference {transfer.reference!r} was already used before the duplicate window, by the "
             f"{'settled' if original.is_settled else 'rejected'} transaction {original.leaf.transaction_id}, "
             "so this request moved no money. To get that transfer's receipt, repeat the request with "
             f"created_at {transfer.created_at.isoformat()}. "
-            "To make a new payment, use a new reference, or set created_at to the current time"
+            "To make a new payment, use a new reference"
+            + ("" if is_uuid(transfer.reference.strip()) else ", or set created_at to the current time")
         )
+
+
+def _resolve_used_reference(transfer: Transfer, original: Receipt, window: timedelta) -> Resolution:
+    fields = original.transfer
+    created_at = transfer.created_at or fields.created_at
+    # A time that had expired can be that of an even earlier use, whose receipt the ledger returns.
+    if is_uuid(fields.reference.strip()) and created_at >= original.leaf.ledger_time - window:
+        if (
+            _get_money_fields(transfer) == _get_money_fields(fields)
+            and sha256(transfer.payload).digest() == fields.payload_digest
+        ):
+            return Answer(Status.COMMITTED, original, is_replay=True)
+        # While the ledger retains the reference, it rejects the transfer itself, with a receipt.
+        is_safely_retained = datetime.now(timezone.utc) - fields.created_at < window - timedelta(hours=1)
+        if created_at > fields.created_at and not is_safely_retained:
+            return InvalidArgumentError(
+                f"reference {fields.reference!r} belongs to transaction {original.leaf.transaction_id}, "
+                "with other content; a UUID cannot be reused"
+            )
+    return replace(transfer, reference=fields.reference, created_at=created_at), None
 
 
 def resolve_transfers(
     connections: Connections, member: str, transfers: list[Transfer], deadline: float, were_unused: bool
-) -> list[ResolvedTransfer]:
+) -> list[Resolution]:
     """With `were_unused`, an earlier lookup of the same call has found no use, so any use is a retry's."""
-    if all(item.created_at and normalize_reference(item.reference) == item.reference for item in transfers):
+    if not any(map(needs_lookup, transfers)):
         return [(transfer, None) for transfer in transfers]
-    spellings = [list_spellings(item.reference)[: -1 if item.created_at else None] for item in transfers]
+    spellings = [list_spellings(item.reference) for item in transfers]
+    for item, texts in zip(transfers, spellings):
+        if item.created_at and not is_uuid(texts[-1]):
+            texts.pop()
     answers = _find_originals(connections, member, (text for texts in spellings for text in texts), deadline)
     now = datetime.now(timezone.utc)
+    window = timedelta(seconds=connections.verifier.configuration.duplicate_window_seconds)
 
-    def resolve_transfer(transfer: Transfer, lookups: list[Answer]) -> ResolvedTransfer:
-        if original := next((answer.receipt for answer in lookups if answer.receipt), None):
-            if transfer.created_at is None and not were_unused:
-                _require_inside_window(original, connections.verifier.configuration.duplicate_window_seconds)
-            created_at = transfer.created_at or original.transfer.created_at
-            return replace(transfer, reference=original.transfer.reference, created_at=created_at), None
+    def resolve_transfer(transfer: Transfer, texts: list[str]) -> Resolution:
+        for text in texts:
+            if original := answers[text].receipt:
+                if transfer.created_at is None and not were_unused:
+                    _require_inside_window(original, window)
+                return _resolve_used_reference(transfer, original, window)
         reference = normalize_reference(transfer.reference)
-        lookup_index = None if transfer.created_at else min(answer.commit_index for answer in lookups)
-        return replace(transfer, reference=reference, created_at=transfer.created_at or now), lookup_index
+        if reference != transfer.reference or transfer.created_at is None:
+            transfer = replace(transfer, reference=reference, created_at=transfer.created_at or now)
+        return transfer, answers[reference].commit_index if reference in texts else None
 
-    return [
-        resolve_transfer(transfer, [answers[text] for text in texts])
-        for transfer, texts in zip(transfers, spellings)
-    ]
+    return list(map(resolve_transfer, transfers, spellings))

@@ -83,10 +83,14 @@ def _validate_name(field_name: str, name: str) -> None:
         raise InvalidArgumentError(f"{field_name} {name[:80]!r} must have 1 to 64 printable ASCII characters")
 
 
+def is_uuid(text: str) -> bool:
+    return len(text) == 36 and _match_uuid(text) is not None
+
+
 def normalize_reference(reference: str) -> str:
     """Returns the spelling under which a new transfer is stored: trimmed, and in lower case if a UUID."""
     reference = reference.strip(_BLANKS)
-    return reference.lower() if len(reference) == 36 and _match_uuid(reference) else reference
+    return reference.lower() if is_uuid(reference) else reference
 
 
 def validate_transfer(transfer: Transfer) -> None:

@@ -1,0 +1,27 @@
+#pragma once
+
+// Compares a request with the original, which is an earlier use of its reference.
+
+#include "client/types.h"
+#include "common/clock.h"
+
+namespace lemark {
+
+inline bool moves_same_money(const TransferRequest& transfer, const TransferFields& original) {
+  return transfer.operation == original.operation && transfer.debtor_account == original.debtor_account &&
+         transfer.creditor_account == original.creditor_account &&
+         transfer.amount_minor == original.amount_minor && transfer.currency == original.currency;
+}
+
+inline bool has_same_payload(const TransferRequest& transfer, const TransferFields& original) {
+  return original.payload_digest == compute_sha256({to_byte_view(transfer.payload)});
+}
+
+// True if the ledger retains the reference long enough to reject another payment under it with AM05.
+inline bool is_safely_retained(const TransferFields& original, const Configuration& configuration) {
+  constexpr Duration min_remaining_retention = std::chrono::hours(1);
+  const Duration window = std::chrono::seconds(configuration.duplicate_window_seconds);
+  return original.created_at + window.count() > get_current_timestamp() + min_remaining_retention.count();
+}
+
+}  // namespace lemark
