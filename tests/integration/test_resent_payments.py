@@ -11,6 +11,7 @@ from lemark import Transfer
 from support.gateway import Gateway
 from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
 from support.programs import wait_until
+from support.raw_client import RawClient
 
 POSSIBLE_DUPLICATE = "<AppHdr><PssblDplct>true</PssblDplct></AppHdr>"
 DUPLICATE = "<AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>"
@@ -90,6 +91,24 @@ def test_resend_gets_the_original_status(start_cluster, tmp_path, interface, is_
     regrouped = {new: "4", settled.upper(): "1.00"}
     assert sender.send_message(regrouped, POSSIBLE_DUPLICATE) == ["ACSC", "ACSC replay"]
     assert sender.get_paid_minor() == 1500
+
+
+def test_flagged_resend_finds_an_original_under_another_reference(cluster, tmp_path):
+    sender, bics = Sender(cluster, "submit", tmp_path), load_bics(cluster)
+
+    def send_with_new_uetr(amount):
+        text = format_pacs008(bics["bank01"], bics["bank02"], {"T1": amount})
+        text = text.replace("</TxId>", f"</TxId><UETR>{uuid.uuid4()}</UETR>")
+        report = sender.send_file(POSSIBLE_DUPLICATE + text, "application/xml")
+        return "ACSC" in report, "Replay" in report
+
+    assert sender.send_message({"T1": "2"}, payee="", identifier="TxId") == ["ACSC"]
+    assert send_with_new_uetr("2") == (True, True)
+    assert send_with_new_uetr("3") == (True, False)
+    uetr, raw_client = str(uuid.uuid4()), RawClient(cluster, cluster.wait_for_leader(), "bank01")
+    assert raw_client.submit_batches(raw_client.sign_transfer(uetr.upper(), amount_minor=100))[0].receipts
+    assert sender.send_message({uetr: "1"}, POSSIBLE_DUPLICATE) == ["AM05"]
+    assert sender.get_paid_minor() == 600
 
 
 @pytest.mark.sanitizer

@@ -192,6 +192,7 @@ class RowParser {
     check_unnamed_fields(row);
     transfer.reference = get_required_field(row, reference);
     check_reference(transfer.reference);
+    check_comment_marker(row);
     transfer.created_at = parse_time(row, created_at);
     transfer.debtor_account =
         checker_.resolve_account(column_names[debtor_account], get_required_field(row, debtor_account));
@@ -247,6 +248,20 @@ class RowParser {
                 column_names[column], quote_text(get_field(row, column)), description, first_use->second);
   }
 
+  // A row that was commented out would settle, under a new reference. A marker on every row is a prefix, as
+  // in #1001.
+  void check_comment_marker(const CsvRow& row) {
+    const bool has_marker = row.fields[0].starts_with('#') || row.fields[0].starts_with("//");
+    if (!comment_marker_) comment_marker_.emplace(has_marker, row.line_number);
+    if (comment_marker_->first == has_marker) return;
+    throw_error(
+        ErrorCode::invalid_argument,
+        "line {} starts with # or //, unlike line {}, and may be commented out; delete it, or if it is a "
+        "payment, put another column first",
+        has_marker ? row.line_number : comment_marker_->second,
+        has_marker ? comment_marker_->second : row.line_number);
+  }
+
   void check_decimal_mark(const CsvRow& row) {
     if (options_.decimal_mark) return;
     if (const auto mark = find_decimal_mark(get_field(row, amount)))
@@ -287,6 +302,7 @@ class RowParser {
   const CsvHeader& header_;
   const InstructionChecker& checker_;
   const PaymentFileOptions& options_;
+  FirstUse<bool> comment_marker_;
   FirstUse<char> decimal_mark_;
   FirstUse<DateOrder> date_order_;
 };

@@ -52,6 +52,10 @@ InstructionChecker::InstructionChecker(const Configuration& configuration, const
     }
     members_by_bic_[normalize_bic(bic)] = member;
   }
+  for (const auto& [bic, member] : members_by_bic_) {
+    const auto position = members_by_institution_.emplace(bic.substr(0, institution_bic_size), member).first;
+    if (position->second != member) position->second = nullptr;
+  }
 }
 
 const MemberRecord* InstructionChecker::find_member(std::string_view name_or_bic) const {
@@ -60,9 +64,11 @@ const MemberRecord* InstructionChecker::find_member(std::string_view name_or_bic
   }
   const std::string bic = normalize_bic(name_or_bic);
   auto match = members_by_bic_.find(bic);
-  // An unlisted branch belongs to the member that has the BIC of its primary office.
+  // An unlisted branch belongs to the member that has the BIC of its primary office. If another member is a
+  // branch of that institution, the code can as well be that member's, mistyped.
   if (match == members_by_bic_.end() && bic.size() == branch_bic_size) {
-    match = members_by_bic_.find(bic.substr(0, institution_bic_size));
+    const std::string institution = bic.substr(0, institution_bic_size);
+    if (members_by_bic_.contains(institution)) return members_by_institution_.at(institution);
   }
   if (match != members_by_bic_.end()) return match->second;
   match = members_by_uppercase_name_.find(to_uppercase(name_or_bic));

@@ -54,6 +54,7 @@ class InstructionChecker : public FileDiagnostics {
   MemberMap members_by_name_;
   MemberMap members_by_uppercase_name_;
   MemberMap members_by_bic_;
+  MemberMap members_by_institution_;  // By the first 8 characters of a BIC.
   std::vector<ReferenceRecord> references_;
   ControlSum amount_sum_;
 };

@@ -1,9 +1,13 @@
 #include "tools/payments/instruction_submitter.h"
 
+#include <absl/strings/ascii.h>
+
 #include <deque>
 #include <mutex>
 
 #include "api/reference.h"
+#include "client/original_transfer.h"
+#include "client/send_order.h"
 #include "common/text.h"
 #include "tools/payments/payment_payload.h"
 
@@ -12,14 +16,15 @@ namespace {
 
 // Each is a call of its own that reads a whole frame.
 constexpr size_t max_concurrent_payload_read_count = 16;
-// While a reference is retained for longer than this, the ledger itself rejects another payment under it.
-constexpr Duration min_remaining_retention = std::chrono::hours(1);
 constexpr size_t max_send_count = 10;
 
-bool moves_same_money(const TransferRequest& transfer, const TransferFields& original) {
-  return transfer.operation == original.operation && transfer.debtor_account == original.debtor_account &&
-         transfer.creditor_account == original.creditor_account &&
-         transfer.amount_minor == original.amount_minor && transfer.currency == original.currency;
+// The original of a flagged resend can have had no UETR yet, or a client can have stored that in upper case.
+std::vector<std::string> list_other_references(const MessageIdentifiers& identifiers) {
+  if (identifiers.resend_flag == ResendFlag::none || identifiers.uetr.empty()) return {};
+  std::vector references{absl::AsciiStrToUpper(identifiers.uetr)};
+  if (!identifiers.transaction_id.empty() && is_printable_ascii(identifiers.transaction_id))
+    references.push_back(identifiers.transaction_id);
+  return references;
 }
 
 }  // namespace
@@ -35,18 +40,17 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     std::optional<Receipt> original;       // The use of the reference that is being compared.
     bool is_lookup_by_time = false;
     size_t send_count = 0;
-    std::optional<bool> should_send;  // Guarded by `mutex_`. Empty during the lookup.
+    size_t other_lookup_count = 0;  // Of list_other_references.
+    SendOrder::Slot slot = nullptr;
   };
   using SharedCall = std::shared_ptr<Call>;
 
   void start_call(const SharedCall& call) {
     const auto& [transfer, identifiers] = *call->instruction;
-    {
-      const std::lock_guard lock(mutex_);
-      unsent_calls_.push_back(call);
-    }
-    if (identifiers.message_name.empty() && !is_uuid(transfer.reference)) return release_call(*call, true);
-    look_up_reference(call);
+    call->slot = send_order_.reserve_slot();
+    if (identifiers.message_name.empty() && !is_uuid(normalize_reference(transfer.reference)))
+      return release_call(call);
+    look_up_reference(call, transfer.reference);
   }
 
  private:
@@ -60,33 +64,32 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     };
   }
 
-  void look_up_reference(const SharedCall& call) {
-    const TransferRequest& transfer = call->instruction->transfer;
-    ReferenceKey key{client_.get_name(), transfer.reference};
-    if (call->is_lookup_by_time) key.created_at = transfer.created_at;
-    client_.get_status_async({.key = std::move(key), .include_receipt = true},
-                             bind_step(call, &Pipeline::handle_status));
+  void look_up_reference(const SharedCall& call, const std::string& reference) {
+    client_.find_original_async(reference, bind_step(call, &Pipeline::handle_status));
+  }
+
+  void handle_unused_reference(const SharedCall& call) {
+    const MessageIdentifiers& identifiers = call->instruction->identifiers;
+    const std::vector<std::string> references = list_other_references(identifiers);
+    if (call->other_lookup_count < references.size())
+      return look_up_reference(call, references[call->other_lookup_count++]);
+    if (identifiers.resend_flag != ResendFlag::duplicate) return release_call(call);
+    finish_unsent_call(*call,
+                       InstructionAnswer{.reason_code = "NOOR",
+                                         .reason = "CpyDplct is DUPL, but the ledger has no original"});
   }
 
   void handle_status(const SharedCall& call, const TransferAnswer& answer) {
     if (!answer.receipt) {
-      if (call->is_lookup_by_time) return reject_as_duplicate(*call);
-      call->lookup_index = answer.commit_index;
-      if (call->instruction->identifiers.resend_flag != ResendFlag::duplicate)
-        return release_call(*call, true);
-      if (answer.status == TransferStatus::pending) {
-        return finish_unsent_call(*call, Error(ErrorCode::unavailable, "its original is pending"));
-      }
-      return finish_unsent_call(
-          *call, InstructionAnswer{.reason_code = "NOOR",
-                                   .reason = "CpyDplct is DUPL, but the ledger has no original"});
+      if (call->is_lookup_by_time) return reject_as_duplicate(call);
+      if (!call->lookup_index) call->lookup_index = answer.commit_index;
+      return handle_unused_reference(call);
     }
     call->original = answer.receipt;
     const TransferRequest& transfer = call->instruction->transfer;
     const TransferFields original = answer.receipt->get_transfer().fields;
     if (!moves_same_money(transfer, original)) return handle_other_payment(call);
-    if (original.payload_digest == compute_sha256({to_byte_view(transfer.payload)}))
-      return answer_with_original(*call);
+    if (has_same_payload(transfer, original)) return answer_with_original(*call);
     std::unique_lock lock(mutex_);
     if (payload_read_count_ == max_concurrent_payload_read_count)
       return waiting_payload_reads_.push_back(call);
@@ -130,23 +133,29 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
 
   // The latest use of the reference is another payment. An earlier use can still be this one.
   void handle_other_payment(const SharedCall& call) {
-    if (std::exchange(call->is_lookup_by_time, true)) return reject_as_duplicate(*call);
-    look_up_reference(call);
+    if (call->lookup_index) {
+      // A payment with a new UETR may reuse a TxId.
+      return is_uuid(call->original->get_transfer().fields.reference) ? reject_as_duplicate(call)
+                                                                      : handle_unused_reference(call);
+    }
+    if (std::exchange(call->is_lookup_by_time, true)) return reject_as_duplicate(call);
+    const TransferRequest& transfer = call->instruction->transfer;
+    client_.get_status_async(
+        {.key = ReferenceKey{client_.get_name(), transfer.reference, transfer.created_at},
+         .include_receipt = true},
+        bind_step(call, &Pipeline::handle_status));
   }
 
-  void reject_as_duplicate(Call& call) {
-    const TransferFields original = call.original->get_transfer().fields;
-    const std::chrono::seconds window(client_.get_context().get_configuration()->duplicate_window_seconds);
+  void reject_as_duplicate(const SharedCall& call) {
+    const TransferFields original = call->original->get_transfer().fields;
     // The ledger's rejection is preferable, since it has a receipt.
-    if (original.created_at + Duration(window).count() >
-        get_current_timestamp() + min_remaining_retention.count()) {
-      return release_call(call, true);
-    }
+    if (!call->lookup_index && is_safely_retained(original, *client_.get_context().get_configuration()))
+      return release_call(call);
     finish_unsent_call(
-        call, InstructionAnswer{
-                  .reason_code = get_reason_code(Outcome::duplicate),
-                  .reason = fmt::format("the reference is that of transaction {}, which has other content",
-                                        format_transaction_id(call.original->get_leaf().id))});
+        *call, InstructionAnswer{
+                   .reason_code = get_reason_code(Outcome::duplicate),
+                   .reason = fmt::format("the reference is that of transaction {}, which has other content",
+                                         format_transaction_id(call->original->get_leaf().id))});
   }
 
   void answer_with_original(Call& call) {
@@ -154,22 +163,16 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   void finish_unsent_call(Call& call, Result<InstructionAnswer> result) {
-    release_call(call, false);
+    send_order_.fill_slot(call.slot, [] {});
     call.callback(std::move(result));
   }
 
   // Ends the lookup of `call`, and sends the calls that no unfinished lookup precedes.
-  void release_call(Call& call, bool should_send) {
-    const std::lock_guard lock(mutex_);
-    call.should_send = should_send;
-    for (; !unsent_calls_.empty() && unsent_calls_.front()->should_send.has_value();
-         unsent_calls_.pop_front()) {
-      if (*unsent_calls_.front()->should_send) send_call(unsent_calls_.front());
-    }
+  void release_call(const SharedCall& call) {
+    send_order_.fill_slot(call->slot, [this, call] { send_call(call); });
   }
 
   void send_call(const SharedCall& call) {
-    // Only an error can arrive inside the client's method, where `mutex_` is held.
     auto callback = [self = shared_from_this(), call](const Result<TransferAnswer>& result) {
       if (const auto* error = std::get_if<Error>(&result)) return call->callback(*error);
       self->handle_submission_answer(*call, std::get<TransferAnswer>(result));
@@ -200,8 +203,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   Client& client_;
+  SendOrder send_order_;
   std::mutex mutex_;
-  std::deque<SharedCall> unsent_calls_;  // In file order.
   std::deque<SharedCall> waiting_payload_reads_;
   size_t payload_read_count_ = 0;
 };

@@ -91,11 +91,17 @@ absl::Time to_time(Timestamp timestamp) { return absl::FromUnixMicros(static_cas
 }  // namespace
 
 void check_service_name(std::string_view element_name, std::string_view text) {
-  static const NameSet markers = split_names("adv advice copy test tst testing pilot training uat");
-  const std::string name = absl::AsciiStrToLower(std::string(text));
+  static const NameSet markers =
+      split_names("adv advice copy test tst testing pilot training uat sandbox simulation");
+  std::string name;
+  for (size_t offset = 0; offset < text.size(); ++offset) {
+    // A capital letter also starts a word, as in TestService.
+    if (offset > 0 && absl::ascii_islower(text[offset - 1]) && absl::ascii_isupper(text[offset])) name += ' ';
+    name += absl::ascii_tolower(text[offset]);
+  }
   // A Swift service name with a suffix such as "!p" or "!x" is a pilot or test service.
   bool has_marker = name.find('!') != std::string::npos;
-  for (const absl::string_view word : absl::StrSplit(name, absl::ByAnyChar(" ._-/:0123456789"))) {
+  for (const absl::string_view word : absl::StrSplit(name, absl::ByAnyChar(" ._-/:,;+()[]0123456789"))) {
     has_marker |= markers.contains({word.data(), word.size()});
   }
   if (has_marker) {

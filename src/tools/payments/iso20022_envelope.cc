@@ -49,7 +49,9 @@ bool equals_count(std::string_view text, size_t expected_count) {
 
 // True for a wrapper such as TestMessages or CancelledPayments.
 bool has_status_in_name(std::string_view name) {
-  static const NameSet words = split_names("test cancel cxl recall reject draft copy copies");
+  static const NameSet words = split_names(
+      "test cancel cxl recall reject rjct draft copy copies return revers refund onhold held suspend blocked "
+      "void simulat training pilot advice orgnl archive");
   const std::string lowercase_name = absl::AsciiStrToLower(std::string(name));
   return std::ranges::any_of(
       words, [&](std::string_view word) { return lowercase_name.find(word) != std::string::npos; });

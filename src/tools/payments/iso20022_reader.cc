@@ -33,6 +33,13 @@ const std::string& read_identifier(const XmlNode& section, std::string_view path
   return text;
 }
 
+// Two payments of the same amount and parties under such a TxId would be taken for one.
+bool is_placeholder(const std::string& identifier) {
+  return std::ranges::any_of(
+      std::array{"NOTPROVIDED", "NOT PROVIDED", "NONREF", "NOREF", "N/A"},
+      [&](const char* placeholder) { return absl::EqualsIgnoreCase(identifier, placeholder); });
+}
+
 // Follows one message from its root element to its end.
 class MessageReader {
  public:
@@ -99,6 +106,7 @@ class MessageReader {
         throw_error(ErrorCode::invalid_argument, "the namespace is that of {}, but {} is a {}",
                     quote_text(message_name), root_name_, message_type);
       }
+      check_service_name("the namespace", message_name);
       instruction_.identifiers.message_name = message_name.empty() ? message_type : message_name;
       instruction_.identifiers.message_id = read_identifier(group_.get_root(), "MsgId");
       conditions_ =
@@ -124,7 +132,7 @@ class MessageReader {
                   quote_text(identifiers.uetr));
     }
     const std::string& reference = identifiers.uetr.empty() ? identifiers.transaction_id : identifiers.uetr;
-    if (reference.empty() || reference == "NOTPROVIDED") {
+    if (reference.empty() || is_placeholder(reference)) {
       throw_error(ErrorCode::invalid_argument, "PmtId has no UETR and no TxId");
     }
     instruction_.transfer.reference = reference;

@@ -33,12 +33,11 @@ void collect_values(const XmlNode& element, const std::string& parent_path,
   }
 }
 
-std::vector<std::string> collect_identifying_values(std::string_view text, bool includes_dates) {
+std::vector<std::string> collect_identifying_values(const PaymentPayload& payload, bool includes_dates) {
   // The transfer's own fields cover the amount and the agents of this leg.
   static const NameSet excluded_names = split_names(
       "PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmReq XpryDtTm PmtSgntr InstgAgt InstdAgt");
   static const NameSet date_names = split_names("AccptncDtTm PoolgAdjstmntDt AddtlDtTm");
-  const PaymentPayload payload(text);
   const XmlNode& transaction = payload.get_transaction();
   std::vector<std::string> values;
   transaction.visit_children([&](const XmlNode& child) {
@@ -71,13 +70,16 @@ PaymentPayload::PaymentPayload(std::string_view payload) {
 }
 
 bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_view original_payload) {
-  // A UETR or a resend flag says that a payment with a new date is the same one. A TxId alone can be that of
-  // a recurring payment.
+  // A UETR in both messages, or a resend flag without one, says that a payment with a new date is the same
+  // one. A TxId alone can be that of a recurring payment.
   const MessageIdentifiers& identifiers = instruction.identifiers;
-  const bool includes_dates = identifiers.uetr.empty() && identifiers.resend_flag == ResendFlag::none;
   try {
-    return collect_identifying_values(instruction.transfer.payload, includes_dates) ==
-           collect_identifying_values(original_payload, includes_dates);
+    const PaymentPayload original(original_payload);
+    const bool includes_dates = identifiers.uetr.empty()
+                                    ? identifiers.resend_flag == ResendFlag::none
+                                    : original.get_transaction().get_text("PmtId/UETR").empty();
+    return collect_identifying_values(PaymentPayload(instruction.transfer.payload), includes_dates) ==
+           collect_identifying_values(original, includes_dates);
   } catch (const Error&) {
     return instruction.transfer.payload == original_payload;
   }

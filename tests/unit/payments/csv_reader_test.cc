@@ -183,5 +183,11 @@ TEST_F(CsvReader, DoesNotChooseBetweenMembersThatDifferOnlyInLetterCase) {
                "line 2: creditor_account");
 }
 
+TEST_F(CsvReader, RefusesARowThatMayBeCommentedOut) {
+  expect_refusals({{edit_file({{"a1", "#a1"}}), "line 2 starts with # or //, unlike line 3"},
+                   {edit_file({{"a2", "// a2"}}), "line 3 starts with # or //, unlike line 2"}});
+  EXPECT_EQ(read_instructions(edit_file({{"a1", "#1001"}, {"a2", "#1002"}}))[1].transfer.reference, "#1002");
+}
+
 }  // namespace
 }  // namespace lemark

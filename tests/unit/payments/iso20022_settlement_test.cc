@@ -125,6 +125,11 @@ TEST_F(Iso20022Settlement, RefusesAMessageThatMovesNoMoneyOnTheLedger) {
       {add_to_envelope("Header/Message/InterfaceInfo/MessageContext", "Copy"), "MessageContext"},
       {format_path("Envelope", format_message() + format_path("TstCode", "T")), "TstCode"},
       {format_path("CancelledPayments", format_message()), "CancelledPayments"},
+      {format_path("ReturnedPayments", format_message()), "ReturnedPayments"},
+      {format_path("Envelope/OnHold", format_message()), "OnHold"},
+      {add_to_envelope("AppHdr/BizSvc", "InstantTestService"), "BizSvc"},
+      {add_to_envelope("AppHdr/BizSvc", "RTGS (TEST)"), "BizSvc"},
+      {replace_text(convert_to_pacs009(format_message()), "001.08", "001.08.ADV"), "the namespace"},
   });
   expect_payments({add_to_group("SttlmInf/SttlmMtd", "CLRG"), add_to_envelope("TstCode", "P"),
                    add_to_envelope("AppHdr/BizSvc", "swift.cbprplus.cov.02"),
@@ -157,6 +162,21 @@ TEST_F(Iso20022Settlement, NeverSubstitutesAnAgentOrAnAccount) {
                    replace_text(format_message(format_agent("InstdAgt", "bank02") +
                                                format_path("CdtrAgtAcct/Id/IBAN", "FR1")),
                                 "BBBBFRPP", "ZZZZFRPP")});
+}
+
+TEST_F(Iso20022Settlement, MistypedBranchOfOneMemberDoesNotPayAnother) {
+  const std::string text = format_message(format_agent("InstdAgt", "BBBBFRPP124"));
+  expect_payments({text});
+  configuration.members[2].bic = "BBBBFRPP123";
+  expect_refusals({{text, "InstdAgt \"BBBBFRPP124\" is not a member"}});
+  options.bic_aliases["BBBBFRPP124"] = "bank02";
+  expect_payments({text, format_message()});
+}
+
+TEST_F(Iso20022Settlement, PlaceholderIsNoReference) {
+  const std::string without_uetr = replace_text(format_message(), format_path("UETR", uetr), "");
+  for (const char* placeholder : {"NotProvided", "NONREF", "n/a"})
+    expect_refusals({{replace_text(without_uetr, "T1", placeholder), "no UETR and no TxId"}});
 }
 
 TEST_F(Iso20022Settlement, RefusesAFileWithAnotherOrAMissingMessage) {
