@@ -165,6 +165,38 @@ def test_auditor_exports_up_to_a_recorded_balance(shared_cluster, statement_dire
     assert (report["entry_count"], report["closing"]) == (2, closing)
 
 
+def test_auditor_exports_by_dates_without_the_owner(shared_cluster, statement_directory, tmp_path):
+    first, second = (
+        run_lemark_json("statement", "verify", path, "--genesis", shared_cluster.genesis_path)["closing"]
+        for path in (statement_directory / "first", statement_directory / "second")
+    )
+
+    def export_period(*options):
+        report = export_statement(shared_cluster, tmp_path / "statement", "--as", "auditor", *options)
+        return report["entry_count"], report["closing"]
+
+    assert export_period() == (6, second)
+    assert export_period("--from", "2001-01-31", "--to", first["ledger_time"]) == (2, first)
+    assert export_period("--from", second["ledger_time"]) == (4, second)
+    assert export_period("--previous", statement_directory / "first") == (4, second)
+    options = ("--account", "bank02", "--currency", "EUR", "--output", tmp_path / "late", "--as", "auditor")
+    last_date = second["ledger_time"][:10]
+    result = shared_cluster.run_command("statement", "export", *options, "--to", last_date, check=False)
+    assert result.returncode and f"no balance in EUR after {second['ledger_time']}" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "command, option", [("statement", "--csv"), ("statement", "--camt053"), ("evidence", "--payload-output")]
+)
+def test_failed_verification_leaves_no_earlier_report(shared_cluster, tmp_path, command, option):
+    input_path, report_path = tmp_path / "damaged", tmp_path / "report"
+    input_path.write_text("damaged\n")
+    report_path.write_text("earlier")
+    arguments = (input_path, "--genesis", shared_cluster.genesis_path, option, report_path)
+    assert run_lemark(command, "verify", *arguments, check=False).returncode
+    assert not report_path.exists() and (tmp_path / "report.previous").read_text() == "earlier"
+
+
 def test_statement_spans_pages_segments_and_internal_transfers(start_cluster, tmp_path):
     cluster = start_cluster(settings={"history.segment_entry_count": 1024})
     client = cluster.connect_client("bank02")

@@ -7,6 +7,7 @@
 #include "receipt/evidence.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
+#include "tools/common/stale_output.h"
 #include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
@@ -129,7 +130,8 @@ void register_evidence_commands(CLI::App& app) {
   add_json_option(verify_command, options->lookup.use_json);
   verify_command.footer(
       "Exit status: 0 if every file is valid, whether its transfer settled or was rejected.");
-  verify_command.callback([options] { run_verify(*options); });
+  verify_command.callback(
+      [options] { run_without_stale_reports({options->payload_path}, [&] { run_verify(*options); }); });
 }
 
 }  // namespace lemark

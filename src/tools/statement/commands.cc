@@ -8,6 +8,8 @@
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"
+#include "tools/common/stale_output.h"
+#include "tools/payments/field_parsers.h"
 #include "tools/statement/reference_matcher.h"
 #include "tools/statement/statement_export.h"
 #include "tools/statement/statement_reports.h"
@@ -126,7 +128,8 @@ void check_distinct_paths(const std::filesystem::path& statement_path, const Sta
 }
 
 void run_export(const StatementOptions& options) {
-  check_distinct_paths(options.request.output_path, options);
+  if (options.request.end_time && options.request.start_time >= options.request.end_time)
+    throw_error(ErrorCode::invalid_argument, "--from must precede --to");
   const auto client = connect_client(options.connection, get_account_owner(options.request.account));
   fetch_minor_digits(*client, options.request.currency);
   export_statement(*client, options.request);
@@ -139,11 +142,26 @@ void run_verify(const StatementOptions& options) {
   if (options.input_paths.size() > 1 && (!options.camt_path.empty() || !options.csv_path.empty())) {
     throw_error(ErrorCode::invalid_argument, "--camt053 and --csv require a single statement");
   }
-  check_distinct_paths(options.input_paths.front(), options);
   verify_files(
       options.offline, options.input_paths, options.use_json,
       [&](const auto& history, const auto& path) { return verify_statement_file(history, path, options); },
       [&](const Json& report) { print_statement_report(report, options); });
+}
+
+void run_command(const std::filesystem::path& statement_path, const StatementOptions& options,
+                 void (*write_reports)(const StatementOptions&)) {
+  check_distinct_paths(statement_path, options);
+  run_without_stale_reports({options.camt_path, options.csv_path}, [&] { write_reports(options); });
+}
+
+// A date without a time is `date_offset` after its start in UTC.
+CLI::Option* add_time_option(CLI::App& command, const std::string& name, std::optional<Timestamp>& time,
+                             Duration date_offset, const std::string& description) {
+  const auto store_time = [name, &time, date_offset](const std::string& text) {
+    time = parse_localized_time(text, DateOrder::unspecified, absl::UTCTimeZone(), name) +
+           (text.find(':') == std::string::npos ? date_offset.count() : 0);
+  };
+  return command.add_option_function<std::string>(name, store_time, description)->type_name("DATE");
 }
 
 }  // namespace
@@ -165,15 +183,21 @@ void register_statement_commands(CLI::App& app) {
                             "Start at the closing balance of this statement (default: the account's start)");
   export_command.add_option("--closing", request.closing_id,
                             "End at this recorded balance, a transaction ID, instead of recording a new one");
+  add_time_option(export_command, "--from", request.start_time, {},
+                  "Start at the last recorded balance before this UTC date or time")
+      ->excludes("--previous");
+  add_time_option(export_command, "--to", request.end_time, std::chrono::days(1),
+                  "End at the first recorded balance after this UTC date or time")
+      ->excludes("--closing");
   add_connection_options(export_command, options->connection);
-  export_command.callback([options] { run_export(*options); });
+  export_command.callback([options] { run_command(options->request.output_path, *options, run_export); });
 
   CLI::App& verify_command = *group.add_subcommand("verify", "Prove offline that a statement is complete");
   verify_command.add_option("file", options->input_paths, "One or more statements")->required();
   add_offline_options(verify_command, options->offline);
   verify_command.add_option("--reference", options->reference,
                             "Also prove or disprove a transfer with this reference");
-  verify_command.callback([options] { run_verify(*options); });
+  verify_command.callback([options] { run_command(options->input_paths.front(), *options, run_verify); });
 
   for (CLI::App* command : {&export_command, &verify_command}) {
     add_output_option(*command, "--camt053", options->camt_path,

@@ -23,10 +23,6 @@ BalanceEntry load_opening_balance(ConfigurationHistory history, const StatementR
 }
 
 TransferAnswer record_balance(Client& client, const StatementRequest& request) {
-  if (get_account_owner(request.account) != client.get_name()) {
-    throw_error(ErrorCode::invalid_argument, "only the owner of {} can record its balance; set --closing",
-                request.account);
-  }
   return client.submit_transfer({.operation = Operation::close_statement,
                                  .reference = "statement-" + generate_random_hex(16),
                                  .created_at = get_current_timestamp(),
@@ -54,14 +50,83 @@ BalanceEntry obtain_closing_balance(Client& client, const StatementRequest& requ
   return closing;
 }
 
+struct RecordedBalances {
+  std::optional<Receipt> opening;     // The last one before start_time.
+  std::optional<Receipt> closing;     // The first one at or after end_time, or else the last one.
+  uint64_t later_transfer_count = 0;  // The settled transfers after `closing`, if that is the last one.
+  bool spans_end_time = false;
+};
+
+RecordedBalances find_recorded_balances(Client& client, const StatementRequest& request, FeedCursor cursor) {
+  FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
+                           .cursor = cursor,
+                           .account = request.account,
+                           .currency = request.currency});
+  RecordedBalances balances;
+  for (;;) {
+    const TransferPage page = feed.read_page();
+    for (const Receipt& receipt : page.receipts) {
+      const Leaf leaf = receipt.get_leaf();
+      const auto& transfer = std::get<TransferBody>(leaf.body);
+      if (transfer.result.outcome != Outcome::settled) continue;
+      if (transfer.fields.operation == Operation::transfer) ++balances.later_transfer_count;
+      if (transfer.fields.operation != Operation::close_statement) continue;
+      if (leaf.ledger_time < request.start_time.value_or(0)) balances.opening = receipt;
+      balances.closing = receipt;
+      balances.later_transfer_count = 0;
+      balances.spans_end_time = request.end_time && leaf.ledger_time >= *request.end_time;
+      if (balances.spans_end_time) return balances;
+    }
+    if (page.is_at_end) return balances;
+  }
+}
+
+BalanceEntry verify_balance(const Client& client, const Receipt& receipt) {
+  return verify_balance_entry(*client.get_context().get_history(), receipt.format_text());
+}
+
+// The closing balance of an auditor, who cannot record one.
+BalanceEntry select_latest_balance(const Client& client, const StatementRequest& request,
+                                   const RecordedBalances& balances, const BalanceEntry& opening) {
+  if (!balances.closing || request.end_time || balances.closing->get_index() == opening.id.index) {
+    throw_error(
+        ErrorCode::not_found,
+        "the owner of {} has recorded no balance in {}{}, and only the owner can; `lemark watch --account` "
+        "lists the later transfers",
+        request.account, request.currency,
+        balances.closing ? " after " + format_timestamp(balances.closing->get_leaf().ledger_time) : "");
+  }
+  if (balances.later_transfer_count > 0) {
+    fmt::print(stderr,
+               "warning: the statement ends at the latest recorded balance, and {} transfers settled later\n",
+               balances.later_transfer_count);
+  }
+  return verify_balance(client, *balances.closing);
+}
+
+// Returns the opening and the closing balance.
+std::pair<BalanceEntry, BalanceEntry> select_balances(Client& client, const StatementRequest& request) {
+  const auto history = client.get_context().get_history();
+  BalanceEntry opening = load_opening_balance(*history, request);
+  const bool has_closing_source =
+      !request.closing_id.empty() || get_account_owner(request.account) == client.get_name();
+  RecordedBalances balances;
+  if (request.start_time || request.end_time || !has_closing_source)
+    balances = find_recorded_balances(client, request, CursorCodec(*history).encode_index(opening.id.index));
+  if (balances.opening) opening = verify_balance(client, *balances.opening);
+  if (balances.closing && balances.spans_end_time)
+    return {opening, verify_balance(client, *balances.closing)};
+  return {opening, has_closing_source ? obtain_closing_balance(client, request)
+                                      : select_latest_balance(client, request, balances, opening)};
+}
+
 }  // namespace
 
 void export_statement(Client& client, const StatementRequest& request) {
   const ClientContext& context = client.get_context();
   AtomicOutputFile output(request.output_path);
   const CursorCodec cursor_codec(*context.get_history());
-  const BalanceEntry opening = load_opening_balance(*context.get_history(), request);
-  const BalanceEntry closing = obtain_closing_balance(client, request);
+  const auto [opening, closing] = select_balances(client, request);
   StatementFormatter formatter;
   output.write_text(formatter.format_header(*context.get_history(), opening, closing));
 

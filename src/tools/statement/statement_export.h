@@ -11,10 +11,14 @@ struct StatementRequest {
   std::string currency;
   std::filesystem::path previous_path;  // A statement whose closing balance opens this one, or empty.
   std::string closing_id;               // An existing balance entry, or empty to record a new one.
+  // The period that the statement must span. Both are ledger times.
+  std::optional<Timestamp> start_time;
+  std::optional<Timestamp> end_time;
   std::filesystem::path output_path;
 };
 
-// Writes a statement file. The client must be the account's owner, unless closing_id is set.
+// Writes a statement file. Only the account's owner records a new balance; an auditor's statement ends at an
+// existing one.
 void export_statement(Client& client, const StatementRequest& request);
 
 }  // namespace lemark
