@@ -89,6 +89,7 @@ void measure_table_construction(benchmark::State& state) {
 }
 
 BENCHMARK_CAPTURE(measure_backend, scalar, ed25519::Backend::scalar)->ArgsProduct({{1, 47, 256}, {1, 4, 32}});
+BENCHMARK_CAPTURE(measure_backend, avx2, ed25519::Backend::avx2)->ArgsProduct({{1, 47, 256}, {1, 4, 32}});
 BENCHMARK_CAPTURE(measure_backend, ifma, ed25519::Backend::ifma)->ArgsProduct({{1, 47, 256}, {1, 4, 32}});
 BENCHMARK_CAPTURE(measure_keys, unknown, false)->Args({40, 32});
 BENCHMARK_CAPTURE(measure_keys, known, true)->ArgsProduct({{47, 5000}, {32}});

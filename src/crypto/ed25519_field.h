@@ -55,6 +55,17 @@ inline auto operator-(const Field<Limb, left_bound>& left, const Field<Limb, rig
   return left + -right;
 }
 
+// `is_negated` is 0 or 1 in each lane. It uses a mask, because the sign of a digit is not predictable.
+template <typename Limb>
+inline Field<Limb, 2> negate_if(const Field<Limb>& value, const Limb& is_negated) {
+  Field<Limb, 2> result = -value;
+#pragma GCC unroll 5
+  for (int index = 0; index < limb_count; ++index) {
+    result.limbs[index] = (result.limbs[index] & -is_negated) | (value.limbs[index] & ~-is_negated);
+  }
+  return result;
+}
+
 // Each carry is below 2^13, and 19 times that is below 2^18.
 template <typename Limb, int bound>
 inline Field<Limb> carry_limbs(const Field<Limb, bound>& value) {

@@ -11,18 +11,6 @@ const Element& get_d() {
   return d;
 }
 
-// Uses a mask, because the sign of a digit is not predictable.
-Field<uint64_t, 2> load_product(const Term& term) {
-  const Element product = unpack_words(term.get_entry_product().data());
-  const uint64_t mask = -static_cast<uint64_t>(term.is_negated);
-  Field<uint64_t, 2> result = -product;
-#pragma GCC unroll 5
-  for (int index = 0; index < limb_count; ++index) {
-    result.limbs[index] = (result.limbs[index] & mask) | (product.limbs[index] & ~mask);
-  }
-  return result;
-}
-
 }  // namespace
 
 const Element& get_doubled_d() {
@@ -85,7 +73,7 @@ std::optional<Point> decode_point(const Words& encoding) {
       if (index + prefetch_distance < terms.size()) terms[index + prefetch_distance].prefetch_entry();
       const Term& term = terms[index];
       point = add_term(point, unpack_words(term.get_sum().data()), unpack_words(term.get_difference().data()),
-                       load_product(term));
+                       negate_if(unpack_words(term.get_entry_product().data()), uint64_t{term.is_negated}));
     }
     sum = point;
   }

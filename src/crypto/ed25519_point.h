@@ -81,7 +81,15 @@ Words encode_point(const AffinePoint& point);
 // Returns a point with z = 1, or nullopt unless `encoding` is the canonical encoding of a point.
 std::optional<Point> decode_point(const Words& encoding);
 
-// Sets sums[i] to the sum of the i-th of sums.size() equal parts of `terms`.
+constexpr size_t max_lane_count = 8;
+constexpr size_t max_sum_count = 32;
+
+// Sets sums[i] to the sum of the i-th of sums.size() equal parts of `terms`. There are 1 to max_sum_count
+// sums, and the size of a part is a positive multiple of max_lane_count.
 void sum_terms(std::span<const Term> terms, std::span<Point> sums);
+#ifdef __x86_64__
+void sum_terms_with_avx2(std::span<const Term> terms, std::span<Point> sums);
+void sum_terms_with_ifma(std::span<const Term> terms, std::span<Point> sums);
+#endif
 
 }  // namespace lemark::ed25519

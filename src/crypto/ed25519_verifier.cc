@@ -8,8 +8,6 @@
 
 #include <cstring>
 
-#include "crypto/ed25519_ifma.h"
-
 namespace lemark::ed25519 {
 namespace {
 
@@ -61,7 +59,7 @@ struct TableLayout {
 using KeyLayout = TableLayout<8>;
 using BaseLayout = TableLayout<11>;
 constexpr size_t terms_per_signature = KeyLayout::row_count + BaseLayout::row_count;
-static_assert(terms_per_signature % lane_count == 0);
+static_assert(terms_per_signature % max_lane_count == 0);
 
 // Returns nullopt if S breaks rule 2.
 std::optional<PaddedScalar> parse_response(const Signature& signature) {
@@ -92,6 +90,7 @@ PaddedScalar compute_challenge(const TableCheck& check) {
 auto get_sum_function([[maybe_unused]] Backend backend) {
 #ifdef __x86_64__
   if (backend == Backend::ifma) return sum_terms_with_ifma;
+  if (backend == Backend::avx2) return sum_terms_with_avx2;
 #endif
   return sum_terms;
 }
@@ -134,7 +133,10 @@ std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key) {
 
 Backend detect_backend() {
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512ifma") && __builtin_cpu_supports("avx512dq")) return Backend::ifma;
+  if (__builtin_cpu_supports("avx2")) {
+    const bool has_ifma = __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512ifma");
+    return has_ifma ? Backend::ifma : Backend::avx2;
+  }
 #endif
   return Backend::scalar;
 }

@@ -21,7 +21,8 @@ struct KeyTable {
 // Returns null if `public_key` breaks rule 1.
 std::shared_ptr<const KeyTable> build_key_table(const PublicKey& public_key);
 
-enum class Backend { scalar, ifma };
+// A CPU that supports a backend also supports the earlier ones.
+enum class Backend { scalar, avx2, ifma };
 // The fastest that this CPU supports.
 Backend detect_backend();
 

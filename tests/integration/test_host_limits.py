@@ -38,15 +38,16 @@ def test_payloads_are_hashed_on_cpu_without_extensions(shared_cluster, tmp_path,
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the CPU models are those of x86-64")
-@pytest.mark.parametrize("cpu_model", ["qemu64", "Haswell"])
-def test_signatures_are_verified_on_cpu_without_ifma(cpu_model):
+@pytest.mark.parametrize(("cpu_model", "backend"), [("qemu64", "scalar"), ("Haswell", "avx2")])
+def test_signatures_are_verified_on_cpu_without_ifma(cpu_model, backend):
     test_filter = "--gtest_filter=KnownKeysTest.*:Ed25519VerifierTest.*Order*"
     output = subprocess.check_output(
         ["qemu-x86_64", "-cpu", cpu_model, BIN_DIRECTORY / "crypto_test", test_filter],
         timeout=TIMEOUT_SECONDS,
         text=True,
     )
-    assert "[  PASSED  ] 4 tests" in output and "[  SKIPPED ] 3 tests" in output
+    assert f"OK ] Ed25519VerifierTest.RefusesSmallOrderKey/{backend}" in output
+    assert "SKIPPED ] Ed25519VerifierTest.RefusesSmallOrderKey/ifma" in output
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,6 @@
 // Compares the Ed25519 verifier with libsodium. The input describes a group of signatures, which are valid
-// except for the irregularities that it selects. LEMARK_FUZZ_BACKEND (scalar or ifma) selects one backend
-// instead of all that the CPU supports.
+// except for the irregularities that it selects. LEMARK_FUZZ_BACKEND (scalar, avx2 or ifma) selects one
+// backend instead of all that the CPU supports.
 
 #include <algorithm>
 
@@ -109,8 +109,9 @@ void compare_verdicts(ByteView input) {
   const char* selected_name = std::getenv("LEMARK_FUZZ_BACKEND");
   const std::vector<SignatureCase> cases = CaseGenerator(input).generate_cases();
   const std::vector<bool> expected = get_libsodium_verdicts(cases);
-  for (const auto& [name, backend] :
-       {std::pair("scalar", ed25519::Backend::scalar), std::pair("ifma", ed25519::Backend::ifma)}) {
+  for (size_t index = 0; index < backend_names.size(); ++index) {
+    const char* name = backend_names[index];
+    const auto backend = static_cast<ed25519::Backend>(index);
     if (selected_name ? std::string_view(name) != selected_name : backend > ed25519::detect_backend())
       continue;
     LEMARK_CHECK(get_table_verdicts(cases, backend) == expected, "backend {} disagrees with libsodium", name);

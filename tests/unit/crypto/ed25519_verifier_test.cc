@@ -115,8 +115,43 @@ TEST_P(Ed25519VerifierTest, AcceptsExtremeScalars) {
   EXPECT_EQ(count_accepted_cases(), cases_.size());
 }
 
-INSTANTIATE_TEST_SUITE_P(, Ed25519VerifierTest, testing::Values(Backend::scalar, Backend::ifma),
-                         [](const auto& test) { return test.param == Backend::scalar ? "scalar" : "ifma"; });
+// These points have coordinates near 0 and p, whose limbs are extreme, and their sums include doublings.
+TEST_P(Ed25519VerifierTest, SumsPointsWithExtremeCoordinates) {
+  std::vector<Encoding> encodings(get_torsion_points().begin(), get_torsion_points().end());
+  for (const Encoding& torsion : get_torsion_points()) encodings.push_back(add_encoded_points(torsion, {3}));
+  auto sum_terms = ed25519::sum_terms;
+#ifdef __x86_64__
+  if (GetParam() == Backend::avx2) sum_terms = ed25519::sum_terms_with_avx2;
+  if (GetParam() == Backend::ifma) sum_terms = ed25519::sum_terms_with_ifma;
+#endif
+  const auto to_entry = [](const Encoding& encoding) {
+    const ed25519::Point point = ed25519::decode_point(std::bit_cast<ed25519::Words>(encoding)).value();
+    return ed25519::to_table_entry({point.x, point.y});
+  };
+  for (const Encoding& added : encodings) {
+    for (const Encoding& subtracted : encodings) {
+      const ed25519::TableEntry added_entry = to_entry(added), subtracted_entry = to_entry(subtracted);
+      std::vector<ed25519::Term> terms;
+      Encoding expected = neutral_encoding;
+      for (size_t index = 0; index < 24; ++index) {
+        const bool is_negated = index % 3 == 0;
+        terms.push_back({is_negated ? &subtracted_entry : &added_entry, is_negated});
+        const auto combine_points = is_negated ? crypto_core_ed25519_sub : crypto_core_ed25519_add;
+        ASSERT_EQ(combine_points(expected.data(), expected.data(), (is_negated ? subtracted : added).data()),
+                  0);
+      }
+      ed25519::Point sum;
+      sum_terms(terms, {&sum, 1});
+      ed25519::AffinePoint affine_sum;
+      ed25519::convert_to_affine({&sum, 1}, {&affine_sum, 1});
+      EXPECT_EQ(std::bit_cast<Encoding>(ed25519::encode_point(affine_sum)), expected);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, Ed25519VerifierTest,
+                         testing::Values(Backend::scalar, Backend::avx2, Backend::ifma),
+                         [](const auto& test) { return backend_names[test.index]; });
 
 TEST(Ed25519KeyTableTest, NeedsCanonicalEncodingOfPoint) {
   for (uint8_t y = 2; y < 19; ++y) {

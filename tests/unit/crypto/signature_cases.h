@@ -14,6 +14,7 @@ namespace lemark::signature_cases {
 
 using Encoding = std::array<uint8_t, 32>;  // Of a point, or of a little-endian integer.
 constexpr Encoding neutral_encoding{1};
+constexpr std::array backend_names{"scalar", "avx2", "ifma"};  // In the order of Backend.
 
 struct SignatureCase {
   PublicKey public_key{};

@@ -1,7 +1,9 @@
 #include "receipt/batch.h"
 
 #include "common/codec.h"
+#include "crypto/known_keys.h"
 #include "receipt/amount.h"
+#include "receipt/batch_signatures.h"
 #include "receipt/leaf.h"
 #include "testing/error_matchers.h"
 #include "testing/test_batch.h"
@@ -28,6 +30,24 @@ TEST(BatchTest, ParsesWhatWasSigned) {
   EXPECT_EQ(parsed->items[1].fields.amount_minor, 7);
   EXPECT_EQ(parsed->signature_commitment, batch->signature_commitment);
   EXPECT_ERROR(verify_batch_signature("another/ledger", *parsed), bad_signature, "another/ledger");
+}
+
+TEST(BatchTest, FindsForgedBatchAtEveryIndexOfGroup) {
+  std::vector<SharedBatch> batches(130, make_two_transfer_batch());
+  register_known_key(batches[0]->public_key);
+  verify_batch_signatures(test_origin, {});
+  verify_batch_signatures(test_origin, batches);
+  const auto forged = std::make_shared<SignedBatch>(*batches[0]);
+  forged->member = "bank02";
+  for (size_t forged_index = 0; forged_index < batches.size(); ++forged_index) {
+    std::vector<SharedBatch> group = batches;
+    group[forged_index] = forged;
+    EXPECT_ERROR(verify_batch_signatures(test_origin, group), bad_signature, "member bank02");
+    const auto errors = find_batch_signature_errors(test_origin, group);
+    for (size_t index = 0; index < group.size(); ++index) {
+      EXPECT_EQ(errors.at(index).has_value(), index == forged_index);
+    }
+  }
 }
 
 TEST(BatchTest, RejectsEveryFlippedBitAndTruncation) {
