@@ -44,8 +44,8 @@ class FundedLedger {
     return make_test_batch(member, transfers);
   }
 
-  void execute_batch(const SharedBatch& batch, std::span<const BatchLookup> lookups = {}) {
-    const FrameOutput output = ledger_.execute_frame({1, test_time, {}, {&batch, 1}, true, lookups});
+  void execute_batch(const SharedBatch& batch, const BatchLookup* lookup = nullptr) {
+    const FrameOutput output = ledger_.execute_frame({1, test_time, {}, {&batch, 1}, true, {}, lookup});
     LEMARK_CHECK(output.results.back().result.outcome == Outcome::settled, "the transfer did not settle");
     ledger_.commit_through(ledger_.get_tree().get_size() - 1);
     ledger_.prune_tree_below(ledger_.get_tree().get_size());
@@ -71,9 +71,9 @@ void measure_execution(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     state.PauseTiming();
     const SharedBatch batch = ledger.draw_batch(state.range(1) != 0);
-    const std::vector<BatchLookup> lookups = look_up_batches(nullptr, {&batch, 1});  // A pool job.
+    const BatchLookup lookup = look_up_batches(nullptr, {&batch, 1});  // A pool job.
     state.ResumeTiming();
-    ledger.execute_batch(batch, lookups);
+    ledger.execute_batch(batch, &lookup);
   }
   state.SetItemsProcessed(static_cast<int64_t>(state.iterations() * batch_transfer_count));
 }

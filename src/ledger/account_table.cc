@@ -8,10 +8,10 @@
 
 namespace lemark {
 
-uint64_t AccountTable::hash_account(std::string_view name, std::string_view currency) const {
+uint64_t compute_account_hash(uint64_t hash_seed, std::string_view name, std::string_view currency) {
   uint64_t currency_code = 0;
   for (const char character : currency) currency_code = currency_code << 8 | static_cast<uint8_t>(character);
-  return XXH3_64bits_withSeed(name.data(), name.size(), hash_seed_ * (2 * currency_code + 1));
+  return XXH3_64bits_withSeed(name.data(), name.size(), hash_seed * (2 * currency_code + 1));
 }
 
 AccountId AccountTable::add_account(std::string_view name, std::string_view currency,

@@ -72,12 +72,17 @@ struct alignas(64) Account {
 };
 static_assert(sizeof(Account) == 128);
 
+uint64_t compute_account_hash(uint64_t hash_seed, std::string_view name, std::string_view currency);
+
 // A method that meets a corrupt account throws MemoryCorruption.
 class AccountTable {
  public:
   explicit AccountTable(uint64_t hash_seed) : hash_seed_(hash_seed) {}
 
-  uint64_t hash_account(std::string_view name, std::string_view currency) const;
+  uint64_t get_hash_seed() const { return hash_seed_; }
+  uint64_t hash_account(std::string_view name, std::string_view currency) const {
+    return compute_account_hash(hash_seed_, name, currency);
+  }
   // `hash` is hash_account(name, currency). Returns an account that matches its checksum, or no_account.
   AccountId find_account(uint64_t hash, std::string_view name, std::string_view currency) const {
     return index_.find_position(hash, [&](AccountId id) {
@@ -113,6 +118,10 @@ class AccountTable {
     accounts_[movement.creditor].add_to_current(movement.amount_minor, 1);
   }
   void revert_movement(const Movement& movement);
+  void prefetch_movement(const Movement& movement) const {
+    prefetch_address(&accounts_[movement.debtor]);
+    prefetch_address(&accounts_[movement.creditor]);
+  }
   void commit_movement(const Movement& movement) {
     accounts_[movement.debtor].add_to_committed(-movement.amount_minor);
     accounts_[movement.creditor].add_to_committed(movement.amount_minor);

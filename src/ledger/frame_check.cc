@@ -44,17 +44,20 @@ std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Ch
   return election;
 }
 
-LeafList reexecute_frame(Ledger& ledger, const Frame& frame, std::span<const SharedBatch> batches,
-                         std::span<const BatchLookup> lookups, const HashedRange* stated_nodes) {
+SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation) {
   const FrameHeader& header = frame.header;
-  FrameOutput output =
-      ledger.execute_frame({header.term, header.ledger_time, frame.control_entries, batches,
-                            frame.proposal.has_value(), lookups, stated_nodes, frame.salt_key});
+  const auto& [batches, lookup, transfers, stated_leaves] = preparation;
+  const FrameOutput output = ledger.execute_frame(
+      {header.term, header.ledger_time, frame.control_entries, batches, frame.proposal.has_value(),
+       frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true});
   const bool results_match = output.entry_count == header.entry_count &&
                              std::ranges::equal(encode_results(output.results), frame.results.get_view());
-  if (results_match &&
-      (!frame.proposal || frame.proposal->checkpoint == compute_checkpoint(ledger, header.get_last_id()))) {
-    return std::move(output.leaves);
+  if (results_match) {
+    SharedHashedLeaves leaves = stated_leaves ? stated_leaves : hash_stated_leaves(frame, batches);
+    LEMARK_CHECK(leaves != nullptr, "the executed frame at index {} has no leaves", header.first_index);
+    ledger.append_nodes(leaves->nodes);
+    if (!frame.proposal || frame.proposal->checkpoint == compute_checkpoint(ledger, header.get_last_id()))
+      return leaves;
   }
   ledger.roll_back_to(header.first_index - 1);
   if (results_match) {

@@ -2,6 +2,7 @@
 
 // Checks a leader's frame against a ledger's own execution. Signatures are the caller's concern.
 
+#include "ledger/hashed_leaves.h"
 #include "ledger/ledger.h"
 #include "wire/election.h"
 
@@ -14,10 +15,17 @@ Checkpoint compute_checkpoint(const Ledger& ledger, EntryId id);
 // starts with one term-start entry, directly after `last_checkpoint`, which is the one that was voted for.
 std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Checkpoint& last_checkpoint);
 
+// A frame's batches, and what other threads have computed for its execution, which computes whatever is
+// absent.
+struct FramePreparation {
+  std::vector<SharedBatch> batches;
+  std::optional<BatchLookup> lookup;
+  SharedPreparedTransfers transfers;
+  SharedHashedLeaves stated_leaves;
+};
+
 // Executes `frame`, which follows the last entry of `ledger`, and returns its leaves. Throws an Error, and
-// changes nothing, if the frame states other results or another root. With the `stated_nodes` over
-// build_frame_leaves, which another thread can compute, it is faster and returns no leaves.
-LeafList reexecute_frame(Ledger& ledger, const Frame& frame, std::span<const SharedBatch> batches,
-                         std::span<const BatchLookup> lookups, const HashedRange* stated_nodes = nullptr);
+// changes nothing, if the frame states other results or another root.
+SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation);
 
 }  // namespace lemark

@@ -11,7 +11,6 @@ namespace {
 
 // Prefetches are issued back to back for this many transfers, so that their page walks overlap.
 constexpr size_t prefetch_group_size = 32;
-constexpr size_t field_prefetch_distance = 8;
 
 Timestamp compute_window_start(Timestamp ledger_time, uint64_t window_seconds) {
   constexpr uint64_t microseconds_per_second = 1'000'000;
@@ -26,7 +25,14 @@ TransferResult make_retry_result(LogIndex index) {
 }  // namespace
 
 FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
-    : state_(state), input_(input), changes_{state.get_latest()}, output_{state.tree.get_size()} {
+    : state_(state),
+      input_(input),
+      changes_{state.get_latest()},
+      output_{state.get_latest().last_id.term, state.get_latest().last_id.index + 1} {
+  LEMARK_CHECK(
+      state.tree.get_size() == output_.first_index || (input.defers_leaves && input.control_entries.empty()),
+      "the frame at index {} needs the whole tree, which has size {}", output_.first_index,
+      state.tree.get_size());
   FrameBoundary& end = changes_.end;
   end.verify_checksum();
   if (input.ledger_time < end.ledger_time) {
@@ -40,10 +46,7 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
       std::max(end.retention_horizon,
                compute_window_start(input.ledger_time, get_configuration().duplicate_window_seconds));
 
-  size_t transfer_count = 0;
-  for (const SharedBatch& batch : input.batches) transfer_count += batch->items.size();
-  transfers_.reserve(transfer_count);
-  for (size_t offset = 0; offset < input.batches.size(); ++offset) prepare_batch(offset);
+  prepare_batches();
 }
 
 void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
@@ -55,56 +58,37 @@ void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
   }
 }
 
-void FrameExecutor::prepare_batch(size_t batch_offset) {
-  const SignedBatch& batch = *input_.batches[batch_offset];
+void FrameExecutor::prepare_batches() {
   const SharedStoredReferences& stored = state_.references.get_stored_references();
-  const bool has_lookup = !input_.lookups.empty() && input_.lookups[batch_offset].source == stored;
-  const BatchLookup& lookup = has_lookup ? input_.lookups[batch_offset]
-                                         : repeated_lookups_.emplace_back(look_up_batch(stored, batch));
-  const bool is_authorized = is_batch_authorized(get_configuration(), batch);
-  for (size_t offset = 0; offset < batch.items.size(); ++offset) {
-    // Another core has parsed the batch, and a payload lies between the fields of two transfers.
-    if (offset + field_prefetch_distance < batch.items.size()) {
-      const TransferFields& later_fields = batch.items[offset + field_prefetch_distance].fields;
-      prefetch_address(later_fields.debtor_account.data());
-      prefetch_address(later_fields.currency.data());
-    }
-    const BatchItem& item = batch.items[offset];
-    const TransferFields& fields = item.fields;
-    const RecordKey& key = lookup.identity_keys[offset];
-    transfers_.push_back({&batch,
-                          &item,
-                          is_authorized,
-                          &lookup,
-                          key,
-                          state_.references.hash_key(key),
-                          {state_.accounts.hash_account(fields.debtor_account, fields.currency),
-                           state_.accounts.hash_account(fields.creditor_account, fields.currency)}});
+  if (lookup_ == nullptr || lookup_->source != stored) {
+    repeated_lookup_ = look_up_batches(stored, input_.batches);
+    lookup_ = &repeated_lookup_;
   }
+  const PreparationBasis basis{changes_.end.configuration_state, state_.accounts.get_hash_seed()};
+  if (!prepared_ || prepared_->basis != basis) prepared_ = prepare_transfers(basis, input_.batches);
+  LEMARK_CHECK(lookup_->identity_keys.size() == prepared_->transfers.size(),
+               "the lookup has {} keys for {} transfers", lookup_->identity_keys.size(),
+               prepared_->transfers.size());
 }
 
 FrameOutput FrameExecutor::execute_entries() {
-  const size_t max_entry_count = input_.control_entries.size() + transfers_.size() + 1;
-  if (input_.stated_nodes == nullptr)
-    output_.leaves.reserve(max_entry_count, max_entry_count * typical_leaf_bytes);
-  output_.results.reserve(transfers_.size());
-  changes_.movements.reserve(transfers_.size());
-
-  for (const ControlEntry& entry : input_.control_entries) append_entry(entry.kind, ByteView(entry.body));
+  output_.results.reserve(prepared_->transfers.size());
+  changes_.movements.reserve(prepared_->transfers.size());
+  output_.entry_count = input_.control_entries.size();
   if (changes_.end.configuration_state != state_.get_latest().configuration_state) {
     state_.get_latest().verify_configuration();
     changes_.end.configuration_checksum = compute_configuration_checksum(*changes_.end.configuration_state);
     state_.accounts.apply_configuration(get_configuration());
   }
   execute_transfers();
-  if (input_.ends_with_checkpoint) append_entry(EntryKind::checkpoint, ByteView());
+  if (input_.ends_with_checkpoint) ++output_.entry_count;
 
   if (output_.entry_count > 0) finish_frame();
   return std::move(output_);
 }
 
 void FrameExecutor::finish_frame() {
-  if (input_.stated_nodes != nullptr) state_.tree.append_range(*input_.stated_nodes);
+  if (!input_.defers_leaves) append_leaves();
   FrameBoundary& end = changes_.end;
   // A pending configuration change needs tree nodes that a snapshot lacks, so it defers the point.
   changes_.is_snapshot_point = input_.ends_with_checkpoint && !end.configuration_state->pending &&
@@ -118,70 +102,72 @@ void FrameExecutor::finish_frame() {
 }
 
 void FrameExecutor::execute_transfers() {
-  for (size_t offset = 0; offset < transfers_.size(); offset += prefetch_group_size) {
-    const auto group =
-        std::span(transfers_).subspan(offset, std::min(prefetch_group_size, transfers_.size() - offset));
-    for (const PreparedTransfer& transfer : group) {
-      state_.references.prefetch_slot(transfer.identity_hash);
-      state_.accounts.prefetch_slot(transfer.account_hashes.debtor);
-      state_.accounts.prefetch_slot(transfer.account_hashes.creditor);
+  const std::span<const PreparedTransfer> transfers = prepared_->transfers;
+  const std::span<const RecordKey> keys = lookup_->identity_keys;
+  std::array<uint64_t, prefetch_group_size> key_hashes{};
+  for (size_t begin = 0; begin < transfers.size(); begin += prefetch_group_size) {
+    const size_t end = std::min(begin + prefetch_group_size, transfers.size());
+    for (size_t offset = begin; offset < end; ++offset) {
+      const OperationFields& fields = transfers[offset].fields;
+      key_hashes[offset - begin] = state_.references.hash_key(keys[offset]);
+      state_.references.prefetch_slot(key_hashes[offset - begin]);
+      state_.accounts.prefetch_slot(fields.debtor_hash);
+      state_.accounts.prefetch_slot(fields.creditor_hash);
+      prefetch_address(fields.currency.data());
     }
-    for (const PreparedTransfer& transfer : group) {
-      state_.accounts.prefetch_account(transfer.account_hashes.debtor);
-      state_.accounts.prefetch_account(transfer.account_hashes.creditor);
+    for (size_t offset = begin; offset < end; ++offset) {
+      state_.accounts.prefetch_account(transfers[offset].fields.debtor_hash);
+      state_.accounts.prefetch_account(transfers[offset].fields.creditor_hash);
     }
-    for (const PreparedTransfer& transfer : group) output_.results.push_back(execute_transfer(transfer));
+    for (size_t offset = begin; offset < end; ++offset) {
+      output_.results.push_back(
+          execute_transfer(transfers[offset], keys[offset], key_hashes[offset - begin]));
+    }
   }
 }
 
-TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer) {
-  const TransferFields& fields = transfer.item->fields;
+TransferResult FrameExecutor::execute_transfer(const PreparedTransfer& transfer,
+                                               const RecordKey& identity_key, uint64_t identity_hash) {
   if (!transfer.is_authorized) return {Disposition::unauthorized};
-  if (fields.created_at < changes_.end.retention_horizon) return {Disposition::too_old};
-  if (fields.created_at > input_.ledger_time &&
-      fields.created_at - input_.ledger_time > static_cast<Timestamp>(max_clock_skew.count())) {
+  if (transfer.created_at < changes_.end.retention_horizon) return {Disposition::too_old};
+  if (transfer.created_at > input_.ledger_time &&
+      transfer.created_at - input_.ledger_time > static_cast<Timestamp>(max_clock_skew.count())) {
     return {Disposition::in_future};
   }
 
-  const uint64_t content_tag = get_content_tag(transfer.item->transfer_digest);
-  const ReferenceRecord* original =
-      state_.references.find_record(*transfer.lookup, transfer.identity_hash, transfer.identity_key);
+  const ReferenceRecord* original = state_.references.find_record(*lookup_, identity_hash, identity_key);
   if (is_retained(original)) {
-    if (original->content_tag == content_tag) return make_retry_result(original->index);
+    if (original->content_tag == transfer.content_tag) return make_retry_result(original->index);
     return execute_duplicate(transfer, *original);
   }
-  const ReferenceRecord record{transfer.identity_key, content_tag, get_next_index(), fields.created_at};
+  const ReferenceRecord record{identity_key, transfer.content_tag, get_next_index(), transfer.created_at};
   if (original == nullptr) {
-    state_.references.get_newest_table().insert_record(transfer.identity_hash, record);
+    state_.references.get_newest_table().insert_record(identity_hash, record);
   } else {
-    store_record(transfer.identity_hash, record);
+    store_record(identity_hash, record);
   }
-  return append_transfer(transfer, execute_operation(get_configuration(), fields, transfer.account_hashes,
-                                                     state_.accounts, changes_.movements));
+  return append_transfer(
+      execute_operation(get_configuration(), transfer.fields, state_.accounts, changes_.movements));
 }
 
 TransferResult FrameExecutor::execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original) {
-  const BatchItem& item = *transfer.item;
-  const RecordKey key = get_conflict_key(item.transfer_digest);
+  const RecordKey key = get_conflict_key(transfer.item->transfer_digest);
   const uint64_t hash = state_.references.hash_key(key);
-  if (const ReferenceRecord* conflict = state_.references.find_record(*transfer.lookup, hash, key);
+  if (const ReferenceRecord* conflict = state_.references.find_record(*lookup_, hash, key);
       is_retained(conflict)) {
     return make_retry_result(conflict->index);
   }
-  store_record(hash, {key, get_content_tag(item.transfer_digest), get_next_index(), item.fields.created_at});
+  store_record(hash, {key, transfer.content_tag, get_next_index(), transfer.created_at});
   // Without the extension, a retry of this transfer would execute once the original has expired.
-  if (item.fields.created_at > original.created_at) {
-    original.created_at = item.fields.created_at;
-    store_record(transfer.identity_hash, original);
+  if (transfer.created_at > original.created_at) {
+    original.created_at = transfer.created_at;
+    store_record(state_.references.hash_key(original.key), original);
   }
-  return append_transfer(transfer,
-                         {.outcome = Outcome::duplicate, .detail = static_cast<int64_t>(original.index)});
+  return append_transfer({.outcome = Outcome::duplicate, .detail = static_cast<int64_t>(original.index)});
 }
 
-TransferResult FrameExecutor::append_transfer(const PreparedTransfer& transfer,
-                                              const ExecutionResult& result) {
-  append_entry(EntryKind::transfer, make_transfer_body(*transfer.batch, *transfer.item, result,
-                                                       input_.salt_key, get_next_index()));
+TransferResult FrameExecutor::append_transfer(const ExecutionResult& result) {
+  ++output_.entry_count;
   return {Disposition::appended, result};
 }
 
@@ -195,12 +181,20 @@ void FrameExecutor::store_record(uint64_t hash, const ReferenceRecord& record) {
   }
 }
 
-void FrameExecutor::append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body) {
-  if (input_.stated_nodes == nullptr) {
-    state_.tree.append_leaf_hash(
-        hash_leaf(output_.leaves.append({kind, {input_.term, get_next_index()}, input_.ledger_time, body})));
+void FrameExecutor::append_leaves() {
+  output_.leaves = build_frame_leaves(make_frame_content(input_, output_), input_.batches, output_.results);
+  for (size_t offset = 0; offset < output_.leaves.size(); ++offset) {
+    state_.tree.append_leaf_hash(hash_leaf(output_.leaves.get_leaf(offset)));
   }
-  ++output_.entry_count;
+}
+
+FrameContent make_frame_content(const FrameInput& input, const FrameOutput& output) {
+  FrameContent content{.header = {input.term, output.previous_term, output.first_index,
+                                  static_cast<uint32_t>(output.entry_count), input.ledger_time},
+                       .control_entries = {input.control_entries.begin(), input.control_entries.end()},
+                       .salt_key = input.salt_key};
+  if (input.ends_with_checkpoint) content.proposal.emplace();
+  return content;
 }
 
 }  // namespace lemark

@@ -14,33 +14,25 @@ class FrameExecutor {
   FrameOutput execute_entries();
 
  private:
-  struct PreparedTransfer {
-    const SignedBatch* batch = nullptr;
-    const BatchItem* item = nullptr;
-    bool is_authorized = false;
-    const BatchLookup* lookup = nullptr;
-    RecordKey identity_key;
-    uint64_t identity_hash = 0;
-    AccountHashes account_hashes;
-  };
-
   const Configuration& get_configuration() const { return changes_.end.configuration_state->configuration; }
   void inspect_control_entry(const ControlEntry& entry);
-  void prepare_batch(size_t batch_offset);
+  void prepare_batches();
   void finish_frame();
   void execute_transfers();
-  TransferResult execute_transfer(const PreparedTransfer& transfer);
+  TransferResult execute_transfer(const PreparedTransfer& transfer, const RecordKey& identity_key,
+                                  uint64_t identity_hash);
   TransferResult execute_duplicate(const PreparedTransfer& transfer, ReferenceRecord original);
-  TransferResult append_transfer(const PreparedTransfer& transfer, const ExecutionResult& result);
+  TransferResult append_transfer(const ExecutionResult& result);
   bool is_retained(const ReferenceRecord* record) const;
   void store_record(uint64_t hash, const ReferenceRecord& record);
-  void append_entry(EntryKind kind, const std::variant<ByteView, TransferBody>& body);
+  void append_leaves();
   LogIndex get_next_index() const { return output_.first_index + output_.entry_count; }
 
   LedgerState& state_;
   const FrameInput& input_;
-  std::deque<BatchLookup> repeated_lookups_;
-  std::vector<PreparedTransfer> transfers_;
+  const BatchLookup* lookup_ = input_.lookup;
+  BatchLookup repeated_lookup_;
+  SharedPreparedTransfers prepared_ = input_.prepared;
   FrameChanges changes_;
   FrameOutput output_;
 };

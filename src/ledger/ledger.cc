@@ -54,7 +54,13 @@ void close_delta(LedgerState& state) {
 void commit_first_frame(LedgerState& state) {
   FrameChanges& changes = state.uncommitted.front();
   changes.verify_checksums();
-  for (const Movement& movement : changes.movements) state.accounts.commit_movement(movement);
+  constexpr size_t prefetch_distance = 12;
+  const std::span<const Movement> movements = changes.movements;
+  for (size_t offset = 0; offset < movements.size(); ++offset) {
+    if (offset + prefetch_distance < movements.size())
+      state.accounts.prefetch_movement(movements[offset + prefetch_distance]);
+    state.accounts.commit_movement(movements[offset]);
+  }
   state.open_delta.checksum += changes.movement_checksum;
   if (!changes.movements.empty()) state.open_delta.movements.push_back(std::move(changes.movements));
   for (size_t id = state.committed.account_count; id < changes.end.account_count; ++id) {
@@ -123,6 +129,12 @@ FrameOutput Ledger::execute_frame(const FrameInput& input) {
   return FrameExecutor(*state_, input).execute_entries();
 }
 
+void Ledger::append_nodes(const HashedRange& nodes) { state_->tree.append_range(nodes); }
+
+PreparationBasis Ledger::get_preparation_basis() const {
+  return {get_configuration_state(), state_->accounts.get_hash_seed()};
+}
+
 void Ledger::roll_back_to(LogIndex last_index) {
   while (!state_->uncommitted.empty() && state_->get_latest().last_id.index > last_index) {
     undo_last_frame(*state_);
@@ -130,7 +142,7 @@ void Ledger::roll_back_to(LogIndex last_index) {
   LEMARK_CHECK(state_->get_latest().last_id.index == last_index,
                "last_index {} does not end a frame at or above commit_index {}", last_index,
                state_->committed.last_id.index);
-  state_->tree.truncate_to(last_index + 1);
+  state_->tree.truncate_to(std::min(last_index + 1, state_->tree.get_size()));
   if (last_index < state_->substituted_index) {
     state_->substituted_index = 0;
     state_->references.substitute_stored_references(std::exchange(state_->original_references, nullptr));
@@ -240,7 +252,8 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
     if (const ReferenceRecord* original = find_committed_record(*state_, lookup, key); is_retained(original))
       return original->index;
   }
-  return is_retained(record) ? std::optional(record->index) : std::nullopt;
+  return is_retained(record) && record->index < state_->tree.get_size() ? std::optional(record->index)
+                                                                        : std::nullopt;
 }
 
 Timestamp Ledger::get_committed_retention_horizon() const {

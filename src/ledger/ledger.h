@@ -5,6 +5,7 @@
 
 #include "ledger/configuration_state.h"
 #include "ledger/ledger_delta.h"
+#include "ledger/prepared_transfers.h"
 #include "ledger/stored_references.h"
 #include "receipt/merkle.h"
 #include "wire/frame.h"
@@ -20,20 +21,24 @@ struct FrameInput {
   std::span<const ControlEntry> control_entries;
   std::span<const SharedBatch> batches;  // Signatures are already verified.
   bool ends_with_checkpoint = false;
-  // Empty, or look_up_batch of each batch. Execution repeats a lookup that is missing or stale.
-  std::span<const BatchLookup> lookups;
-  // If set, the tree gets these nodes, and no leaf is encoded. They are those of the leaves that a frame's
-  // stated results give, so the caller must roll back unless execution gives those results.
-  const HashedRange* stated_nodes = nullptr;
   std::optional<SaltKey> salt_key;
+  // The look_up_batches and prepare_transfers of `batches`. Execution repeats one that is null or stale.
+  const BatchLookup* lookup = nullptr;
+  SharedPreparedTransfers prepared;
+  // If set, no leaf is encoded, and the tree lacks the frame's entries until append_nodes.
+  bool defers_leaves = false;
 };
 
 struct FrameOutput {
+  Term previous_term = 0;
   LogIndex first_index = 0;
   size_t entry_count = 0;               // If it is 0, nothing changed.
-  LeafList leaves;                      // Empty with FrameInput::stated_nodes.
+  LeafList leaves;                      // Empty with FrameInput::defers_leaves.
   std::vector<TransferResult> results;  // One per transfer of every batch.
 };
+
+// The executed frame without its results, batches and certificate. Its proposal, if it has one, is zeroed.
+FrameContent make_frame_content(const FrameInput& input, const FrameOutput& output);
 
 struct AccountState {
   int64_t balance_minor = 0;
@@ -63,6 +68,9 @@ class Ledger {
   // Throws Error(invalid_argument) if a control entry or the time is invalid, and the errors of
   // StoredReferences. It then changes nothing.
   FrameOutput execute_frame(const FrameInput& input);
+  // Adds the nodes of the oldest frame whose leaves are deferred. Until then, that frame cannot commit,
+  // find_reference ignores it, and later frames must defer their leaves and have no control entries.
+  void append_nodes(const HashedRange& nodes);
   // Both take the last index of a frame, at or above the commit index.
   void roll_back_to(LogIndex last_index);
   void commit_through(LogIndex commit_index);
@@ -89,6 +97,7 @@ class Ledger {
   Timestamp get_retention_horizon() const;
   std::shared_ptr<const Configuration> get_configuration() const;
   const SharedConfigurationState& get_configuration_state() const;
+  PreparationBasis get_preparation_basis() const;
   // The index of the first entry with this identity, while the reference is retained.
   // It reads from disk unless `lookup` is a look_up_reference in the current stored references.
   std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference,

@@ -16,12 +16,12 @@ Outcome check_settlement(const Account& debtor, const Account& creditor, int64_t
   return Outcome::settled;
 }
 
-ExecutionResult settle_transfer(const TransferFields& fields, AccountId debtor_id, uint64_t creditor_hash,
-                                AccountTable& accounts, std::vector<Movement>& movements) {
+ExecutionResult settle_transfer(const OperationFields& fields, AccountId debtor_id, AccountTable& accounts,
+                                std::vector<Movement>& movements) {
   if (fields.amount_minor == 0) return {Outcome::zero_amount};
   if (fields.amount_minor > max_amount_minor) return {Outcome::invalid_amount};
   const AccountId creditor_id =
-      accounts.find_account(creditor_hash, fields.creditor_account, fields.currency);
+      accounts.find_account(fields.creditor_hash, fields.creditor_account, fields.currency);
   if (debtor_id == no_account || creditor_id == no_account) return {Outcome::unknown_account};
   if (debtor_id == creditor_id) return {Outcome::forbidden};
 
@@ -37,7 +37,7 @@ ExecutionResult settle_transfer(const TransferFields& fields, AccountId debtor_i
 }
 
 // Opening an existing account succeeds and changes nothing, so that provisioning can be repeated.
-ExecutionResult open_account(const TransferFields& fields, AccountId id, AccountTable& accounts) {
+ExecutionResult open_account(const OperationFields& fields, AccountId id, AccountTable& accounts) {
   if (id != no_account) return {Outcome::settled};
   if (accounts.get_owned_account_count(fields.member) >= max_accounts_per_member ||
       accounts.get_account_count() == no_account) {
@@ -55,16 +55,16 @@ ExecutionResult close_statement(AccountId id, const AccountTable& accounts) {
 
 }  // namespace
 
-ExecutionResult execute_operation(const Configuration& configuration, const TransferFields& fields,
-                                  AccountHashes hashes, AccountTable& accounts,
-                                  std::vector<Movement>& movements) {
+ExecutionResult execute_operation(const Configuration& configuration, const OperationFields& fields,
+                                  AccountTable& accounts, std::vector<Movement>& movements) {
   // Ownership comes first, so that no outcome reveals anything about another member's account.
   if (get_account_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};
   if (configuration.find_currency(fields.currency) == nullptr) return {Outcome::invalid_currency};
-  const AccountId debtor_id = accounts.find_account(hashes.debtor, fields.debtor_account, fields.currency);
+  const AccountId debtor_id =
+      accounts.find_account(fields.debtor_hash, fields.debtor_account, fields.currency);
   if (fields.operation == Operation::open_account) return open_account(fields, debtor_id, accounts);
   if (fields.operation == Operation::close_statement) return close_statement(debtor_id, accounts);
-  return settle_transfer(fields, debtor_id, hashes.creditor, accounts, movements);
+  return settle_transfer(fields, debtor_id, accounts, movements);
 }
 
 }  // namespace lemark

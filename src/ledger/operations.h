@@ -10,15 +10,19 @@
 
 namespace lemark {
 
-// AccountTable::hash_account of a transfer's two accounts.
-struct AccountHashes {
-  uint64_t debtor = 0;
-  uint64_t creditor = 0;
+struct OperationFields {
+  std::string_view member;
+  std::string_view debtor_account;
+  std::string_view creditor_account;
+  std::string_view currency;
+  uint64_t amount_minor = 0;
+  uint64_t debtor_hash = 0;  // Both from compute_account_hash.
+  uint64_t creditor_hash = 0;
+  Operation operation = Operation::transfer;
 };
 
 // Executes `fields` on `accounts`. A transfer that settles is appended to `movements`.
-ExecutionResult execute_operation(const Configuration& configuration, const TransferFields& fields,
-                                  AccountHashes hashes, AccountTable& accounts,
-                                  std::vector<Movement>& movements);
+ExecutionResult execute_operation(const Configuration& configuration, const OperationFields& fields,
+                                  AccountTable& accounts, std::vector<Movement>& movements);
 
 }  // namespace lemark

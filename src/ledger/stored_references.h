@@ -25,7 +25,7 @@ class StoredReferences {
 };
 using SharedStoredReferences = std::shared_ptr<const StoredReferences>;
 
-// Every stored record that the execution of one batch can need.
+// Every stored record that the execution of some batches can need.
 struct BatchLookup {
   SharedStoredReferences source;
   std::vector<RecordKey> identity_keys;  // One per transfer.
@@ -40,9 +40,7 @@ BatchLookup look_up_reference(SharedStoredReferences source, std::string_view me
                               std::string_view reference);
 
 // Meant for pool threads, ahead of execution. `source` is Ledger::get_stored_references(), and may be null.
-BatchLookup look_up_batch(SharedStoredReferences source, const SignedBatch& batch);
-std::vector<BatchLookup> look_up_batches(const SharedStoredReferences& source,
-                                         std::span<const SharedBatch> batches);
+BatchLookup look_up_batches(SharedStoredReferences source, std::span<const SharedBatch> batches);
 
 // Returns the result of `look_up`, or nothing if it throws Error(corrupt_data).
 template <typename Lookup>
@@ -54,8 +52,7 @@ auto try_lookup(const Lookup& look_up) -> std::optional<decltype(look_up())> {
     return std::nullopt;
   }
 }
-// After Error(corrupt_data), it returns one lookup whose source is null, and so differs from `source`.
-std::vector<BatchLookup> try_look_up_batches(const SharedStoredReferences& source,
-                                             std::span<const SharedBatch> batches);
+// After Error(corrupt_data), it returns a lookup whose source is null, and so differs from `source`.
+BatchLookup try_look_up_batches(const SharedStoredReferences& source, std::span<const SharedBatch> batches);
 
 }  // namespace lemark

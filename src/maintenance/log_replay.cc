@@ -35,10 +35,9 @@ void LogReplay::finish_replay() {
 }
 
 // A frame that needs a damaged run ends the log, as a damaged frame does. The peers then supply both.
-bool LogReplay::look_up_frame(const Frame& frame, std::span<const SharedBatch> batches,
-                              std::vector<BatchLookup>& lookups) {
+bool LogReplay::look_up_frame(const Frame& frame, FramePreparation& preparation) {
   try {
-    lookups = replay_check_.look_up_frame(frame, batches);
+    preparation.lookup = replay_check_.look_up_frame(frame, preparation.batches);
     return true;
   } catch (const Error& error) {
     const bool has_peer = ledger_.get_configuration()->replicas.size() > 1;
@@ -53,15 +52,16 @@ bool LogReplay::look_up_frame(const Frame& frame, std::span<const SharedBatch> b
 bool LogReplay::accept_frame(const SharedFrame& frame) {
   const auto batches = capture_error([&] { return decompress_batches(frame->batches); });
   const auto* parsed_batches = std::get_if<std::vector<SharedBatch>>(&batches);
-  std::vector<BatchLookup> lookups;
-  if (parsed_batches != nullptr && !look_up_frame(*frame, *parsed_batches, lookups)) return false;
+  FramePreparation preparation;
+  if (parsed_batches != nullptr) preparation.batches = *parsed_batches;
+  if (parsed_batches != nullptr && !look_up_frame(*frame, preparation)) return false;
   try {
     if (parsed_batches == nullptr) throw Error(std::get<Error>(batches));
     if (frame->header.get_previous_id() != consensus_.get_last_id()) {
       throw_error(ErrorCode::corrupt_data, "it does not follow entry {}",
                   format_transaction_id(consensus_.get_last_id()));
     }
-    frame_log_.accept_frame(frame, *parsed_batches, lookups, {});
+    frame_log_.accept_frame(frame, preparation, {});
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;
     spdlog::error("the stored frame at index {} is invalid, so the log ends before it: {}",

@@ -36,8 +36,7 @@ class LogReplay {
  private:
   bool accept_record(const LogRecord& record);
   void finish_replay();
-  bool look_up_frame(const Frame& frame, std::span<const SharedBatch> batches,
-                     std::vector<BatchLookup>& lookups);
+  bool look_up_frame(const Frame& frame, FramePreparation& preparation);
   bool accept_frame(const SharedFrame& frame);
   void remember_certificate(const CommitCertificate& certificate);
   void apply_certificate();

@@ -12,8 +12,7 @@ bool depends_on_record(const TransferResult& result) {
 
 }  // namespace
 
-std::vector<BatchLookup> ReplayCheck::look_up_frame(const Frame& frame,
-                                                    std::span<const SharedBatch> batches) {
+BatchLookup ReplayCheck::look_up_frame(const Frame& frame, std::span<const SharedBatch> batches) {
   assumed_keys_.clear();
   const SharedStoredReferences& stored = ledger_.get_stored_references();
   // Execution rejects a frame whose results are malformed or too few.
@@ -22,17 +21,14 @@ std::vector<BatchLookup> ReplayCheck::look_up_frame(const Frame& frame,
   if (stored == nullptr || results == nullptr || std::ranges::any_of(*results, depends_on_record)) {
     return look_up_batches(stored, batches);
   }
-  std::vector<BatchLookup> lookups = look_up_batches(nullptr, batches);
+  BatchLookup lookup = look_up_batches(nullptr, batches);
+  lookup.source = stored;
   auto result = results->begin();
-  for (BatchLookup& lookup : lookups) {
-    lookup.source = stored;
-    for (const RecordKey& key : lookup.identity_keys) {
-      if (result != results->end() && (result++)->disposition == Disposition::appended) {
-        assumed_keys_.push_back(key);
-      }
-    }
+  for (const RecordKey& key : lookup.identity_keys) {
+    if (result != results->end() && (result++)->disposition == Disposition::appended)
+      assumed_keys_.push_back(key);
   }
-  return lookups;
+  return lookup;
 }
 
 void ReplayCheck::confirm_frames_through(LogIndex last_index) {

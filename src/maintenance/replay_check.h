@@ -20,8 +20,8 @@ class ReplayCheck : public Component {
               const Consensus& consensus)
       : Component(runtime), conditions_(conditions), ledger_(ledger), consensus_(consensus) {}
 
-  // Returns the lookups with which to execute the stored `frame`. Throws the errors of StoredReferences.
-  std::vector<BatchLookup> look_up_frame(const Frame& frame, std::span<const SharedBatch> batches);
+  // Returns the lookup with which to execute the stored `frame`. Throws the errors of StoredReferences.
+  BatchLookup look_up_frame(const Frame& frame, std::span<const SharedBatch> batches);
   // Call it once the frame of the last look_up_frame has executed.
   void accept_frame(EntryId last_id);
   // Ends the check of the frames through `last_index`, whose root a majority has certified.

@@ -4,7 +4,6 @@
 #include <bit>
 
 #include "common/codec.h"
-#include "ledger/frame_check.h"
 
 namespace lemark {
 namespace {
@@ -64,56 +63,132 @@ void FrameLog::handle_term_start(const ElectionCertificate& election, Timestamp 
   append_frame(std::move(draft));
 }
 
-std::vector<TransferResult> FrameLog::append_frame(FrameDraft draft) {
-  const Timestamp ledger_time = std::max(draft.ledger_time, ledger_.get_time());
-  std::optional<SaltKey> salt_key;
-  if (get_format_version() >= salted_format_version) salt_key = draw_salt_key(runtime_.environment);
-  FrameOutput output =
-      ledger_.execute_frame({consensus_.get_term(), ledger_time, draft.control_entries, draft.batches,
-                             draft.ends_with_checkpoint, draft.lookups, nullptr, salt_key});
+std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameDraft draft) {
+  if (!draft.control_entries.empty()) flush_executed_frames();
+  const FramePreparation& preparation = draft.preparation;
+  FrameInput input{.term = consensus_.get_term(),
+                   .ledger_time = std::max(draft.ledger_time, ledger_.get_time()),
+                   .control_entries = draft.control_entries,
+                   .batches = preparation.batches,
+                   .ends_with_checkpoint = draft.ends_with_checkpoint,
+                   .lookup = preparation.lookup ? &*preparation.lookup : nullptr,
+                   .prepared = preparation.transfers,
+                   .defers_leaves = true};
+  if (get_format_version() >= salted_format_version) input.salt_key = draw_salt_key(runtime_.environment);
+  FrameOutput output = ledger_.execute_frame(input);
   // An origin looks for its batches in the log, so a frame of retries needs an entry too.
   if (output.entry_count == 0) {
-    draft.ends_with_checkpoint = true;
-    return append_frame(std::move(draft));
+    input.ends_with_checkpoint = true;
+    output = ledger_.execute_frame(input);
   }
 
-  FrameContent content{.header = {consensus_.get_term(), consensus_.get_last_id().term, output.first_index,
-                                  static_cast<uint32_t>(output.leaves.size()), ledger_time},
-                       .control_entries = std::move(draft.control_entries),
-                       .results = SharedBytes(encode_results(output.results)),
-                       .batches = std::move(draft.compressed_batches),
-                       .salt_key = salt_key};
-  const EntryId last_id = content.header.get_last_id();
-  if (draft.ends_with_checkpoint) {
-    content.proposal = log_.propose_checkpoint(compute_checkpoint(ledger_, last_id));
-    const LogIndex commit_index = consensus_.get_commit_id().index;
-    if (std::exchange(embedded_certificate_index_, commit_index) != commit_index) {
-      content.certificate = log_.copy_certificate();
-    }
+  FrameContent content = make_frame_content(input, output);
+  content.batches = std::move(draft.compressed_batches);
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  if (content.proposal && std::exchange(embedded_certificate_index_, commit_index) != commit_index) {
+    content.certificate = log_.copy_certificate();
+  }
+  const auto execution = std::make_shared<const Execution>(
+      Execution{std::move(content), std::move(draft.preparation), std::move(output.results)});
+  if (draft.control_entries.empty() && execution->results.size() >= runtime_.options.min_job_transfer_count) {
+    executed_frames_.push_back({execution});
+    start_encoding(execution);
   } else {
-    log_.append_unsigned_frame(last_id.index);
+    executed_frames_.push_back({execution, encode_execution(*execution)});
+    append_encoded_frames();
   }
-  store_frame({encode_frame(content), std::make_shared<const LeafList>(std::move(output.leaves)),
-               log_.get_last_proposal().election},
-              draft.batches);
-  return std::move(output.results);
+  return {execution, &execution->results};
 }
 
-void FrameLog::accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches,
-                            std::span<const BatchLookup> lookups, const Cause& cause) {
+FrameLog::Encoding FrameLog::encode_execution(const Execution& execution) {
+  FrameContent content = execution.content;
+  content.results = SharedBytes(encode_results(execution.results));
+  SharedHashedLeaves leaves = hash_stated_leaves(content, execution.preparation.batches);
+  LEMARK_CHECK(leaves != nullptr, "the executed frame at index {} has no leaves", content.header.first_index);
+  return {encode_unsigned_frame(content), std::move(leaves)};
+}
+
+void FrameLog::start_encoding(const std::shared_ptr<const Execution>& execution) {
+  runtime_.submit_job(JobQueue::pool, [this, execution, start_time = runtime_.get_time()]() -> Completion {
+    return [this, execution, start_time, encoding = encode_execution(*execution)]() mutable {
+      const auto frame = std::ranges::find(executed_frames_, execution, &ExecutedFrame::execution);
+      if (frame == executed_frames_.end()) return;
+      if (!consensus_.is_leader()) return discard_executed_frames();
+      runtime_.record_stage("frame_encoding", start_time);
+      frame->encoding = std::move(encoding);
+      append_encoded_frames();
+    };
+  });
+}
+
+void FrameLog::flush_executed_frames() {
+  for (ExecutedFrame& frame : executed_frames_) {
+    if (!frame.encoding) frame.encoding = encode_execution(*frame.execution);
+  }
+  append_encoded_frames();
+}
+
+void FrameLog::append_encoded_frames() {
+  while (!executed_frames_.empty() && executed_frames_.front().encoding) {
+    auto [execution, encoding] = std::move(executed_frames_.front());
+    executed_frames_.pop_front();
+    FrameContent content = execution->content;
+    const EntryId last_id = content.header.get_last_id();
+    LEMARK_CHECK(
+        last_id.term == consensus_.get_term() && content.header.get_previous_id() == consensus_.get_last_id(),
+        "the executed frame that ends at {} does not follow entry {} in term {}",
+        format_transaction_id(last_id), format_transaction_id(consensus_.get_last_id()),
+        consensus_.get_term());
+    ledger_.append_nodes(encoding->leaves->nodes);
+    if (content.proposal) {
+      content.proposal = log_.propose_checkpoint(compute_checkpoint(ledger_, last_id));
+    } else {
+      log_.append_unsigned_frame(last_id.index);
+    }
+    store_frame(insert_proposal(std::move(encoding->unsigned_frame), content), std::move(encoding->leaves),
+                log_.get_last_proposal().election, execution->preparation.batches);
+    runtime_.defer_release(std::move(execution));
+  }
+}
+
+void FrameLog::discard_executed_frames() {
+  if (executed_frames_.empty()) return;
+  runtime_.environment.increment_counter("executed_frames_discarded");
+  ledger_.roll_back_to(executed_frames_.front().execution->content.header.first_index - 1);
+  executed_frames_.clear();
+}
+
+uint64_t FrameLog::count_executed_entries() const {
+  if (executed_frames_.empty()) return 0;
+  return executed_frames_.back().execution->content.header.get_last_id().index -
+         consensus_.get_last_id().index;
+}
+
+bool FrameLog::needs_checkpoint() const {
+  return executed_frames_.empty() ? consensus_.get_last_id() != consensus_.get_last_checkpoint().id
+                                  : !executed_frames_.back().execution->content.proposal;
+}
+
+void FrameLog::accept_frame(const SharedFrame& frame, const FramePreparation& preparation,
+                            const Cause& cause) {
+  discard_executed_frames();
   SharedElection election = log_.verify_frame(*frame);
-  LeafList leaves = reexecute_frame(ledger_, *frame, batches, lookups);
+  SharedHashedLeaves leaves = reexecute_frame(ledger_, *frame, preparation);
   log_.accept_frame(*frame, election, cause);
-  store_frame({frame, std::make_shared<const LeafList>(std::move(leaves)), std::move(election)}, batches);
+  store_frame(frame, std::move(leaves), std::move(election), preparation.batches);
 }
 
-void FrameLog::store_frame(LogFrame frame, std::span<const SharedBatch> batches) {
-  for (FrameObserver* observer : observers_) observer->handle_frame(*frame.frame, batches);
-  if (!is_replaying_) log_writer_.write_frame(frame.frame);
-  appended_bytes_ += frame.frame->encoded.size();
-  frame_bytes_ += estimate_memory_bytes(frame);
-  if (!frames_.empty()) frame.memory_offset = get_end_offset(frames_.back());
-  frames_.push_back(std::move(frame));
+void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
+                           std::span<const SharedBatch> batches) {
+  for (FrameObserver* observer : observers_) observer->handle_frame(*frame, batches);
+  if (!is_replaying_) log_writer_.write_frame(frame);
+  appended_bytes_ += frame->encoded.size();
+  frames_.push_back({std::move(frame),
+                     {leaves, &leaves->leaves},
+                     std::move(leaves),
+                     std::move(election),
+                     frames_.empty() ? 0 : get_end_offset(frames_.back())});
+  frame_bytes_ += estimate_memory_bytes(frames_.back());
   evict_frames();
 }
 
@@ -124,11 +199,17 @@ void FrameLog::evict_frames() {
   while (frame_bytes_ > runtime_.options.frame_cache_bytes &&
          frames_.front().frame->header.get_last_id().index <= evictable_index) {
     frame_bytes_ -= estimate_memory_bytes(frames_.front());
+    // No pool job starts during a replay.
+    if (!is_replaying_) {
+      runtime_.defer_release(std::move(frames_.front().frame));
+      runtime_.defer_release(std::move(frames_.front().hashed_leaves));
+    }
     frames_.pop_front();
   }
 }
 
 void FrameLog::handle_truncation(LogIndex last_index) {
+  discard_executed_frames();
   if (frames_.empty() || frames_.back().frame->header.first_index <= last_index) return;
   runtime_.environment.increment_counter("log_rolled_back");
   for (; !frames_.empty() && frames_.back().frame->header.first_index > last_index; frames_.pop_back()) {
@@ -140,6 +221,7 @@ void FrameLog::handle_truncation(LogIndex last_index) {
 }
 
 void FrameLog::forget_frames() {
+  executed_frames_.clear();
   frames_.clear();
   frame_bytes_ = 0;
   for (FrameObserver* observer : observers_) observer->handle_rollback(0);
@@ -155,12 +237,12 @@ void FrameLog::handle_commit(LogIndex first_index) {
   ledger_.prune_tree_below(frames_.front().frame->header.first_index);
 }
 
-bool FrameLog::are_lookups_current(std::span<const BatchLookup> lookups) const {
-  return lookups.empty() || lookups.front().source == ledger_.get_stored_references();
+bool FrameLog::is_lookup_current(const std::optional<BatchLookup>& lookup) const {
+  return !lookup || lookup->source == ledger_.get_stored_references();
 }
 
-bool FrameLog::should_repeat_lookups(std::span<const BatchLookup> lookups) const {
-  return !are_lookups_current(lookups) && !conditions_.is_repairing();
+bool FrameLog::should_repeat_lookup(const std::optional<BatchLookup>& lookup) const {
+  return !is_lookup_current(lookup) && !conditions_.is_repairing();
 }
 
 }  // namespace lemark

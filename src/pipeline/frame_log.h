@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "consensus/consensus.h"
-#include "ledger/ledger.h"
+#include "ledger/frame_check.h"
 #include "pipeline/format_activation.h"
 #include "pipeline/log_writer.h"
 #include "protocol/configuration_chain.h"
@@ -18,8 +18,9 @@ namespace lemark {
 struct LogFrame {
   SharedFrame frame;
   std::shared_ptr<const LeafList> leaves;
-  SharedElection election;     // Of the frame's term.
-  uint64_t memory_offset = 0;  // The predecessor's, plus its estimate_memory_bytes.
+  SharedHashedLeaves hashed_leaves;  // It owns `leaves`.
+  SharedElection election;           // Of the frame's term.
+  uint64_t memory_offset = 0;        // The predecessor's, plus its estimate_memory_bytes.
 };
 
 size_t estimate_memory_bytes(const LogFrame& frame);
@@ -27,9 +28,8 @@ size_t estimate_memory_bytes(const LogFrame& frame);
 // The content of a frame that the leader is about to append.
 struct FrameDraft {
   std::vector<ControlEntry> control_entries;
-  std::vector<SharedBatch> batches;
+  FramePreparation preparation;
   SharedBytes compressed_batches;
-  std::vector<BatchLookup> lookups;
   Timestamp ledger_time = 0;
   bool ends_with_checkpoint = false;
 };
@@ -54,12 +54,21 @@ class FrameLog : public LogObserver {
 
   void add_frame_observer(FrameObserver& observer) { observers_.push_back(&observer); }
 
-  // Executes and appends a leader's frame. Returns a result per transfer.
-  std::vector<TransferResult> append_frame(FrameDraft draft);
-  // Verifies, executes and appends a frame that follows the last entry. The signatures of `batches` are
+  // Executes a leader's frame, and returns a result per transfer. The frame joins the log, in order, once its
+  // leaves are hashed: a large one later, by the pool, and one with a control entry in this call. The frames
+  // that have not joined the log when the leadership ends are rolled back.
+  std::shared_ptr<const std::vector<TransferResult>> append_frame(FrameDraft draft);
+  // Makes the executed frames join the log in this call. Requires leadership.
+  void flush_executed_frames();
+  // These describe the frames that have executed and not joined the log.
+  size_t get_executed_frame_count() const { return executed_frames_.size(); }
+  uint64_t count_executed_entries() const;
+  // True unless the last executed entry, in the log or not, is a checkpoint.
+  bool needs_checkpoint() const;
+
+  // Verifies, executes and appends a frame that follows the last entry. The signatures of its batches are
   // already verified. Throws an Error, and changes nothing, if the frame is invalid.
-  void accept_frame(const SharedFrame& frame, std::span<const SharedBatch> batches,
-                    std::span<const BatchLookup> lookups, const Cause& cause);
+  void accept_frame(const SharedFrame& frame, const FramePreparation& preparation, const Cause& cause);
 
   // Call it once a snapshot has replaced the ledger.
   void forget_frames();
@@ -80,14 +89,34 @@ class FrameLog : public LogObserver {
   // The latest version that every replica reads.
   FormatVersion get_format_version() const;
 
-  // False if `lookups` predate the latest snapshot or have failed. Execution would then read the disk on this
+  // False if `lookup` predates the latest snapshot or has failed. Execution would then read the disk on this
   // thread.
-  bool are_lookups_current(std::span<const BatchLookup> lookups) const;
-  // True if they are not current, and no repair of the duplicate window is in progress.
-  bool should_repeat_lookups(std::span<const BatchLookup> lookups) const;
+  bool is_lookup_current(const std::optional<BatchLookup>& lookup) const;
+  // True if it is not current, and no repair of the duplicate window is in progress.
+  bool should_repeat_lookup(const std::optional<BatchLookup>& lookup) const;
 
  private:
-  void store_frame(LogFrame frame, std::span<const SharedBatch> batches);
+  // Immutable, so that the pool and flush_executed_frames can both read it.
+  struct Execution {
+    FrameContent content;  // Without results, root and signature.
+    FramePreparation preparation;
+    std::vector<TransferResult> results;
+  };
+  struct Encoding {
+    Bytes unsigned_frame;
+    SharedHashedLeaves leaves;
+  };
+  struct ExecutedFrame {
+    std::shared_ptr<const Execution> execution;
+    std::optional<Encoding> encoding;
+  };
+
+  static Encoding encode_execution(const Execution& execution);
+  void start_encoding(const std::shared_ptr<const Execution>& execution);
+  void append_encoded_frames();
+  void discard_executed_frames();
+  void store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
+                   std::span<const SharedBatch> batches);
   void evict_frames();
 
   Runtime& runtime_;
@@ -100,6 +129,7 @@ class FrameLog : public LogObserver {
   LogWriter& log_writer_;
 
   std::deque<LogFrame> frames_;
+  std::deque<ExecutedFrame> executed_frames_;  // The ledger has them after frames_.
   size_t frame_bytes_ = 0;
   uint64_t appended_bytes_ = 0;
   std::vector<FrameObserver*> observers_;

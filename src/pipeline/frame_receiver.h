@@ -61,8 +61,8 @@ class FrameReceiver : public Component {
     Cause cause;
     Duration arrival_time{};
     bool is_started = false;
-    std::optional<Result<std::vector<SharedBatch>>> batches;  // Set once verified on the pool.
-    std::vector<BatchLookup> lookups;
+    bool is_verified = false;
+    Result<FramePreparation> preparation;  // The pool owns it from is_started until is_verified.
   };
   struct Truncation {
     EntryId checkpoint;
@@ -100,6 +100,7 @@ class FrameReceiver : public Component {
 
   void apply_truncation();
   void start_verifications();
+  void start_verification(const std::shared_ptr<IncomingFrame>& incoming);
   IncomingFrame* find_next_frame() const;
   bool is_time_acceptable(const FrameHeader& header) const;
   bool has_capacity_for(const Frame& frame) const;

@@ -14,15 +14,18 @@ constexpr size_t checkpoints_per_commit = 32;
 // Multiples of max_uncommitted_bytes, which a correct leader exceeds by only a few frames.
 constexpr uint64_t tail_limit_factor = 2;
 constexpr uint64_t uncommitted_limit_factor = 4;
-// About 1 ms of work, which is worth a thread's wakeup.
-constexpr size_t signatures_per_thread = 16;
+// About 0.5 ms of work, which is worth a thread's wakeup.
+constexpr size_t signature_groups_per_thread = 4;
 
-Result<std::vector<SharedBatch>> verify_batches(Environment& environment, std::string_view origin,
-                                                const Frame& frame) {
+FramePreparation prepare_frame(Environment& environment, std::string_view origin, const Frame& frame,
+                               const PreparationBasis& basis) {
   const auto run_loop = [&](size_t count, const LoopBody& body) {
-    environment.run_parallel_loop(count, count / signatures_per_thread, body);
+    environment.run_parallel_loop(count, count / signature_groups_per_thread, body);
   };
-  return capture_error([&] { return verify_frame_batches(origin, frame, run_loop); });
+  FramePreparation preparation{verify_frame_batches(origin, frame, run_loop)};
+  preparation.transfers = prepare_transfers(basis, preparation.batches);
+  preparation.stated_leaves = hash_stated_leaves(frame, preparation.batches);
+  return preparation;
 }
 
 Error make_branch_error(EntryId id) {
@@ -90,31 +93,35 @@ void FrameReceiver::start_verifications() {
   for (const auto& [first_index, incoming] : subscription_.frames) {
     if (++frame_count > max_verified_frame_count || verifying_frame_count_ >= max_verified_frame_count)
       return;
-    if (std::exchange(incoming->is_started, true) && !frame_log_.should_repeat_lookups(incoming->lookups))
-      continue;
-    if (incoming->frame->batches.empty()) {
-      incoming->batches.emplace();
-      continue;
+    const auto* preparation = incoming->is_verified ? std::get_if<0>(&incoming->preparation) : nullptr;
+    if (!std::exchange(incoming->is_started, true) ||
+        (preparation != nullptr && frame_log_.should_repeat_lookup(preparation->lookup))) {
+      start_verification(incoming);
     }
-    ++verifying_frame_count_;
-    incoming->lookups.clear();
-    runtime_.submit_job(
-        JobQueue::pool,
-        [this, incoming = incoming, origin = runtime_.get_origin(),
-         verified = std::exchange(incoming->batches, std::nullopt),
-         stored = ledger_.get_stored_references()]() -> Completion {
-          auto batches =
-              verified ? *verified : verify_batches(runtime_.environment, origin, *incoming->frame);
-          std::vector<BatchLookup> lookups;
-          if (const auto* valid_batches = std::get_if<0>(&batches))
-            lookups = try_look_up_batches(stored, *valid_batches);
-          return [this, incoming, batches = std::move(batches), lookups = std::move(lookups)]() mutable {
-            --verifying_frame_count_;
-            incoming->batches = std::move(batches);
-            incoming->lookups = std::move(lookups);
-          };
-        });
   }
+}
+
+// For a verified frame, it only repeats the lookup.
+void FrameReceiver::start_verification(const std::shared_ptr<IncomingFrame>& incoming) {
+  const bool was_verified = std::exchange(incoming->is_verified, incoming->frame->batches.empty());
+  if (incoming->is_verified) return;
+  ++verifying_frame_count_;
+  runtime_.submit_job(JobQueue::pool,
+                      [this, incoming, was_verified, stored = ledger_.get_stored_references(),
+                       basis = ledger_.get_preparation_basis()]() -> Completion {
+                        if (!was_verified) {
+                          incoming->preparation = capture_error([&] {
+                            return prepare_frame(runtime_.environment, runtime_.get_origin(),
+                                                 *incoming->frame, basis);
+                          });
+                        }
+                        if (auto* preparation = std::get_if<0>(&incoming->preparation))
+                          preparation->lookup = try_look_up_batches(stored, preparation->batches);
+                        return [this, incoming] {
+                          --verifying_frame_count_;
+                          incoming->is_verified = true;
+                        };
+                      });
 }
 
 FrameReceiver::IncomingFrame* FrameReceiver::find_next_frame() const {
@@ -164,11 +171,15 @@ void FrameReceiver::reject_stream(const Cause& cause, std::string_view message_n
 
 void FrameReceiver::append_frames() {
   while (IncomingFrame* next = find_next_frame()) {
-    if (!next->batches || !has_capacity_for(*next->frame) || !is_time_acceptable(next->frame->header)) break;
-    if (!frame_log_.are_lookups_current(next->lookups) || exceeds_uncommitted_limit(next->frame->header))
+    if (!next->is_verified || !has_capacity_for(*next->frame) || !is_time_acceptable(next->frame->header))
+      break;
+    const auto* preparation = std::get_if<0>(&next->preparation);
+    if ((preparation != nullptr && !frame_log_.is_lookup_current(preparation->lookup)) ||
+        exceeds_uncommitted_limit(next->frame->header))
       break;
     const auto incoming = std::move(subscription_.frames.begin()->second);
     subscription_.frames.erase(subscription_.frames.begin());
+    runtime_.defer_release(incoming);
     try {
       append_frame(*incoming);
     } catch (const Error& error) {
@@ -182,7 +193,7 @@ void FrameReceiver::append_frames() {
 }
 
 void FrameReceiver::append_frame(const IncomingFrame& incoming) {
-  if (const auto* error = std::get_if<Error>(&*incoming.batches)) throw *error;
+  if (const auto* error = std::get_if<Error>(&incoming.preparation)) throw *error;
   const Frame& frame = *incoming.frame;
   const uint64_t tail_bytes = frame_log_.count_bytes_after(consensus_.get_last_checkpoint().id.index);
   if (tail_bytes > runtime_.options.max_uncommitted_bytes * tail_limit_factor) {
@@ -194,8 +205,7 @@ void FrameReceiver::append_frame(const IncomingFrame& incoming) {
       (needs_commit || frame.certificate->checkpoint.id > log_.get_highest_certified_id())) {
     certifier_.learn_certificate(*frame.certificate, incoming.cause);
   }
-  frame_log_.accept_frame(incoming.frame, std::get<std::vector<SharedBatch>>(*incoming.batches),
-                          incoming.lookups, incoming.cause);
+  frame_log_.accept_frame(incoming.frame, std::get<FramePreparation>(incoming.preparation), incoming.cause);
   runtime_.record_stage("frame_verification", incoming.arrival_time);
   if (frame.proposal) certifier_.apply_certificates();
 

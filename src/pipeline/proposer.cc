@@ -7,6 +7,7 @@ namespace {
 // work.
 constexpr size_t max_pending_frame_count = 24;
 constexpr size_t max_pending_bytes = size_t{6} << 20;
+constexpr size_t max_executed_frame_count = 8;
 // Nothing commits before the next checkpoint, so until then a smaller frame would only add overhead.
 constexpr size_t min_early_frame_bytes = size_t{128} << 10;
 // Each frame costs every replica several wakeups, but followers cannot verify a batch before its frame closes
@@ -33,6 +34,7 @@ void Proposer::handle_message(const Cause& cause, const NonceRequest& message) {
   Duration& next_nonce_time = next_nonce_times_.at(cause.sender);
   if (!consensus_.is_leader() || runtime_.get_time() < next_nonce_time) return;
   next_nonce_time = runtime_.get_time() + runtime_.options.election_timeout / 2;
+  frame_log_.flush_executed_frames();
   log_.append_nonce(message.nonce, cause);
   append_control_entry({EntryKind::nonce, encode_nonce_entry(cause.sender, message.nonce)});
 }
@@ -41,8 +43,9 @@ void Proposer::append_control_entry(ControlEntry entry) {
   append_draft({.control_entries = {std::move(entry)}, .ends_with_checkpoint = true});
 }
 
-std::vector<TransferResult> Proposer::append_draft(FrameDraft draft) {
-  draft.ledger_time = leadership_.select_frame_time(draft.batches);
+std::shared_ptr<const std::vector<TransferResult>> Proposer::append_draft(
+    FrameDraft draft, std::span<const MemberTime> member_times) {
+  draft.ledger_time = leadership_.select_frame_time(member_times);
   if (draft.ends_with_checkpoint)
     next_checkpoint_time_ = runtime_.get_time() + runtime_.options.checkpoint_interval;
   return frame_log_.append_frame(std::move(draft));
@@ -58,7 +61,8 @@ bool Proposer::should_close_frame() const {
       pending_bytes_ >= max_pending_bytes || leadership_.get_successor() != no_replica ||
       !log_writer_.has_capacity() ||
       frame_log_.count_bytes_after(consensus_.get_commit_id().index) >= options.max_uncommitted_bytes ||
-      log_.count_uncommitted_entries() + pending_transfer_count_ >= options.max_uncommitted_entry_count) {
+      log_.count_uncommitted_entries() + frame_log_.count_executed_entries() + pending_transfer_count_ >=
+          options.max_uncommitted_entry_count) {
     return false;
   }
   if (queue_.get_byte_count() >= options.frame_target_bytes ||
@@ -76,10 +80,9 @@ void Proposer::close_frame() {
     auto [batch, sender, lookup_index] = queue_.pop_batch();
     byte_count += batch->encoded.size();
     frame->transfer_count += batch->items.size();
-    frame->batches.push_back(std::move(batch));
-    frame->senders.push_back(sender);
-    frame->lookup_indexes.push_back(lookup_index);
-  } while (!queue_.empty() && frame->batches.size() < max_frame_batch_count &&
+    frame->summaries.push_back({sender, lookup_index, batch->encoded.size(), std::ssize(batch->items)});
+    frame->preparation.batches.push_back(std::move(batch));
+  } while (!queue_.empty() && frame->summaries.size() < max_frame_batch_count &&
            byte_count + queue_.get_next().batch->encoded.size() <= target_bytes);
   pending_transfer_count_ += frame->transfer_count;
   pending_bytes_ += byte_count;
@@ -87,52 +90,56 @@ void Proposer::close_frame() {
 }
 
 Duration Proposer::get_preparation_duration() const {
-  if (pending_frames_.empty() || pending_frames_.front()->compressed_batches) return {};
-  return runtime_.get_time() - pending_frames_.front()->preparation_start_time;
+  for (const auto& frame : pending_frames_) {
+    if (!frame->compressed_batches) return runtime_.get_time() - frame->preparation_start_time;
+  }
+  return {};
 }
 
-// Compresses the frame unless that is done, and looks up its references.
+// Compresses the frame unless that is done, and computes what its execution needs.
 void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
   frame->preparation_start_time = runtime_.get_time();
-  runtime_.submit_job(JobQueue::pool,
-                      [frame, compressed = std::exchange(frame->compressed_batches, std::nullopt),
-                       stored = ledger_.get_stored_references()]() -> Completion {
-                        return
-                            [frame, compressed = compressed ? *compressed : compress_batches(frame->batches),
-                             lookups = try_look_up_batches(stored, frame->batches)]() mutable {
-                              frame->compressed_batches = compressed;
-                              frame->lookups = std::move(lookups);
-                            };
-                      });
+  runtime_.submit_job(
+      JobQueue::pool,
+      [frame, compressed = std::exchange(frame->compressed_batches, std::nullopt),
+       stored = ledger_.get_stored_references(), basis = ledger_.get_preparation_basis()]() -> Completion {
+        // The replica thread reads these fields only while compressed_batches is set.
+        FramePreparation& preparation = frame->preparation;
+        preparation.lookup = try_look_up_batches(stored, preparation.batches);
+        preparation.transfers = prepare_transfers(basis, preparation.batches);
+        frame->member_times = list_member_times(preparation.batches);
+        return [frame, compressed = compressed ? *compressed : compress_batches(preparation.batches)] {
+          frame->compressed_batches = compressed;
+        };
+      });
 }
 
 bool Proposer::drop_stale_batches(PendingFrame& frame) {
-  const size_t batch_count = frame.batches.size();
-  for (auto offset = std::ssize(frame.batches) - 1; offset >= 0; --offset) {
-    const std::optional<LogIndex> lookup_index = frame.lookup_indexes[offset];
-    if (!lookup_index || !ledger_.is_lookup_stale(*frame.batches[offset], *lookup_index)) continue;
-    frame.batches.erase(frame.batches.begin() + offset);
-    frame.senders.erase(frame.senders.begin() + offset);
-    frame.lookup_indexes.erase(frame.lookup_indexes.begin() + offset);
+  std::vector<SharedBatch>& batches = frame.preparation.batches;
+  const size_t batch_count = batches.size();
+  for (auto offset = std::ssize(batches) - 1; offset >= 0; --offset) {
+    const std::optional<LogIndex> lookup_index = frame.summaries[offset].lookup_index;
+    if (!lookup_index || !ledger_.is_lookup_stale(*batches[offset], *lookup_index)) continue;
+    batches.erase(batches.begin() + offset);
+    frame.summaries.erase(frame.summaries.begin() + offset);
   }
-  return frame.batches.size() < batch_count;
+  return batches.size() < batch_count;
 }
 
 void Proposer::append_pending_frame(PendingFrame& frame) {
   const bool is_last_ready = pending_frames_.empty() || !pending_frames_.front()->compressed_batches;
-  const std::vector<TransferResult> results =
-      append_draft({.batches = frame.batches,
-                    .compressed_batches = std::move(*frame.compressed_batches),
-                    .lookups = std::move(frame.lookups),
-                    .ends_with_checkpoint = is_last_ready && is_checkpoint_due()});
+  const auto results = append_draft({.preparation = std::move(frame.preparation),
+                                     .compressed_batches = std::move(*frame.compressed_batches),
+                                     .ends_with_checkpoint = is_last_ready && is_checkpoint_due()},
+                                    frame.member_times);
   runtime_.record_stage("frame_preparation", frame.preparation_start_time);
-  auto first_result = results.begin();
-  for (size_t offset = 0; offset < frame.batches.size(); ++offset) {
-    const ptrdiff_t count = std::ssize(frame.batches[offset]->items);
+  auto first_result = results->begin();
+  for (const BatchSummary& batch : frame.summaries) {
+    const ptrdiff_t count = batch.transfer_count;
     const ptrdiff_t appended_count = std::ranges::count(first_result, first_result + count,
                                                         Disposition::appended, &TransferResult::disposition);
-    skipped_bytes_.at(frame.senders[offset]) +=
-        frame.batches[offset]->encoded.size() * (count - appended_count) / count;
+    if (appended_count < count)
+      skipped_bytes_.at(batch.sender) += batch.byte_count * (count - appended_count) / count;
     first_result += count;
   }
 }
@@ -148,12 +155,14 @@ void Proposer::make_progress() {
   if (!accepts_batches()) return drop_waiting_batches();
   if (!consensus_.is_leader() || ledger_.get_configuration_state()->pending) return;
   for (const auto& frame : pending_frames_) {
-    if (frame->compressed_batches && frame_log_.should_repeat_lookups(frame->lookups)) prepare_frame(frame);
+    if (frame->compressed_batches && frame_log_.should_repeat_lookup(frame->preparation.lookup))
+      prepare_frame(frame);
   }
   while (!pending_frames_.empty() && pending_frames_.front()->compressed_batches &&
-         frame_log_.are_lookups_current(pending_frames_.front()->lookups)) {
+         frame_log_.is_lookup_current(pending_frames_.front()->preparation.lookup) &&
+         frame_log_.get_executed_frame_count() < max_executed_frame_count) {
     const auto frame = pending_frames_.front();
-    if (drop_stale_batches(*frame) && !frame->batches.empty()) {
+    if (drop_stale_batches(*frame) && !frame->summaries.empty()) {
       frame->compressed_batches.reset();
       prepare_frame(frame);
       break;
@@ -161,11 +170,11 @@ void Proposer::make_progress() {
     pending_frames_.pop_front();
     pending_transfer_count_ -= frame->transfer_count;
     pending_bytes_ -= frame->byte_count;
-    if (!frame->batches.empty()) append_pending_frame(*frame);
+    if (!frame->summaries.empty()) append_pending_frame(*frame);
   }
   while (should_close_frame()) close_frame();
 
-  const bool needs_checkpoint = consensus_.get_last_id() != consensus_.get_last_checkpoint().id;
+  const bool needs_checkpoint = frame_log_.needs_checkpoint();
   if (!is_checkpoint_due()) {
     if (needs_checkpoint || !queue_.empty()) timer_.schedule_wakeup(runtime_, next_checkpoint_time_);
   } else if (needs_checkpoint && pending_frames_.empty()) {

@@ -43,15 +43,20 @@ class Proposer : public Component {
   void make_progress() override;
 
  private:
+  struct BatchSummary {
+    ReplicaId sender = 0;
+    std::optional<LogIndex> lookup_index;
+    size_t byte_count = 0;
+    ptrdiff_t transfer_count = 0;
+  };
   struct PendingFrame {
-    std::vector<SharedBatch> batches;
-    std::vector<ReplicaId> senders;
-    std::vector<std::optional<LogIndex>> lookup_indexes;
+    FramePreparation preparation;
+    std::vector<BatchSummary> summaries;  // One per batch.
     size_t transfer_count = 0;
     size_t byte_count = 0;
     std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
     Duration preparation_start_time{};
-    std::vector<BatchLookup> lookups;
+    std::vector<MemberTime> member_times;
   };
 
   void drop_waiting_batches();
@@ -62,7 +67,8 @@ class Proposer : public Component {
   // Removes the batches whose lookup_index is stale. Returns true if there was one.
   bool drop_stale_batches(PendingFrame& frame);
   void append_pending_frame(PendingFrame& frame);
-  std::vector<TransferResult> append_draft(FrameDraft draft);
+  std::shared_ptr<const std::vector<TransferResult>> append_draft(
+      FrameDraft draft, std::span<const MemberTime> member_times = {});
 
   const Ledger& ledger_;
   const Consensus& consensus_;

@@ -39,12 +39,12 @@ void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
   follower.wall_time_arrival = runtime_.environment.get_monotonic_time();
 }
 
-Timestamp Leadership::select_frame_time(std::span<const SharedBatch> batches) {
+Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
   const Duration now = runtime_.get_time();
   ledger_clock_.observe_times(ledger_.get_time(), runtime_.environment.get_wall_time(), now);
   const Timestamp majority_time = get_supported_time();
   const Timestamp time = ledger_clock_.select_frame_time(
-      majority_time, batches, ledger_.get_configuration()->duplicate_window_seconds, now);
+      majority_time, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
   if (time + max_clock_skew.count() < majority_time)
     runtime_.environment.increment_counter("clock_step_ignored");
   return time;

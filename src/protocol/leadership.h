@@ -43,7 +43,7 @@ class Leadership : public Component {
   void observe_clock(ReplicaId peer, Timestamp wall_time);
 
   // Returns the ledger time for a frame with `batches`, or an earlier time if it must not advance.
-  Timestamp select_frame_time(std::span<const SharedBatch> batches);
+  Timestamp select_frame_time(std::span<const MemberTime> member_times);
   // The followers that are not recovering and lag by at most a few heartbeats. Requires leadership.
   ReplicaSet get_caught_up_followers() const;
   bool is_backfilling(ReplicaId peer) const { return followers_.at(peer).reply.is_backfilling; }

@@ -1,6 +1,7 @@
 #include "protocol/ledger_clock.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "ledger/ledger.h"
 
@@ -13,6 +14,18 @@ constexpr Duration member_activity_timeout = std::chrono::seconds(10);
 constexpr uint64_t microseconds_per_second = 1'000'000;
 
 }  // namespace
+
+std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches) {
+  std::vector<MemberTime> member_times;
+  std::unordered_set<std::string_view> members;
+  for (auto batch = batches.rbegin(); batch != batches.rend(); ++batch) {
+    if (!members.insert((*batch)->member).second) continue;
+    Timestamp time = 0;
+    for (const BatchItem& item : (*batch)->items) time = std::max(time, item.fields.created_at);
+    member_times.push_back({std::string((*batch)->member), std::min(time, max_timestamp)});
+  }
+  return member_times;
+}
 
 void LedgerClock::observe_times(Timestamp ledger_time, Timestamp wall_time, Duration now) {
   if (ledger_time == ledger_.time) return;
@@ -39,13 +52,9 @@ Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds, Duration
   return *std::prev(std::ranges::upper_bound(times, times[times.size() / 2] + window_microseconds / 2));
 }
 
-Timestamp LedgerClock::select_frame_time(Timestamp majority_time, std::span<const SharedBatch> batches,
+Timestamp LedgerClock::select_frame_time(Timestamp majority_time, std::span<const MemberTime> member_times,
                                          uint64_t duplicate_window_seconds, Duration now) {
-  for (const SharedBatch& batch : batches) {
-    Timestamp time = 0;
-    for (const BatchItem& item : batch->items) time = std::max(time, item.fields.created_at);
-    members_[std::string(batch->member)] = {std::min(time, max_timestamp), now};
-  }
+  for (const auto& [member, time] : member_times) members_[member] = {time, now};
   const uint64_t window =
       std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) * microseconds_per_second;
   const Duration max_step = std::clamp(Duration(window / 4), max_clock_skew, max_unconfirmed_step);

@@ -1,11 +1,17 @@
 #pragma once
 
-#include <map>
 #include <span>
+#include <unordered_map>
 
 #include "receipt/batch.h"
 
 namespace lemark {
+
+struct MemberTime {
+  std::string member;
+  Timestamp time = 0;  // The latest created_at in the member's last batch.
+};
+std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 
 // Keeps ledger time right when a majority's clocks step. Following a forward step would make every later
 // transfer expire, since ledger time never falls, and after a backward step they would all be in the future.
@@ -21,8 +27,8 @@ class LedgerClock {
   void observe_times(Timestamp ledger_time, Timestamp wall_time, Duration now);
   // The time of this replica's clock, without the steps since it last agreed with ledger time.
   Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(now); }
-  // Returns the time for a frame with `batches`. A majority's clocks have reached `majority_time`.
-  Timestamp select_frame_time(Timestamp majority_time, std::span<const SharedBatch> batches,
+  // Returns the time for a frame with `member_times`. A majority's clocks have reached `majority_time`.
+  Timestamp select_frame_time(Timestamp majority_time, std::span<const MemberTime> member_times,
                               uint64_t duplicate_window_seconds, Duration now);
 
  private:
@@ -39,8 +45,7 @@ class LedgerClock {
 
   Observation own_clock_;
   Observation ledger_;
-  std::map<std::string, Observation, std::less<>>
-      members_;  // The latest created_at of each one's last batch.
+  std::unordered_map<std::string, Observation> members_;  // The last MemberTime of each.
 };
 
 }  // namespace lemark

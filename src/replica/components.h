@@ -140,7 +140,7 @@ struct ReplicaComponents final : LocalConditions {
   Queries queries{runtime,      ledger,    consensus,       answer_steps,
                   read_barrier, frame_log, history_queries, receipt_lookup};
   MemberReads member_reads{runtime, consensus, answer_steps, read_barrier, history_queries, receipt_lookup};
-  BatchAnswers batch_answers{ledger, consensus, receipt_lookup};
+  BatchAnswers batch_answers{runtime, ledger, consensus, receipt_lookup};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,
                 commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};

@@ -33,6 +33,8 @@ struct ReplicaOptions {
 
   // A frame is closed at this many uncompressed bytes, or earlier if the pipeline is free.
   size_t frame_target_bytes = size_t{512} << 10;
+  // The leaves and receipts of fewer transfers are built on the replica thread, which costs less than a job.
+  size_t min_job_transfer_count = 24;
   // Committed frames stay in memory up to this size, for lagging peers and recent receipts.
   size_t frame_cache_bytes = size_t{96} << 20;
   // The leader stops appending at this many uncommitted entries. Beyond it, batches wait in the fair queue,

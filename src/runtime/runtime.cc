@@ -22,6 +22,7 @@ Runtime::Runtime(ReplicaOptions replica_options, Environment& replica_environmen
 void Runtime::start_ticks() {
   schedule_callback(options.heartbeat_interval / ticks_per_heartbeat, [this] {
     clock_.record_tick(environment.get_monotonic_time());
+    if (!released_objects_.empty()) submit_job(JobQueue::pool, [] { return Completion(); });
     for (Component* component : components_) component->handle_tick();
     start_ticks();
   });
@@ -48,7 +49,11 @@ Completion Runtime::append_progress(Completion completion) {
 }
 
 void Runtime::submit_job(JobQueue queue, Job job) {
-  environment.submit_job(queue, [this, job = std::move(job)] { return append_progress(job()); });
+  std::vector<std::shared_ptr<const void>> released_objects;
+  if (queue == JobQueue::pool) released_objects.swap(released_objects_);
+  environment.submit_job(queue, [this, job = std::move(job), released_objects = std::move(released_objects)] {
+    return append_progress(job());
+  });
 }
 
 void Runtime::schedule_callback(Duration delay, Completion callback) {

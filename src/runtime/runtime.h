@@ -42,6 +42,9 @@ class Runtime final : public TraceSink {
   void submit_job(JobQueue queue, Job job);
   void schedule_callback(Duration delay, Completion callback);
 
+  // Passes `object` to the next pool job, so that the replica thread does not run its destructor.
+  void defer_release(std::shared_ptr<const void> object) { released_objects_.push_back(std::move(object)); }
+
   ReplicaId get_self() const { return options.id; }
   std::string_view get_origin() const { return options.genesis.origin; }
   // The time of every timeout. See RunningClock.
@@ -68,6 +71,7 @@ class Runtime final : public TraceSink {
 
   RunningClock clock_;
   std::vector<Component*> components_;
+  std::vector<std::shared_ptr<const void>> released_objects_;
   bool has_changed_ = false;
 };
 

@@ -9,6 +9,9 @@ namespace {
 // lookups.
 constexpr size_t max_batch_lookup_count = 32;
 
+// A range proof and a callback cost about as much as copying this many leaves.
+constexpr size_t batch_overhead_transfer_count = 5;
+
 void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id, bool is_replay) {
   if (!runs.empty()) {
     PendingRun& run = runs.back();
@@ -42,7 +45,45 @@ void BatchAnswers::report_pending(const Submission& submission, const BatchExecu
   if (auto runs = list_runs(execution); !runs.empty()) submission.callback({.pending = std::move(runs)});
 }
 
+void BatchAnswers::send_receipts() {
+  if (appended_batches_.empty()) return;
+  std::vector<AppendedBatch> batches = std::exchange(appended_batches_, {});
+  appended_batches_.reserve(batches.size());
+  const PendingRun& last_run = batches.back().run;
+  auto receipts = receipt_lookup_.open_recent_receipts(
+      {batches.front().run.first_id.index, last_run.first_id.index + last_run.count - 1});
+  if (!receipts) {
+    for (auto& [submission, run] : batches) {
+      answer_batch(std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission.callback), {run}}));
+    }
+    return;
+  }
+  size_t transfer_count = 0;
+  for (const AppendedBatch& batch : batches)
+    transfer_count += batch.run.count + batch_overhead_transfer_count;
+  Job job = [batches = std::move(batches), receipts = std::move(*receipts)]() mutable {
+    for (const auto& [submission, run] : batches) {
+      SubmitUpdate update{.is_final = true};
+      update.receipts.push_back({0, receipts.build_range(run.first_id.index, run.count), {}, run.is_replay});
+      submission.callback(std::move(update));
+    }
+    return Completion();
+  };
+  if (transfer_count >= runtime_.options.min_job_transfer_count) {
+    // The job changes no state, so no make_progress needs to follow it.
+    return runtime_.environment.submit_job(JobQueue::pool, std::move(job));
+  }
+  job();
+}
+
 void BatchAnswers::answer_committed_batch(Submission submission, const BatchExecution& execution) {
+  const auto transfer_count = static_cast<uint32_t>(execution.results.size());
+  if (std::ranges::count(execution.results, Disposition::appended, &TransferResult::disposition) ==
+      transfer_count) {
+    const EntryId first_id = consensus_.get_terms().get_entry_id(execution.first_index);
+    return appended_batches_.push_back(
+        {std::move(submission), {0, transfer_count, first_id, execution.is_replay}});
+  }
   const SharedBatch& batch = submission.batch;
   const auto tracked =
       std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission.callback), list_runs(execution)});

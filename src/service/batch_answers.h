@@ -17,13 +17,20 @@ struct BatchExecution {
 // Turns the execution of a batch into its client's answers.
 class BatchAnswers {
  public:
-  BatchAnswers(const Ledger& ledger, const Consensus& consensus, ReceiptLookup& receipt_lookup)
-      : ledger_(ledger), consensus_(consensus), receipt_lookup_(receipt_lookup) {}
+  BatchAnswers(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
+               ReceiptLookup& receipt_lookup)
+      : runtime_(runtime), ledger_(ledger), consensus_(consensus), receipt_lookup_(receipt_lookup) {}
 
   void report_pending(const Submission& submission, const BatchExecution& execution) const;
+  // A batch whose transfers are all new entries is answered only by the next send_receipts.
   void answer_committed_batch(Submission submission, const BatchExecution& execution);
+  void send_receipts();
 
  private:
+  struct AppendedBatch {
+    Submission submission;
+    PendingRun run;
+  };
   struct TrackedBatch {
     SubmitCallback callback;
     std::vector<PendingRun> runs;
@@ -44,9 +51,12 @@ class BatchAnswers {
   void resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset);
   void finish_lookup(const SharedTrackedBatch& tracked);
 
+  Runtime& runtime_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   ReceiptLookup& receipt_lookup_;
+
+  std::vector<AppendedBatch> appended_batches_;  // In log order.
 };
 
 }  // namespace lemark

@@ -174,6 +174,7 @@ void OpenBatches::make_progress() {
     }
     finish_batch(open);
   }
+  batch_answers_.send_receipts();
   report_pending_batches();
 }
 

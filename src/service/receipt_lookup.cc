@@ -15,10 +15,30 @@ void ReceiptLookup::record_expiry(std::string_view member, std::string_view refe
   answer_steps_.answer_expired(compute_trace_reference(member, reference, created_at));
 }
 
+// After a restart, the history can be ahead of the commit index.
+bool ReceiptLookup::can_issue_receipts(LogIndex last_index) const {
+  return !consensus_.is_recovering() && last_index <= consensus_.get_commit_id().index;
+}
+
+std::optional<RecentReceipts> ReceiptLookup::open_recent_receipts(IndexRange range) {
+  const SharedCertificate& certificate = log_.get_certificate();
+  const LogFrame* first_frame = frame_log_.find_frame(range.first_index);
+  if (!certificate || first_frame == nullptr || !can_issue_receipts(range.last_index)) return std::nullopt;
+  const LogIndex start_index = first_frame->frame->header.first_index;
+  std::vector<SharedHashedLeaves> frames;
+  for (LogIndex index = start_index; index <= certificate->checkpoint.id.index;
+       index += frames.back()->leaves.size()) {
+    frames.push_back(frame_log_.find_frame(index)->hashed_leaves);
+  }
+  RecentReceipts receipts(build_frontier(ledger_.get_tree().get_node_reader(), start_index),
+                          std::move(frames), range.last_index, certificate);
+  answer_steps_.issue_receipts(receipts.last_index_);
+  return receipts;
+}
+
 void ReceiptLookup::record_receipts(const ReceiptRange& receipts) {
   const LogIndex last_index = receipts.first_index + receipts.leaves.size() - 1;
-  // After a restart, the history can be ahead of the commit index.
-  if (consensus_.is_recovering() || last_index > consensus_.get_commit_id().index) {
+  if (!can_issue_receipts(last_index)) {
     throw_error(ErrorCode::unavailable, "{} is recovering", format_replica_name(runtime_.get_self()));
   }
   answer_steps_.issue_receipts(last_index);

@@ -10,6 +10,7 @@
 #include "protocol/protocol_log.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
+#include "service/recent_receipts.h"
 
 namespace lemark {
 
@@ -32,6 +33,9 @@ class ReceiptLookup {
   // Returns the receipts of the first entries of the range: at least one, and all of them unless the
   // range is old and spans segments. Requires first_index + max_count - 1 <= the commit index.
   void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
+  // Takes the issue_receipts step for `range`. Returns nothing, and takes no step, if its frames are not in
+  // memory or the replica may not issue them.
+  std::optional<RecentReceipts> open_recent_receipts(IndexRange range);
   // Searches every committed entry, as History::find_reference does.
   void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
   // The same for times before the duplicate window. Without a match, it takes the confirm_absence step.
@@ -44,6 +48,7 @@ class ReceiptLookup {
   void record_expiry(std::string_view member, std::string_view reference, Timestamp created_at);
 
  private:
+  bool can_issue_receipts(LogIndex last_index) const;
   std::optional<LeafList> copy_recent_leaves(IndexRange range) const;
   void answer_consistency(const ConsistencyQuery& query, const Callback<ConsistencyAnswer>& callback);
 

@@ -7,6 +7,7 @@
 
 #include "common/compression.h"
 #include "common/varint.h"
+#include "receipt/batch_signatures.h"
 
 namespace lemark {
 namespace {
@@ -86,13 +87,24 @@ TransferResult read_result(ByteReader& reader) {
 
 }  // namespace
 
-SharedFrame encode_frame(const FrameContent& content) {
-  constexpr size_t header_allowance_bytes = 256;
+Bytes encode_unsigned_frame(const FrameContent& content) {
+  constexpr size_t header_allowance_bytes = 1024;
   Bytes encoded;
   encoded.reserve(header_allowance_bytes + content.results.size() + content.batches.size());
   ByteWriter(encoded).write_fields(static_cast<uint8_t>(content.get_version()), content);
   if (content.salt_key) ByteWriter(encoded).write_fields(*content.salt_key);
-  // Decoding makes `results` and `batches` slices of the encoding, so the frame holds them once.
+  return encoded;
+}
+
+// Decoding makes `results` and `batches` slices of the encoding, so the frame holds them once.
+SharedFrame encode_frame(const FrameContent& content) {
+  return decode_frame(SharedBytes(encode_unsigned_frame(content)));
+}
+
+SharedFrame insert_proposal(Bytes encoded, const FrameContent& content) {
+  std::ranges::copy(encode_fields(static_cast<uint8_t>(content.get_version()), content.header,
+                                  content.control_entries, content.proposal),
+                    encoded.begin());
   return decode_frame(SharedBytes(std::move(encoded)));
 }
 
@@ -127,7 +139,7 @@ std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
 std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame,
                                               const ParallelLoop& run_loop) {
   std::vector<SharedBatch> batches = decompress_batches(frame.batches);
-  run_loop(batches.size(), [&](size_t index) { verify_batch_signature(origin, *batches[index]); });
+  verify_batch_signatures(origin, batches, run_loop);
   return batches;
 }
 
@@ -162,10 +174,16 @@ LeafList build_frame_leaves(const Frame& frame) {
   return build_frame_leaves(frame, decompress_batches(frame.batches));
 }
 
-LeafList build_frame_leaves(const Frame& frame, std::span<const SharedBatch> batches) {
+LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBatch> batches) {
+  return build_frame_leaves(frame, batches, decode_results(frame.results.get_view()));
+}
+
+LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBatch> batches,
+                            std::span<const TransferResult> results) {
   const FrameHeader& header = frame.header;
-  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
   LeafList leaves;
+  const size_t max_leaf_count = std::min<size_t>(header.entry_count, results.size() + 1);
+  leaves.reserve(max_leaf_count, max_leaf_count * typical_leaf_bytes);
   const auto append_entry = [&](EntryKind kind, const auto& body) {
     leaves.append({kind, {header.term, header.first_index + leaves.size()}, header.ledger_time, body});
   };

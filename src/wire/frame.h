@@ -88,6 +88,10 @@ struct Frame : FrameContent {
 using SharedFrame = std::shared_ptr<const Frame>;
 
 SharedFrame encode_frame(const FrameContent& content);
+// encode_frame in two steps, of which the first copies the data. Only the value of the proposal may change
+// between them.
+Bytes encode_unsigned_frame(const FrameContent& content);
+SharedFrame insert_proposal(Bytes encoded, const FrameContent& content);
 // Checks the version, the limits and the consistency of the header. Does not decompress.
 SharedFrame parse_frame(SharedBytes encoded);
 
@@ -105,6 +109,9 @@ std::vector<TransferResult> decode_results(ByteView encoded);
 // Rebuilds the leaves of a stored frame, without execution.
 LeafList build_frame_leaves(const Frame& frame);
 // The same, with the frame's decompressed batches.
-LeafList build_frame_leaves(const Frame& frame, std::span<const SharedBatch> batches);
+LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBatch> batches);
+// The same, with its decoded results too.
+LeafList build_frame_leaves(const FrameContent& frame, std::span<const SharedBatch> batches,
+                            std::span<const TransferResult> results);
 
 }  // namespace lemark

@@ -20,6 +20,7 @@ void draw_replica_options(RandomSource& random, ReplicaOptions& options) {
   options.max_uncommitted_entry_count = random.draw_log_uniform(16, 4096);
   options.max_member_queue_bytes = random.draw_log_uniform(16 << 10, 1 << 20);
   options.min_available_disk_bytes = 4 * options.log.segment_bytes;
+  options.min_job_transfer_count = options.frame_target_bytes % 4;
   options.shuffles_components = random.draw_percent(50);
   options.topology = static_cast<Topology>(random.draw_in_range(0, 4));
   options.max_direct_bytes_per_second = random.draw_log_uniform(10'000, 1'000'000);

@@ -87,8 +87,7 @@ class LedgerReplay {
     }
     auto election = parse_term_start(*frame, result_.get_last_checkpoint());
     snapshots_.adopt_references(prepared.references);
-    reexecute_frame(ledger_, *frame, prepared.batches, prepared.lookups,
-                    prepared.stated_nodes ? &*prepared.stated_nodes : nullptr);
+    reexecute_frame(ledger_, *frame, prepared.preparation);
     if (std::exchange(expects_recovery_, false) &&
         !ledger_.get_configuration_state()->history.is_resume_checkpoint(result_.get_last_checkpoint())) {
       throw_error(ErrorCode::bad_signature,

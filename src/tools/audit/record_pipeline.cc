@@ -11,17 +11,6 @@ constexpr size_t max_queued_record_count = 96;
 
 struct ReadingStop : std::exception {};
 
-std::optional<HashedRange> hash_stated_leaves(const Frame& frame, std::span<const SharedBatch> batches) {
-  const Result<LeafList> result = capture_error([&] { return build_frame_leaves(frame, batches); });
-  // Execution names the entry whose result is wrong.
-  if (std::holds_alternative<Error>(result)) return std::nullopt;
-  const auto& leaves = std::get<LeafList>(result);
-  std::vector<Digest> hashes(leaves.size());
-  for (size_t offset = 0; offset < hashes.size(); ++offset)
-    hashes[offset] = hash_leaf(leaves.get_leaf(offset));
-  return hash_range(frame.header.first_index, std::move(hashes));
-}
-
 // Execution reads no payload. Without them the text fields are adjacent, so the executing core streams them
 // instead of missing its cache once for each transfer.
 SharedBatch remove_payloads(const SignedBatch& batch) {
@@ -50,10 +39,11 @@ PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
                               const SharedStoredReferences& references) {
   PreparedRecord prepared{.record = record, .references = references};
   if (const auto* frame = std::get_if<SharedFrame>(&record)) {
-    prepared.batches = verify_frame_batches(origin, **frame);
-    prepared.lookups = look_up_batches(references, prepared.batches);
-    prepared.stated_nodes = hash_stated_leaves(**frame, prepared.batches);
-    for (SharedBatch& batch : prepared.batches) batch = remove_payloads(*batch);
+    FramePreparation& preparation = prepared.preparation;
+    preparation.batches = verify_frame_batches(origin, **frame);
+    preparation.lookup = look_up_batches(references, preparation.batches);
+    preparation.stated_leaves = hash_stated_leaves(**frame, preparation.batches);
+    for (SharedBatch& batch : preparation.batches) batch = remove_payloads(*batch);
   }
   return prepared;
 }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "common/error.h"
+#include "ledger/frame_check.h"
 #include "ledger/stored_references.h"
 #include "receipt/merkle.h"
 #include "storage/log_store.h"
@@ -15,11 +16,9 @@ namespace lemark {
 // A record, with everything that can be computed without executing the records before it.
 struct PreparedRecord {
   LogRecord record;
-  std::vector<SharedBatch> batches;  // Verified, and then stripped of their payloads and encodings.
   SharedStoredReferences references;
-  std::vector<BatchLookup> lookups;  // In `references`.
-  // Over the leaves that the frame's stated results give, unless those results are malformed.
-  std::optional<HashedRange> stated_nodes;
+  // Its batches are verified, and then stripped of their payloads and encodings.
+  FramePreparation preparation;
 };
 
 // Reads a directory's records on its own thread, and prepares them on the pool, ahead of execution.

@@ -28,10 +28,10 @@ class RandomizedLedgerTest : public testing::TestWithParam<uint64_t> {
     next.time += generator_.draw_below(3) * one_second;
     const std::vector<SharedBatch> batches = generator_.draw_batches(next.time);
     const std::vector<ControlEntry> markers(generator_.draw_below(3) == 0 ? 1 : 0, {EntryKind::snapshot});
-    const std::vector<BatchLookup> lookups = look_up_batches(ledger_.get_stored_references(), batches);
-    // This makes the lookups stale.
+    const BatchLookup lookup = look_up_batches(ledger_.get_stored_references(), batches);
+    // This makes the lookup stale.
     if (generator_.draw_below(4) == 0) build_next_snapshot();
-    const FrameInput input{1, next.time, markers, batches, generator_.draw_below(2) == 0, lookups};
+    const FrameInput input{1, next.time, markers, batches, generator_.draw_below(2) == 0, {}, &lookup};
     const FrameOutput output = ledger_.execute_frame(input);
     ASSERT_TRUE(output.results == next.ledger.execute_frame(input)) << "first_index " << output.first_index;
     ASSERT_EQ(ledger_.get_tree().get_size(), next.ledger.last_index + 1);

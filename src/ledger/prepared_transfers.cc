@@ -1,0 +1,48 @@
+#include "ledger/prepared_transfers.h"
+
+#include "ledger/reference_record.h"
+
+namespace lemark {
+
+SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<const SharedBatch> batches) {
+  size_t transfer_count = 0;
+  size_t text_bytes = 0;
+  for (const SharedBatch& batch : batches) {
+    transfer_count += batch->items.size();
+    text_bytes += batch->member.size();
+    for (const BatchItem& item : batch->items) {
+      const TransferFields& fields = item.fields;
+      text_bytes += fields.debtor_account.size() + fields.creditor_account.size() + fields.currency.size();
+    }
+  }
+  auto prepared = std::make_shared<PreparedTransfers>();
+  prepared->transfers.reserve(transfer_count);
+  prepared->texts.resize(text_bytes);
+  char* next_text = prepared->texts.data();
+  const auto copy_text = [&](std::string_view text) {
+    const std::string_view copy(next_text, text.size());
+    next_text = std::ranges::copy(text, next_text).out;
+    return copy;
+  };
+  for (const SharedBatch& batch : batches) {
+    const bool is_authorized = is_batch_authorized(basis.configuration_state->configuration, *batch);
+    const std::string_view member = copy_text(batch->member);
+    for (const BatchItem& item : batch->items) {
+      const TransferFields& fields = item.fields;
+      prepared->transfers.push_back(
+          {{member, copy_text(fields.debtor_account), copy_text(fields.creditor_account),
+            copy_text(fields.currency), fields.amount_minor,
+            compute_account_hash(basis.hash_seed, fields.debtor_account, fields.currency),
+            compute_account_hash(basis.hash_seed, fields.creditor_account, fields.currency),
+            fields.operation},
+           fields.created_at,
+           get_content_tag(item.transfer_digest),
+           &item,
+           is_authorized});
+    }
+  }
+  prepared->basis = std::move(basis);
+  return prepared;
+}
+
+}  // namespace lemark

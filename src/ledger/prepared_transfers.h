@@ -1,0 +1,36 @@
+#pragma once
+
+#include "ledger/configuration_state.h"
+#include "ledger/operations.h"
+
+namespace lemark {
+
+// The values of a Ledger on which prepare_transfers depends.
+struct PreparationBasis {
+  SharedConfigurationState configuration_state;
+  uint64_t hash_seed = 0;
+
+  bool operator==(const PreparationBasis&) const = default;
+};
+
+struct PreparedTransfer {
+  OperationFields fields;
+  Timestamp created_at = 0;
+  uint64_t content_tag = 0;
+  const BatchItem* item = nullptr;
+  bool is_authorized = false;
+};
+
+// What execution reads of a frame's transfers, in two arrays. In the batches, which another core has parsed,
+// the same values cost several cache misses per transfer.
+struct PreparedTransfers {
+  PreparationBasis basis;
+  std::vector<PreparedTransfer> transfers;
+  std::vector<char> texts;  // The strings of `transfers` point into it.
+};
+using SharedPreparedTransfers = std::shared_ptr<const PreparedTransfers>;
+
+// Thread-safe. The result is valid while `batches` are alive.
+SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<const SharedBatch> batches);
+
+}  // namespace lemark
