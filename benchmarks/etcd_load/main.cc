@@ -1,14 +1,17 @@
 // A closed-loop load generator for etcd, with the payloads of `lemark bench`. A closed loop finds the
 // highest throughput, and reports a lower latency than an open loop would, so both favour etcd.
 
+#include <absl/synchronization/mutex.h>
 #include <grpcpp/generic/generic_stub.h>
+#include <grpcpp/grpcpp.h>
 #include <grpcpp/impl/codegen/proto_utils.h>
 
 #include <ctime>
+#include <deque>
+#include <thread>
 
-#include "client/event_loop.h"
+#include "client/backoff.h"
 #include "etcd_kv.pb.h"
-#include "rpc/credentials.h"
 #include "tools/bench/measurements.h"
 #include "tools/bench/workload.h"
 
@@ -34,11 +37,10 @@ class PutWorker {
  public:
   PutWorker(const LoadOptions& options, const PayloadGenerator& payloads, LoadResults& results)
       : options_(options), payloads_(payloads), results_(results), stub_(create_channel(options.address)) {}
-  ~PutWorker() { executor_.wait_until_idle(); }
 
   void start_requests(size_t concurrency, TimePoint end_time) {
     end_time_ = end_time;
-    for (size_t count = 0; count < concurrency; ++count) executor_.post_task([this] { send_request(); });
+    thread_ = std::jthread([this, concurrency] { run_requests(concurrency); });
   }
 
  private:
@@ -47,6 +49,7 @@ class PutWorker {
     std::unique_ptr<grpc::ClientAsyncResponseReader<etcd_kv::Response>> reader;
     etcd_kv::Response response;
     grpc::Status status;
+    TimePoint send_time = Clock::now();
   };
 
   static std::shared_ptr<grpc::Channel> create_channel(const std::string& address) {
@@ -69,24 +72,34 @@ class PutWorker {
     for (size_t count = 0; count < options_.puts_per_request; ++count) {
       fill_put(*transaction.add_success()->mutable_put());
     }
-    auto call = std::make_shared<Call>();
-    call->context.set_deadline(to_grpc_deadline(end_time_ + std::chrono::seconds(30)));
+    auto call = std::make_unique<Call>();
+    call->context.set_deadline(std::chrono::system_clock::now() + std::chrono::seconds(30));
     call->reader = options_.puts_per_request == 1
                        ? stub_.PrepareUnaryCall(&call->context, "/etcdserverpb.KV/Put",
-                                                transaction.success(0).put(), executor_.get_queue())
-                       : stub_.PrepareUnaryCall(&call->context, "/etcdserverpb.KV/Txn", transaction,
-                                                executor_.get_queue());
+                                                transaction.success(0).put(), &queue_)
+                       : stub_.PrepareUnaryCall(&call->context, "/etcdserverpb.KV/Txn", transaction, &queue_);
     call->reader->StartCall();
-    const auto finish_call = [this, call, send_time = Clock::now()](bool /*is_ok*/) {
+    Call* tag = call.release();
+    tag->reader->Finish(&tag->response, &tag->status, tag);
+  }
+
+  void run_requests(size_t concurrency) {
+    for (size_t count = 0; count < concurrency; ++count) send_request();
+    void* tag = nullptr;
+    for (bool is_ok = false; concurrency > 0 && queue_.Next(&tag, &is_ok);) {
+      const std::unique_ptr<Call> call(static_cast<Call*>(tag));
       const TimePoint now = Clock::now();
       if (call->status.ok()) {
-        results_.latencies.add_sample(std::chrono::duration_cast<Duration>(now - send_time));
+        results_.latencies.add_sample(std::chrono::duration_cast<Duration>(now - call->send_time));
       } else {
         results_.failures.add_failure(call->status.error_message());
       }
-      if (now < end_time_) send_request();
-    };
-    call->reader->Finish(&call->response, &call->status, executor_.create_tag(finish_call));
+      if (now < end_time_) {
+        send_request();
+      } else {
+        --concurrency;
+      }
+    }
   }
 
   const LoadOptions& options_;
@@ -97,14 +110,15 @@ class PutWorker {
   uint64_t put_count_ = 0;
   TimePoint end_time_;
   grpc::TemplatedGenericStub<google::protobuf::Message, etcd_kv::Response> stub_;
-  EventLoop loop_;
-  Executor executor_{loop_};
+  grpc::CompletionQueue queue_;
+  std::jthread thread_;
 };
 
 double get_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
 void run_load(const LoadOptions& options) {
-  configure_grpc_runtime();
+  // Debian's Abseil enables a deadlock detector that serialises every mutex operation.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   const PayloadGenerator payloads(options.use_random_payload ? PayloadKind::random : PayloadKind::xml,
                                   BenchOptions().payload_bytes, std::random_device{}());
   LoadResults results;

@@ -1,1 +1,1 @@
-lemark_add_library(client lemark_rpc)
+lemark_add_library(client lemark_rpc lemark_http2)

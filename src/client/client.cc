@@ -185,8 +185,18 @@ ReplicaStatus Client::get_replica_status(ReplicaId replica, Duration timeout) {
   });
 }
 
-std::shared_ptr<grpc::Channel> Client::get_channel(ReplicaId replica) {
-  return connections_->get_channel(replica);
+Bytes Client::call_method(ReplicaId replica, std::string_view method, std::string_view request,
+                          Duration timeout) {
+  return wait_for_result<Bytes>([&](const Callback<Bytes>& callback) {
+    connections_->get_executor().post_task([=, this] {
+      connections_->start_encoded_call(replica, method, request, Clock::now() + timeout,
+                                       [callback](const Result<ByteView>& response) {
+                                         if (const auto* error = std::get_if<Error>(&response))
+                                           return callback(*error);
+                                         callback(to_bytes(std::get<ByteView>(response)));
+                                       });
+    });
+  });
 }
 
 const std::string& Client::get_name() const { return connections_->get_name(); }

@@ -9,10 +9,6 @@
 #include "client/types.h"
 #include "common/clock.h"
 
-namespace grpc {
-class Channel;
-}
-
 namespace lemark {
 
 class Connections;
@@ -22,9 +18,10 @@ class Submitter;
 
 // A connection of one member or auditor to the ledger. Thread-safe.
 //
-// The client finds the leader, batches, retries and verifies every receipt. Each callback runs exactly
-// once, on a thread of the context or, for an immediate refusal, inside the call. A callback may call the
-// asynchronous methods, but must not block, throw or destroy the client. Blocking methods throw Error.
+// The client selects the nearest healthy replica, batches, retries and verifies every receipt. Each callback
+// runs exactly once, on a thread of the context or, for an immediate refusal, inside the call. A callback may
+// call the asynchronous methods, but must not block, throw or destroy the client. Blocking methods throw
+// Error.
 class Client {
  public:
   // `name` is the party that `key` belongs to. Connections open on first use.
@@ -54,7 +51,7 @@ class Client {
   // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
   std::vector<Result<TransferAnswer>> submit_transfers(const std::vector<TransferRequest>& transfers);
 
-  // Reads are linearizable. They rotate over the replicas and fail over, unless `replica` selects one.
+  // Reads are linearizable. They go to the nearest replicas and fail over, unless `replica` selects one.
   void get_balance_async(BalanceQuery query, Callback<BalanceAnswer> callback,
                          ReplicaId replica = no_replica);
   BalanceAnswer get_balance(BalanceQuery query, ReplicaId replica = no_replica);
@@ -85,8 +82,9 @@ class Client {
 
   // The local view of one replica, without retries.
   ReplicaStatus get_replica_status(ReplicaId replica, Duration timeout = std::chrono::seconds(1));
-  // The authenticated channel to `replica`, for calls that this class does not wrap.
-  std::shared_ptr<grpc::Channel> get_channel(ReplicaId replica);
+  // Makes a unary call that this class does not wrap, without retries, and returns the encoded response.
+  // `method` is such as "Operator/GetStatistics".
+  Bytes call_method(ReplicaId replica, std::string_view method, std::string_view request, Duration timeout);
 
   const std::string& get_name() const;
   ClientContext& get_context() const { return *context_; }

@@ -1,14 +1,27 @@
 #include "client/connections.h"
 
 #include "client/replica_tracker.h"
-#include "rpc/credentials.h"
 
 namespace lemark {
 namespace {
 
 constexpr Duration history_refresh_interval = std::chrono::milliseconds(100);
 constexpr Duration poll_timeout = std::chrono::seconds(1);
-constexpr Duration connection_check_timeout = std::chrono::seconds(3);
+constexpr Duration poll_check_interval = std::chrono::milliseconds(10);
+// A program that ends sooner makes one TLS handshake, and not one per voter.
+constexpr Duration first_poll_delay = std::chrono::milliseconds(30);
+// A half-open connection closes within three intervals.
+constexpr Duration keepalive_interval = std::chrono::seconds(1);
+
+// The clients of one thread that have the same key share a context.
+http2::TlsContext get_tls_context(const SigningKey& key) {
+  thread_local std::map<PublicKey, std::weak_ptr<SSL_CTX>> contexts;
+  if (http2::TlsContext context = contexts[key.get_public_key()].lock()) return context;
+  std::erase_if(contexts, [](const auto& entry) { return entry.second.expired(); });
+  http2::TlsContext context = http2::create_client_context(key);
+  contexts[key.get_public_key()] = context;
+  return context;
+}
 
 }  // namespace
 
@@ -18,60 +31,88 @@ Connections::Connections(ClientContext& context, std::string name, const Signing
       name_(std::move(name)),
       key_(key),
       options_(std::move(options)),
-      executor_(context.assign_event_loop()) {
+      executor_(context.assign_event_loop()),
+      spread_index_(context.get_tracker().take_spread_index()) {
   validate_party_name("name", name_);
 }
 
-std::shared_ptr<grpc::Channel> Connections::get_channel(ReplicaId replica) {
-  return get_endpoint(replica).channel;
-}
-
-std::shared_ptr<Connections::Stub> Connections::get_stub(ReplicaId replica) {
-  return get_endpoint(replica).stub;
-}
-
-void Connections::connect_next_voter() {
-  const auto configuration = context_.get_configuration();
-  const ReplicaRecord& replica =
-      configuration->replicas[connection_check_count_++ % configuration->replicas.size()];
-  if (replica.is_voter) get_channel(replica.id)->GetState(/*try_to_connect=*/true);
-}
-
-void Connections::reset_channel(ReplicaId replica) {
-  const std::lock_guard lock(mutex_);
-  endpoints_.erase(replica);
-}
-
-Connections::Endpoint Connections::get_endpoint(ReplicaId replica) {
-  const std::lock_guard lock(mutex_);
+const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(ReplicaId replica) {
   const auto configuration = context_.get_configuration();
   const ReplicaRecord* record = configuration->find_replica(replica);
-  const auto found = endpoints_.find(replica);
-  if (found != endpoints_.end() && (record == nullptr || record->public_key == found->second.replica_key))
-    return found->second;
-  if (record == nullptr) {
+  if (record == nullptr && !endpoints_.contains(replica)) {
     throw_error(ErrorCode::invalid_argument, "configuration {} has no replica {}", configuration->number,
                 format_replica_name(replica));
   }
-  const auto channel = create_replica_channel(*record, key_);
-  return endpoints_[replica] = {channel, v1::Ledger::NewStub(channel), record->public_key};
+  auto& [connection, replica_key] = endpoints_[replica];
+  if (record == nullptr || (connection && !connection->is_closed() && replica_key == record->public_key))
+    return connection;
+  if (connection) connection->close_connection("the replica has a new key");
+  if (!tls_context_) tls_context_ = get_tls_context(key_);
+  replica_key = record->public_key;
+  connection = http2::ClientConnection::open_connection(executor_.get_loop(),
+                                                        {.address = record->client_address,
+                                                         .server_key = record->public_key,
+                                                         .tls_context = tls_context_,
+                                                         .keepalive_interval = keepalive_interval});
+  return connection;
+}
+
+http2::CallHeaders Connections::create_headers(std::string_view method,
+                                               std::optional<TimePoint> deadline) const {
+  return {fmt::format("/lemark.v1.{}", method), deadline, context_.get_configuration()->number};
+}
+
+void Connections::start_encoded_call(ReplicaId replica, std::string_view method, std::string_view request,
+                                     TimePoint deadline, Callback<ByteView> callback) {
+  if (is_closed_) return callback(create_closed_error());
+  const auto connection = capture_error([&] { return get_connection(replica); });
+  if (const auto* error = std::get_if<Error>(&connection)) return callback(*error);
+  executor_.add_work_count(1);
+  const auto stream =
+      std::make_shared<http2::UnaryStream>([this, replica, callback = std::move(callback)](
+                                               const http2::Status& status, ByteView response) mutable {
+        std::exchange(callback, nullptr)(status.is_ok() ? Result<ByteView>(response)
+                                                        : attribute_error(replica, http2::to_error(status)));
+        executor_.add_work_count(-1);
+      });
+  std::get<0>(connection)->start_call(create_headers(method, deadline), stream);
+  stream->send_message(to_byte_view(request));
+  stream->finish_output();
 }
 
 void Connections::request_replica_status(ReplicaId replica, TimePoint deadline,
                                          Callback<ReplicaStatus> callback) {
-  start_call<ReplicaStatus>(replica, &Stub::AsyncGetReplicaStatus, v1::GetReplicaStatusRequest(), deadline,
-                            std::move(callback));
+  start_call<ReplicaStatus, v1::GetReplicaStatusResponse>(
+      replica, "Ledger/GetReplicaStatus", v1::GetReplicaStatusRequest(), deadline, std::move(callback));
 }
 
-void Connections::poll_replicas(TimePoint now) {
-  for (const ReplicaId replica : context_.get_tracker().start_polls(now)) {
+void Connections::track_replicas(TimePoint now) {
+  if (is_closed_ || !context_.get_tracker().record_activity(now)) return;
+  is_polling_ = true;
+  executor_.schedule_task(now + first_poll_delay, [this] { poll_replicas(); });
+}
+
+void Connections::poll_replicas() {
+  ReplicaTracker& tracker = context_.get_tracker();
+  const TimePoint now = Clock::now();
+  // Another client's key may be valid.
+  if (std::exchange(was_poll_denied_, false) || is_closed_ || tracker.is_idle(now)) {
+    is_polling_ = false;
+    return tracker.release_polling();
+  }
+  for (const ReplicaId replica : tracker.start_polls(now)) {
     request_replica_status(replica, now + poll_timeout, [this, replica](const Result<ReplicaStatus>& result) {
+      if (is_closed_) return context_.get_tracker().cancel_poll(replica);
       const auto* status = std::get_if<ReplicaStatus>(&result);
       context_.get_tracker().finish_poll(replica, status, Clock::now());
-      if (status != nullptr && status->configuration_number > context_.get_configuration()->number)
+      if (status == nullptr) {
+        was_poll_denied_ |= std::get<Error>(result).get_code() == ErrorCode::permission_denied;
+      } else if (status->configuration_number > context_.get_configuration()->number) {
         refresh_history(replica);
+      }
     });
   }
+  executor_.schedule_task(now + poll_check_interval, [this] { poll_replicas(); });
 }
 
 void Connections::refresh_history(ReplicaId replica) {
@@ -92,8 +133,8 @@ void Connections::refresh_history(ReplicaId replica) {
       context_.get_tracker().record_failure(replica, Clock::now());
     }
   };
-  start_call<HistoryPage>(replica, &Stub::AsyncGetHistory, request, now + poll_timeout,
-                          std::move(adopt_page));
+  start_call<HistoryPage, v1::GetHistoryResponse>(replica, "Ledger/GetHistory", request, now + poll_timeout,
+                                                  std::move(adopt_page));
 }
 
 void Connections::confirm_refusal(uint64_t configuration_number, std::function<void(bool)> callback) {
@@ -124,49 +165,13 @@ void Connections::advance_refusal_check(ReplicaId replica, const Result<ReplicaS
              check.max_configuration_number <= number);
 }
 
-void Connections::check_connections() {
-  if (Clock::now() < next_connection_check_time_) return;
-  const TimePoint deadline = next_connection_check_time_ = Clock::now() + connection_check_timeout;
-  const ReplicaSet voters = context_.get_tracker().get_voters();
-  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
-    if (!contains_replica(voters, replica)) continue;
-    request_replica_status(replica, deadline, [this, replica](const Result<ReplicaStatus>& result) {
-      const auto* error = std::get_if<Error>(&result);
-      if (error == nullptr || error->get_code() != ErrorCode::unavailable) return;
-      const std::lock_guard lock(mutex_);
-      // A handshake in progress is left alone, or a backlog of them would never end.
-      const auto found = endpoints_.find(replica);
-      if (found != endpoints_.end() &&
-          found->second.channel->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_READY)
-        endpoints_.erase(found);
-    });
-  }
-}
-
 void Connections::close_connections() {
   is_closed_ = true;
-  for (grpc::ClientContext* call : active_calls_) call->TryCancel();
+  for (const auto& [replica, endpoint] : endpoints_)
+    endpoint.connection->close_connection(create_closed_error().what());
+  executor_.expire_timers();
 }
 
 Error Connections::create_closed_error() { return {ErrorCode::unavailable, "the client was closed"}; }
-
-bool is_retryable(const Error& error) {
-  const ErrorCode code = error.get_code();
-  return code == ErrorCode::not_leader || code == ErrorCode::unavailable || code == ErrorCode::overloaded;
-}
-
-Error create_timeout_error(Duration timeout, std::string_view last_failure) {
-  return {ErrorCode::unavailable, fmt::format("timed out after {:g} s; last failure: {}",
-                                              std::chrono::duration<double>(timeout).count(), last_failure)};
-}
-
-Error attribute_error(ReplicaId replica, const Error& error) {
-  return {error.get_code(), fmt::format("{}: {}", format_replica_name(replica), error.what())};
-}
-
-Error create_bad_answer_error(ReplicaId replica, const Error& cause) {
-  return {ErrorCode::unavailable,
-          fmt::format("{} sent an invalid answer: {}", format_replica_name(replica), cause.what())};
-}
 
 }  // namespace lemark

@@ -1,16 +1,26 @@
 #include "client/context.h"
 
 #include "client/certificate_cache.h"
-#include "client/event_loop.h"
 #include "client/replica_tracker.h"
 #include "common/atomic.h"
-#include "rpc/credentials.h"
+#include "http2/event_loop.h"
 
 namespace lemark {
 namespace {
 
 constexpr Duration history_reload_interval = std::chrono::milliseconds(10);
 constexpr Duration history_retry_interval = std::chrono::seconds(1);
+constexpr Duration max_poll_interval = std::chrono::microseconds(250);
+
+std::vector<ReplicaSet> group_voters_by_site(const Configuration& configuration) {
+  std::map<std::string_view, ReplicaSet> voters_by_site;
+  for (const ReplicaRecord& replica : configuration.replicas) {
+    if (replica.is_voter) voters_by_site[replica.site] |= to_replica_set(replica.id);
+  }
+  std::vector<ReplicaSet> sites(voters_by_site.size());
+  std::ranges::transform(voters_by_site, sites.begin(), [](const auto& entry) { return entry.second; });
+  return sites;
+}
 
 // True if `history` has a disaster recovery that `known` lacks.
 bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHistory& known) {
@@ -28,10 +38,11 @@ bool has_new_recovery(const ConfigurationHistory& history, const ConfigurationHi
 ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count, SharedIndex commit_index)
     : view_{std::make_shared<const ConfigurationHistory>(std::move(history)), std::move(commit_index),
             std::make_shared<CertificateCache>()},
-      tracker_(std::make_unique<ReplicaTracker>(view_.history->get_latest().get_voters())) {
+      tracker_(std::make_unique<ReplicaTracker>(group_voters_by_site(view_.history->get_latest()))) {
   if (thread_count == 0) throw_error(ErrorCode::invalid_argument, "thread_count is 0, expected at least 1");
-  configure_grpc_runtime();
-  while (event_loops_.size() < thread_count) event_loops_.push_back(std::make_unique<EventLoop>());
+  while (event_loops_.size() < thread_count)
+    event_loops_.push_back(
+        std::make_unique<http2::EventLoop>("lemark-client", ThreadClass::relay, max_poll_interval));
 }
 
 ClientContext::~ClientContext() = default;
@@ -59,7 +70,7 @@ void ClientContext::adopt_history(ConfigurationHistory history) {
     view_.commit_index = create_index_ ? create_index_(history) : std::make_shared<std::atomic<LogIndex>>(0);
     view_.certificates = std::make_shared<CertificateCache>();
   }
-  tracker_->set_voters(history.get_latest().get_voters());
+  tracker_->set_sites(group_voters_by_site(history.get_latest()));
   view_.history = std::make_shared<const ConfigurationHistory>(std::move(history));
 }
 
@@ -121,6 +132,8 @@ std::shared_ptr<const VerifiedRange> ClientContext::verify_receipts(ReceiptRange
   return std::make_shared<const VerifiedRange>(VerifiedRange{std::move(range), std::move(configuration)});
 }
 
-EventLoop& ClientContext::assign_event_loop() { return *event_loops_[client_count_++ % event_loops_.size()]; }
+http2::EventLoop& ClientContext::assign_event_loop() {
+  return *event_loops_[client_count_++ % event_loops_.size()];
+}
 
 }  // namespace lemark

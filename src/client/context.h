@@ -11,12 +11,15 @@
 
 namespace lemark {
 
-class CertificateCache;
+namespace http2 {
 class EventLoop;
+}
+
+class CertificateCache;
 class ReplicaTracker;
 
 // What the clients of one ledger share within a process: threads, verified certificates, the newest
-// receipted index and the location of the leader. Thread-safe.
+// receipted index and the distance and health of the replicas. Thread-safe.
 class ClientContext {
  public:
   using SharedIndex = std::shared_ptr<std::atomic<LogIndex>>;
@@ -48,7 +51,7 @@ class ClientContext {
   void raise_commit_index(LogIndex index);
 
   // For the library's own use.
-  EventLoop& assign_event_loop();
+  http2::EventLoop& assign_event_loop();
   // Reads the followed file if it has changed. Most calls return at once.
   void reload_history_file();
   ReplicaTracker& get_tracker() { return *tracker_; }
@@ -74,7 +77,7 @@ class ClientContext {
   IndexFactory create_index_;
   std::atomic<size_t> client_count_ = 0;
   std::unique_ptr<ReplicaTracker> tracker_;
-  std::vector<std::unique_ptr<EventLoop>> event_loops_;  // Last, so that the threads stop first.
+  std::vector<std::unique_ptr<http2::EventLoop>> event_loops_;  // Last, so that the threads stop first.
 };
 
 }  // namespace lemark

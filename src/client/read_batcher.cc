@@ -5,10 +5,12 @@
 namespace lemark {
 namespace {
 
-// How long attempts wait behind a slow request, and the resolution of their timeouts.
+// The resolution of the attempts' timeouts.
 constexpr Duration tick_interval = std::chrono::milliseconds(10);
 // After this silence, status polls find the replicas that are up, so that a retry goes to one of them.
-constexpr Duration suspicion_timeout = std::chrono::milliseconds(200);
+constexpr Duration suspicion_timeout = std::chrono::milliseconds(30);
+// A client changes to the next of the nearest replicas after this many queries.
+constexpr uint64_t queries_per_replica = 512;
 constexpr Duration probe_interval = std::chrono::milliseconds(100);
 
 std::vector<ReadAttempt> take_attempts(std::deque<ReadAttempt>& queue, size_t max_count) {
@@ -24,32 +26,39 @@ void fail_attempts(std::deque<ReadAttempt>& queue, size_t count, ReplicaId repli
 
 }  // namespace
 
-void ReadBatcher::add_attempt(ReplicaId replica, ReplicaId excluded_replica, ReadAttempt attempt) {
-  const Route route(replica, excluded_replica);
-  Queue& queue = queues_[route];
-  queue.attempts.push_back(std::move(attempt));
-  send_queued_attempts(route, queue);
+void ReadBatcher::add_attempt(ReplicaId replica, ReplicaSet excluded_replicas, ReadAttempt attempt) {
+  queues_[{replica, excluded_replicas}].push_back(std::move(attempt));
+  if (std::exchange(is_send_scheduled_, true)) return;
+  connections_.get_executor().schedule_task({}, [this] {
+    is_send_scheduled_ = false;
+    send_all_attempts();
+  });
+}
+
+void ReadBatcher::send_all_attempts() {
+  for (auto& [route, queue] : queues_) send_queued_attempts(route, queue);
+  std::erase_if(queues_, [](const auto& entry) { return entry.first.second != 0 && entry.second.empty(); });
 }
 
 void ReadBatcher::send_queued_attempts(Route route, Queue& queue) {
   if (connections_.is_closed()) {
-    return fail_attempts(queue.attempts, SIZE_MAX, no_replica, Connections::create_closed_error());
+    return fail_attempts(queue, SIZE_MAX, no_replica, Connections::create_closed_error());
   }
-  while (queue.attempts.size() >= (queue.awaited_replica == no_replica ? 1 : max_read_query_count)) {
+  while (!queue.empty()) {
     schedule_tick();
-    const size_t query_count = std::min(queue.attempts.size(), max_read_query_count);
+    const size_t query_count = std::min(queue.size(), max_read_query_count);
     const ReplicaId replica = select_replica(route, query_count);
     if (replica == no_replica) return;
     const size_t capacity = get_capacity(replica, query_count);
     const auto stream = capture_error([&] { return &open_stream(replica); });
     if (const auto* error = std::get_if<Error>(&stream)) {
-      return fail_attempts(queue.attempts, SIZE_MAX, no_replica, *error);
+      return fail_attempts(queue, SIZE_MAX, no_replica, *error);
     }
     ReadStream& open = *std::get<ReadStream*>(stream);
-    open.send_attempts(take_attempts(queue.attempts, capacity),
+    open.send_attempts(take_attempts(queue, capacity),
                        route.first == no_replica &&
                            std::popcount(connections_.get_context().get_tracker().get_voters()) > 1);
-    queue.awaited_replica = replica;
+    sent_query_count_ += capacity;
   }
 }
 
@@ -70,27 +79,25 @@ ReplicaId ReadBatcher::select_replica(Route route, size_t query_count) {
   const auto has_capacity = [&](ReplicaId replica) { return get_capacity(replica, query_count) > 0; };
   if (route.first != no_replica) return has_capacity(route.first) ? route.first : no_replica;
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
-  if (route.second == no_replica) {
-    const ReplicaId replica = tracker.select_read_replica(query_count, Clock::now());
-    if (has_capacity(replica)) return replica;
-  }
+  const TimePoint now = Clock::now();
+  connections_.track_replicas(now);
+  const uint64_t spread_index = connections_.get_spread_index() + sent_query_count_ / queries_per_replica;
+  const ReplicaId nearest = tracker.select_read_replica(spread_index, route.second, now);
+  if (has_capacity(nearest)) return nearest;
   for (int count = std::popcount(tracker.get_voters()); count > 0; --count) {
-    const ReplicaId replica = tracker.select_replica(route.second, Clock::now());
+    const ReplicaId replica = tracker.select_replica(route.second, now);
     if (has_capacity(replica)) return replica;
   }
   return no_replica;
 }
 
-// A stream is replaced together with its channel, whose connection is suspected to be dead.
 ReadStream& ReadBatcher::open_stream(ReplicaId replica) {
-  auto stub = connections_.get_stub(replica);
-  std::shared_ptr<ReadStream>& stream = streams_[replica];
-  if (stream && !stream->has_ended() && stream->get_stub() == stub) return *stream;
-  if (stream) stream->cancel_stream();
-  stream = std::make_shared<ReadStream>(connections_, replica, std::move(stub),
-                                        [this, replica] { handle_progress(replica); });
+  const auto found = streams_.find(replica);
+  if (found != streams_.end() && !found->second->has_ended()) return *found->second;
+  const auto stream =
+      std::make_shared<ReadStream>(connections_, replica, [this, replica] { handle_progress(replica); });
   stream->start_stream();
-  return *stream;
+  return *(streams_[replica] = stream);
 }
 
 void ReadBatcher::handle_progress(ReplicaId replica) {
@@ -99,10 +106,7 @@ void ReadBatcher::handle_progress(ReplicaId replica) {
   } else {
     next_probe_times_[replica] = Clock::now() + probe_interval;
   }
-  for (auto& [route, queue] : queues_) {
-    if (queue.awaited_replica == replica) queue.awaited_replica = no_replica;
-    send_queued_attempts(route, queue);
-  }
+  send_all_attempts();
 }
 
 void ReadBatcher::schedule_tick() {
@@ -113,24 +117,22 @@ void ReadBatcher::schedule_tick() {
 void ReadBatcher::handle_tick() {
   is_tick_scheduled_ = false;
   const TimePoint now = Clock::now();
+  ReplicaTracker& tracker = connections_.get_context().get_tracker();
   for (const auto& [replica, stream] : std::map(streams_)) {
-    if (!stream->expire_attempts(now)) continue;
+    const bool is_silent = stream->get_silence(now) >= suspicion_timeout;
+    const bool is_failing = is_silent && tracker.is_failing(replica, now) &&
+                            tracker.find_nearest_replica(0, 0, now) != no_replica;
+    if (!stream->expire_attempts(now, is_failing)) continue;
     schedule_tick();
-    if (stream->get_silence(now) >= suspicion_timeout) connections_.poll_replicas(now);
+    if (is_silent) tracker.request_polls(now);
   }
   for (auto& [route, queue] : queues_) {
-    const auto unexpired = std::ranges::find_if(
-        queue.attempts, [&](const ReadAttempt& attempt) { return attempt.deadline > now; });
-    fail_attempts(queue.attempts, unexpired - queue.attempts.begin(), no_replica,
+    const auto unexpired =
+        std::ranges::find_if(queue, [&](const ReadAttempt& attempt) { return attempt.deadline > now; });
+    fail_attempts(queue, unexpired - queue.begin(), no_replica,
                   Error(ErrorCode::overloaded, "the replicas have not answered the earlier reads"));
-    queue.awaited_replica = no_replica;
     send_queued_attempts(route, queue);
   }
-}
-
-void ReadBatcher::close_streams() {
-  for (const auto& [replica, stream] : streams_) stream->cancel_stream();
-  for (auto& [route, queue] : queues_) send_queued_attempts(route, queue);
 }
 
 }  // namespace lemark

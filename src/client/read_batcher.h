@@ -4,25 +4,22 @@
 
 namespace lemark {
 
-// Sends attempts over one stream per replica. Those that arrive while a request is in flight share the next
-// one, because a message costs both sides far more than a read does. Every method runs on the executor's
-// thread.
+// Sends attempts over one stream per replica. Those of one iteration of the loop share a message, which costs
+// both sides more than a read does. Every method runs on the executor's thread.
 class ReadBatcher {
  public:
   explicit ReadBatcher(Connections& connections) : connections_(connections) {}
 
-  // With no_replica as `replica`, each request selects one other than `excluded_replica`.
-  void add_attempt(ReplicaId replica, ReplicaId excluded_replica, ReadAttempt attempt);
+  // With no_replica as `replica`, each request selects the nearest outside `excluded_replicas`.
+  void add_attempt(ReplicaId replica, ReplicaSet excluded_replicas, ReadAttempt attempt);
   // Fails every attempt. Requires that the connections are closed.
-  void close_streams();
+  void close_streams() { send_all_attempts(); }
 
  private:
-  using Route = std::pair<ReplicaId, ReplicaId>;  // The two arguments of add_attempt.
-  struct Queue {
-    std::deque<ReadAttempt> attempts;
-    ReplicaId awaited_replica = no_replica;  // Set from a request until a response or the next tick.
-  };
+  using Route = std::pair<ReplicaId, ReplicaSet>;  // The two arguments of add_attempt.
+  using Queue = std::deque<ReadAttempt>;
 
+  void send_all_attempts();
   void send_queued_attempts(Route route, Queue& queue);
   // How many of `query_count` queries `replica` can take now.
   size_t get_capacity(ReplicaId replica, size_t query_count) const;
@@ -38,6 +35,8 @@ class ReadBatcher {
   std::map<ReplicaId, std::shared_ptr<ReadStream>> streams_;
   // For the replicas whose last finished stream never had a connection.
   std::map<ReplicaId, TimePoint> next_probe_times_;
+  uint64_t sent_query_count_ = 0;
+  bool is_send_scheduled_ = false;
   bool is_tick_scheduled_ = false;
 };
 

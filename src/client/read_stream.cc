@@ -12,11 +12,8 @@ constexpr Duration max_latency_sample = std::chrono::seconds(1);
 
 }  // namespace
 
-ReadStream::ReadStream(Connections& connections, ReplicaId replica, std::shared_ptr<Connections::Stub> stub,
-                       std::function<void()> handle_progress)
-    : StreamCall(connections, replica),
-      stub_(std::move(stub)),
-      handle_progress_(std::move(handle_progress)) {}
+ReadStream::ReadStream(Connections& connections, ReplicaId replica, std::function<void()> handle_progress)
+    : StreamCall(connections, replica), handle_progress_(std::move(handle_progress)) {}
 
 void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica) {
   const TimePoint now = Clock::now();
@@ -24,7 +21,7 @@ void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other
     smoothed_latency_ = {};  // That of an earlier backlog says nothing about an idle stream.
     silence_start_time_ = now;
   }
-  v1::ReadRequest& request = write_queue_.emplace_back();
+  v1::ReadRequest request;
   request.set_first_query_id(next_query_id_);
   for (ReadAttempt& attempt : attempts) {
     *request.add_queries() = to_read_proto(attempt.query);
@@ -33,15 +30,16 @@ void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other
                                        has_other_replica ? std::optional(timeout) : std::nullopt,
                                        std::move(attempt.handle_answer)};
   }
-  start_write();
+  send_proto(request);
 }
 
-bool ReadStream::expire_attempts(TimePoint now) {
+bool ReadStream::expire_attempts(TimePoint now, bool is_failing) {
   std::vector<decltype(OpenQuery::handle_answer)> handlers;
   bool has_attempt = false;
   for (auto entry = open_queries_.lower_bound(first_attempt_id_); entry != open_queries_.end(); ++entry) {
     auto& [id, query] = *entry;
-    const bool is_silent = query.max_silence && now - silence_start_time_ >= *query.max_silence;
+    const bool is_silent =
+        query.max_silence && (is_failing || now - silence_start_time_ >= *query.max_silence);
     if (query.handle_answer && (now >= query.deadline || is_silent)) {
       handlers.push_back(std::exchange(query.handle_answer, {}));
     }
@@ -52,13 +50,6 @@ bool ReadStream::expire_attempts(TimePoint now) {
     handle_answer(replica_, attribute_error(replica_, Error(ErrorCode::unavailable, "the read timed out")));
   }
   return has_attempt;
-}
-
-bool ReadStream::prepare_request(v1::ReadRequest& request) {
-  if (write_queue_.empty()) return false;
-  request = std::move(write_queue_.front());
-  write_queue_.pop_front();
-  return true;
 }
 
 void ReadStream::handle_response(const v1::ReadResponse& response) {

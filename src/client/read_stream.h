@@ -19,27 +19,24 @@ struct ReadAttempt {
 //
 // A query occupies the stream's window until the replica answers it, even after its attempt has timed out.
 // Timeouts also grow with the latency of the answers. So retries add no load to a replica that is behind.
-class ReadStream final : public StreamCall<v1::ReadRequest, v1::ReadResponse> {
+class ReadStream final : public StreamCall<v1::ReadResponse> {
  public:
   // `handle_progress` runs after each response, and after the stream has ended.
-  ReadStream(Connections& connections, ReplicaId replica, std::shared_ptr<Connections::Stub> stub,
-             std::function<void()> handle_progress);
+  ReadStream(Connections& connections, ReplicaId replica, std::function<void()> handle_progress);
 
-  void start_stream() { start_call(*stub_, &Connections::Stub::AsyncRead); }
+  void start_stream() { start_call("Ledger/Read"); }
   // Requires 1 to max_read_query_count attempts, and at most get_free_query_count.
   // With `has_other_replica`, a timeout also counts the stream's silence before the attempt.
   void send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica);
-  // Fails the attempts whose timeout has passed. Returns true if others remain.
-  bool expire_attempts(TimePoint now);
-  // Fails every attempt, asynchronously.
-  void cancel_stream() { cancel_call(); }
+  // Fails the attempts whose timeout has passed and, if `is_failing`, those that another replica can answer.
+  // Returns true if others remain.
+  bool expire_attempts(TimePoint now, bool is_failing);
 
   size_t get_free_query_count() const { return max_open_query_count - open_queries_.size(); }
   // How long the replica has left its open queries without any answer.
   Clock::duration get_silence(TimePoint now) const {
     return open_queries_.empty() ? Clock::duration() : now - silence_start_time_;
   }
-  const std::shared_ptr<Connections::Stub>& get_stub() const { return stub_; }
 
  private:
   struct OpenQuery {
@@ -49,14 +46,11 @@ class ReadStream final : public StreamCall<v1::ReadRequest, v1::ReadResponse> {
     decltype(ReadAttempt::handle_answer) handle_answer;  // Empty after a timeout.
   };
 
-  bool prepare_request(v1::ReadRequest& request) override;
   void handle_response(const v1::ReadResponse& response) override;
   void handle_end(const Error& error) override;
   void accept_answer(const v1::ReadResponse::Answer& message);
 
-  const std::shared_ptr<Connections::Stub> stub_;
   const std::function<void()> handle_progress_;
-  std::deque<v1::ReadRequest> write_queue_;
   std::optional<Error> bad_answer_error_;
   std::map<uint64_t, OpenQuery> open_queries_;  // By query ID.
   uint64_t next_query_id_ = 0;

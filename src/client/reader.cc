@@ -19,17 +19,20 @@ struct ReadCall;
 template <>
 struct ReadCall<WatchQuery> {
   using Answer = WatchAnswer;
-  static constexpr auto method = &Connections::Stub::AsyncWatch;
+  using Response = v1::WatchResponse;
+  static constexpr std::string_view method = "Ledger/Watch";
 };
 template <>
 struct ReadCall<SignedTransferQuery> {
   using Answer = SignedTransferAnswer;
-  static constexpr auto method = &Connections::Stub::AsyncGetSignedTransfer;
+  using Response = v1::GetSignedTransferResponse;
+  static constexpr std::string_view method = "Ledger/GetSignedTransfer";
 };
 template <>
 struct ReadCall<ConsistencyQuery> {
   using Answer = ConsistencyAnswer;
-  static constexpr auto method = &Connections::Stub::AsyncGetConsistencyProof;
+  using Response = v1::GetConsistencyProofResponse;
+  static constexpr std::string_view method = "Ledger/GetConsistencyProof";
 };
 
 template <typename Answer>
@@ -88,6 +91,11 @@ struct Reader::Read {
   std::optional<CursorCodec> cursor_codec;  // Of a feed's current attempt.
   LogIndex requested_commit_index = 0;      // The caller's own min_commit_index.
   uint64_t configuration_number = 0;        // The latest known one at the start of the attempt.
+  ReplicaSet failed_replicas = 0;           // Each healthy voter gets one attempt before any gets a second.
+
+  ReplicaSet get_excluded_replicas() const {
+    return failed_replicas | to_excluded_set(options.unconfirmed_replica);
+  }
 };
 
 void Reader::read_balance(BalanceQuery query, ReplicaId replica, Callback<BalanceAnswer> callback) {
@@ -138,7 +146,7 @@ void Reader::start_attempt(std::shared_ptr<ReadType> read) {
                                                                                        ReadAnswer answer) {
       handle_result(read, replica, deadline, extract_answer<Answer>(replica, std::move(answer)));
     };
-    batcher_.add_attempt(read->options.replica, read->options.unconfirmed_replica,
+    batcher_.add_attempt(read->options.replica, read->get_excluded_replicas(),
                          {read->query, read->attempt_timeout, read->deadline, std::move(handle_answer)});
   } else {
     start_call(std::move(read));
@@ -160,11 +168,14 @@ void Reader::start_call(std::shared_ptr<ReadType> read) {
   }
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
   const TimePoint now = Clock::now();
+  if (read->options.replica == no_replica) connections_.track_replicas(now);
+  // The nearest replicas take turns, so that they scan the parts of a backlog at once.
   const ReplicaId replica = read->options.replica != no_replica
                                 ? read->options.replica
-                                : tracker.select_replica(read->options.unconfirmed_replica, now);
+                                : tracker.select_read_replica(connections_.get_spread_index() + call_count_++,
+                                                              read->get_excluded_replicas(), now);
   const TimePoint deadline = std::min(read->deadline, now + read->attempt_timeout);
-  connections_.start_call<typename Call::Answer>(
+  connections_.start_call<typename Call::Answer, typename Call::Response>(
       replica, Call::method, to_proto(query), deadline,
       [this, read, replica, deadline](Result<typename Call::Answer> result) {
         handle_result(read, replica, deadline, std::move(result));
@@ -199,12 +210,14 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
     tracker.record_failure(replica, Clock::now());
     // The answer may name a new configuration, or a new configuration may have removed the replica.
     connections_.refresh_history(replica);
-    connections_.refresh_history(tracker.select_replica(replica, Clock::now()));
+    connections_.refresh_history(tracker.select_replica(to_replica_set(replica), Clock::now()));
   }
   if (Clock::now() >= attempt_deadline) {
     read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
-    connections_.check_connections();
   }
+  if (read->options.replica == no_replica) read->failed_replicas |= to_excluded_set(replica);
+  if (tracker.find_nearest_replica(0, read->get_excluded_replicas(), Clock::now()) == no_replica)
+    read->failed_replicas = 0;
   retry_read(read, error);
 }
 
@@ -249,9 +262,12 @@ void Reader::accept_answer(const std::shared_ptr<StatusRead>& read, ReplicaId re
   TransferAnswer verified = verify_status_answer(connections_.get_context(), read->query, std::move(answer));
   const bool needs_confirmation =
       verified.status == TransferStatus::invalid || verified.status == TransferStatus::expired;
-  if (needs_confirmation && read->options.unconfirmed_replica == no_replica) {
+  const bool is_unconfirmed = read->options.unconfirmed_replica == no_replica ||
+                              (read->options.unconfirmed_replica == replica && read->failed_replicas != 0);
+  if (needs_confirmation && is_unconfirmed) {
     read->options.unconfirmed_replica = replica;
     read->options.replica = no_replica;
+    read->failed_replicas = 0;
     start_attempt(read);
   } else if (verified.status == TransferStatus::pending && read->options.wait_while_pending) {
     retry_read(read, attribute_error(replica, Error(ErrorCode::unavailable, "the transfer is pending")));

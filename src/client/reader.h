@@ -60,6 +60,7 @@ class Reader {
 
   Connections& connections_;
   ReadBatcher batcher_;
+  uint64_t call_count_ = 0;
   std::atomic<size_t> read_count_ = 0;
 };
 

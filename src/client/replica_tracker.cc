@@ -5,25 +5,47 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration poll_interval = 15ms;
+// While a client waits for a silent replica. It doubles after poll_slowdown_time.
+constexpr Duration min_poll_interval = 18ms;
+constexpr Duration poll_slowdown_time = 1s;
+constexpr Duration max_poll_interval = 500ms;
+// These follow each other closely. The first includes the TLS handshakes.
+constexpr uint64_t initial_poll_round_count = 5;
+constexpr Duration idle_timeout = 2s;
+constexpr Duration min_answer_timeout = 70ms;
+constexpr int answer_timeout_factor = 3;
+// Bounds the timeout that a replica gains by answering slowly.
+constexpr Duration max_latency_sample = 500ms;
+constexpr Duration latency_lifetime = 2s;
+// A site is near if its round trip is within a quarter and this much of the least. It stays so within twice
+// as much.
+constexpr Duration round_trip_margin = 750us;
 // How long a status report counts, and how long a search waits for a majority of reports.
 constexpr Duration report_lifetime = 250ms;
 // A failed replica gets one read per interval until it answers again.
 constexpr Duration trial_interval = 500ms;
-constexpr size_t max_read_group_size = 512;
+
+// The member of `replicas` at `index`, modulo their count.
+ReplicaId select_member(ReplicaSet replicas, uint64_t index) {
+  for (index %= std::popcount(replicas); index > 0; --index) replicas &= replicas - 1;
+  return static_cast<ReplicaId>(std::countr_zero(replicas));
+}
 
 }  // namespace
 
-ReplicaTracker::ReplicaTracker(ReplicaSet voters) : voters_(voters) {
-  // Short-lived processes start at different replicas.
-  for (auto count = std::random_device{}() % std::popcount(voters); count > 0; --count) {
-    select_replica(no_replica, {});
-  }
+// Processes start at different replicas.
+ReplicaTracker::ReplicaTracker(std::vector<ReplicaSet> sites) : next_spread_index_(std::random_device{}()) {
+  set_sites(std::move(sites));
+  last_selected_ = select_member(voters_, next_spread_index_);
 }
 
-void ReplicaTracker::set_voters(ReplicaSet voters) {
+void ReplicaTracker::set_sites(std::vector<ReplicaSet> sites) {
   const std::lock_guard lock(mutex_);
-  voters_ = voters;
+  sites_ = std::move(sites);
+  voters_ = 0;
+  for (const ReplicaSet site : sites_) voters_ |= site;
+  health_.set_voters(voters_);
+  poll_round_count_ = 0;
   if (!contains_replica(voters_, leader_)) leader_ = no_replica;
 }
 
@@ -61,30 +83,46 @@ void ReplicaTracker::record_redirect(ReplicaId replica, ReplicaId leader_hint) {
   }
 }
 
+bool ReplicaTracker::record_activity(TimePoint now) {
+  activity_time_.store(now, std::memory_order_relaxed);
+  return !has_poller_ && !has_poller_.exchange(true);
+}
+
+bool ReplicaTracker::is_idle(TimePoint now) const { return now - activity_time_.load() > idle_timeout; }
+
 std::vector<ReplicaId> ReplicaTracker::start_polls(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  if (now - last_poll_time_ > report_lifetime) search_start_time_ = now;
-  last_poll_time_ = now;
+  const bool is_urgent =
+      poll_request_time_.load() >= last_poll_time_ || poll_round_count_ < initial_poll_round_count;
+  const Duration urgent_interval =
+      min_poll_interval * (now - search_start_time_ < poll_slowdown_time ? 1 : 2);
+  if (now - last_poll_time_ < (is_urgent ? urgent_interval : max_poll_interval)) return {};
+  if (now - std::exchange(last_poll_time_, now) > report_lifetime) search_start_time_ = now;
   std::vector<ReplicaId> due_replicas;
-  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
-    ReplicaState& state = replicas_[replica];
-    if (!contains_replica(voters_, replica) || state.is_polling || now < state.next_poll_time) continue;
-    state.is_polling = true;
-    state.next_poll_time = now + poll_interval;
-    due_replicas.push_back(replica);
-  }
+  const ReplicaSet replicas = health_.start_polls(compute_answer_timeout(now) / 2, now);
+  visit_replicas(replicas, [&](ReplicaId replica) { due_replicas.push_back(replica); });
+  if (contains_majority(replicas, voters_)) ++poll_round_count_;
   return due_replicas;
 }
 
 void ReplicaTracker::finish_poll(ReplicaId replica, const ReplicaStatus* status, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  ReplicaState& state = replicas_[replica];
-  state.is_polling = false;
-  if (status == nullptr) return;
-  state.report_expiry_time = now + report_lifetime;
-  state.reported_term = status->term;
-  state.reported_leader = status->leader;
-  update_leader(now);
+  if (status != nullptr) {
+    ReplicaState& state = replicas_[replica];
+    state.report_expiry_time = now + report_lifetime;
+    state.reported_term = status->term;
+    state.reported_leader = status->leader;
+    update_leader(now);
+  }
+  // The first answers of a round precede its majority, so the previous round's counts.
+  const bool has_leader = now < confirmation_expiry_time_ + max_poll_interval &&
+                          replicas_[confirmed_leader_].reported_leader == confirmed_leader_;
+  health_.finish_poll(replica, status, has_leader ? confirmed_leader_ : no_replica, now);
+}
+
+void ReplicaTracker::cancel_poll(ReplicaId replica) {
+  const std::lock_guard lock(mutex_);
+  health_.cancel_poll(replica);
 }
 
 void ReplicaTracker::update_leader(TimePoint now) {
@@ -113,52 +151,111 @@ void ReplicaTracker::update_leader(TimePoint now) {
   leader_ = static_cast<ReplicaId>(best - supports.begin());
 }
 
-ReplicaId ReplicaTracker::select_replica(ReplicaId excluded_replica, TimePoint now) {
+void ReplicaTracker::record_receipt(ReplicaId replica, Duration latency, TimePoint now) {
   const std::lock_guard lock(mutex_);
-  return select_next_replica(excluded_replica, now);
+  ReplicaState& state = replicas_[replica];
+  state.smoothed_latency += (std::min(latency, max_latency_sample) - state.smoothed_latency) / 8;
+  state.receipt_time = now;
 }
 
-ReplicaId ReplicaTracker::select_read_replica(size_t query_count, TimePoint now) {
+TimePoint ReplicaTracker::get_receipt_time(ReplicaId replica) const {
   const std::lock_guard lock(mutex_);
-  ReadGroup& group = read_group_;
-  if (group.answer_count >= group.query_count || group.query_count >= max_read_group_size ||
-      !contains_replica(get_live_voters(now), group.replica) || replicas_[group.replica].next_trial_time) {
-    group = {select_next_replica(no_replica, now)};
-  }
-  group.query_count += query_count;
-  return group.replica;
+  return replicas_[replica].receipt_time;
 }
 
-// The voters that have answered a recent poll if they are a majority, or else all.
-ReplicaSet ReplicaTracker::get_live_voters(TimePoint now) const {
-  ReplicaSet reporters = 0;
-  for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
-    if (now < replicas_[replica].report_expiry_time) reporters |= to_replica_set(replica);
-  }
-  return contains_majority(reporters, voters_) ? reporters & voters_ : voters_;
+Duration ReplicaTracker::get_answer_timeout(TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return compute_answer_timeout(now);
 }
 
-ReplicaId ReplicaTracker::select_next_replica(ReplicaId excluded_replica, TimePoint now) {
-  const ReplicaSet candidates = get_live_voters(now);
-  for (const bool accept_failed : {false, true}) {
-    for (int step = 1; step <= max_replica_count; ++step) {
-      const auto replica = static_cast<ReplicaId>((last_selected_ + step) % max_replica_count);
-      if (!contains_replica(candidates, replica) || replica == excluded_replica) continue;
-      if (auto& next_trial_time = replicas_[replica].next_trial_time; next_trial_time && !accept_failed) {
-        if (now < *next_trial_time) continue;
-        next_trial_time = now + trial_interval;
-      }
-      last_selected_ = replica;
-      return replica;
+Duration ReplicaTracker::compute_answer_timeout(TimePoint now) const {
+  std::optional<Duration> latency;
+  visit_replicas(voters_, [&](ReplicaId replica) {
+    const ReplicaState& state = replicas_[replica];
+    if (now - state.receipt_time < latency_lifetime)
+      latency = std::min(latency.value_or(Duration::max()), state.smoothed_latency);
+  });
+  return std::max(min_answer_timeout, answer_timeout_factor * latency.value_or(Duration()));
+}
+
+void ReplicaTracker::record_refusal(ReplicaId replica, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  health_.record_refusal(replica, now);
+}
+
+bool ReplicaTracker::record_delay(ReplicaId replica, TimePoint start_time, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return health_.record_delay(replica, start_time, now);
+}
+
+bool ReplicaTracker::is_failing(ReplicaId replica, TimePoint now) const {
+  const std::lock_guard lock(mutex_);
+  return !contains_replica(voters_ & ~health_.get_failing_voters(now), replica);
+}
+
+ReplicaId ReplicaTracker::find_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas,
+                                               TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return select_nearest_replica(spread_index, excluded_replicas, now);
+}
+
+ReplicaId ReplicaTracker::select_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas,
+                                                 TimePoint now) {
+  const ReplicaSet candidates = voters_ & ~excluded_replicas & ~health_.get_failing_voters(now);
+  Duration min_round_trip = Duration::max();
+  for (const ReplicaSet site : sites_) {
+    if ((site & candidates) != 0) min_round_trip = std::min(min_round_trip, health_.get_round_trip(site));
+  }
+  if (min_round_trip == Duration::max()) return no_replica;
+  ReplicaSet near_voters = 0;
+  for (const ReplicaSet site : sites_) {
+    const Duration margin = round_trip_margin * ((site & near_voters_) != 0 ? 2 : 1);
+    if (health_.get_round_trip(site) <= min_round_trip * 5 / 4 + margin) near_voters |= site;
+  }
+  if (excluded_replicas == 0) near_voters_ = near_voters;
+  const ReplicaId replica = select_member(near_voters, spread_index);
+  if (contains_replica(candidates, replica)) return replica;
+  return select_member(near_voters & candidates, spread_index / std::popcount(near_voters));
+}
+
+ReplicaId ReplicaTracker::select_replica(ReplicaSet excluded_replicas, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  return select_next_replica(excluded_replicas, now);
+}
+
+ReplicaId ReplicaTracker::select_read_replica(uint64_t spread_index, ReplicaSet excluded_replicas,
+                                              TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  ReplicaSet failed_replicas = 0;
+  visit_replicas(voters_, [&](ReplicaId replica) {
+    if (now < replicas_[replica].next_trial_time) failed_replicas |= to_replica_set(replica);
+  });
+  const ReplicaId replica = select_nearest_replica(spread_index, excluded_replicas | failed_replicas, now);
+  if (replica == no_replica) return select_next_replica(excluded_replicas, now);
+  if (auto& next_trial_time = replicas_[replica].next_trial_time) next_trial_time = now + trial_interval;
+  return replica;
+}
+
+ReplicaId ReplicaTracker::select_next_replica(ReplicaSet excluded_replicas, TimePoint now) {
+  ReplicaSet candidates = voters_;
+  for (const ReplicaSet avoided_replicas : {excluded_replicas, health_.get_failing_voters(now)}) {
+    if ((candidates & ~avoided_replicas) != 0) candidates &= ~avoided_replicas;
+  }
+  for (int step = 1;; ++step) {
+    const auto replica = static_cast<ReplicaId>((last_selected_ + step) % max_replica_count);
+    if (!contains_replica(candidates, replica)) continue;
+    if (auto& next_trial_time = replicas_[replica].next_trial_time;
+        next_trial_time && step <= max_replica_count) {
+      if (now < *next_trial_time) continue;
+      next_trial_time = now + trial_interval;
     }
+    return last_selected_ = replica;
   }
-  return excluded_replica;
 }
 
 void ReplicaTracker::record_success(ReplicaId replica) {
   const std::lock_guard lock(mutex_);
   replicas_[replica].next_trial_time.reset();
-  if (replica == read_group_.replica) ++read_group_.answer_count;
 }
 
 void ReplicaTracker::record_failure(ReplicaId replica, TimePoint now) {

@@ -8,17 +8,38 @@
 
 #include "api/requests.h"
 #include "client/backoff.h"
+#include "client/replica_health.h"
 
 namespace lemark {
 
-// Which replica leads and which are reachable, as the clients of one process have observed.
-// It affects only where requests go, never whether an answer is accepted. Thread-safe.
+// Which replicas are near, which are healthy and which one leads, as the clients of one context have
+// observed. It affects only where requests go, never whether an answer is accepted. Thread-safe.
 class ReplicaTracker {
  public:
-  explicit ReplicaTracker(ReplicaSet voters);
+  // `sites` holds the voters of each site.
+  explicit ReplicaTracker(std::vector<ReplicaSet> sites);
 
-  void set_voters(ReplicaSet voters);
+  void set_sites(std::vector<ReplicaSet> sites);
   ReplicaSet get_voters() const;
+  // Consecutive values spread clients evenly over the nearest replicas.
+  uint64_t take_spread_index() { return next_spread_index_++; }
+  // From the latest answer to a probe.
+  FormatVersion get_format_version() const { return format_version_; }
+  void set_format_version(FormatVersion version) { format_version_ = version; }
+
+  // A request is waiting. Returns true if the caller has become the one client that polls for the context.
+  bool record_activity(TimePoint now);
+  bool is_idle(TimePoint now) const;
+  void release_polling() { has_poller_ = false; }
+  // Raises the rate of polls for a short time.
+  void request_polls(TimePoint now) { poll_request_time_.store(now, std::memory_order_relaxed); }
+  // Returns the replicas whose status the caller must request now, and report to finish_poll.
+  std::vector<ReplicaId> start_polls(TimePoint now);
+  // Adopts the leader that a majority names or, if no majority answers for some time, that most name.
+  // One replica's claim therefore cannot divert clients from a working leader. `status` is null if the
+  // request failed.
+  void finish_poll(ReplicaId replica, const ReplicaStatus* status, TimePoint now);
+  void cancel_poll(ReplicaId replica);
 
   // The presumed leader, or no_replica.
   ReplicaId get_leader() const;
@@ -31,50 +52,54 @@ class ReplicaTracker {
   // `replica` refused a write, and named `leader_hint`, which may be no_replica.
   void record_redirect(ReplicaId replica, ReplicaId leader_hint);
 
-  // Some client got a receipt from `replica`. Until that is long ago, the others' silence is only a backlog.
-  void record_receipt(ReplicaId replica, TimePoint now) { receipt_times_.at(replica) = now; }
-  TimePoint get_receipt_time(ReplicaId replica) const { return receipt_times_.at(replica); }
+  // Some client got the receipts of a batch from `replica`, `latency` after sending it.
+  void record_receipt(ReplicaId replica, Duration latency, TimePoint now);
+  // Until this is long ago, the other clients' silence is only a backlog.
+  TimePoint get_receipt_time(ReplicaId replica) const;
+  // How long an origin may be silent: a multiple of the latency at the fastest origin in use.
+  Duration get_answer_timeout(TimePoint now) const;
+  // As in ReplicaHealth.
+  void record_refusal(ReplicaId replica, TimePoint now);
+  bool record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
+  bool is_failing(ReplicaId replica, TimePoint now) const;
 
-  // Returns the replicas whose status the caller must request now, and report to finish_poll.
-  std::vector<ReplicaId> start_polls(TimePoint now);
-  // Adopts the leader that a majority names or, if no majority answers for some time, that most name.
-  // One replica's claim therefore cannot divert clients from a working leader. `status` is null if the
-  // request failed.
-  void finish_poll(ReplicaId replica, const ReplicaStatus* status, TimePoint now);
-
-  // The next voter in turn, preferring those that answer polls and have not failed lately. Returns
-  // `excluded_replica` only if it is the only voter.
-  ReplicaId select_replica(ReplicaId excluded_replica, TimePoint now);
-  // Like select_replica, but concurrent reads go to one voter for a few hundred queries, so that they share
-  // its read barriers. The caller reports each of the `query_count` results to record_success or
-  // record_failure.
-  ReplicaId select_read_replica(size_t query_count, TimePoint now);
+  // A healthy voter of the nearest site that has one outside `excluded_replicas`, or no_replica. Sites at
+  // about the same distance count as one. The failure of a replica changes the result only for its clients.
+  ReplicaId find_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
+  // The next voter in turn, preferring those that have not failed lately. Returns one of
+  // `excluded_replicas` only if there is no other.
+  ReplicaId select_replica(ReplicaSet excluded_replicas, TimePoint now);
+  // The nearest replica whose reads succeed, or else the next in turn.
+  ReplicaId select_read_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
+  // The result of a read.
   void record_success(ReplicaId replica);
   void record_failure(ReplicaId replica, TimePoint now);
 
  private:
   struct ReplicaState {
-    bool is_polling = false;
-    TimePoint next_poll_time;
     TimePoint report_expiry_time;  // Until then, the next two fields are current.
     Term reported_term = 0;
     ReplicaId reported_leader = no_replica;
-    std::optional<TimePoint> next_trial_time;  // Set from a failure until a success.
-  };
-
-  struct ReadGroup {
-    ReplicaId replica = no_replica;
-    size_t query_count = 0;
-    size_t answer_count = 0;
+    std::optional<TimePoint> next_trial_time;  // Set from a failed read until a successful one.
+    TimePoint receipt_time;
+    Duration smoothed_latency{};
   };
 
   void update_leader(TimePoint now);
-  ReplicaSet get_live_voters(TimePoint now) const;
-  ReplicaId select_next_replica(ReplicaId excluded_replica, TimePoint now);
+  Duration compute_answer_timeout(TimePoint now) const;
+  ReplicaId select_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
+  ReplicaId select_next_replica(ReplicaSet excluded_replicas, TimePoint now);
 
-  std::array<std::atomic<TimePoint>, max_replica_count> receipt_times_{};
+  std::atomic<uint64_t> next_spread_index_;
+  std::atomic<FormatVersion> format_version_ = max_format_version;
+  std::atomic<bool> has_poller_ = false;
+  std::atomic<TimePoint> activity_time_;
+  std::atomic<TimePoint> poll_request_time_;
   mutable std::mutex mutex_;  // Guards the rest.
-  ReplicaSet voters_;
+  std::vector<ReplicaSet> sites_;
+  ReplicaSet voters_ = 0;
+  ReplicaSet near_voters_ = 0;
+  ReplicaHealth health_;
   std::array<ReplicaState, max_replica_count> replicas_;
   ReplicaId leader_ = no_replica;
   Term majority_term_ = 0;
@@ -82,8 +107,13 @@ class ReplicaTracker {
   TimePoint confirmation_expiry_time_;
   TimePoint search_start_time_;
   TimePoint last_poll_time_;
+  uint64_t poll_round_count_ = 0;
   ReplicaId last_selected_ = 0;
-  ReadGroup read_group_;
 };
+
+// The empty set for no_replica.
+inline ReplicaSet to_excluded_set(ReplicaId replica) {
+  return replica == no_replica ? 0 : to_replica_set(replica);
+}
 
 }  // namespace lemark

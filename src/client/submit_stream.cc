@@ -21,18 +21,27 @@ void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
 
 }  // namespace
 
-SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, bool is_forwarding, Handlers handlers)
-    : StreamCall(connections, replica), is_forwarding_(is_forwarding), handlers_(std::move(handlers)) {}
+SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers handlers)
+    : StreamCall(connections, replica), handlers_(std::move(handlers)) {}
+
+// Another thread can adopt a configuration without the replica, just after its selection.
+void SubmitStream::start_stream() {
+  const std::string failure = describe_failure([this] { start_call("Ledger/Submit"); });
+  if (failure.empty()) return;
+  connections_.get_executor().post_task([self = share_as<SubmitStream>(), failure] {
+    self->handle_end({ErrorCode::unavailable, failure});
+  });
+}
 
 void SubmitStream::send_request(Request request) {
   write_queue_.push_back(std::move(request));
   schedule_write();
 }
 
-void SubmitStream::cancel_stream() {
+void SubmitStream::abandon_stream() {
   is_cancelled_ = true;
   write_queue_.clear();
-  cancel_call();
+  cancel_stream();
 }
 
 void SubmitStream::handle_response(const v1::SubmitResponse& message) {
@@ -42,27 +51,40 @@ void SubmitStream::handle_response(const v1::SubmitResponse& message) {
   }
 }
 
-bool SubmitStream::prepare_request(v1::SubmitRequest& message) {
-  if (write_queue_.empty()) return false;
+// The requests of one iteration of the loop share a message.
+void SubmitStream::schedule_write() {
+  if (write_queue_.empty() || !is_open() || std::exchange(is_write_scheduled_, true)) return;
+  get_loop().defer_task([self = share_as<SubmitStream>()] {
+    self->is_write_scheduled_ = false;
+    while (self->is_open() && !self->write_queue_.empty() && self->get_unsent_bytes() < submit_group_bytes)
+      self->write_message();
+  });
+}
+
+void SubmitStream::write_message() {
+  thread_local v1::SubmitRequest message;  // Reuses its allocations.
+  message.Clear();
   message.set_group_responses(true);
-  message.clear_further_requests();
-  message.clear_lookup_index();
+  const TimePoint now = Clock::now();
   size_t byte_count = 0;
   for (int count = 0;
        count < max_submit_group_count && byte_count < submit_group_bytes && !write_queue_.empty();
        ++count, write_queue_.pop_front()) {
-    const auto& [request_id, batch, lookup_index] = write_queue_.front();
+    const auto& [request_id, batch, lookup_index, deadline, may_forward] = write_queue_.front();
     v1::SubmitRequest& request = count == 0 ? message : *message.add_further_requests();
     request.set_request_id(request_id);
     if (lookup_index) request.set_lookup_index(*lookup_index);
     request.set_compact_receipts(true);
-    request.set_forward(is_forwarding_);
+    request.set_forward(may_forward);
+    if (deadline)
+      request.set_timeout_ms(
+          std::clamp<int64_t>((*deadline - now) / std::chrono::milliseconds(1) + 1, 1, UINT32_MAX));
     request.set_omit_pending(!connections_.get_options().on_pending);
     set_batch(request, batch ? batch->encoded.get_view() : ByteView(),
               connections_.get_options().compress_batches);
     byte_count += std::max<size_t>(request.batch().size(), request.uncompressed_size());
   }
-  return true;
+  send_proto(message);
 }
 
 void SubmitStream::handle_end(const Error& error) {

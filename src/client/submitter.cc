@@ -8,10 +8,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t max_in_flight_batch_count = 4096;
-// How often deadlines, retries and the leader's silence are checked while transfers wait.
+// How often deadlines, retries and the origin's silence are checked while transfers wait.
 constexpr Duration check_interval = 5ms;
-// The same while the leader responds and no batch waits for a retry.
+// The same while the origin responds and no batch waits for a retry.
 constexpr Duration relaxed_check_interval = 30ms;
+// Bounds the effect of one replica's retry_delay_ms.
+constexpr Duration max_retry_delay = 1s;
+// Replicas of the initial format version spend about this many times as long on a batch.
+constexpr int initial_format_pacing_factor = 5;
 // Bounds the pacing interval, and the effect of one slow batch on those that follow it.
 constexpr Duration max_latency_sample = 400ms;
 
@@ -39,7 +43,7 @@ bool check_leaf_fields(const Leaf& leaf, const TransferFields& fields) {
   return transfer->fields == fields;
 }
 
-// Interprets a second replica's answer about a transfer that the leader reported as too old to execute.
+// Interprets a second replica's answer about a transfer that the origin reported as too old to execute.
 TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const TransferFields& fields) {
   if (const auto* error = std::get_if<Error>(&result)) throw *error;
   auto& answer = std::get<TransferAnswer>(result);
@@ -71,22 +75,30 @@ Submitter::Submitter(Connections& connections, Reader& reader)
       options_(connections.get_options()),
       reader_(reader),
       queue_(connections.get_name(), options_),
-      stream_(connections,
-              {.on_ready = [this] { resend_batches(); },
-               .on_update = [this](uint64_t request_id,
-                                   SubmitUpdate update) { handle_update(request_id, std::move(update)); },
-               .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
+      merger_(options_.max_queue_bytes,
+              [this](const TransferRequest& request, Callback<TransferAnswer> callback, TimePoint deadline) {
+                enqueue_transfer(request, std::move(callback), deadline, {});
+              }),
+      stream_(connections, {.on_ready = [this] { resend_batches(); },
+                            .on_update = std::bind_front(&Submitter::handle_update, this),
+                            .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
 void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
                                 std::optional<LogIndex> lookup_index) {
-  const Transfer transfer = request.get_view();
   try {
-    validate_transfer(transfer);
+    validate_transfer(request.get_view());
   } catch (const Error& error) {
     return callback(error);
   }
+  const TimePoint deadline = Clock::now() + options_.timeout;
+  if (lookup_index) return enqueue_transfer(request, std::move(callback), deadline, lookup_index);
+  merger_.submit_transfer(request, std::move(callback), deadline);
+}
+
+void Submitter::enqueue_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
+                                 TimePoint deadline, std::optional<LogIndex> lookup_index) {
   const Result<bool> needs_wakeup =
-      queue_.push_transfer(transfer, callback, Clock::now() + options_.timeout, lookup_index);
+      queue_.push_transfer(request.get_view(), callback, deadline, lookup_index);
   if (const auto* error = std::get_if<Error>(&needs_wakeup)) return callback(*error);
   if (std::get<bool>(needs_wakeup)) connections_.get_executor().post_task([this] { advance_state(); });
 }
@@ -109,7 +121,7 @@ void Submitter::advance_state() {
         std::ranges::none_of(batches_, [](const auto& entry) { return entry.second.retry_time.has_value(); });
     next_check_time_ = now + (is_relaxed ? relaxed_check_interval : check_interval);
   }
-  if (stream_.is_ready() && now >= resume_time_) send_waiting_transfers(now);
+  if (stream_.accepts_batches() && now >= resume_time_) send_waiting_transfers(now);
   const TimePoint partial_time = get_next_partial_time();
   schedule_wakeup(partial_time > now && !queue_.is_empty() ? std::min(partial_time, next_check_time_)
                                                            : next_check_time_);
@@ -117,35 +129,45 @@ void Submitter::advance_state() {
 
 void Submitter::schedule_wakeup(TimePoint time) {
   if (time >= wakeup_time_) return;
+  cancel_wakeup();
   wakeup_time_ = time;
-  connections_.get_executor().schedule_task(time, [this, time] {
-    if (time != wakeup_time_) return;
+  wakeup_timer_ = connections_.get_executor().schedule_task(time, [this] {
     wakeup_time_ = TimePoint::max();
     advance_state();
   });
 }
 
-void Submitter::check_deadlines(TimePoint now) {
+void Submitter::cancel_wakeup() {
+  if (std::exchange(wakeup_time_, TimePoint::max()) != TimePoint::max())
+    connections_.get_executor().cancel_task(wakeup_timer_);
+}
+
+void Submitter::fail_overdue_batches(TimePoint now) {
   for (auto next = batches_.begin(); next != batches_.end();) {
     const auto position = next++;
-    const Batch& batch = position->second;
-    if (now >= batch.deadline) {
-      fail_batch(position, create_timeout_error(options_.timeout, batch.failure_message.empty()
-                                                                      ? stream_.describe_failure()
-                                                                      : batch.failure_message));
-    } else if (batch.retry_time && now >= *batch.retry_time && stream_.is_ready()) {
-      send_batch(position);
-    }
+    if (now < position->second.deadline) continue;
+    const std::string& message = position->second.failure_message;
+    fail_batch(position, create_timeout_error(options_.timeout,
+                                              message.empty() ? stream_.describe_failure() : message));
   }
   while (auto batch = queue_.take_overdue_batch(now)) {
     fail_queued_batch(*batch, create_timeout_error(options_.timeout, stream_.describe_failure()));
   }
 }
 
+void Submitter::check_deadlines(TimePoint now) {
+  fail_overdue_batches(now);
+  for (auto position = batches_.begin(); position != batches_.end() && stream_.accepts_batches();
+       ++position) {
+    if (now >= position->second.retry_time.value_or(TimePoint::max())) send_batch(position);
+  }
+}
+
 TimePoint Submitter::get_next_partial_time() const {
   if (batches_.empty()) return {};
-  return last_batch_time_ +
-         std::max<Duration>(options_.min_batch_interval, smoothed_latency_ / options_.pipeline_depth);
+  const auto interval =
+      std::max<Duration>(options_.min_batch_interval, smoothed_latency_ / options_.pipeline_depth);
+  return last_batch_time_ + interval * (stream_.has_origins() ? 1 : initial_format_pacing_factor);
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
@@ -178,15 +200,16 @@ void Submitter::send_batch(BatchMap::iterator position) {
   }
   batch.retry_time.reset();
   batch.send_time = Clock::now();
-  stream_.send_batch({position->first, batch.signed_batch, batch.condition.lookup_index});
+  stream_.send_batch({position->first, batch.signed_batch, batch.condition.lookup_index, batch.deadline});
 }
 
 void Submitter::resend_batches() {
+  fail_overdue_batches(Clock::now());
   for (auto position = batches_.begin(); position != batches_.end(); ++position) {
     position->second.has_lost_attempt |= !position->second.retry_time;
     send_batch(position);
   }
-  advance_state();
+  schedule_wakeup({});
 }
 
 void Submitter::handle_stream_failure(const Error& error) {
@@ -198,10 +221,10 @@ void Submitter::handle_stream_failure(const Error& error) {
     fail_transfers(error);
   }
   next_check_time_ = {};
-  advance_state();
+  schedule_wakeup({});
 }
 
-void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
+void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay) {
   const auto position = batches_.find(request_id);
   if (position == batches_.end()) return;  // It has timed out.
   Batch& batch = position->second;
@@ -219,15 +242,17 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update) {
     // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
     const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
     smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
+    stream_.record_latency(latency);
     erase_batch(position);
   } else if (!update.error) {
     throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
   } else if (is_retryable(*update.error)) {
-    prepare_retry(batch, *update.error);
+    prepare_retry(batch, *update.error, retry_delay);
   } else {
     fail_batch(position, *update.error);
   }
-  if (!queue_.is_empty()) schedule_wakeup({});
+  if (!queue_.is_empty()) return schedule_wakeup({});
+  if (batches_.empty()) cancel_wakeup();
 }
 
 void Submitter::report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const {
@@ -296,9 +321,9 @@ void Submitter::sign_unanswered_transfers(Batch& batch) {
   sign_queued_batch(batch, std::move(remainder));
 }
 
-void Submitter::prepare_retry(Batch& batch, const Error& error) {
+void Submitter::prepare_retry(Batch& batch, const Error& error, Duration retry_delay) {
   if (std::ranges::any_of(batch.callbacks, std::logical_not{})) sign_unanswered_transfers(batch);
-  batch.retry_time = Clock::now() + batch.backoff.take_delay();
+  batch.retry_time = Clock::now() + std::min(retry_delay, max_retry_delay) + batch.backoff.take_delay();
   next_check_time_ = std::min(next_check_time_, *batch.retry_time);
   schedule_wakeup(next_check_time_);
   batch.has_lost_attempt |= error.get_code() == ErrorCode::not_leader;

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "client/leader_stream.h"
+#include "client/origin_stream.h"
 #include "client/reader.h"
-#include "client/transfer_queue.h"
+#include "client/transfer_merger.h"
 #include "common/clock.h"
 
 namespace lemark {
@@ -43,8 +43,12 @@ class Submitter {
   };
   using BatchMap = std::map<uint64_t, Batch>;
 
+  void enqueue_transfer(const TransferRequest& request, Callback<TransferAnswer> callback, TimePoint deadline,
+                        std::optional<LogIndex> lookup_index);
   void advance_state();
   void schedule_wakeup(TimePoint time);
+  void cancel_wakeup();
+  void fail_overdue_batches(TimePoint now);
   void check_deadlines(TimePoint now);
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
@@ -54,12 +58,12 @@ class Submitter {
 
   void resend_batches();
   void handle_stream_failure(const Error& error);
-  void handle_update(uint64_t request_id, SubmitUpdate update);
+  void handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay);
   void report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const;
   void deliver_receipts(Batch& batch, ReceiptRun run);
   void confirm_expiry(Batch& batch, uint32_t offset);
   // Drops the answered transfers of `batch`, and sets the time to send the others again.
-  void prepare_retry(Batch& batch, const Error& error);
+  void prepare_retry(Batch& batch, const Error& error, Duration retry_delay);
   void fail_batch(BatchMap::iterator position, const Error& error);
   void fail_queued_batch(QueuedBatch& batch, const Error& error);
   void erase_batch(BatchMap::iterator position);
@@ -68,15 +72,17 @@ class Submitter {
   const ClientOptions& options_;
   Reader& reader_;
   TransferQueue queue_;
-  LeaderStream stream_;
+  TransferMerger merger_;
+  OriginStream stream_;
   BatchMap batches_;  // By request ID.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
   Duration smoothed_latency_{};
   TimePoint last_batch_time_;
-  TimePoint resume_time_;  // No new batch is sent before it, after the leader reported overload.
+  TimePoint resume_time_;  // No new batch is sent before it, after the origin reported overload.
   TimePoint next_check_time_;
   TimePoint wakeup_time_ = TimePoint::max();
+  Executor::Timer wakeup_timer_;  // Valid unless wakeup_time_ is the maximum.
 };
 
 }  // namespace lemark

@@ -50,8 +50,8 @@ struct ClientOptions {
   size_t max_batch_size = max_batch_transfer_count;
   // While a batch is in flight, a small one follows the previous one after at least min_batch_interval, and
   // at least the commit latency divided by pipeline_depth. Each batch costs every replica a signature check.
-  Duration min_batch_interval = std::chrono::milliseconds(12);
-  size_t pipeline_depth = 4;
+  Duration min_batch_interval = std::chrono::milliseconds(2);
+  size_t pipeline_depth = 16;
   // Sends large batches compressed, which takes a quarter of the bandwidth for ISO 20022 payloads.
   bool compress_batches = true;
   // The limit on the size of the batches that are sent and unanswered.

@@ -1,23 +1,16 @@
 #pragma once
 
 #include "client/client.h"
-#include "client/connections.h"
+#include "http2/stream.h"
 
 namespace lemark {
 
-// Makes one blocking unary call, without retries, on the channel of `client` to `replica`. `method` belongs
-// to a generated stub, such as &v1::Ledger::Stub::GetHistory. Throws an Error that names the replica.
-template <typename Stub, typename Request, typename Response>
-Response call_replica(Client& client, ReplicaId replica, Duration timeout,
-                      grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
-                      const Request& request) {
-  grpc::ClientContext context;
-  set_configuration_number(context, client.get_context().get_configuration()->number);
-  context.set_deadline(to_grpc_deadline(Clock::now() + timeout));
-  Response response;
-  const grpc::Status status = (Stub(client.get_channel(replica)).*method)(&context, request, &response);
-  if (!status.ok()) throw attribute_error(replica, from_grpc_status(status));
-  return response;
+// Client::call_method with protobuf messages.
+template <typename Response>
+Response call_replica(Client& client, ReplicaId replica, Duration timeout, std::string_view method,
+                      const auto& request) {
+  return http2::parse_proto<Response>(
+      client.call_method(replica, method, request.SerializeAsString(), timeout));
 }
 
 }  // namespace lemark

@@ -3,7 +3,9 @@
 #include <future>
 #include <thread>
 
+#include "client/errors.h"
 #include "common/codec.h"
+#include "rpc/conversions.h"
 #include "tools/common/call_replica.h"
 
 namespace lemark {
@@ -21,8 +23,8 @@ bool GovernanceClient::fetch_page(ReplicaId replica) {
   ClientContext& context = client_.get_context();
   v1::GetHistoryRequest request;
   request.set_first_number(context.get_configuration()->number + 1);
-  const HistoryPage page = from_proto(
-      call_replica(client_, replica, history_call_timeout, &v1::Ledger::Stub::GetHistory, request));
+  const HistoryPage page = from_proto(call_replica<v1::GetHistoryResponse>(
+      client_, replica, history_call_timeout, "Ledger/GetHistory", request));
   context.extend_history(request.first_number(), page);
   return page.latest_number <= context.get_configuration()->number;
 }
@@ -56,8 +58,8 @@ ConfigurationHistory GovernanceClient::fetch_history() {
 void GovernanceClient::call_submit(ReplicaId replica, const SignedProposal& step) {
   v1::SubmitProposalRequest request;
   request.set_signed_proposal(std::string(to_string_view(encode_fields(step))));
-  const auto response =
-      call_replica(client_, replica, submit_call_timeout, &v1::Ledger::Stub::SubmitProposal, request);
+  const auto response = call_replica<v1::SubmitProposalResponse>(client_, replica, submit_call_timeout,
+                                                                 "Ledger/SubmitProposal", request);
   client_.get_context().extend_history(step.proposal.configuration.number,
                                        {{to_bytes(to_byte_view(response.link()))}});
 }

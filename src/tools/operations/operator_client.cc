@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "lemark/v1/operator.grpc.pb.h"
+#include "lemark/v1/operator.pb.h"
 #include "tools/common/call_replica.h"
 #include "tools/common/connect.h"
 #include "tools/governance/governance_client.h"
@@ -58,7 +58,8 @@ ReplicaId OperatorClient::find_replica(std::string_view name) const {
 }
 
 v1::GetStatisticsResponse OperatorClient::fetch_statistics(ReplicaId replica) const {
-  return call_replica(*client_, replica, statistics_timeout, &v1::Operator::Stub::GetStatistics, {});
+  return call_replica<v1::GetStatisticsResponse>(*client_, replica, statistics_timeout,
+                                                 "Operator/GetStatistics", v1::GetStatisticsRequest());
 }
 
 std::vector<ReplicaReport> OperatorClient::fetch_reports() const {
@@ -98,15 +99,15 @@ std::vector<ReplicaReport> OperatorClient::fetch_known_replicas() const {
 ReplicaId OperatorClient::transfer_leadership(ReplicaId replica, ReplicaId target) const {
   v1::TransferLeadershipRequest request;
   if (target != no_replica) request.set_target_id(target);
-  const auto response =
-      call_replica(*client_, replica, command_timeout, &v1::Operator::Stub::TransferLeadership, request);
+  const auto response = call_replica<v1::TransferLeadershipResponse>(*client_, replica, command_timeout,
+                                                                     "Operator/TransferLeadership", request);
   return response.has_leader_id() ? static_cast<ReplicaId>(response.leader_id()) : no_replica;
 }
 
 void OperatorClient::set_draining(ReplicaId replica, bool is_draining) const {
   v1::SetDrainingRequest request;
   request.set_is_draining(is_draining);
-  call_replica(*client_, replica, command_timeout, &v1::Operator::Stub::SetDraining, request);
+  call_replica<v1::SetDrainingResponse>(*client_, replica, command_timeout, "Operator/SetDraining", request);
 }
 
 const ReplicaReport* find_leader(const std::vector<ReplicaReport>& reports) {

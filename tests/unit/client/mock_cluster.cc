@@ -90,9 +90,15 @@ class MockCluster::Service final : public v1::Ledger::Service {
 
   grpc::Status GetReplicaStatus(grpc::ServerContext* context, const v1::GetReplicaStatusRequest* /*request*/,
                                 v1::GetReplicaStatusResponse* response) override {
-    const auto lock = wait_while_silent(*context);
-    *response = to_proto(ReplicaStatus{
-        .id = id_, .term = mock_term, .leader = behavior.reported_leader.value_or(cluster_.leader_)});
+    auto lock = wait_while_silent(*context);
+    *response = to_proto(ReplicaStatus{.id = id_,
+                                       .term = mock_term,
+                                       .leader = behavior.reported_leader.value_or(cluster_.leader_),
+                                       .commit_index = get_commit_index(),
+                                       .format_version = cluster_.format_version_});
+    const Duration delay = behavior.status_delay;
+    lock.unlock();
+    std::this_thread::sleep_for(delay);
     return grpc::Status::OK;
   }
 
@@ -118,7 +124,7 @@ class MockCluster::Service final : public v1::Ledger::Service {
             : decompress_bytes(to_byte_view(request.batch()), request.uncompressed_size());
     const SharedBatch batch = encoded.empty() ? nullptr : parse_batch(encoded);
     if (batch) log.batches.push_back(batch);
-    if (behavior.is_silent) return std::nullopt;
+    if (behavior.is_silent || (batch && behavior.ignores_batches)) return std::nullopt;
     SubmitUpdate update;
     if (cluster_.leader_ != id_ && (!request.forward() || cluster_.leader_ == no_replica)) {
       update = {.error = Error(ErrorCode::not_leader, "not the leader"), .leader_hint = cluster_.leader_};
@@ -132,6 +138,7 @@ class MockCluster::Service final : public v1::Ledger::Service {
     update.is_final = true;
     v1::SubmitResponse response = to_proto(update);
     response.set_request_id(request.request_id());
+    response.set_format_version(cluster_.format_version_);
     if (batch && behavior.edit_submit_response) behavior.edit_submit_response(response);
     return response;
   }
@@ -162,7 +169,8 @@ class MockCluster::Service final : public v1::Ledger::Service {
   std::unique_ptr<grpc::Server> server_;
 };
 
-MockCluster::MockCluster(size_t replica_count) : genesis_(make_test_genesis(replica_count, 2)) {
+MockCluster::MockCluster(size_t replica_count, FormatVersion format_version)
+    : genesis_(make_test_genesis(replica_count, 2)), format_version_(format_version) {
   const std::vector<uint16_t> ports = find_free_ports(replica_count);
   for (ReplicaRecord& replica : genesis_.replicas) {
     replica.client_address = fmt::format("127.0.0.1:{}", ports[replica.id]);
@@ -238,6 +246,13 @@ ReceiptRange MockCluster::build_receipt(LogIndex index) const {
   range.leaves.append_encoded(leaves_[index]);
   range.range_proof = build_range_proof(ledger_->get_tree().get_node_reader(), index, 1, leaves_.size());
   return range;
+}
+
+std::future<Result<TransferAnswer>> start_transfer(Client& client, const TransferRequest& transfer) {
+  auto promise = std::make_shared<std::promise<Result<TransferAnswer>>>();
+  client.submit_transfer_async(
+      transfer, [promise](Result<TransferAnswer> result) { promise->set_value(std::move(result)); });
+  return promise->get_future();
 }
 
 TransferRequest make_transfer(std::string reference) {

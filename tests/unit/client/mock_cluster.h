@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <mutex>
 
 #include "client/client.h"
@@ -12,6 +13,8 @@ namespace lemark {
 // How one mock replica deviates from a correct one. The hooks run under the cluster's lock.
 struct MockBehavior {
   bool is_silent = false;  // Reads requests and answers none.
+  bool ignores_batches = false;
+  Duration status_delay{};
   bool sends_compact_leaves = false;
   std::optional<ReplicaId> reported_leader;
   // Returns the error with which the batch is refused, if any.
@@ -30,11 +33,12 @@ struct MockLog {
 // gRPC replicas on loopback that share one ledger and commit each batch at once. r0 leads at first.
 class MockCluster {
  public:
-  explicit MockCluster(size_t replica_count = 3);
+  explicit MockCluster(size_t replica_count = 3, FormatVersion format_version = initial_format_version);
   ~MockCluster();
 
   std::unique_ptr<Client> create_client(ClientOptions options = {}, const std::string& member = "bank01");
   const Configuration& get_genesis() const { return genesis_; }
+  ClientContext& get_context() { return *context_; }
   void set_leader(ReplicaId leader);
   void set_behavior(ReplicaId replica, MockBehavior behavior);
   void stop_replica(ReplicaId replica);
@@ -49,6 +53,7 @@ class MockCluster {
   ReceiptRange build_receipt(LogIndex index) const;
 
   Configuration genesis_;
+  const FormatVersion format_version_;
   std::mutex mutex_;
   std::unique_ptr<Ledger> ledger_;
   std::vector<Bytes> leaves_ = {{}};
@@ -60,5 +65,6 @@ class MockCluster {
 
 // A transfer of one euro from bank01 to bank02, created now.
 TransferRequest make_transfer(std::string reference);
+std::future<Result<TransferAnswer>> start_transfer(Client& client, const TransferRequest& transfer);
 
 }  // namespace lemark

@@ -1,7 +1,9 @@
 #include <latch>
 #include <thread>
 
+#include "client/replica_tracker.h"
 #include "testing/error_matchers.h"
+#include "testing/test_genesis.h"
 #include "unit/client/mock_cluster.h"
 
 namespace lemark {
@@ -11,10 +13,19 @@ constexpr ReplicaId replica_count = 3;
 
 class ReadTest : public testing::Test {
  protected:
-  // The rotation takes a read to each replica in turn.
+  // Without any measurement, the reads of a new context take each replica in turn.
+  std::unique_ptr<Client> create_unmeasured_client() {
+    const auto context = std::make_shared<ClientContext>(ConfigurationHistory(cluster_.get_genesis()));
+    context->raise_commit_index(id_.index);
+    context->get_tracker().record_activity(Clock::now());  // No client polls.
+    return std::make_unique<Client>(context, "bank01", make_test_key("bank01"));
+  }
+
   void expect_every_balance_read_correct() {
+    const auto unmeasured_client = create_unmeasured_client();
     for (int count = 0; count < 2 * replica_count; ++count) {
-      EXPECT_EQ(client_->get_balance({"bank01", "EUR"}).balance_minor, -100);
+      for (Client* client : {client_.get(), unmeasured_client.get()})
+        EXPECT_EQ(client->get_balance({"bank01", "EUR"}).balance_minor, -100);
     }
   }
 
@@ -115,6 +126,7 @@ TEST_F(ReadTest, ReceiptOfAnotherTransferIsRejected) {
   cluster_.set_behavior(1, {.edit_status_response = [&](auto& response) { other_response = response; }});
   client_->get_status({.key = id_, .include_receipt = true}, 1);
   cluster_.set_behavior(1, {.edit_status_response = [&](auto& response) { response = other_response; }});
+  client_ = create_unmeasured_client();
   for (int count = 0; count < 2 * replica_count; ++count) {
     EXPECT_EQ(client_->get_status({.key = ReferenceKey{"bank01", "b"}, .include_receipt = true}).status,
               TransferStatus::unknown);

@@ -6,6 +6,7 @@ namespace lemark {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
 
 class ReplicaTrackerTest : public testing::Test {
  protected:
@@ -15,7 +16,32 @@ class ReplicaTrackerTest : public testing::Test {
     for (const ReplicaId reporter : reporters) tracker_.finish_poll(reporter, &status, now_);
   }
 
-  ReplicaTracker tracker_{0b11111};
+  // Polls for `duration`. The sites are 2, 5 and 10 ms away. `edit_status` returns false for no answer.
+  void run_polls(Duration duration, const std::function<bool(ReplicaStatus&)>& edit_status = {}) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 20ms) {
+      commit_index_ += is_committing_ ? 1 : 0;
+      tracker_.request_polls(now_);
+      for (const ReplicaId replica : tracker_.start_polls(now_)) open_polls_ |= to_replica_set(replica);
+      visit_replicas(open_polls_, [&](ReplicaId replica) {
+        ReplicaStatus status{.id = replica, .term = 1, .leader = 4, .commit_index = commit_index_};
+        if (edit_status && !edit_status(status)) return;
+        open_polls_ &= ~to_replica_set(replica);
+        tracker_.finish_poll(replica, &status, now_ + std::array{2ms, 5ms, 10ms}[replica / 2]);
+      });
+    }
+  }
+
+  std::vector<int> list_origins() {
+    std::vector<int> origins(4);
+    for (size_t index = 0; index < origins.size(); ++index)
+      origins[index] = tracker_.find_nearest_replica(index, 0, now_);
+    return origins;
+  }
+
+  LogIndex commit_index_ = 100;
+  bool is_committing_ = true;
+  ReplicaSet open_polls_ = 0;
+  ReplicaTracker tracker_{{0b00011, 0b01100, 0b10000}};
   TimePoint now_ = TimePoint() + 1h;
 };
 
@@ -46,33 +72,84 @@ TEST_F(ReplicaTrackerTest, ClientsShareOnePollPerReplica) {
   EXPECT_THAT(tracker_.start_polls(now_ + 1s), testing::ElementsAre(2));
 }
 
-TEST_F(ReplicaTrackerTest, ConcurrentReadsShareAReplicaAndSequentialOnesRotate) {
-  const ReplicaId first = tracker_.select_read_replica(1, now_);
-  tracker_.record_success(first);
-  const ReplicaId second = tracker_.select_read_replica(1, now_);
-  EXPECT_NE(second, first);
-  EXPECT_EQ(tracker_.select_read_replica(256, now_), second);
-  EXPECT_EQ(tracker_.select_read_replica(256, now_), second);
-  const ReplicaId third = tracker_.select_read_replica(2, now_);
-  EXPECT_NE(third, second);
-  tracker_.record_failure(third, now_);
-  EXPECT_NE(tracker_.select_read_replica(1, now_), third);
+TEST_F(ReplicaTrackerTest, ClientsLeaveASilentSiteAndReturnToIt) {
+  run_polls(100ms);
+  EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+  run_polls(120ms, [](const ReplicaStatus& status) { return status.id != 0; });
+  EXPECT_THAT(list_origins(), ElementsAre(1, 1, 1, 1));
+  run_polls(120ms, [](const ReplicaStatus& status) { return status.id > 1; });
+  EXPECT_THAT(list_origins(), ElementsAre(2, 3, 2, 3));
+  run_polls(40ms);
+  EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+}
+
+TEST_F(ReplicaTrackerTest, LaggingReplicaIsAvoidedForLongerEachTime) {
+  for (const Duration suspension : {4s, 8s}) {
+    run_polls(200ms, [](ReplicaStatus& status) {
+      if (status.id == 1) status.commit_index -= 10;
+      return true;
+    });
+    run_polls(suspension - 300ms);
+    EXPECT_THAT(list_origins(), ElementsAre(0, 0, 0, 0));
+    run_polls(400ms);
+    EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+  }
+}
+
+TEST_F(ReplicaTrackerTest, ReplicaWithoutALeaderIsLeftOnlyIfTheMajorityHasOne) {
+  for (const ReplicaId last_replica : {4, 0}) {
+    run_polls(300ms, [&](ReplicaStatus& status) {
+      if (status.id <= last_replica) status.leader = no_replica;
+      return true;
+    });
+    EXPECT_EQ(list_origins()[0], last_replica == 4 ? 0 : 1);
+  }
+}
+
+TEST_F(ReplicaTrackerTest, OneReplicasCommitIndexMarksNoOtherAsLagging) {
+  run_polls(1s, [](ReplicaStatus& status) {
+    if (status.id == 4) status.commit_index *= 1000;
+    return true;
+  });
+  EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+}
+
+TEST_F(ReplicaTrackerTest, DelayCountsOnlyWhileTheLedgerCommitsAndForFewReplicas) {
+  const TimePoint start_time = now_;
+  is_committing_ = false;
+  run_polls(400ms);
+  EXPECT_FALSE(tracker_.record_delay(0, start_time, now_));
+  is_committing_ = true;
+  run_polls(200ms);
+  EXPECT_FALSE(tracker_.record_delay(0, start_time, now_));
+  run_polls(400ms);
+  EXPECT_TRUE(tracker_.record_delay(0, start_time, now_));
+  EXPECT_FALSE(tracker_.record_delay(1, start_time, now_));
+  EXPECT_THAT(list_origins(), ElementsAre(1, 1, 1, 1));
+}
+
+TEST_F(ReplicaTrackerTest, AnswerTimeoutFollowsTheFastestOrigin) {
+  for (int count = 0; count < 100; ++count) tracker_.record_receipt(0, 300ms, now_);
+  EXPECT_GT(tracker_.get_answer_timeout(now_), 600ms);
+  tracker_.record_receipt(1, 10ms, now_);
+  EXPECT_LT(tracker_.get_answer_timeout(now_), 100ms);
 }
 
 TEST_F(ReplicaTrackerTest, SelectsOnlyRespondersWhileAMajorityAnswersPolls) {
-  report_leader({0, 2, 4}, no_replica, 1);
+  run_polls(120ms, [](const ReplicaStatus& status) { return status.id % 2 == 0; });
   for (const ReplicaId replica : {0, 2, 4}) tracker_.record_failure(replica, now_);
   for (int round = 0; round < 10; ++round) {
-    EXPECT_THAT(tracker_.select_read_replica(512, now_), testing::AnyOf(0, 2, 4));
+    EXPECT_THAT(tracker_.select_read_replica(round, 0, now_), testing::AnyOf(0, 2, 4));
   }
-  EXPECT_THAT(tracker_.select_replica(no_replica, now_ + 300ms), testing::AnyOf(1, 3));
+  run_polls(40ms);
+  EXPECT_EQ(tracker_.select_read_replica(0, 0, now_), 1);
 }
 
 TEST_F(ReplicaTrackerTest, FailedReplicaGetsOneTrialPerInterval) {
   tracker_.record_failure(3, now_);
   const auto count_selections = [&] {
     int count = 0;
-    for (int round = 0; round < 20; ++round) count += tracker_.select_replica(no_replica, now_) == 3 ? 1 : 0;
+    for (int round = 0; round < 20; ++round) count += tracker_.select_replica(0, now_) == 3 ? 1 : 0;
     return count;
   };
   EXPECT_EQ(count_selections(), 0);

@@ -8,13 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-std::future<Result<TransferAnswer>> start_transfer(Client& client, const TransferRequest& transfer) {
-  auto promise = std::make_shared<std::promise<Result<TransferAnswer>>>();
-  client.submit_transfer_async(
-      transfer, [promise](Result<TransferAnswer> result) { promise->set_value(std::move(result)); });
-  return promise->get_future();
-}
-
 Outcome get_outcome(const Result<TransferAnswer>& result) {
   return std::get<TransferAnswer>(result).receipt.value().get_transfer().result.outcome;
 }

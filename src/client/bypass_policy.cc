@@ -1,0 +1,78 @@
+#include "client/bypass_policy.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A longer gap between checks is idle time, or a pause of this process.
+constexpr Duration max_check_gap = 50ms;
+constexpr Duration poll_delay = 1s;
+constexpr Duration origin_stall_timeout = 1s;
+constexpr Duration leader_stall_timeout = 3s;
+// A replica keeps a batch until it commits, and needs this long to depose a leader that ignores it.
+constexpr Duration repeated_stall_timeout = 6s;
+constexpr Duration follower_retry_delay = 250ms;
+// The cause may have been a short overload. So the client returns, and the duration doubles while the stalls
+// recur.
+constexpr Duration min_bypass_duration = 4s;
+constexpr Duration max_bypass_duration = 64s;
+
+}  // namespace
+
+BypassPolicy::BypassPolicy(ReplicaTracker& tracker)
+    : tracker_(tracker), bypass_duration_(min_bypass_duration) {}
+
+void BypassPolicy::bypass_replica(ReplicaId replica, TimePoint now) {
+  if (contains_majority(bypassed_replicas_, tracker_.get_voters())) bypassed_replicas_ = 0;
+  bypassed_replicas_ |= to_replica_set(replica);
+  bypass_deadline_ = now + bypass_duration_;
+  stall_time_ = {};
+}
+
+bool BypassPolicy::check_progress(ReplicaId origin, TimePoint now) {
+  const Duration elapsed_time = std::min(
+      std::chrono::duration_cast<Duration>(now - std::exchange(last_check_time_, now)), max_check_gap);
+  wait_time_ += elapsed_time;
+  const bool needs_leader = origin == no_replica;
+  if (wait_time_ < poll_delay) {
+    if (!is_bypassing() || now < bypass_deadline_) return false;
+    bypassed_replicas_ = 0;
+    bypass_duration_ = std::min(2 * bypass_duration_, max_bypass_duration);
+    return needs_leader;
+  }
+
+  tracker_.request_polls(now);
+  const ReplicaId leader = tracker_.get_confirmed_leader(now);
+  if (leader == no_replica) return false;
+  if (std::exchange(stalled_leader_, leader) != leader) {
+    stall_time_ = {};
+    bypass_duration_ = min_bypass_duration;
+    return needs_leader && std::exchange(bypassed_replicas_, 0) != 0;
+  }
+  stall_time_ += elapsed_time;
+  const Duration first_timeout =
+      needs_leader ? leader_stall_timeout : origin_stall_timeout + tracker_.get_answer_timeout(now);
+  if (stall_time_ < (is_bypassing() ? repeated_stall_timeout : first_timeout)) return false;
+  bypass_replica(needs_leader ? leader : origin, now);
+  return true;
+}
+
+void BypassPolicy::record_receipt() {
+  wait_time_ = stall_time_ = {};
+  has_retried_refusal_ = false;
+  if (!is_bypassing()) bypass_duration_ = min_bypass_duration;
+}
+
+void BypassPolicy::interrupt_bypass() {
+  if (std::exchange(bypassed_replicas_, 0) != 0) stall_time_ = leader_stall_timeout - follower_retry_delay;
+}
+
+bool BypassPolicy::retry_refusal(ReplicaId replica) {
+  if (std::exchange(has_retried_refusal_, true) && is_bypassing()) return false;
+  stalled_leader_ = replica;
+  bypass_replica(replica, Clock::now());
+  return true;
+}
+
+}  // namespace lemark

@@ -1,0 +1,252 @@
+#include "client/origin_stream.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint64_t probe_request_id = 0;
+constexpr Duration min_check_interval = 4ms;
+// After this long without a receipt for any client of the context, the replicas are polled.
+constexpr Duration suspicion_timeout = 100ms;
+constexpr Duration probe_timeout = 1s;
+// A batch extends the answer timeout by 1 us for this many bytes.
+constexpr size_t bytes_per_microsecond = 16;
+
+}  // namespace
+
+OriginStream::OriginStream(Connections& connections, Handlers handlers)
+    : connections_(connections),
+      tracker_(connections.get_context().get_tracker()),
+      handlers_(std::move(handlers)),
+      bypass_(tracker_),
+      format_version_(max_format_version),
+      reconnect_backoff_(4ms, 250ms) {}
+
+void OriginStream::maintain_stream(TimePoint now) {
+  if (stream_ && !is_draining_ && now < next_check_time_) return;
+  next_check_time_ = now + min_check_interval;
+  connections_.track_replicas(now);
+  if (last_replica_ == no_replica) format_version_ = tracker_.get_format_version();
+  if (bypass_.check_progress(has_origins() ? last_replica_ : no_replica, now)) close_stream();
+  if (stream_) check_stream(now);
+  if (is_searching_) tracker_.request_polls(now);
+  if (!stream_) open_stream(now);
+}
+
+void OriginStream::open_stream(TimePoint now) {
+  if (const Term term = tracker_.get_majority_term(); std::exchange(failure_term_, term) != term) {
+    failed_replicas_ = 0;
+  }
+  const ReplicaSet bypassed_replicas = bypass_.get_bypassed_replicas();
+  ReplicaId replica = no_replica;
+  if (has_origins()) {
+    replica = tracker_.find_nearest_replica(connections_.get_spread_index(), bypassed_replicas, now);
+  } else {
+    replica =
+        bypassed_replicas != 0 ? tracker_.select_replica(bypassed_replicas, now) : tracker_.get_leader();
+  }
+  if (now < reconnect_time_ && (replica == no_replica || contains_replica(failed_replicas_, replica))) return;
+  last_replica_ = replica != no_replica ? replica : tracker_.select_replica(bypassed_replicas, now);
+  stream_ = start_stream(last_replica_);
+  unanswered_count_ = 1;
+  silence_start_time_ = now;
+}
+
+std::shared_ptr<SubmitStream> OriginStream::start_stream(ReplicaId replica) {
+  configuration_number_ = connections_.get_context().get_configuration()->number;
+  const auto is_candidate = [this, replica] { return candidate_ && candidate_->get_replica() == replica; };
+  const auto on_response = [this, is_candidate](const v1::SubmitResponse& response) {
+    if (!is_candidate()) return handle_response(response);
+    handle_candidate_result(!response.has_error() && response.format_version() > initial_format_version);
+  };
+  const auto on_failure = [this, is_candidate](const Error& error) {
+    is_candidate() ? handle_candidate_result(false) : handle_stream_end(error);
+  };
+  auto stream =
+      std::make_shared<SubmitStream>(connections_, replica, SubmitStream::Handlers{on_response, on_failure});
+  stream->start_stream();
+  stream->send_request({.id = probe_request_id, .may_forward = has_origins() || bypass_.is_bypassing()});
+  return stream;
+}
+
+bool OriginStream::is_responsive(TimePoint time) const {
+  return is_ready_ && !candidate_ && !is_searching_ && !is_suspect(time);
+}
+
+bool OriginStream::is_suspect(TimePoint time) const {
+  if (unanswered_count_ == 0) return false;
+  const auto silence = time - silence_start_time_;
+  return (has_origins() && silence >= answer_timeout_ / 2) ||
+         (silence >= suspicion_timeout &&
+          time - tracker_.get_receipt_time(last_replica_) >= suspicion_timeout);
+}
+
+void OriginStream::check_stream(TimePoint now) {
+  answer_timeout_ =
+      tracker_.get_answer_timeout(now) + Duration(max_unanswered_batch_bytes_ / bytes_per_microsecond);
+  const bool is_silent = is_suspect(now);
+  if (is_silent) tracker_.request_polls(now);
+  if (!has_origins() && !bypass_.is_bypassing()) {
+    // A silent leader is left only for another one, so that overload causes no retry storm.
+    const ReplicaId leader = is_silent || !is_ready_ ? tracker_.get_leader() : no_replica;
+    if (leader != no_replica && leader != last_replica_) close_stream();
+  } else if (!is_ready_ && now - silence_start_time_ >= probe_timeout + answer_timeout_) {
+    handle_failure(attribute_error(last_replica_, Error(ErrorCode::unavailable, "no response")));
+  } else if (has_origins()) {
+    check_origin(now);
+  }
+}
+
+void OriginStream::check_origin(TimePoint now) {
+  const bool is_overdue = unanswered_count_ > 0 && now - silence_start_time_ >= answer_timeout_;
+  // If the next origin is as slow, the cause is elsewhere.
+  if (is_ready_ && is_overdue && !has_reported_delay_)
+    has_reported_delay_ = tracker_.record_delay(last_replica_, silence_start_time_, now);
+  const ReplicaId nearest =
+      tracker_.find_nearest_replica(connections_.get_spread_index(), bypass_.get_bypassed_replicas(), now);
+  if (nearest == no_replica || nearest == last_replica_) return close_candidate();
+  const bool is_failing = tracker_.is_failing(last_replica_, now);
+  if (!is_failing && (is_overdue || !is_ready_)) return close_candidate();
+  if (!is_ready_) return close_stream();
+
+  if (!candidate_ || candidate_->get_replica() != nearest) {
+    close_candidate();
+    candidate_ = start_stream(nearest);
+  }
+  is_draining_ = is_failing || is_candidate_ready_;
+  if (!is_candidate_ready_ || (!is_failing && unanswered_count_ > 0)) return;
+  auto candidate = std::exchange(candidate_, nullptr);
+  if (!is_failing && !connections_.is_polling()) stream_->release_connection();
+  close_stream();
+  stream_ = std::move(candidate);
+  last_replica_ = nearest;
+  is_ready_ = true;
+  handlers_.on_ready();
+}
+
+void OriginStream::handle_candidate_result(bool is_accepted) {
+  const TimePoint now = Clock::now();
+  is_candidate_ready_ = is_accepted;
+  if (!is_accepted) {
+    tracker_.record_refusal(candidate_->get_replica(), now);
+    close_candidate();
+  }
+  check_origin(now);
+}
+
+void OriginStream::send_batch(SubmitStream::Request request) {
+  if (unanswered_count_++ == 0) {
+    silence_start_time_ = Clock::now();
+    max_unanswered_batch_bytes_ = 0;
+  }
+  max_unanswered_batch_bytes_ = std::max(max_unanswered_batch_bytes_, request.batch->encoded.size());
+  request.may_forward = has_origins() || bypass_.is_bypassing();
+  stream_->send_request(std::move(request));
+}
+
+void OriginStream::record_latency(Duration latency) {
+  tracker_.record_receipt(last_replica_, latency, silence_start_time_);
+}
+
+std::string OriginStream::describe_failure() const {
+  if (!failure_message_.empty() || last_replica_ == no_replica) return failure_message_;
+  return "no response from " + format_replica_name(last_replica_);
+}
+
+void OriginStream::close_candidate() {
+  if (candidate_) std::exchange(candidate_, nullptr)->abandon_stream();
+  is_candidate_ready_ = is_draining_ = false;
+}
+
+void OriginStream::close_stream() {
+  close_candidate();
+  if (stream_) std::exchange(stream_, nullptr)->abandon_stream();
+  is_ready_ = false;
+  unanswered_count_ = 0;
+}
+
+void OriginStream::handle_response(const v1::SubmitResponse& response) {
+  const ReplicaId replica = last_replica_;
+  const bool had_origins = has_origins();
+  format_version_ = std::max(response.format_version(), initial_format_version);
+  if (!has_origins()) close_candidate();
+  if (response.is_final()) {
+    silence_start_time_ = Clock::now();
+    if (unanswered_count_ > 0) --unanswered_count_;
+  }
+  try {
+    SubmitUpdate update = from_proto(response);
+    if (update.error) update.error = attribute_error(replica, *update.error);
+    if (update.error && retry_refusal(*update.error)) return;
+    if (response.request_id() == probe_request_id) return handle_probe_update(update, had_origins);
+    if (!is_ready_) throw_error(ErrorCode::invalid_argument, "response to a request that was not sent");
+    const std::optional<Error> error = update.error;
+    const ReplicaId leader_hint = update.leader_hint;
+    handlers_.on_update(response.request_id(), std::move(update),
+                        std::chrono::milliseconds(response.error().retry_delay_ms()));
+    if (!error && response.is_final()) {
+      reconnect_backoff_.reset_delay();
+      has_reported_delay_ = has_reconnected_ = false;
+      failed_replicas_ = 0;
+      failure_message_.clear();
+    } else if (error && error->get_code() == ErrorCode::not_leader) {
+      tracker_.record_redirect(replica, leader_hint);
+      handle_failure(*error);
+    }
+  } catch (const Error& error) {
+    connections_.refresh_history(replica);  // The certificate may name a new configuration.
+    tracker_.record_redirect(replica, no_replica);
+    if (has_origins()) bypass_.bypass_replica(replica, Clock::now());
+    handle_failure(create_bad_answer_error(replica, error));
+  }
+}
+
+void OriginStream::handle_probe_update(const SubmitUpdate& update, bool had_origins) {
+  if (is_ready_) throw_error(ErrorCode::invalid_argument, "second response to a probe");
+  if (update.error) {
+    tracker_.record_redirect(last_replica_, update.leader_hint);
+    return handle_failure(*update.error);
+  }
+  tracker_.set_format_version(format_version_);
+  if (!has_origins() && !bypass_.is_bypassing()) {
+    if (had_origins) {  // Any follower accepts a probe with `forward`.
+      ++unanswered_count_;
+      return stream_->send_request({probe_request_id});
+    }
+    tracker_.record_leader(last_replica_);
+  }
+  is_ready_ = true;
+  is_searching_ = false;
+  handlers_.on_ready();
+}
+
+bool OriginStream::retry_refusal(const Error& error) {
+  if (is_retryable(error) || !bypass_.retry_refusal(last_replica_)) return false;
+  failure_message_ = error.what();
+  close_stream();
+  return true;
+}
+
+// The reset of a working connection says nothing about its replica, so the client connects again at once.
+void OriginStream::handle_stream_end(const Error& error) {
+  if (retry_refusal(error)) return;
+  if (!has_origins() || std::exchange(has_reconnected_, true)) return handle_failure(error);
+  failure_message_ = error.what();
+  close_stream();
+  handlers_.on_failure(error);
+}
+
+void OriginStream::handle_failure(const Error& error) {
+  const TimePoint now = Clock::now();
+  has_origins() ? tracker_.record_refusal(last_replica_, now) : bypass_.interrupt_bypass();
+  // The first redirect of a search usually names the leader.
+  is_searching_ = failed_replicas_ != 0 || error.get_code() != ErrorCode::not_leader;
+  failed_replicas_ |= to_replica_set(last_replica_);
+  failure_message_ = error.what();
+  close_stream();
+  reconnect_time_ = now + reconnect_backoff_.take_delay();
+  handlers_.on_failure(error);
+}
+
+}  // namespace lemark

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "client/bypass_policy.h"
+#include "client/submit_stream.h"
+
+namespace lemark {
+
+// Keeps a Submit stream open to the client's origin: the nearest healthy replica or, in a ledger of the
+// initial format version, the leader. Every method runs on the executor's thread.
+//
+// A new stream carries only a probe until its replica accepts it, so that a search does not resend batches.
+// A failing origin is left at once. One that is only farther first answers its batches, which keeps their
+// order.
+class OriginStream {
+ public:
+  struct Handlers {
+    // A stream is ready. Requests sent on earlier streams will get no answer.
+    std::function<void()> on_ready;
+    // Throws an Error if the update is wrong, which closes the stream.
+    std::function<void(uint64_t request_id, SubmitUpdate, Duration retry_delay)> on_update;
+    // The stream has closed.
+    std::function<void(const Error&)> on_failure;
+  };
+
+  OriginStream(Connections& connections, Handlers handlers);
+
+  // Opens, checks or replaces the stream. Call it every few milliseconds while requests wait.
+  void maintain_stream(TimePoint now);
+  // Whether the stream is ready, and will not be suspected by `time` even if it stays silent.
+  bool is_responsive(TimePoint time) const;
+  bool is_ready() const { return is_ready_; }
+  bool accepts_batches() const { return is_ready_ && !is_draining_; }
+  // These three require is_ready(). `request.id` is not 0.
+  void send_batch(SubmitStream::Request request);
+  ReplicaId get_replica() const { return stream_->get_replica(); }
+  void record_latency(Duration latency);
+  // From the latest response.
+  FormatVersion get_format_version() const { return format_version_; }
+  // Whether every replica takes writes at full speed.
+  bool has_origins() const { return format_version_ > initial_format_version; }
+  void record_receipt() { bypass_.record_receipt(); }
+  // The latest one that the client knew when it last opened a stream.
+  uint64_t get_configuration_number() const { return configuration_number_; }
+  // What most recently kept requests from being answered.
+  std::string describe_failure() const;
+  void close_stream();
+
+ private:
+  std::shared_ptr<SubmitStream> start_stream(ReplicaId replica);
+  void open_stream(TimePoint now);
+  void handle_response(const v1::SubmitResponse& response);
+  void handle_probe_update(const SubmitUpdate& update, bool had_origins);
+  void handle_stream_end(const Error& error);
+  void handle_failure(const Error& error);
+  // Closes the stream and returns true if `error` is permanent, and no second replica has been asked yet.
+  bool retry_refusal(const Error& error);
+  bool is_suspect(TimePoint time) const;
+  void check_stream(TimePoint now);
+  void check_origin(TimePoint now);
+  void handle_candidate_result(bool is_accepted);
+  void close_candidate();
+
+  Connections& connections_;
+  ReplicaTracker& tracker_;
+  const Handlers handlers_;
+  BypassPolicy bypass_;
+  std::shared_ptr<SubmitStream> stream_;
+  std::shared_ptr<SubmitStream> candidate_;  // To the next origin, while stream_ is ready.
+  ReplicaId last_replica_ = no_replica;
+  uint64_t configuration_number_ = 0;
+  bool is_ready_ = false;
+  bool is_candidate_ready_ = false;
+  bool is_draining_ = false;  // New batches wait for the candidate.
+  FormatVersion format_version_;
+  size_t unanswered_count_ = 0;
+  size_t max_unanswered_batch_bytes_ = 0;
+  TimePoint silence_start_time_;
+  Duration answer_timeout_{};
+  TimePoint next_check_time_;
+  bool is_searching_ = false;
+  // The next three are reset by a successful update.
+  bool has_reported_delay_ = false;
+  bool has_reconnected_ = true;
+  ReplicaSet failed_replicas_ = 0;  // A stream to one of these waits for reconnect_time_.
+  Term failure_term_ = 0;           // An election clears failed_replicas_.
+  TimePoint reconnect_time_;
+  Backoff reconnect_backoff_;
+  std::string failure_message_;
+};
+
+}  // namespace lemark

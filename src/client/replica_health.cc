@@ -1,0 +1,128 @@
+#include "client/replica_health.h"
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration refusal_duration = 500ms;
+// A suspension doubles if the replica is slow again within its duration.
+constexpr Duration min_suspension_duration = 4s;
+constexpr Duration max_suspension_duration = 32s;
+// These two bound the resends that wrong suspensions can cause.
+constexpr Duration min_suspension_interval = 1s;
+constexpr int max_suspension_count = 2;
+// A longer time without a commit is a stall of the whole ledger.
+constexpr Duration max_progress_gap = 60ms;
+constexpr Duration max_poll_delay = 200ms;
+// The round trip is the least sample, since queueing only adds to one. It can double in this time.
+constexpr Duration round_trip_growth_time = 60s;
+
+}  // namespace
+
+template <typename Value>
+Value ReplicaHealth::compute_majority_value(Value ReplicaState::*field) const {
+  std::vector<Value> values;
+  visit_replicas(voters_, [&](ReplicaId replica) { values.push_back(replicas_[replica].*field); });
+  std::ranges::sort(values, std::greater{});
+  return values[values.size() / 2];
+}
+
+ReplicaSet ReplicaHealth::start_polls(Duration tolerance, TimePoint now) {
+  tolerance_ = tolerance;
+  if (now - sample_time_ >= tolerance) {
+    earlier_commit_index_ = std::exchange(sampled_commit_index_, commit_index_);
+    sample_time_ = now;
+  }
+  ReplicaSet polled_replicas = 0;
+  visit_replicas(voters_, [&](ReplicaId replica) {
+    ReplicaState& state = replicas_[replica];
+    if (state.poll_time) return;
+    state.poll_time = now;
+    state.required_commit_index = earlier_commit_index_;
+    polled_replicas |= to_replica_set(replica);
+  });
+  return polled_replicas;
+}
+
+void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, ReplicaId leader,
+                                TimePoint now) {
+  ReplicaState& state = replicas_[replica];
+  const TimePoint poll_time = std::exchange(state.poll_time, std::nullopt).value_or(now);
+  if (status == nullptr) {
+    state.is_unhealthy = true;
+    return;
+  }
+  if (state.round_trip != Duration::max()) {
+    const auto age = std::min<Clock::duration>(poll_time - state.answered_poll_time, 1s);
+    state.round_trip += state.round_trip * (age / 1ms) / (round_trip_growth_time / 1ms);
+  }
+  state.round_trip = std::min(state.round_trip, std::chrono::ceil<Duration>(now - poll_time));
+  state.answered_poll_time = poll_time;
+  state.commit_index = status->commit_index;
+
+  const LogIndex commit_index = compute_majority_value(&ReplicaState::commit_index);
+  if (std::exchange(commit_index_, commit_index) < commit_index &&
+      now - std::exchange(progress_time_, now) > max_progress_gap) {
+    progress_start_time_ = now;
+  }
+
+  // One mismatch can be a change of leader that has not reached every replica.
+  const bool has_live_leader = leader != no_replica && !replicas_[leader].is_unhealthy;
+  state.leader_mismatch_count =
+      has_live_leader && status->leader != leader ? state.leader_mismatch_count + 1 : 0;
+  const bool is_lagging = status->commit_index < std::min(state.required_commit_index, commit_index_);
+  if (is_lagging && !state.is_unhealthy) suspend_replica(replica, now);
+  state.is_unhealthy = is_lagging || state.leader_mismatch_count > 1 || status->role == "recovering";
+
+  const TimePoint majority_poll_time = compute_majority_value(&ReplicaState::answered_poll_time);
+  visit_replicas(voters_, [&](ReplicaId voter) {
+    ReplicaState& other = replicas_[voter];
+    const Duration round_trip = other.round_trip == Duration::max() ? Duration() : other.round_trip;
+    other.is_unhealthy |= other.poll_time && majority_poll_time - *other.poll_time >
+                                                 std::min(2 * tolerance_, max_poll_delay) + round_trip;
+  });
+}
+
+void ReplicaHealth::record_refusal(ReplicaId replica, TimePoint now) {
+  replicas_[replica].refusal_expiry_time = now + refusal_duration;
+}
+
+// After a stall, the ledger gets as long again to commit its backlog.
+bool ReplicaHealth::record_delay(ReplicaId replica, TimePoint start_time, TimePoint now) {
+  return progress_time_ - std::max(progress_start_time_, start_time) >= (now - start_time) / 2 &&
+         now - progress_time_ <= max_progress_gap / 2 && suspend_replica(replica, now);
+}
+
+bool ReplicaHealth::suspend_replica(ReplicaId replica, TimePoint now) {
+  ReplicaState& state = replicas_[replica];
+  if (now < state.suspension_expiry_time) return true;
+  const auto suspension_count = std::ranges::count_if(
+      replicas_, [&](const ReplicaState& other) { return now < other.suspension_expiry_time; });
+  if (now < next_suspension_time_ || suspension_count >= max_suspension_count) return false;
+  next_suspension_time_ = now + min_suspension_interval;
+  state.suspension_duration = now < state.suspension_expiry_time + state.suspension_duration
+                                  ? std::min(2 * state.suspension_duration, max_suspension_duration)
+                                  : min_suspension_duration;
+  state.suspension_expiry_time = now + state.suspension_duration;
+  return true;
+}
+
+ReplicaSet ReplicaHealth::get_failing_voters(TimePoint now) const {
+  ReplicaSet failing_voters = 0;
+  visit_replicas(voters_, [&](ReplicaId replica) {
+    const ReplicaState& state = replicas_[replica];
+    if (state.is_unhealthy || now < std::max(state.refusal_expiry_time, state.suspension_expiry_time))
+      failing_voters |= to_replica_set(replica);
+  });
+  return failing_voters;
+}
+
+Duration ReplicaHealth::get_round_trip(ReplicaSet replicas) const {
+  Duration round_trip = Duration::max();
+  visit_replicas(
+      replicas, [&](ReplicaId replica) { round_trip = std::min(round_trip, replicas_[replica].round_trip); });
+  return round_trip;
+}
+
+}  // namespace lemark
