@@ -210,7 +210,8 @@ ReplicaId ReplicaTracker::select_nearest_replica(uint64_t spread_index, ReplicaS
   ReplicaSet near_voters = 0;
   for (const ReplicaSet site : sites_) {
     const Duration margin = round_trip_margin * ((site & near_voters_) != 0 ? 2 : 1);
-    if (health_.get_round_trip(site) <= min_round_trip * 5 / 4 + margin) near_voters |= site;
+    if ((site & candidates) != 0 && health_.get_round_trip(site) <= min_round_trip * 5 / 4 + margin)
+      near_voters |= site;
   }
   if (excluded_replicas == 0) near_voters_ = near_voters;
   const ReplicaId replica = select_member(near_voters, spread_index);

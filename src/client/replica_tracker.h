@@ -64,7 +64,7 @@ class ReplicaTracker {
   bool is_failing(ReplicaId replica, TimePoint now) const;
 
   // A healthy voter of the nearest site that has one outside `excluded_replicas`, or no_replica. Sites at
-  // about the same distance count as one. The failure of a replica changes the result only for its clients.
+  // about the same distance count as one. A failure within a site moves only the clients of that replica.
   ReplicaId find_nearest_replica(uint64_t spread_index, ReplicaSet excluded_replicas, TimePoint now);
   // The next voter in turn, preferring those that have not failed lately. Returns one of
   // `excluded_replicas` only if there is no other.

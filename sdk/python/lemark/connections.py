@@ -2,9 +2,10 @@
 
 import itertools
 import os
+import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, TypeVar
@@ -26,6 +27,7 @@ from .errors import (
 from .keys import create_party_certificate, create_trust_anchor, format_signing_key
 from .merkle import RangeTree, hash_leaf
 from .receipt import Receipt
+from .replica_tracker import PollResult, ReplicaTracker
 from .v1 import ledger_pb2
 from .verifier import Verifier
 
@@ -104,12 +106,12 @@ class Connections:
         self.is_closed = threading.Event()
         # The highest index that a verified certificate covers. Every read is at least this fresh.
         self.commit_index = 0
+        self.tracker = ReplicaTracker(self._poll_statuses)
         self._identity = (format_signing_key(key), create_party_certificate(key))
         self._lock = threading.Lock()
         self._history_lock = threading.Lock()
         self._channels: dict[Replica, grpc.Channel] = {}
         self._certificates: dict[Checkpoint, Certificate] = {}
-        self._read_counter = itertools.count()
         self._history_path = history_path
         self._history_file_version = (0, 0)
 
@@ -161,52 +163,64 @@ class Connections:
     def call_replica(
         self, replica: Replica, method: str, request: object, response_type: type[Response], timeout: float
     ) -> Response:
-        call = self.get_method(replica, "unary_unary", method, response_type)
-        response: Response = call(request, timeout, self.get_metadata())
-        return response
+        # Unlike a blocking unary call, this one can be cancelled.
+        start_call = self.get_method(replica, "unary_stream", method, response_type)
+        call = start_call(request, timeout, self.get_metadata())
+        with self.tracker.track_call(replica, call, getattr(request, "wait_ms", 0) / 1000):
+            responses: list[Response] = list(itertools.islice(call, 2))
+        if len(responses) != 1:
+            raise UnavailableError(f"{method} did not return exactly one response")
+        return responses[0]
 
     def get_metadata(self) -> tuple[tuple[str, str]]:
         """Tells a lagging replica that it may not know this party's key yet."""
         return (("lemark-configuration", str(self.verifier.configuration.number)),)
 
-    def rotate_replicas(self, excluded: Replica | None = None) -> Iterator[Replica]:
-        """Yields the replicas of the latest configuration in turn, without end."""
-        position = next(self._read_counter)
-        while True:
-            replicas = self.verifier.configuration.replicas
-            position += 1
-            replica = replicas[position % len(replicas)]
-            if replica != excluded or len(replicas) == 1:
-                yield replica
-
-    def _poll_replicas(self, timeout: float) -> Iterator[tuple[Replica, Any]]:
-        """Asks all replicas for their status at once, and yields each finished call."""
+    def select_replica(self, failed_replicas: Collection[Replica], excluded: Replica | None) -> Replica:
+        """The nearest healthy replica, or else a random one. `excluded` only if there is no other."""
         replicas = self.verifier.configuration.replicas
-        finished_calls: SimpleQueue[tuple[Replica, Any]] = SimpleQueue()
+        nearest = self.tracker.find_nearest_replica((excluded, *failed_replicas))
+        if nearest is not None and nearest in replicas:
+            return nearest
+        allowed = [replica for replica in replicas if replica != excluded] or list(replicas)
+        return random.choice([replica for replica in allowed if replica not in failed_replicas] or allowed)
+
+    def _poll_statuses(self, timeout: float) -> Iterator[PollResult]:
+        for replica, call, seconds in self._poll_replicas(timeout):
+            yield replica, call.result() if call.code() == grpc.StatusCode.OK else None, seconds
+
+    def _poll_replicas(self, timeout: float) -> Iterator[tuple[Replica, Any, float]]:
+        """Asks all replicas for their status at once, and yields each finished call with its duration."""
+        replicas = self.verifier.configuration.replicas
+        finished_calls: SimpleQueue[tuple[Replica, Any, float]] = SimpleQueue()
 
         def start_call(replica: Replica) -> None:
             method = self.get_method(
                 replica, "unary_unary", "GetReplicaStatus", ledger_pb2.GetReplicaStatusResponse
             )
+            start_time = time.monotonic()
             # gRPC reconnects a failed channel promptly only while a call waits on it.
             call = method.future(ledger_pb2.GetReplicaStatusRequest(), timeout, wait_for_ready=True)
-            call.add_done_callback(lambda finished: finished_calls.put((replica, finished)))
+            call.add_done_callback(
+                lambda finished: finished_calls.put((replica, finished, time.monotonic() - start_time))
+            )
 
-        for replica in replicas:
+        for replica in random.sample(replicas, len(replicas)):  # A fixed order would bias the durations.
             start_call(replica)
         for _ in replicas:
-            replica, call = finished_calls.get()
+            replica, call, seconds = finished_calls.get()
             if call.code() == grpc.StatusCode.OK:
                 self._update_history(replica, call.result().configuration_number)
-            yield replica, call
+            yield replica, call, seconds
 
-    def find_leader(self) -> Replica | None:
-        """Returns the first replica that claims to lead."""
+    def find_writable_replica(self) -> Replica | None:
+        """Returns the first healthy replica to answer. At format version 1 it must claim to lead."""
         configuration = self.verifier.configuration
         denials = []
-        for replica, call in self._poll_replicas(_STATUS_TIMEOUT_SECONDS):
-            if call.code() == grpc.StatusCode.OK and call.result().role == "leader":
-                self.format_version = call.result().format_version
+        for replica, call, _ in self._poll_replicas(_STATUS_TIMEOUT_SECONDS):
+            status = call.result() if call.code() == grpc.StatusCode.OK else None
+            if status and (status.role == "leader" or (status.format_version > 1 and status.is_healthy)):
+                self.format_version = status.format_version
                 return replica
             if _is_denial(call):
                 denials.append(call.details())
@@ -223,7 +237,7 @@ class Connections:
         if isinstance(error, LemarkError) or not _is_denial(error):
             return error
         answer_count = 0
-        for _, call in self._poll_replicas(_INITIAL_ATTEMPT_SECONDS):
+        for _, call, _ in self._poll_replicas(_INITIAL_ATTEMPT_SECONDS):
             if self.verifier.configuration.number > configuration_number:
                 return UnavailableError(error.details())
             answer_count += call.code() == grpc.StatusCode.OK or _is_denial(call)

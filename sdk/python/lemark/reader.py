@@ -1,4 +1,4 @@
-"""Linearizable reads, which rotate over the replicas and fail over."""
+"""Linearizable reads, which go to the nearest replica and fail over."""
 
 from collections.abc import Callable
 from typing import TypeVar
@@ -26,17 +26,19 @@ def read_with_retries(
 ) -> Value:
     """Calls `read_replica(replica, timeout)` until it succeeds."""
     schedule = RetrySchedule(deadline, connections.is_closed)
-    replicas = connections.rotate_replicas(excluded)
+    failed_replicas: set[Replica] = set()
     for attempt_count, timeout in enumerate(schedule, 1):
         connections.reload_history_file()
-        replica = next(replicas)
+        replica = connections.select_replica(failed_replicas, excluded)
         configuration_number = connections.verifier.configuration.number
         try:
             return read_replica(replica, timeout)
         except (grpc.RpcError, LemarkError) as error:
             schedule.record_failure(replica, connections.review_error(error, configuration_number))
+        failed_replicas.add(replica)
         if attempt_count % len(connections.verifier.configuration.replicas) == 0:
-            connections.find_leader()  # Reconnects the channels, and learns of new replicas.
+            failed_replicas.clear()
+            connections.find_writable_replica()  # Reconnects the channels, and learns of new replicas.
     raise AssertionError("RetrySchedule ends only by raising")
 
 
@@ -104,7 +106,8 @@ def read_references(
             query.include_receipt, query.min_commit_index = True, connections.commit_index
         read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
         responses = read(iter([request]), timeout, connections.get_metadata())
-        messages = {message.query_id: message for response in responses for message in response.answers}
+        with connections.tracker.track_call(replica, responses):
+            messages = {message.query_id: message for response in responses for message in response.answers}
         answers = []
         for query_id, query in enumerate(entry.status for entry in request.queries):
             if query_id in messages and messages[query_id].HasField("status"):

@@ -1,9 +1,10 @@
-"""Batches transfers, sends them to the leader, and retries until each has a verified answer."""
+"""Batches transfers, sends them to a nearby replica, and retries until each has a verified answer."""
 
 import threading
 import time
 from collections import deque
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from typing import Any
@@ -35,9 +36,9 @@ ResultCallback = Callable[[Any, Answer | Exception], object]
 _MAX_IN_FLIGHT_BATCH_COUNT = 4
 _MAX_QUEUE_BYTES = 16 << 20
 _BATCH_HEADER_BYTES = 256
-# After this long without an answer, batches go through a follower, and for that long.
+# After this long without an answer, batches avoid the replica, and for that long.
 _STALL_SECONDS = 3.0
-_FORWARDING_SECONDS = 10.0
+_BYPASS_SECONDS = 10.0
 _TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
@@ -91,8 +92,9 @@ class Submitter:
         self._member = member
         self._key = key
         self._timeout = timeout
-        self._leader: Replica | None = None
-        self._forwarding_deadline = 0.0
+        self._writable_replica: Replica | None = None
+        self._bypassed_replica: Replica | None = None
+        self._bypass_deadline = 0.0
         self._queue: deque[Submission] = deque()
         self._queue_bytes = 0
         self._queue_lock = threading.Lock()
@@ -156,32 +158,37 @@ class Submitter:
             finally:
                 send_guard.release_lock()
 
+    def _select_origin(self, excluded: Replica | None) -> tuple[Replica | None, bool]:
+        """Also returns whether to set `forward`. At format version 1, only the leader is fast."""
+        connections = self._connections
+        if excluded is None and time.monotonic() < self._bypass_deadline:
+            excluded = self._bypassed_replica
+        origin = connections.tracker.find_nearest_replica() if connections.format_version > 1 else None
+        if origin not in connections.verifier.configuration.replicas:
+            origin = self._writable_replica = self._writable_replica or connections.find_writable_replica()
+        if origin is not None and origin == excluded:
+            return connections.select_replica((), excluded), True
+        return origin, connections.format_version > 1
+
     def _submit_batch(self, batch: list[Submission], deadline: float, send_guard: _SendGuard) -> None:
         schedule = RetrySchedule(deadline, self._connections.is_closed)
         start_time = time.monotonic()
-        followers = self._connections.rotate_replicas()
         refusing_replica = None
         first_send_time = datetime.now(timezone.utc)
         lost_attempt_time = None  # Set once an attempt has ended with its outcome unknown.
         for timeout in schedule:
             self._connections.reload_history_file()
-            leader = self._leader = self._leader or self._connections.find_leader()
-            if leader is None:
-                schedule.last_failure = "no reachable replica is the leader"
+            target, should_forward = self._select_origin(refusing_replica)
+            if target is None:
+                schedule.last_failure = "no reachable replica is the leader, or follows one"
                 start_time = time.monotonic()
                 continue
-            if time.monotonic() >= start_time + _STALL_SECONDS:
-                self._forwarding_deadline = time.monotonic() + _FORWARDING_SECONDS
-            should_forward = refusing_replica is not None or time.monotonic() < self._forwarding_deadline
-            target = next(followers) if should_forward else leader
-            if should_forward and target in (leader, refusing_replica):
-                target = next(followers)
             configuration_number = self._connections.verifier.configuration.number
             try:
                 response = self._send_batch(target, batch, timeout, send_guard, should_forward)
                 self._deliver_answers(target, batch, response, deadline, lost_attempt_time)
             except (grpc.RpcError, LemarkError) as error:
-                self._leader = None
+                self._record_failure(target)
                 lost_attempt_time = first_send_time
                 failure = self._connections.review_error(error, configuration_number)
                 try:
@@ -198,10 +205,21 @@ class Submitter:
                     refusing_replica = target
                 if response.error.code == ledger_pb2.SubmitError.NOT_LEADER:
                     lost_attempt_time = first_send_time
-                    self._leader = None
+                    self._record_failure(target)
                 schedule.last_failure = f"{target.name}: {response.error.message}"
+                self._connections.is_closed.wait(min(response.error.retry_delay_ms / 1000, timeout))
             if not (batch := [submission for submission in batch if not submission.is_answered]):
                 return
+            if time.monotonic() >= start_time + _STALL_SECONDS:
+                start_time = time.monotonic()
+                self._bypass_deadline = start_time + _BYPASS_SECONDS
+                if self._connections.format_version > 1 or not should_forward:
+                    self._bypassed_replica = target
+
+    def _record_failure(self, replica: Replica) -> None:
+        self._writable_replica = None
+        if self._connections.format_version > 1:
+            self._connections.tracker.record_failure(replica)
 
     def _send_batch(
         self,
@@ -217,6 +235,7 @@ class Submitter:
         request = ledger_pb2.SubmitRequest(
             request_id=1,
             forward=should_forward,
+            timeout_ms=int(1000 * timeout) + 1,
             lookup_index=min(
                 (item.lookup_index for item in batch if item.lookup_index is not None), default=None
             ),
@@ -224,12 +243,15 @@ class Submitter:
         )
         submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
-        for response in submit(iter([request]), timeout, self._connections.get_metadata()):
-            self._connections.format_version = response.format_version
-            if not response.HasField("error"):
-                send_guard.release_lock()
-            if response.is_final:
-                final_response = response
+        call = submit(iter([request]), timeout, self._connections.get_metadata())
+        # Without `forward`, no other replica would take the batch.
+        with self._connections.tracker.track_call(replica, call) if should_forward else nullcontext():
+            for response in call:
+                self._connections.format_version = response.format_version
+                if not response.HasField("error"):
+                    send_guard.release_lock()
+                if response.is_final:
+                    final_response = response
         if final_response is None:
             raise UnavailableError("the stream ended without a final response")
         return final_response

@@ -1,0 +1,151 @@
+"""Finds the nearest healthy replicas with status polls, and cancels calls to a failing one.
+
+A replica fails only in comparison with a majority, so a ledger that is slow or electing gets no retries.
+"""
+
+import math
+import random
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+from .configuration import Replica
+from .errors import LemarkError
+from .v1 import ledger_pb2
+
+# A replica, its status or None for a failure, and the duration of the call in seconds.
+PollResult = tuple[Replica, ledger_pb2.GetReplicaStatusResponse | None, float]
+
+_MIN_POLL_SECONDS = 0.025
+_MAX_POLL_SECONDS = 0.5
+_INITIAL_POLL_COUNT = 4
+_IDLE_SECONDS = 2.0
+_MIN_TIMEOUT_SECONDS = 0.08
+_MAX_SUSPICION_SECONDS = 0.2
+_FAILURE_SECONDS = 0.5
+_SUSPENSION_SECONDS = 8.0
+# An unanswered call counts against its replica once the ledger has committed in this many polls in a row.
+_PROGRESS_POLL_COUNT = 3
+# The round trip is the least sample, since queueing only adds to one. It can double in this time.
+_ROUND_TRIP_GROWTH_SECONDS = 60.0
+_ROUND_TRIP_MARGIN_SECONDS = 0.001
+
+
+class ReplicaTracker:
+    """Affects only where requests go, never whether an answer is accepted. Thread-safe."""
+
+    def __init__(self, poll_replicas: Callable[[float], Iterator[PollResult]]) -> None:
+        """`poll_replicas` takes a timeout, asks all replicas at once, and yields results as they arrive."""
+        self._poll_replicas = poll_replicas
+        self._lock = threading.RLock()
+        self._is_polling = False
+        self._activity_time = self._poll_time = self._smoothed_latency = 0.0
+        self._poll_count = self._progress_count = self._commit_index = 0
+        self._poll_timeout = _MAX_SUSPICION_SECONDS
+        self._calls: dict[Any, tuple[Replica, float]] = {}  # With the time from which an answer is due.
+        self._round_trips: dict[str, float] = {}  # By site.
+        self._healthy_replicas: set[Replica] = set()
+        self._failure_deadlines: dict[Replica, float] = {}
+        self._suspension_deadline = 0.0
+        self._origin: Replica | None = None
+
+    def find_nearest_replica(self, excluded: Collection[Replica | None] = ()) -> Replica | None:
+        """A random healthy replica of the nearest site. It stays the same for as long as it qualifies."""
+        now = time.monotonic()
+        with self._lock:
+            round_trips = {
+                replica: self._round_trips[replica.site]
+                for replica in self._healthy_replicas
+                if replica not in excluded and now >= self._failure_deadlines.get(replica, 0)
+            }
+            if not round_trips:
+                return None
+            limit = 1.25 * min(round_trips.values()) + _ROUND_TRIP_MARGIN_SECONDS
+            candidates = [replica for replica, round_trip in round_trips.items() if round_trip <= limit]
+            nearest = self._origin if self._origin in candidates else random.choice(candidates)
+            if self._origin is None or self._origin not in excluded:
+                self._origin = nearest
+            return nearest
+
+    def record_failure(self, replica: Replica, seconds: float = _FAILURE_SECONDS) -> None:
+        with self._lock:
+            deadline = time.monotonic() + seconds
+            self._failure_deadlines[replica] = max(deadline, self._failure_deadlines.get(replica, 0))
+
+    @contextmanager
+    def track_call(self, replica: Replica, call: Any, wait_seconds: float = 0) -> Iterator[None]:
+        """`wait_seconds` is how long a healthy replica may hold the call."""
+        start_time = time.monotonic()
+        with self._lock:
+            self._calls[call] = (replica, start_time + wait_seconds)
+            if not self._is_polling:
+                self._is_polling = True
+                threading.Thread(target=self._run_polls, name="lemark-tracker", daemon=True).start()
+        try:
+            yield
+            if not wait_seconds:
+                self._smoothed_latency += (time.monotonic() - start_time - self._smoothed_latency) / 4
+        finally:
+            with self._lock:
+                del self._calls[call]
+                self._activity_time = time.monotonic()
+
+    def _run_polls(self) -> None:
+        with suppress(LemarkError, ValueError):  # The client or a channel is closed.
+            while True:
+                time.sleep(_MIN_POLL_SECONDS)
+                now = time.monotonic()
+                with self._lock:
+                    if not self._calls and now > self._activity_time + _IDLE_SECONDS:
+                        self._is_polling = False
+                        return
+                    delay = max((now - due_time for _, due_time in self._calls.values()), default=0)
+                timeout = max(_MIN_TIMEOUT_SECONDS, 3 * self._smoothed_latency)
+                if delay < min(timeout / 2, _MAX_SUSPICION_SECONDS):
+                    self._progress_count = 0
+                    if self._poll_count >= _INITIAL_POLL_COUNT and now < self._poll_time + _MAX_POLL_SECONDS:
+                        continue
+                self._measure_replicas()
+                self._cancel_calls(now - timeout)
+
+    def _measure_replicas(self) -> None:
+        start_time = time.monotonic()
+        results = [result for result in self._poll_replicas(self._poll_timeout) if result[0].is_voter]
+        answers = [(replica, status, seconds) for replica, status, seconds in results if status is not None]
+        growth = 1 + min(start_time - self._poll_time, 1) / _ROUND_TRIP_GROWTH_SECONDS
+        self._poll_time = start_time
+        minority_count = len(results) // 2
+        if len(answers) <= minority_count:
+            self._poll_timeout, self._progress_count = _MAX_POLL_SECONDS, 0
+            return
+        self._poll_count += 1
+        self._poll_timeout = _MIN_TIMEOUT_SECONDS + 2 * answers[minority_count][2]
+        commit_index = sorted(status.commit_index for _, status, _ in answers)[-1 - minority_count]
+        self._progress_count = self._progress_count + 1 if commit_index > self._commit_index else 0
+        required_index, self._commit_index = min(commit_index, self._commit_index), commit_index
+        leader_counts = Counter(status.leader_id for _, status, _ in answers if status.HasField("leader_id"))
+        has_leader = max(leader_counts.values(), default=0) > minority_count
+        with self._lock:
+            self._round_trips = {site: growth * seconds for site, seconds in self._round_trips.items()}
+            for replica, _, seconds in answers:
+                self._round_trips[replica.site] = min(seconds, self._round_trips.get(replica.site, math.inf))
+            self._healthy_replicas = {
+                replica
+                for replica, status, _ in answers
+                if status.commit_index >= required_index and (status.HasField("leader_id") or not has_leader)
+            }
+
+    def _cancel_calls(self, overdue_time: float) -> None:
+        now = time.monotonic()
+        with self._lock:
+            for call, (replica, due_time) in self._calls.items():
+                is_slow = due_time < overdue_time and self._progress_count >= _PROGRESS_POLL_COUNT
+                # If a second replica is as slow, the cause is elsewhere.
+                if is_slow and now >= self._suspension_deadline:
+                    self._failure_deadlines[replica] = self._suspension_deadline = now + _SUSPENSION_SECONDS
+                has_failed = now < self._failure_deadlines.get(replica, 0)
+                if (has_failed or replica not in self._healthy_replicas) and self.find_nearest_replica():
+                    call.cancel()
