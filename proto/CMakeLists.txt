@@ -23,4 +23,5 @@ file(GLOB proto_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} lem
 lemark_add_proto_library(lemark_proto ${CMAKE_CURRENT_SOURCE_DIR} ${proto_files})
 
 find_path(GRPC_PROTO_DIRECTORY grpc/health/v1/health.proto PATH_SUFFIXES share/grpc-proto REQUIRED)
-lemark_add_proto_library(lemark_health_proto ${GRPC_PROTO_DIRECTORY} grpc/health/v1/health.proto)
+lemark_add_proto_library(lemark_health_proto ${GRPC_PROTO_DIRECTORY} grpc/health/v1/health.proto
+                         grpc/reflection/v1/reflection.proto)

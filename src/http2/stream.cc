@@ -56,7 +56,10 @@ void Stream::fail_stream(Status status) {
 
 void Stream::resume_input() {
   if (!std::exchange(is_paused_, false) || !is_open()) return;
-  loop_->defer_task([self = shared_from_this()] { self->deliver_input(); });
+  loop_->defer_task([self = shared_from_this()] {
+    self->deliver_input();
+    if (self->is_open() && self->quota_) self->connection_->throttle_input();
+  });
 }
 
 bool Stream::accepts_input() const { return is_open() && !cancel_status_ && !(quota_ && final_status_); }

@@ -147,7 +147,7 @@ v1::ReceiptRange to_proto(const ReceiptRange& range) {
     message.add_leaves(leaf.data(), leaf.size());
   }
   message.set_range_proof(range.range_proof.data(), range.range_proof.size() * sizeof(Digest));
-  *message.mutable_certificate() = to_proto(*range.certificate);
+  if (range.certificate) *message.mutable_certificate() = to_proto(*range.certificate);
   return message;
 }
 

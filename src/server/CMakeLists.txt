@@ -1,6 +1,5 @@
 find_package(prometheus-cpp REQUIRED)
-find_library(GRPC_REFLECTION_LIBRARY grpc++_reflection REQUIRED)
 
 lemark_add_library(server lemark_replica lemark_model lemark_trace_stream lemark_rpc lemark_transport lemark_http
-                   lemark_health_proto prometheus-cpp::core nlohmann_json::nlohmann_json ${GRPC_REFLECTION_LIBRARY})
+                   lemark_health_proto prometheus-cpp::core nlohmann_json::nlohmann_json lemark_http2)
 target_compile_definitions(lemark_server PUBLIC LEMARK_VERSION="${PROJECT_VERSION}")

@@ -5,8 +5,6 @@
 namespace lemark {
 namespace {
 
-constexpr auto burst_duration = std::chrono::milliseconds(100);
-
 std::string_view get_role_name(CallerRole role) {
   constexpr std::array<std::string_view, 6> names = {"member",   "auditor",   "operator",
                                                      "governor", "validator", "replica"};
@@ -27,16 +25,6 @@ bool can_read_leaf(const Caller& caller, ByteView encoded_leaf) {
 }
 
 }  // namespace
-
-RateLimiter::RateLimiter(uint64_t events_per_second)
-    : event_interval_(std::chrono::nanoseconds(std::chrono::seconds(1)) / events_per_second) {}
-
-Duration RateLimiter::reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now) {
-  const std::scoped_lock lock(mutex_);
-  const auto start_time = std::max(next_event_time_, now - burst_duration);
-  next_event_time_ = start_time + event_interval_ * static_cast<int64_t>(event_count);
-  return std::max(Duration::zero(), std::chrono::duration_cast<Duration>(start_time - now));
-}
 
 void Caller::require_role(CallerRole expected_role) const {
   if (role != expected_role) {
@@ -77,6 +65,7 @@ void Caller::require_answer_access(const StatusQuery& query, const StatusAnswer&
 void CallerRegistry::apply_configuration(const Configuration& configuration) {
   const std::scoped_lock lock(mutex_);
   configuration_number_ = configuration.number;
+  member_count_ = std::max<size_t>(1, configuration.members.size());
   callers_.clear();
   for (const MemberRecord& member : configuration.members) {
     add_caller({member.name, CallerRole::member, member.public_key, member.is_suspended});
@@ -102,6 +91,13 @@ void CallerRegistry::add_caller(Caller caller) {
   caller.usage = usage;
   const PublicKey key = caller.public_key;
   callers_.emplace(key, std::make_shared<Caller>(std::move(caller)));
+}
+
+std::shared_ptr<http2::Quota> CallerRegistry::find_quota(const PublicKey& key) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = callers_.find(key);
+  if (found == callers_.end()) return nullptr;
+  return {found->second->usage, &found->second->usage->quota};
 }
 
 SharedCaller CallerRegistry::get_caller(const std::optional<PublicKey>& key,

@@ -8,26 +8,14 @@
 #include <mutex>
 
 #include "api/requests.h"
+#include "http2/quota.h"
 #include "server/server_config.h"
+#include "server/submit_credits.h"
 #include "server/worker_pool.h"
 
 namespace lemark {
 
 enum class CallerRole : uint8_t { member, auditor, operator_role, governor, validator, replica };
-
-// Spaces events at a fixed rate, with a burst of 100 ms' worth. Thread-safe.
-class RateLimiter {
- public:
-  explicit RateLimiter(uint64_t events_per_second);
-
-  // Reserves `event_count` events, and returns how long the caller must wait before them.
-  Duration reserve_events(uint64_t event_count, std::chrono::steady_clock::time_point now);
-
- private:
-  const std::chrono::nanoseconds event_interval_;
-  std::mutex mutex_;
-  std::chrono::steady_clock::time_point next_event_time_;
-};
 
 // How many calls a request counts as, toward the limits on active calls and on the call rate.
 constexpr size_t get_call_weight(size_t request_bytes) { return 1 + request_bytes / (size_t{16} << 10); }
@@ -36,10 +24,13 @@ constexpr size_t get_call_weight(size_t request_bytes) { return 1 + request_byte
 struct CallerUsage {
   explicit CallerUsage(uint64_t calls_per_second) : rate_limiter(calls_per_second) {}
 
-  std::atomic<size_t> submit_bytes = 0;
+  http2::Quota quota{http2::QuotaLimits()};
+  SubmitCredits::Account submit_account;
+  // Of admitted credit, which bounds the CPU time of decompression, hashing and verification.
+  http2::RateLimiter work_limiter{quota.limits.max_input_bytes_per_second};
   std::atomic<size_t> stream_count = 0;
   std::atomic<size_t> active_call_count = 0;
-  RateLimiter rate_limiter;
+  http2::RateLimiter rate_limiter;
   WorkerPool::FairShare worker_share;
 };
 
@@ -72,11 +63,15 @@ class CallerRegistry {
   // knows a later configuration than this replica, throws Error(unavailable) instead.
   SharedCaller get_caller(const std::optional<PublicKey>& key,
                           uint64_t client_configuration_number = 0) const;
+  // Returns null if no party has `key`.
+  std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) const;
+  size_t get_member_count() const { return member_count_; }
 
  private:
   void add_caller(Caller caller);
 
   const CallerLimits limits_;
+  std::atomic<size_t> member_count_ = 1;
   mutable std::mutex mutex_;
   uint64_t configuration_number_ = 0;
   std::map<PublicKey, SharedCaller> callers_;

@@ -41,8 +41,9 @@ class Daemon {
         callers_(config.limits),
         host_(config, key, trace_recorder_, callers_, metrics_),
         workers_("worker", config.worker_thread_count),
-        monitor_(context_),
-        rpc_server_(context_, certificate_.get_identity()) {
+        port_probe_(config.client_listen_address, key),
+        monitor_(context_, port_probe_),
+        rpc_server_(context_) {
     if (!config.check_steps)
       spdlog::warn("check_steps is false: the replica does not halt at an illegal step");
     if (config.validator_address.empty()) {
@@ -59,7 +60,8 @@ class Daemon {
   void start_serving() {
     host_.start_replica();
     add_all_services(rpc_server_);
-    rpc_server_.start_server();
+    rpc_server_.start_server(certificate_.get_identity());
+    port_probe_.start_probing();
     spdlog::info("lemarkd {} serves clients on {} and peers on {}", LEMARK_VERSION,
                  config_.client_listen_address, config_.transport.listen_address);
   }
@@ -150,6 +152,7 @@ class Daemon {
   ReplicaHost host_;
   WorkerPool workers_;
   ServiceContext context_{config_, host_, callers_, metrics_, workers_};
+  PortProbe port_probe_;
   Monitor monitor_;
   RpcServer rpc_server_;
 

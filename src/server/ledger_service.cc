@@ -8,38 +8,37 @@ namespace lemark {
 namespace {
 
 void handle_get_consistency_proof(
-    ServiceContext& context,
+    ServiceContext& /*context*/,
     UnaryCall<v1::GetConsistencyProofRequest, v1::GetConsistencyProofResponse>& call) {
   call.begin_client_request();
   const ConsistencyQuery query = from_proto(call.get_request());
   auto callback = call.create_callback<ConsistencyAnswer>(
       [](const ConsistencyAnswer& answer) { return to_proto(answer); });
-  context.host.post_request([query, callback = std::move(callback)](Replica& replica) mutable {
+  call.post_request([query, callback = std::move(callback)](Replica& replica) mutable {
     replica.read_consistency(query, std::move(callback));
   });
 }
 
-void handle_get_replica_status(ServiceContext& context,
+void handle_get_replica_status(ServiceContext& /*context*/,
                                UnaryCall<v1::GetReplicaStatusRequest, v1::GetReplicaStatusResponse>& call) {
   auto callback =
       call.create_callback<ReplicaStatus>([](const ReplicaStatus& status) { return to_proto(status); });
-  context.host.post_request(
-      [callback = std::move(callback)](Replica& replica) { callback(replica.get_status()); });
+  call.post_request([callback = std::move(callback)](Replica& replica) { callback(replica.get_status()); });
 }
 
-void handle_get_history(ServiceContext& context,
+void handle_get_history(ServiceContext& /*context*/,
                         UnaryCall<v1::GetHistoryRequest, v1::GetHistoryResponse>& call) {
   call.begin_client_request();
   using SharedHistory = std::shared_ptr<const ConfigurationHistory>;
   auto callback = call.create_callback<SharedHistory>(
       [first_number = call.get_request().first_number()](const SharedHistory& history) {
         return to_proto(history->get_page(first_number));
-      });
-  context.host.post_request(
-      [callback = std::move(callback)](Replica& replica) { callback(replica.get_history()); });
+      },
+      ResponseThread::worker);
+  call.post_request([callback = std::move(callback)](Replica& replica) { callback(replica.get_history()); });
 }
 
-void handle_submit_proposal(ServiceContext& context,
+void handle_submit_proposal(ServiceContext& /*context*/,
                             UnaryCall<v1::SubmitProposalRequest, v1::SubmitProposalResponse>& call) {
   call.begin_client_request();
   auto signed_proposal = decode_value<SignedProposal>(to_byte_view(call.get_request().signed_proposal()));
@@ -48,24 +47,23 @@ void handle_submit_proposal(ServiceContext& context,
     response.set_link(link);
     return response;
   });
-  context.host.post_request([signed_proposal = std::move(signed_proposal), callback = std::move(callback)](
-                                Replica& replica) { replica.submit_proposal(signed_proposal, callback); });
+  call.post_request([signed_proposal = std::move(signed_proposal), callback = std::move(callback)](
+                        Replica& replica) { replica.submit_proposal(signed_proposal, callback); });
 }
 
 }  // namespace
 
 void add_ledger_service(RpcServer& server) {
-  using Service = LedgerService;
-  auto& service = server.add_service<Service>();
-  server.add_listener([&](grpc::ServerCompletionQueue& queue) {
-    SubmitSession::accept_stream(server.get_context(), service, &Service::RequestSubmit, queue);
+  server.add_method("/lemark.v1.Ledger/Submit", [](RpcServer::Thread& thread, SharedCaller caller) {
+    return std::make_shared<SubmitSession>(thread.loop, thread.submit_queue, std::move(caller));
   });
-  add_point_read_methods(server, service);
-  add_member_read_methods(server, service);
-  server.add_unary_method(service, &Service::RequestGetConsistencyProof, handle_get_consistency_proof);
-  server.add_unary_method(service, &Service::RequestGetReplicaStatus, handle_get_replica_status);
-  server.add_unary_method(service, &Service::RequestGetHistory, handle_get_history);
-  server.add_unary_method(service, &Service::RequestSubmitProposal, handle_submit_proposal);
+  add_point_read_methods(server);
+  add_member_read_methods(server);
+  server.add_unary_method("/lemark.v1.Ledger/GetConsistencyProof", handle_get_consistency_proof);
+  server.add_unary_method("/lemark.v1.Ledger/GetReplicaStatus", handle_get_replica_status);
+  server.add_unary_method("/lemark.v1.Ledger/GetHistory", handle_get_history);
+  server.add_unary_method("/lemark.v1.Ledger/SubmitProposal", handle_submit_proposal,
+                          http2::default_max_message_bytes);
 }
 
 }  // namespace lemark

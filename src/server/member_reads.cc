@@ -12,16 +12,16 @@ void handle_watch(ServiceContext& context, UnaryCall<v1::WatchRequest, v1::Watch
   if (context.host.get_configuration()->find_member(query.member) == nullptr) {
     throw_error(ErrorCode::not_found, "{} is not a member", query.member);
   }
-  auto callback =
-      call.create_callback<WatchAnswer>([](const WatchAnswer& answer) { return to_proto(answer); });
-  context.host.post_request(
-      [query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
-        replica.read_feed(std::move(query), std::move(callback));
-      });
+  auto callback = call.create_callback<WatchAnswer>(
+      [](const WatchAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
+  call.post_request([query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
+    replica.read_feed(std::move(query), std::move(callback));
+  });
 }
 
 void handle_get_signed_transfer(
-    ServiceContext& context, UnaryCall<v1::GetSignedTransferRequest, v1::GetSignedTransferResponse>& call) {
+    ServiceContext& /*context*/,
+    UnaryCall<v1::GetSignedTransferRequest, v1::GetSignedTransferResponse>& call) {
   call.begin_client_request();
   const SignedTransferQuery query = from_proto(call.get_request());
   const Caller& caller = call.get_caller();
@@ -32,17 +32,16 @@ void handle_get_signed_transfer(
         caller.require_answer_access(status_query, {.receipt = answer.receipt});
         return to_proto(answer);
       });
-  context.host.post_request([query, callback = std::move(callback)](Replica& replica) mutable {
+  call.post_request([query, callback = std::move(callback)](Replica& replica) mutable {
     replica.read_signed_transfer(query, std::move(callback));
   });
 }
 
 }  // namespace
 
-void add_member_read_methods(RpcServer& server, v1::Ledger::AsyncService& service) {
-  server.add_unary_method(service, &v1::Ledger::AsyncService::RequestWatch, handle_watch);
-  server.add_unary_method(service, &v1::Ledger::AsyncService::RequestGetSignedTransfer,
-                          handle_get_signed_transfer);
+void add_member_read_methods(RpcServer& server) {
+  server.add_unary_method("/lemark.v1.Ledger/Watch", handle_watch);
+  server.add_unary_method("/lemark.v1.Ledger/GetSignedTransfer", handle_get_signed_transfer);
 }
 
 }  // namespace lemark

@@ -63,7 +63,15 @@ Metrics::Metrics()
                           .Add({}, get_latency_bounds())),
       call_latency_(register_family(prometheus::BuildHistogram(), registry_, "call_duration_seconds",
                                     "Time from the arrival of a unary call to its answer.")
-                        .Add({}, get_latency_bounds())) {}
+                        .Add({}, get_latency_bounds())),
+      submitted_batches_(register_family(prometheus::BuildCounter(), registry_, "submitted_batches_total",
+                                         "Batches received on Submit streams.")
+                             .Add({})) {
+  auto& results = register_family(prometheus::BuildCounter(), registry_, "batch_results_total",
+                                  "Final answers to batches, by result.");
+  for (const char* name : {"receipted", "expired", "refused", "invalid"})
+    batch_results_.push_back(&results.Add({{"result", name}}));
+}
 
 void Metrics::count_event(std::string_view name) {
   const std::scoped_lock lock(mutex_);

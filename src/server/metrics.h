@@ -14,6 +14,13 @@
 
 namespace lemark {
 
+// The final answer to a batch. `invalid` is the client's fault, and `refused` is not.
+enum class BatchResult : uint8_t { receipted, expired, refused, invalid };
+
+inline Duration get_elapsed_time(std::chrono::steady_clock::time_point start_time) {
+  return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
+}
+
 // The Prometheus metrics of one replica process. docs/operations.md lists them. Thread-safe.
 class Metrics {
  public:
@@ -22,6 +29,8 @@ class Metrics {
   // Counts in lemark_events_total{event=`name`}.
   void count_event(std::string_view name);
   void count_request_error(ErrorCode code);
+  void count_submitted_batch() { submitted_batches_.Increment(); }
+  void count_batch_result(BatchResult result) { batch_results_[static_cast<size_t>(result)]->Increment(); }
   void record_receipts(size_t transfer_count, Duration latency);
   void record_call(Duration latency);
   void record_stage(std::string_view stage_name, Duration duration);
@@ -46,6 +55,8 @@ class Metrics {
   prometheus::Counter& receipted_transfers_;
   prometheus::Histogram& submit_latency_;
   prometheus::Histogram& call_latency_;
+  prometheus::Counter& submitted_batches_;
+  std::vector<prometheus::Counter*> batch_results_;
 
   // A lookup by labels allocates, which is too slow for the replica thread and the queues.
   std::mutex mutex_;

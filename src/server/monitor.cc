@@ -23,7 +23,8 @@ double to_seconds(timeval time) {
 
 }  // namespace
 
-Monitor::Monitor(ServiceContext& context) : context_(context) {
+Monitor::Monitor(ServiceContext& context, const PortProbe& port_probe)
+    : context_(context), port_probe_(port_probe) {
   const auto start_time = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch());
   context.metrics.set_gauge("start_time_seconds", "Unix time at which the process started.",
                             start_time.count());
@@ -80,7 +81,10 @@ std::string Monitor::get_unready_reason() const {
 
 std::string Monitor::get_unhealthy_reason() const {
   const ReplicaStatus status = get_status();
-  return status.is_healthy ? get_stall_reason() : "unhealthy: " + status.health_detail;
+  if (!status.is_healthy) return "unhealthy: " + status.health_detail;
+  if (std::string reason = get_stall_reason(); !reason.empty()) return reason;
+  const std::string failure = port_probe_.get_failure();
+  return failure.empty() ? "" : "unhealthy: the client port does not serve a new connection: " + failure;
 }
 
 void Monitor::update_status_metrics() {
@@ -151,6 +155,8 @@ void Monitor::update_process_metrics() {
   set_counter("peer_refused_connections_total", "Incoming peer connections that failed to authenticate.",
               counters.refused_connection_count);
   set_counter("memory_reloads_total", "Reloads of this process after memory corruption.", get_reload_count());
+  set_counter("signature_cache_hits_total", "Retried batches whose signature was not verified again.",
+              context_.signature_cache.get_hit_count());
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   metrics.set_counter("cpu_seconds_total", "User and system CPU time.",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/page_server.h"
+#include "server/port_probe.h"
 #include "server/service_context.h"
 
 namespace lemark {
@@ -9,7 +10,7 @@ namespace lemark {
 // that they answer even while the replica thread is stalled. Thread-safe.
 class Monitor {
  public:
-  explicit Monitor(ServiceContext& context);
+  Monitor(ServiceContext& context, const PortProbe& port_probe);
 
   // Asks the replica thread for a new sample, unless a request is outstanding.
   void request_sample();
@@ -26,6 +27,7 @@ class Monitor {
   void update_process_metrics();
 
   ServiceContext& context_;
+  const PortProbe& port_probe_;
   mutable std::mutex mutex_;
   ReplicaStatus status_{.role = "starting", .health_detail = "replaying the log"};
   std::optional<std::chrono::steady_clock::time_point> request_time_;

@@ -1,6 +1,6 @@
 #include <spdlog/spdlog.h>
 
-#include "lemark/v1/operator.grpc.pb.h"
+#include "lemark/v1/operator.pb.h"
 #include "server/services.h"
 #include "transport/hello.h"
 
@@ -24,7 +24,7 @@ void handle_transfer_leadership(
     if (leader != no_replica) response.set_leader_id(leader);
     return response;
   });
-  context.host.post_request([target, callback = std::move(callback)](Replica& replica) {
+  call.post_request([target, callback = std::move(callback)](Replica& replica) {
     replica.transfer_leadership(target, callback);
   });
 }
@@ -65,18 +65,15 @@ void handle_get_statistics(ServiceContext& context,
   call.get_caller().require_role(CallerRole::operator_role);
   auto callback = call.create_callback<ReplicaStatus>(
       [&context](const ReplicaStatus& status) { return build_statistics(context, status); });
-  context.host.post_request(
-      [callback = std::move(callback)](Replica& replica) { callback(replica.get_status()); });
+  call.post_request([callback = std::move(callback)](Replica& replica) { callback(replica.get_status()); });
 }
 
 }  // namespace
 
 void add_operator_service(RpcServer& server) {
-  using Service = v1::Operator::AsyncService;
-  auto& service = server.add_service<Service>();
-  server.add_unary_method(service, &Service::RequestTransferLeadership, handle_transfer_leadership);
-  server.add_unary_method(service, &Service::RequestSetDraining, handle_set_draining);
-  server.add_unary_method(service, &Service::RequestGetStatistics, handle_get_statistics);
+  server.add_unary_method("/lemark.v1.Operator/TransferLeadership", handle_transfer_leadership);
+  server.add_unary_method("/lemark.v1.Operator/SetDraining", handle_set_draining);
+  server.add_unary_method("/lemark.v1.Operator/GetStatistics", handle_get_statistics);
 }
 
 }  // namespace lemark

@@ -24,19 +24,18 @@ void authorize_answer(const Caller& caller, const StatusQuery& query, StatusAnsw
 
 namespace {
 
-void handle_get_balance(ServiceContext& context,
+void handle_get_balance(ServiceContext& /*context*/,
                         UnaryCall<v1::GetBalanceRequest, v1::GetBalanceResponse>& call) {
   call.begin_client_request();
   BalanceQuery query = authorize_query(call.get_caller(), from_proto(call.get_request()));
   auto callback =
       call.create_callback<BalanceAnswer>([](const BalanceAnswer& answer) { return to_proto(answer); });
-  context.host.post_request(
-      [query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
-        replica.read_balance(std::move(query), std::move(callback));
-      });
+  call.post_request([query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
+    replica.read_balance(std::move(query), std::move(callback));
+  });
 }
 
-void handle_get_status(ServiceContext& context,
+void handle_get_status(ServiceContext& /*context*/,
                        UnaryCall<v1::GetStatusRequest, v1::GetStatusResponse>& call) {
   call.begin_client_request();
   const StatusQuery query = from_proto(call.get_request());
@@ -45,7 +44,7 @@ void handle_get_status(ServiceContext& context,
     authorize_answer(caller, query, answer);
     return to_proto(answer);
   });
-  context.host.post_request(
+  call.post_request(
       [query = authorize_query(caller, query), callback = std::move(callback)](Replica& replica) mutable {
         replica.read_status(std::move(query), std::move(callback));
       });
@@ -53,12 +52,11 @@ void handle_get_status(ServiceContext& context,
 
 }  // namespace
 
-void add_point_read_methods(RpcServer& server, v1::Ledger::AsyncService& service) {
-  using Service = v1::Ledger::AsyncService;
-  server.add_unary_method(service, &Service::RequestGetBalance, handle_get_balance);
-  server.add_unary_method(service, &Service::RequestGetStatus, handle_get_status);
-  server.add_listener([&](grpc::ServerCompletionQueue& queue) {
-    ReadSession::accept_stream(server.get_context(), service, &Service::RequestRead, queue);
+void add_point_read_methods(RpcServer& server) {
+  server.add_unary_method("/lemark.v1.Ledger/GetBalance", handle_get_balance);
+  server.add_unary_method("/lemark.v1.Ledger/GetStatus", handle_get_status);
+  server.add_method("/lemark.v1.Ledger/Read", [](RpcServer::Thread& thread, SharedCaller caller) {
+    return std::make_shared<ReadSession>(thread.loop, std::move(caller));
   });
 }
 

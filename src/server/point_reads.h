@@ -1,6 +1,5 @@
 #pragma once
 
-#include "lemark/v1/ledger.grpc.pb.h"
 #include "server/rpc_server.h"
 
 namespace lemark {
@@ -12,6 +11,6 @@ StatusQuery authorize_query(const Caller& caller, StatusQuery query);
 void authorize_answer(const Caller& caller, const StatusQuery& query, StatusAnswer& answer);
 
 // Adds GetBalance, GetStatus and Read.
-void add_point_read_methods(RpcServer& server, v1::Ledger::AsyncService& service);
+void add_point_read_methods(RpcServer& server);
 
 }  // namespace lemark

@@ -1,163 +1,139 @@
 #include "server/read_session.h"
 
-#include "rpc/conversions.h"
 #include "server/point_reads.h"
+#include "server/request_parsing.h"
 
 namespace lemark {
 namespace {
 
-using SteadyClock = std::chrono::steady_clock;
-
-// How long an answer waits for the others of its request.
-constexpr Duration max_answer_delay = std::chrono::milliseconds(4);
+constexpr size_t max_read_request_bytes = max_read_query_count * 512;
+constexpr size_t max_unsent_bytes = size_t{256} << 10;
 
 }  // namespace
 
-// It counts as an active call until its last answer is written.
-class OpenReadRequest : public std::enable_shared_from_this<OpenReadRequest> {
- public:
-  // Runs on an RPC thread. A query that is not admitted gets its Error as the answer.
-  OpenReadRequest(std::shared_ptr<ReadSession> session, const v1::ReadRequest& message)
-      : session_(std::move(session)),
-        first_query_id_(message.first_query_id()),
-        call_weight_(get_call_weight(message.ByteSizeLong())),
-        unanswered_count_(message.queries_size()) {
-    ServiceContext& context = session_->context_;
+// It counts as an active call until its last answer is encoded.
+struct ReadSession::OpenRequest {
+  OpenRequest(ServiceContext& service_context, SharedCaller stream_caller, size_t weight)
+      : context(service_context), caller(std::move(stream_caller)), call_weight(weight) {
     ++context.active_request_count;
-    const size_t call_count = session_->usage_->active_call_count += call_weight_;
-    try {
-      // Governance may have rotated the key or suspended the member since the stream opened.
-      caller_ = context.callers.get_caller(session_->caller_key_);
-      context.require_call_capacity(*caller_, call_count);
-      context.require_serving();
-    } catch (const Error& error) {
-      queries_.assign(unanswered_count_, error);
-      return;
-    }
-    for (const auto& query : message.queries())
-      queries_.push_back(capture_error([&] { return from_proto(query); }));
+    usage.active_call_count += call_weight;
   }
-  ~OpenReadRequest() {
-    session_->usage_->active_call_count -= call_weight_;
-    --session_->context_.active_request_count;
-    session_->context_.metrics.record_call(
-        std::chrono::duration_cast<Duration>(SteadyClock::now() - arrival_time_));
+  ~OpenRequest() {
+    usage.active_call_count -= call_weight;
+    --context.active_request_count;
+    context.metrics.record_call(get_elapsed_time(arrival_time));
   }
 
-  // Runs on the replica thread.
-  void start_queries(Replica& replica) {
-    for (size_t offset = 0; offset < queries_.size(); ++offset) {
-      const auto store_result = [self = shared_from_this(), offset](auto result) {
-        std::visit([&](auto& value) { self->store_answer(offset, std::move(value)); }, result);
-      };
-      Result<ReadQuery> query = authorize_query_at(offset);
-      if (const auto* error = std::get_if<Error>(&query)) {
-        store_answer(offset, *error);
-      } else if (auto* balance_query = std::get_if<BalanceQuery>(&std::get<ReadQuery>(query))) {
-        replica.read_balance(std::move(*balance_query), store_result);
-      } else {
-        replica.read_status(std::get<StatusQuery>(std::get<ReadQuery>(std::move(query))), store_result);
-      }
-    }
-  }
-
-  // Runs on a worker thread.
-  void encode_answer(size_t offset, ReadAnswer answer, v1::ReadResponse::Answer& output) const {
-    try {
-      if (auto* status = std::get_if<StatusAnswer>(&answer)) {
-        authorize_answer(*caller_, std::get<StatusQuery>(std::get<ReadQuery>(queries_[offset])), *status);
-      }
-    } catch (const Error& error) {
-      answer = error;
-    }
-    if (const auto* error = std::get_if<Error>(&answer)) {
-      session_->context_.metrics.count_request_error(error->get_code());
-    }
-    output = to_proto(first_query_id_ + offset, answer);
-  }
-
- private:
-  Result<ReadQuery> authorize_query_at(size_t offset) const {
-    if (const auto* error = std::get_if<Error>(&queries_[offset])) return *error;
-    const auto authorize = [&](const auto& query) { return ReadQuery(authorize_query(*caller_, query)); };
-    return capture_error([&] { return std::visit(authorize, std::get<ReadQuery>(queries_[offset])); });
-  }
-
-  void store_answer(size_t offset, ReadAnswer answer) {
-    held_answers_.push_back({shared_from_this(), offset, std::move(answer)});
-    if (--unanswered_count_ == 0) return release_answers();
-    if (held_answers_.size() > 1) return;
-    session_->context_.host.schedule_callback(max_answer_delay, [weak_self = weak_from_this()] {
-      if (const auto self = weak_self.lock()) self->release_answers();
-    });
-  }
-
-  void release_answers() {
-    std::vector<QueuedAnswer> answers = std::exchange(held_answers_, {});
-    if (!answers.empty()) session_->queue_outputs(answers);
-  }
-
-  const std::shared_ptr<ReadSession> session_;
-  const SteadyClock::time_point arrival_time_ = SteadyClock::now();
-  const uint64_t first_query_id_;
-  const size_t call_weight_;
-  SharedCaller caller_;
-  std::vector<Result<ReadQuery>> queries_;
-  // Only the replica thread uses these.
-  size_t unanswered_count_;
-  std::vector<QueuedAnswer> held_answers_;
+  ServiceContext& context;
+  SharedCaller caller;
+  CallerUsage& usage = *caller->usage;
+  const size_t call_weight;
+  const http2::TimePoint arrival_time = http2::Clock::now();
+  uint64_t first_query_id = 0;
+  std::vector<Result<ReadQuery>> queries;
 };
 
-ReadSession::~ReadSession() {
-  if (usage_) --usage_->active_call_count;
+ReadSession::ReadSession(ServiceLoop& loop, SharedCaller caller)
+    : ServerCall(loop, std::move(caller), max_read_request_bytes) {
+  ++usage_.active_call_count;
 }
 
-void ReadSession::admit_caller(const Caller& caller) {
-  usage_ = caller.usage;
-  context_.require_call_capacity(caller, ++usage_->active_call_count);
-}
+ReadSession::~ReadSession() { --usage_.active_call_count; }
 
-void ReadSession::handle_message(v1::ReadRequest& message) {
-  const size_t query_count = message.queries_size();
+void ReadSession::handle_start() { context_.require_call_capacity(*caller_, usage_.active_call_count); }
+
+void ReadSession::handle_message(ByteView message) {
+  require_field_count(message, 2 * max_read_query_count);
+  const auto parsed = http2::parse_proto<v1::ReadRequest>(message);
+  const size_t query_count = parsed.queries_size();
   if (query_count == 0 || query_count > max_read_query_count) {
     context_.metrics.count_request_error(ErrorCode::invalid_argument);
-    return finish_read(grpc::Status(
-        grpc::INVALID_ARGUMENT,
-        fmt::format("read request has {} queries, expected 1 to {}", query_count, max_read_query_count)));
+    throw_error(ErrorCode::invalid_argument, "read request has {} queries, expected 1 to {}", query_count,
+                max_read_query_count);
   }
+  const auto request = std::make_shared<OpenRequest>(context_, caller_, get_call_weight(message.size()));
+  request->first_query_id = parsed.first_query_id();
+  for (const auto& query : parsed.queries())
+    request->queries.push_back(capture_error([&] { return from_proto(query); }));
+  open_query_count_ += query_count;
+  is_throttled_ = true;
   // Each query counts as a call. The first delays this request, and the others delay later ones.
-  const auto now = SteadyClock::now();
-  const Duration delay = usage_->rate_limiter.reserve_events(get_call_weight(message.ByteSizeLong()), now);
-  usage_->rate_limiter.reserve_events(query_count - 1, now);
-  if (delay == Duration::zero()) return start_request(message);
-  context_.metrics.count_event("call_throttled");
-  schedule_on_queue(queue_, delay, [self = shared_from_this(), &message] { self->start_request(message); });
+  run_when_permitted(request->call_weight, [this, request] { start_request(request); });
+  usage_.rate_limiter.reserve_events(query_count - 1, request->arrival_time);
+  advance_stream();
 }
 
-void ReadSession::start_request(const v1::ReadRequest& message) {
-  {
-    const std::scoped_lock lock(mutex_);
-    open_request_count_ += message.queries_size();
-  }
-  context_.host.post_request([request = std::make_shared<OpenReadRequest>(shared_from_this(), message)](
-                                 Replica& replica) { request->start_queries(replica); });
-  finish_read();
+void ReadSession::handle_input_end() {
+  has_input_ended_ = true;
+  advance_stream();
 }
 
-void ReadSession::write_outputs() {
-  std::vector<QueuedAnswer> answers;
-  for (const std::scoped_lock lock(mutex_); !outputs_.empty() && answers.size() < max_read_query_count;
-       outputs_.pop_front()) {
-    answers.push_back(std::move(outputs_.front()));
+void ReadSession::start_request(const std::shared_ptr<OpenRequest>& request) {
+  try {
+    request->caller = get_current_caller();
+    context_.require_call_capacity(*caller_, usage_.active_call_count);
+    context_.require_serving();
+  } catch (const Error& error) {
+    std::ranges::fill(request->queries, Result<ReadQuery>(error));
   }
-  v1::ReadResponse message;
-  for (QueuedAnswer& answer : answers) {
-    answer.request->encode_answer(answer.offset, std::move(answer.value), *message.add_answers());
-  }
-  write_message(message, [self = shared_from_this(), answers = std::move(answers)](bool is_ok) {
-    self->finish_write(answers.size(), is_ok);
-    self->advance_stream();
+  for (size_t offset = 0; offset < request->queries.size(); ++offset) start_query(request, offset);
+  is_throttled_ = false;
+  advance_stream();
+}
+
+void ReadSession::start_query(const std::shared_ptr<OpenRequest>& request, size_t offset) {
+  if (const auto* error = std::get_if<Error>(&request->queries[offset]))
+    return add_answer(*request, offset, *error);
+  const auto authorize = [&](const auto& query) {
+    return ReadQuery(authorize_query(*request->caller, query));
+  };
+  Result<ReadQuery> result =
+      capture_error([&] { return std::visit(authorize, std::get<ReadQuery>(request->queries[offset])); });
+  if (const auto* error = std::get_if<Error>(&result)) return add_answer(*request, offset, *error);
+
+  auto post_answer = [self = share_as<ReadSession>(), request, offset](auto answer) {
+    self->get_loop().post_task([self, request, offset, answer = std::move(answer)]() mutable {
+      std::visit([&](auto& value) { self->add_answer(*request, offset, std::move(value)); }, answer);
+    });
+  };
+  post_request([query = std::get<ReadQuery>(std::move(result)),
+                post_answer = std::move(post_answer)](Replica& replica) mutable {
+    if (auto* balance_query = std::get_if<BalanceQuery>(&query))
+      return replica.read_balance(std::move(*balance_query), std::move(post_answer));
+    replica.read_status(std::get<StatusQuery>(std::move(query)), std::move(post_answer));
   });
+}
+
+void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnswer answer) {
+  if (!is_open()) return;
+  try {
+    if (auto* status = std::get_if<StatusAnswer>(&answer)) {
+      authorize_answer(*request.caller, std::get<StatusQuery>(std::get<ReadQuery>(request.queries[offset])),
+                       *status);
+    }
+  } catch (const Error& error) {
+    answer = error;
+  }
+  if (const auto* error = std::get_if<Error>(&answer))
+    context_.metrics.count_request_error(error->get_code());
+  if (response_.answers().empty())
+    get_loop().defer_task([self = share_as<ReadSession>()] { self->send_answers(); });
+  *response_.add_answers() = to_proto(request.first_query_id + offset, answer);
+  if (response_.answers_size() == max_read_query_count) send_answers();
+}
+
+void ReadSession::send_answers() {
+  if (response_.answers().empty()) return;
+  open_query_count_ -= response_.answers_size();
+  send_proto(std::exchange(response_, {}));
+  advance_stream();
+}
+
+void ReadSession::advance_stream() {
+  if (has_input_ended_ && open_query_count_ == 0) return finish_output();
+  if (is_throttled_ || open_query_count_ >= max_open_query_count || get_unsent_bytes() > max_unsent_bytes)
+    return pause_input();
+  resume_input();
 }
 
 }  // namespace lemark

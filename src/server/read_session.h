@@ -1,34 +1,35 @@
 #pragma once
 
-#include "lemark/v1/ledger.grpc.pb.h"
-#include "server/stream_session.h"
+#include "lemark/v1/ledger.pb.h"
+#include "server/server_call.h"
 
 namespace lemark {
 
-class OpenReadRequest;
-
-struct QueuedAnswer {
-  std::shared_ptr<OpenReadRequest> request;
-  size_t offset = 0;  // Of the query in `request`.
-  ReadAnswer value;
-};
-
-// One Read stream. An RPC thread reads requests, the replica answers their queries, and workers write the
-// answers: those of a request together, unless some are slow. Each query counts in open_request_count_.
-class ReadSession final : public StreamSession<ReadSession, v1::ReadRequest, v1::ReadResponse, QueuedAnswer> {
+// One Read stream. The answers that are ready in one iteration leave in one message.
+class ReadSession final : public ServerCall {
  public:
-  using StreamSession::StreamSession;
+  ReadSession(ServiceLoop& loop, SharedCaller caller);
   ~ReadSession() override;
 
  private:
-  friend class OpenReadRequest;
+  struct OpenRequest;
 
-  void admit_caller(const Caller& caller) override;
-  void handle_message(v1::ReadRequest& message) override;
-  bool is_window_full() const override { return open_request_count_ >= max_open_query_count; }
-  void write_outputs() override;
+  void handle_start() override;
+  void handle_message(ByteView message) override;
+  void handle_input_end() override;
+  void handle_output_drained() override { advance_stream(); }
 
-  void start_request(const v1::ReadRequest& message);
+  void start_request(const std::shared_ptr<OpenRequest>& request);
+  void start_query(const std::shared_ptr<OpenRequest>& request, size_t offset);
+  void add_answer(const OpenRequest& request, size_t offset, ReadAnswer answer);
+  void send_answers();
+  // Pauses or resumes the input, or ends the stream.
+  void advance_stream();
+
+  v1::ReadResponse response_;
+  size_t open_query_count_ = 0;
+  bool is_throttled_ = false;
+  bool has_input_ended_ = false;
 };
 
 }  // namespace lemark

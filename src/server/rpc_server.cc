@@ -1,58 +1,48 @@
 #include "server/rpc_server.h"
 
-#include <grpcpp/ext/proto_server_reflection_plugin.h>
-
-#include "common/named_thread.h"
-#include "server/process.h"
-
 namespace lemark {
 namespace {
 
-constexpr size_t listeners_per_method = 8;
-constexpr int max_streams_per_connection = 4096;
-// gRPC shrinks its flow-control windows as its buffers approach this size.
-constexpr size_t max_grpc_buffer_bytes = size_t{1} << 30;
-// Reflection and health checks run on gRPC's own threads.
-constexpr int max_synchronous_thread_count = 32;
-
-grpc::ServerBuilder create_builder() {
-  grpc::reflection::InitProtoReflectionServerBuilderPlugin();
-  return {};
-}
+// journal/rpc-server.md has the CPU time and the delay of other values.
+constexpr auto max_poll_interval = std::chrono::microseconds(500);
 
 }  // namespace
 
-RpcServer::RpcServer(ServiceContext& context, TlsIdentity identity)
-    : context_(context),
-      credentials_(std::make_shared<ReloadableServerCredentials>(std::move(identity))),
-      builder_(create_builder()) {
-  add_tls_port(builder_, context.config.client_listen_address, credentials_);
-  builder_.RegisterService(&health_service_);
-  builder_.SetMaxReceiveMessageSize(max_rpc_message_bytes);
-  builder_.AddChannelArgument(GRPC_ARG_MAX_CONCURRENT_STREAMS, max_streams_per_connection);
-  builder_.AddChannelArgument(GRPC_ARG_ENABLE_CHANNELZ, 0);
-  // gRPC decompresses a message before it applies the size limit.
-  builder_.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_DEFLATE, false);
-  builder_.SetCompressionAlgorithmSupportStatus(GRPC_COMPRESS_GZIP, false);
-  builder_.SetResourceQuota(
-      grpc::ResourceQuota().Resize(max_grpc_buffer_bytes).SetMaxThreads(max_synchronous_thread_count));
+void RpcServer::add_public_method(const std::string& path,
+                                  std::function<SharedStream(const http2::IncomingCall&)> create_stream) {
+  methods_[path] = std::move(create_stream);
 }
 
-void RpcServer::start_server() {
-  for (size_t index = 0; index < context_.config.rpc_thread_count; ++index) {
-    queues_.push_back(builder_.AddCompletionQueue());
-  }
-  server_ = builder_.BuildAndStart();
-  if (!server_) {
-    throw_error(ErrorCode::io_failure, "client_listen_address: cannot listen on {}",
-                context_.config.client_listen_address);
-  }
-  for (const auto& queue : queues_) {
-    for (const Listener& listener : listeners_) {
-      for (size_t index = 0; index < listeners_per_method; ++index) listener(*queue);
+void RpcServer::add_method(const std::string& path,
+                           std::function<SharedStream(Thread&, SharedCaller)> create_stream) {
+  add_public_method(path, [this, create_stream = std::move(create_stream)](const http2::IncomingCall& call) {
+    std::unique_ptr<Thread>& thread = threads_[call.loop_index];
+    if (!thread) thread = std::make_unique<Thread>(context_, call.loop);
+    try {
+      return create_stream(*thread,
+                           context_.callers.get_caller(call.client_key, call.headers.configuration_number));
+    } catch (const Error& error) {
+      context_.metrics.count_request_error(error.get_code());
+      throw;
     }
-    threads_.push_back(start_named_thread(
-        "rpc", ThreadClass::relay, [&queue = *queue] { run_or_exit([&] { run_completion_queue(queue); }); }));
+  });
+}
+
+void RpcServer::start_server(const TlsIdentity& identity) {
+  const auto accept_call = [this](const http2::IncomingCall& call) {
+    const auto found = methods_.find(call.headers.path);
+    return found == methods_.end() ? nullptr : found->second(call);
+  };
+  const http2::ServerOptions options{
+      .listen_address = context_.config.client_listen_address,
+      .thread_count = threads_.size(),
+      .max_poll_interval = max_poll_interval,
+      .find_quota = [this](const PublicKey& key) { return context_.callers.find_quota(key); },
+      .accept_call = accept_call};
+  try {
+    server_ = std::make_unique<http2::Server>(options, identity);
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "client_listen_address: {}", error.what());
   }
 }
 

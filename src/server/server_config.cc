@@ -135,7 +135,8 @@ void read_limits(TomlReader& file, CallerLimits& limits) {
 
 void read_process_options(TomlReader& file, ServerConfig& config) {
   const uint64_t core_count = std::thread::hardware_concurrency();
-  read_integer(file, "rpc_thread_count", 1, max_thread_count, config.rpc_thread_count);
+  config.rpc_thread_count =
+      file.get_integer("rpc_thread_count", 1, max_thread_count, std::clamp<uint64_t>(core_count / 4, 1, 4));
   // Two pools have this size. With more threads than cores, a burst of work delays the serial threads.
   config.worker_thread_count = file.get_integer("worker_thread_count", 1, max_thread_count,
                                                 std::clamp<uint64_t>(core_count / 2, 2, 8));

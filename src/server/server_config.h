@@ -13,7 +13,7 @@ class TomlReader;
 
 // The limits that each party has on one replica, over all of its connections.
 struct CallerLimits {
-  // A Submit stream with an unanswered batch stops reading while its member has this much unanswered.
+  // A member's further batches wait, unverified, while it has this much admitted and unanswered.
   size_t max_submit_bytes = size_t{16} << 20;
   size_t max_stream_count = 1024;
   // Further unary calls are refused.
@@ -40,8 +40,7 @@ struct ServerConfig {
   std::filesystem::path tls_certificate_path;
   std::filesystem::path tls_key_path;
 
-  // With a second thread, gRPC hands the polling over after each event, which costs two context switches.
-  size_t rpc_thread_count = 1;
+  size_t rpc_thread_count = 0;
   size_t worker_thread_count = 0;
   std::string log_level = "info";
   bool use_json_log = true;

@@ -1,20 +1,20 @@
 #include "server/submit_session.h"
 
-#include "common/compression.h"
-#include "common/text.h"
 #include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
 
 namespace lemark {
 namespace {
 
-// Charged per request on top of its size, so that the number of small requests is bounded too.
-constexpr size_t request_overhead_bytes = 2048;
-// One Ed25519 verification takes as long as parsing and hashing about this many bytes.
-constexpr uint64_t signature_cost_bytes = 40'000;
+// Beyond either, the stream stops reading. So a member with a few streams is slowed down, and never refused.
+constexpr size_t max_stream_waiting_bytes = size_t{1} << 20;
+constexpr size_t max_unsent_bytes = size_t{256} << 10;
 
 // The size of a receipt in a response if it shares its proof and certificate with no other.
 constexpr size_t receipt_response_bytes = 2048;
+constexpr uint32_t overload_retry_delay_ms = 100;
+constexpr auto min_expiry_interval = std::chrono::milliseconds(10);
+constexpr uint32_t updates_per_stage_sample = 61;
 
 size_t count_receipts(const SubmitUpdate& update) {
   size_t receipt_count = 0;
@@ -22,230 +22,256 @@ size_t count_receipts(const SubmitUpdate& update) {
   return receipt_count;
 }
 
-// The client's fault, as opposed to a change of leader or an overload.
-bool is_invalid_request(ErrorCode code) {
-  return code == ErrorCode::invalid_argument || code == ErrorCode::bad_signature ||
-         code == ErrorCode::permission_denied;
+BatchResult classify_result(const SubmitUpdate& update) {
+  if (!update.error) return update.expired_offsets.empty() ? BatchResult::receipted : BatchResult::expired;
+  const ErrorCode code = update.error->get_code();
+  const bool is_invalid = code == ErrorCode::invalid_argument || code == ErrorCode::bad_signature ||
+                          code == ErrorCode::permission_denied;
+  return is_invalid ? BatchResult::invalid : BatchResult::refused;
 }
 
-SharedBatch parse_own_batch(std::string_view origin, const Caller& caller, const SharedBytes& encoded) {
-  SharedBatch batch = parse_batch(encoded);
-  if (batch->member != caller.name || batch->public_key != caller.public_key) {
-    throw_error(ErrorCode::permission_denied, "member {} may not submit a batch of member {} with key {}",
-                quote_text(caller.name), quote_text(batch->member), to_hex(batch->public_key));
+// Consecutive responses mostly have the same certificate.
+const std::string& encode_certificate(const std::shared_ptr<const CommitCertificate>& certificate) {
+  thread_local std::shared_ptr<const CommitCertificate> cached_certificate;
+  thread_local std::string encoded;
+  if (cached_certificate != certificate) {
+    cached_certificate = certificate;
+    encoded = to_proto(*certificate).SerializeAsString();
   }
-  verify_batch_signature(origin, *batch);
-  return batch;
+  return encoded;
 }
 
-grpc::ByteBuffer serialize_response(const v1::SubmitResponse& message) {
-  const grpc::Slice slice(grpc_slice_malloc(message.ByteSizeLong()), grpc::Slice::STEAL_REF);
-  message.SerializeWithCachedSizesToArray(const_cast<uint8_t*>(slice.begin()));
-  return {&slice, 1};
+v1::SubmitResponse encode_response(const SubmitJob& job, SubmitUpdate& update) {
+  std::vector<std::shared_ptr<const CommitCertificate>> certificates;
+  for (ReceiptRun& run : update.receipts) {
+    if (job.request.compact_receipts()) compact_leaves(*job.batch, run);
+    certificates.push_back(std::exchange(run.receipts.certificate, nullptr));
+  }
+  v1::SubmitResponse response = to_proto(update);
+  // Protobuf copies an unknown field to the output as it is.
+  for (int index = 0; index < response.receipts_size(); ++index) {
+    v1::ReceiptRange::GetReflection()
+        ->MutableUnknownFields(response.mutable_receipts(index)->mutable_receipts())
+        ->AddLengthDelimited(v1::ReceiptRange::kCertificateFieldNumber,
+                             encode_certificate(certificates[index]));
+  }
+  response.set_request_id(job.request.request_id());
+  if (response.error().code() == v1::SubmitError::OVERLOADED)
+    response.mutable_error()->set_retry_delay_ms(overload_retry_delay_ms);
+  return response;
 }
 
 }  // namespace
 
-SubmitSession::~SubmitSession() {
-  if (usage_) --usage_->stream_count;
+SubmitSession::SubmitSession(ServiceLoop& loop, SubmitQueue& queue, SharedCaller caller)
+    : ServerCall(loop, std::move(caller), http2::default_max_message_bytes), queue_(queue) {
+  ++usage_.stream_count;
 }
 
-void SubmitSession::admit_caller(const Caller& caller) {
-  caller.require_role(CallerRole::member);
-  usage_ = caller.usage;
+void SubmitSession::handle_start() {
+  caller_->require_role(CallerRole::member);
   const size_t max_stream_count = context_.config.limits.max_stream_count;
-  if (++usage_->stream_count > max_stream_count) {
-    throw_error(ErrorCode::overloaded, "{} has {} Submit streams, its limit", caller.name, max_stream_count);
+  if (usage_.stream_count > max_stream_count) {
+    throw_error(ErrorCode::overloaded, "{} has {} Submit streams, its limit", caller_->name,
+                max_stream_count);
   }
   // A new stream counts as a call, or reopening the stream would avoid the delay after a refusal.
-  read_delay_ = usage_->rate_limiter.reserve_events(1, std::chrono::steady_clock::now());
+  charge_calls(1);
 }
 
-// An idle stream always reads, so a stream waits only for its own responses, never for another stream.
-bool SubmitSession::is_window_full() const {
-  return open_request_count_ > 0 && usage_->submit_bytes >= context_.config.limits.max_submit_bytes;
-}
-
-void SubmitSession::accept_request(v1::SubmitRequest& request, bool is_well_formed) {
-  const size_t uncompressed_bytes = std::min<size_t>(request.uncompressed_size(), max_batch_bytes);
-  const SubmitMetadata metadata{
-      request.request_id(),
-      request.batch().size() + uncompressed_bytes + request_overhead_bytes,
-      std::chrono::steady_clock::now(),
-      request.omit_pending(),
-      uncompressed_bytes,
-      request.forward(),
-      request.compact_receipts(),
-      request.has_lookup_index() ? std::optional(request.lookup_index()) : std::nullopt};
-  usage_->submit_bytes += metadata.charged_bytes;
-  ++context_.active_request_count;
-  {
-    const std::scoped_lock lock(mutex_);
-    ++open_request_count_;
-    groups_responses_ = groups_responses_ || request.group_responses();
+void SubmitSession::handle_message(ByteView message) {
+  auto requests = capture_error([&] { return parse_submit_message(message); });
+  if (const auto* error = std::get_if<Error>(&requests)) {
+    end_status_ = http2::to_status(*error);
+    return advance_stream();
   }
-  try {
-    if (!is_well_formed) {
-      throw_error(ErrorCode::invalid_argument,
-                  "further_requests is nested or has more than {} requests; none was executed",
-                  max_submit_group_count - 1);
-    }
-    admit_request(metadata, SharedBytes(std::move(*request.mutable_batch())));
-  } catch (const Error& error) {
-    refuse_request(metadata, error);
-  }
-}
-
-void SubmitSession::handle_message(grpc::ByteBuffer& encoded) {
-  v1::SubmitRequest message;
-  if (!grpc::SerializationTraits<v1::SubmitRequest>::Deserialize(&encoded, &message).ok()) {
-    return finish_read(grpc::Status(grpc::INVALID_ARGUMENT, "the message is not a SubmitRequest"));
-  }
-  accept_message(message);
-  finish_read();
-}
-
-void SubmitSession::accept_message(v1::SubmitRequest& message) {
-  const bool is_well_formed = message.further_requests_size() < max_submit_group_count;
-  accept_request(message, is_well_formed);
-  if (!is_well_formed) return;
-  for (v1::SubmitRequest& request : *message.mutable_further_requests()) {
-    accept_request(request, request.further_requests().empty());
-  }
-}
-
-void SubmitSession::admit_request(const SubmitMetadata& metadata, SharedBytes encoded) {
-  // Governance may have rotated the key or suspended the member since the stream opened.
-  SharedCaller caller = context_.callers.get_caller(caller_key_);
-  caller->require_active_member();
-  if (encoded.empty()) return answer_probe(metadata);
-  Verification* verification = nullptr;
-  {
-    const std::scoped_lock lock(mutex_);
-    verification = &verifications_.emplace_back(Verification{metadata});
-  }
-  const uint64_t cost = signature_cost_bytes + metadata.charged_bytes;
-  context_.workers.submit_fair_task(
-      usage_->worker_share, cost,
-      [self = shared_from_this(), verification, caller = std::move(caller), encoded = std::move(encoded)] {
-        self->verify_batch(*verification, *caller, encoded);
-      });
-}
-
-void SubmitSession::answer_probe(const SubmitMetadata& metadata) {
-  context_.host.post_request([self = shared_from_this(), metadata](Replica& replica) {
-    const ReplicaStatus status = replica.get_status();
-    self->context_.format_version = status.format_version;
-    SubmitUpdate update{.leader_hint = status.leader, .is_final = true};
-    if (!replica.accepts_batches(metadata.may_forward)) {
-      update.error = Error(ErrorCode::not_leader, fmt::format("r{} is not the leader", status.id));
-    }
-    self->queue_response(metadata, std::move(update));
+  const Result<SharedCaller> caller = capture_error([this] {
+    SharedCaller current_caller = get_current_caller();
+    current_caller->require_active_member();
+    return current_caller;
   });
-}
-
-void SubmitSession::verify_batch(Verification& verification, const Caller& caller,
-                                 const SharedBytes& encoded) {
-  SharedBatch batch;
-  try {
-    const size_t uncompressed_bytes = verification.metadata.uncompressed_bytes;
-    batch = parse_own_batch(
-        context_.config.replica.genesis.origin, caller,
-        uncompressed_bytes == 0 ? encoded : decompress_bytes(encoded.get_view(), uncompressed_bytes));
-  } catch (const Error& error) {
-    refuse_request(verification.metadata, error);
-  }
-  const std::scoped_lock lock(mutex_);
-  verification.batch = std::move(batch);
-  verification.is_done = true;
-  submit_verified_batches();
-}
-
-// Requires the lock, which keeps the batches in order.
-void SubmitSession::submit_verified_batches() {
-  for (; !verifications_.empty() && verifications_.front().is_done; verifications_.pop_front()) {
-    Verification& next = verifications_.front();
-    if (!next.batch) continue;
-    SubmitCallback callback = [self = shared_from_this(), metadata = next.metadata,
-                               batch = next.metadata.compact_receipts ? next.batch
-                                                                      : nullptr](SubmitUpdate update) {
-      if (update.is_final || !metadata.omit_pending) self->queue_response(metadata, std::move(update), batch);
-    };
-    context_.host.post_request([&context = context_, batch = std::move(next.batch),
-                                callback = std::move(callback),
-                                metadata = next.metadata](Replica& replica) mutable {
-      context.format_version.store(replica.get_format_version(), std::memory_order_relaxed);
-      replica.submit_batch({std::move(batch), std::move(callback), metadata.may_forward,
-                            metadata.lookup_index, metadata.omit_pending});
-    });
-  }
-}
-
-void SubmitSession::refuse_request(const SubmitMetadata& metadata, const Error& error) {
-  if (is_invalid_request(error.get_code())) {
-    const Duration delay = usage_->rate_limiter.reserve_events(get_call_weight(metadata.charged_bytes),
-                                                               std::chrono::steady_clock::now());
-    const std::scoped_lock lock(mutex_);
-    read_delay_ = delay;
-  }
-  queue_response(metadata, {.error = error, .is_final = true});
-}
-
-void SubmitSession::queue_response(const SubmitMetadata& metadata, SubmitUpdate update, SharedBatch batch) {
-  Response response{metadata, std::move(update), std::move(batch)};
-  queue_outputs({&response, 1});
-}
-
-// Requires a queued response.
-std::vector<SubmitSession::Response> SubmitSession::take_responses() {
-  const std::scoped_lock lock(mutex_);
-  std::vector<Response> responses;
-  size_t receipt_count = 0;
-  do {
-    receipt_count += count_receipts(responses.emplace_back(std::move(outputs_.front())).update);
-    outputs_.pop_front();
-  } while (groups_responses_ && !outputs_.empty() && responses.size() < max_submit_group_count &&
-           receipt_count * receipt_response_bytes < submit_group_bytes);
-  return responses;
-}
-
-void SubmitSession::write_outputs() {
-  v1::SubmitResponse message;
-  CompletedRequests completed;
-  bool is_first = true;
-  for (Response& response : take_responses()) {
-    record_response(response);
-    if (response.batch) {
-      for (ReceiptRun& run : response.update.receipts) compact_leaves(*response.batch, run);
-    }
-    if (response.update.is_final) {
-      ++completed.count;
-      completed.charged_bytes += response.metadata.charged_bytes;
-    }
-    v1::SubmitResponse& target = std::exchange(is_first, false) ? message : *message.add_further_responses();
-    target = to_proto(response.update);
-    target.set_request_id(response.metadata.request_id);
-    target.set_format_version(context_.format_version);
-  }
-  write_message(serialize_response(message),
-                [self = shared_from_this(), completed](bool is_ok) { self->handle_write(completed, is_ok); });
-}
-
-void SubmitSession::handle_write(CompletedRequests completed, bool is_ok) {
-  finish_write(completed.count, is_ok);
-  if (completed.count == 0) return;
-  usage_->submit_bytes -= completed.charged_bytes;
-  context_.active_request_count -= completed.count;
+  const http2::TimePoint now = http2::Clock::now();
+  for (ParsedSubmitRequest& request : std::get<0>(requests)) accept_request(request, caller, now);
   advance_stream();
 }
 
-void SubmitSession::record_response(const Response& response) {
-  if (response.update.error) context_.metrics.count_request_error(response.update.error->get_code());
-  const size_t receipt_count = count_receipts(response.update);
-  if (receipt_count == 0) return;
-  context_.metrics.record_receipts(receipt_count,
-                                   std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() -
-                                                                        response.metadata.arrival_time));
+void SubmitSession::handle_input_end() {
+  end_status_ = http2::Status();
+  advance_stream();
+}
+
+void SubmitSession::handle_close(const http2::Status& /*status*/) {
+  --usage_.stream_count;
+  for (const SharedSubmitJob& job : open_jobs_) job->is_cancelled = true;
+  for (const auto& timer : {throttle_timer_, expiry_timer_}) {
+    if (timer) get_loop().cancel_task(*timer);
+  }
+}
+
+void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<SharedCaller>& caller,
+                                   http2::TimePoint now) {
+  const auto job = std::make_shared<SubmitJob>();
+  job->owner = share_as<SubmitSession>();
+  job->position = open_jobs_.insert(open_jobs_.end(), job);
+  job->request = std::move(parsed.request);
+  job->is_probe = job->request.batch().empty();
+  job->arrival_time = now;
+  groups_responses_ = groups_responses_ || job->request.group_responses();
+  ++context_.active_request_count;
+  if (!job->is_probe) context_.metrics.count_submitted_batch();
+  if (!parsed.is_well_formed) {
+    return refuse_job(
+        *job, {ErrorCode::invalid_argument,
+               fmt::format("further_requests is nested or has more than {} requests; none was executed",
+                           max_submit_group_count - 1)});
+  }
+  if (const auto* error = std::get_if<Error>(&caller)) return refuse_job(*job, *error);
+  job->caller = std::get<SharedCaller>(caller);
+  if (const bool is_draining = context_.is_draining; is_draining || job->is_probe)
+    return answer_probe(job, is_draining);
+  if (!queue_.try_add_job(job)) {
+    static const Error overload_error(ErrorCode::overloaded, "too many of the member's batches are waiting");
+    return refuse_job(*job, overload_error);
+  }
+  waiting_bytes_ += job->waiting_bytes;
+  if (job->request.timeout_ms() == 0) return;
+  job->deadline = now + std::chrono::milliseconds(job->request.timeout_ms());
+  schedule_expiry(job->deadline);
+}
+
+// A draining replica redirects a batch in the same way.
+void SubmitSession::answer_probe(const SharedSubmitJob& job, bool is_draining) {
+  charge_calls(get_call_weight(job->request.batch().size()));
+  post_request([this, job, is_draining](Replica& replica) {
+    const ReplicaStatus status = replica.get_status();
+    SubmitUpdate update{.leader_hint = is_draining && status.leader == status.id ? no_replica : status.leader,
+                        .is_final = true};
+    if (is_draining || !replica.accepts_batches(job->request.forward())) {
+      update.error = Error(ErrorCode::not_leader,
+                           fmt::format("r{} is {}", status.id, is_draining ? "draining" : "not the leader"));
+    }
+    post_update(job, std::move(update));
+  });
+}
+
+void SubmitSession::handle_dequeued_job(const SharedSubmitJob& job) {
+  dequeued_jobs_.push_back(job);
+  waiting_bytes_ -= job->waiting_bytes;
+  advance_stream();
+}
+
+void SubmitSession::handle_checked_job(SubmitJob& job, const std::optional<Error>& error) {
+  job.is_checked = true;
+  if (error) {
+    job.batch = nullptr;
+    refuse_job(job, *error);
+  }
+  for (; !dequeued_jobs_.empty() && dequeued_jobs_.front()->is_checked; dequeued_jobs_.pop_front()) {
+    const SharedSubmitJob& next = dequeued_jobs_.front();
+    if (!next->batch) continue;
+    const v1::SubmitRequest& request = next->request;
+    SubmitCallback callback = [this, next](SubmitUpdate update) {
+      if (update.is_final || !next->request.omit_pending()) post_update(next, std::move(update));
+    };
+    loop_.post_submission(
+        {.batch = next->batch,
+         .callback = std::move(callback),
+         .may_forward = request.forward(),
+         .lookup_index = request.has_lookup_index() ? std::optional(request.lookup_index()) : std::nullopt,
+         .omits_pending = request.omit_pending(),
+         .is_cancelled = {next, &next->is_cancelled}},
+        next->arrival_time);
+  }
+}
+
+void SubmitSession::charge_calls(size_t call_count) {
+  if (!is_open()) return;
+  const http2::TimePoint now = http2::Clock::now();
+  const Duration delay = usage_.rate_limiter.reserve_events(call_count, now);
+  if (delay == Duration::zero()) return;
+  pause_input();
+  if (throttle_timer_) get_loop().cancel_task(*throttle_timer_);
+  throttle_timer_ = get_loop().schedule_task(now + delay, [this] {
+    throttle_timer_.reset();
+    advance_stream();
+  });
+}
+
+void SubmitSession::schedule_expiry(http2::TimePoint time) {
+  if (expiry_timer_ && expiry_timer_->first <= time + min_expiry_interval) return;
+  if (expiry_timer_) get_loop().cancel_task(*expiry_timer_);
+  expiry_timer_ = get_loop().schedule_task(time + min_expiry_interval, [this] { cancel_expired_jobs(); });
+}
+
+void SubmitSession::cancel_expired_jobs() {
+  expiry_timer_.reset();
+  const http2::TimePoint now = http2::Clock::now();
+  for (const SharedSubmitJob& job : open_jobs_) {
+    if (job->deadline <= now) {
+      job->is_cancelled = true;
+    } else if (job->deadline != http2::TimePoint::max()) {
+      schedule_expiry(job->deadline);
+    }
+  }
+}
+
+// The job keeps its owner alive.
+void SubmitSession::post_update(const SharedSubmitJob& job, SubmitUpdate update) {
+  get_loop().post_task(
+      [this, job, update = std::move(update)]() mutable { add_response(*job, std::move(update)); });
+  thread_local uint32_t update_count = 0;
+  if (update_count++ % updates_per_stage_sample != 0) return;
+  get_loop().post_task([&metrics = context_.metrics, &loop = get_loop(), start_time = http2::Clock::now()] {
+    loop.defer_task(
+        [&metrics, start_time] { metrics.record_stage("response", get_elapsed_time(start_time)); });
+  });
+}
+
+void SubmitSession::refuse_job(SubmitJob& job, const Error& error) {
+  if (error.get_code() != ErrorCode::unavailable) charge_calls(get_call_weight(job.admitted_bytes));
+  add_response(job, {.error = error, .is_final = true});
+}
+
+void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
+  Metrics& metrics = context_.metrics;
+  const size_t receipt_count = count_receipts(update);
+  if (receipt_count > 0) metrics.record_receipts(receipt_count, get_elapsed_time(job.arrival_time));
+  if (update.error) metrics.count_request_error(update.error->get_code());
+  if (is_open()) {
+    if (!response_ && groups_responses_)
+      get_loop().defer_task([self = share_as<SubmitSession>()] { self->send_responses(); });
+    v1::SubmitResponse& response = response_ ? *response_->add_further_responses() : response_.emplace();
+    response = encode_response(job, update);
+    response.set_format_version(context_.format_version);
+    response_receipt_count_ += receipt_count;
+  }
+  if (update.is_final) {
+    if (!job.is_probe) metrics.count_batch_result(classify_result(update));
+    if (job.admitted_bytes > 0)
+      context_.submit_credits.release_credit(job.caller->usage->submit_account, job.admitted_bytes);
+    --context_.active_request_count;
+    open_jobs_.erase(job.position);
+  }
+  if (response_ && (!groups_responses_ || response_->further_responses_size() + 1 == max_submit_group_count ||
+                    response_receipt_count_ * receipt_response_bytes >= submit_group_bytes)) {
+    send_responses();
+  }
+}
+
+void SubmitSession::send_responses() {
+  if (!response_) return;
+  send_proto(*response_);
+  response_.reset();
+  response_receipt_count_ = 0;
+  advance_stream();
+}
+
+void SubmitSession::advance_stream() {
+  if (end_status_ && open_jobs_.empty() && !response_) return finish_output(*end_status_);
+  if (end_status_ || throttle_timer_ || waiting_bytes_ >= max_stream_waiting_bytes ||
+      get_unsent_bytes() > max_unsent_bytes)
+    return pause_input();
+  resume_input();
 }
 
 }  // namespace lemark

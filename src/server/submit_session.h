@@ -1,71 +1,50 @@
 #pragma once
 
-#include "lemark/v1/ledger.grpc.pb.h"
-#include "server/stream_session.h"
+#include "server/request_parsing.h"
+#include "server/server_call.h"
+#include "server/submit_queue.h"
 
 namespace lemark {
 
-// gRPC would report a malformed request as the end of the stream, so SubmitSession parses the bytes itself.
-using LedgerService = v1::Ledger::WithRawMethod_Submit<v1::Ledger::AsyncService>;
-
-// A request from its arrival until its final response is written.
-struct SubmitMetadata {
-  uint64_t request_id = 0;
-  size_t charged_bytes = 0;
-  std::chrono::steady_clock::time_point arrival_time;
-  bool omit_pending = false;
-  size_t uncompressed_bytes = 0;  // 0 if the batch is not compressed.
-  bool may_forward = false;
-  bool compact_receipts = false;
-  std::optional<LogIndex> lookup_index;
-};
-
-struct QueuedSubmitUpdate {
-  SubmitMetadata metadata;
-  SubmitUpdate update;
-  SharedBatch batch;  // If the receipts may be compact.
-};
-
-// One Submit stream. An RPC thread reads batches, workers verify them in parallel, the replica gets
-// them in the order of arrival, and workers write the responses.
-class SubmitSession final
-    : public StreamSession<SubmitSession, grpc::ByteBuffer, grpc::ByteBuffer, QueuedSubmitUpdate> {
+// One Submit stream. Its batches pass through the SubmitQueue, and reach the replica in the order of arrival.
+class SubmitSession final : public ServerCall, public SubmitJobOwner {
  public:
-  using StreamSession::StreamSession;
-  ~SubmitSession() override;
+  SubmitSession(ServiceLoop& loop, SubmitQueue& queue, SharedCaller caller);
 
  private:
-  using Response = QueuedSubmitUpdate;
-  struct Verification {
-    SubmitMetadata metadata;
-    bool is_done = false;
-    SharedBatch batch;  // Null if the batch was refused.
-  };
-  struct CompletedRequests {
-    size_t count = 0;
-    size_t charged_bytes = 0;
-  };
+  void handle_start() override;
+  void handle_message(ByteView message) override;
+  void handle_input_end() override;
+  void handle_output_drained() override { advance_stream(); }
+  void handle_close(const http2::Status& status) override;
+  void handle_dequeued_job(const SharedSubmitJob& job) override;
+  void handle_checked_job(SubmitJob& job, const std::optional<Error>& error) override;
 
-  void admit_caller(const Caller& caller) override;
-  void handle_message(grpc::ByteBuffer& encoded) override;
-  bool is_window_full() const override;
-  void write_outputs() override;
+  void accept_request(ParsedSubmitRequest& parsed, const Result<SharedCaller>& caller, http2::TimePoint now);
+  void answer_probe(const SharedSubmitJob& job, bool is_draining);
+  // Counts toward the member's call rate, and pauses the input while that is exceeded.
+  void charge_calls(size_t call_count);
+  void schedule_expiry(http2::TimePoint time);
+  void cancel_expired_jobs();
+  // Thread-safe.
+  void post_update(const SharedSubmitJob& job, SubmitUpdate update);
+  void refuse_job(SubmitJob& job, const Error& error);
+  void add_response(SubmitJob& job, SubmitUpdate update);
+  void send_responses();
+  // Pauses or resumes the input, or ends the stream.
+  void advance_stream();
 
-  void accept_message(v1::SubmitRequest& message);
-  void accept_request(v1::SubmitRequest& request, bool is_well_formed);
-  void admit_request(const SubmitMetadata& metadata, SharedBytes encoded);
-  void answer_probe(const SubmitMetadata& metadata);
-  void verify_batch(Verification& verification, const Caller& caller, const SharedBytes& encoded);
-  void submit_verified_batches();
-  void refuse_request(const SubmitMetadata& metadata, const Error& error);
-  void queue_response(const SubmitMetadata& metadata, SubmitUpdate update, SharedBatch batch = nullptr);
-  std::vector<Response> take_responses();
-  void handle_write(CompletedRequests completed, bool is_ok);
-  void record_response(const Response& response);
+  SubmitQueue& queue_;
+  std::list<SharedSubmitJob> open_jobs_;
+  std::deque<SharedSubmitJob> dequeued_jobs_;  // Until they and all earlier ones are checked.
+  size_t waiting_bytes_ = 0;
+  std::optional<http2::EventLoop::TimerId> throttle_timer_;
+  std::optional<http2::EventLoop::TimerId> expiry_timer_;
+  std::optional<http2::Status> end_status_;  // Set once the input has ended.
 
-  // Guarded by mutex_.
-  std::deque<Verification> verifications_;
   bool groups_responses_ = false;
+  std::optional<v1::SubmitResponse> response_;  // With its further responses.
+  size_t response_receipt_count_ = 0;
 };
 
 }  // namespace lemark

@@ -1,57 +1,74 @@
 #include "server/unary_call.h"
 
-#include "rpc/credentials.h"
+#include "server/request_parsing.h"
 
 namespace lemark {
+namespace {
 
-CallBase::~CallBase() {
-  if (caller_) caller_->usage->active_call_count -= call_weight_;
+constexpr size_t max_request_field_count = 64;
+
+}  // namespace
+
+UnaryCallBase::~UnaryCallBase() {
+  usage_.active_call_count -= call_weight_;
   if (is_client_request_) --context_.active_request_count;
 }
 
-void CallBase::admit_call(grpc::CompletionQueue& queue, size_t request_bytes, std::function<void()> handler) {
-  arrival_time_ = std::chrono::steady_clock::now();
+void UnaryCallBase::handle_message(ByteView message) {
+  pause_input();
+  arrival_time_ = http2::Clock::now();
+  call_weight_ = get_call_weight(message.size());
   run_or_fail([&] {
-    caller_ = context_.callers.get_caller(get_caller_key(server_context_),
-                                          get_configuration_number(server_context_));
-    call_weight_ = get_call_weight(request_bytes);
-    context_.require_call_capacity(*caller_, caller_->usage->active_call_count += call_weight_);
-    // A refusal would cost as much as an answer, and would let a polling loop run faster.
-    const Duration delay = caller_->usage->rate_limiter.reserve_events(call_weight_, arrival_time_);
-    if (delay == Duration::zero()) return handler();
-    context_.metrics.count_event("call_throttled");
-    schedule_on_queue(queue, delay, [self = shared_from_this(), handler = std::move(handler)] {
-      self->run_or_fail(handler);
+    context_.require_call_capacity(*caller_, usage_.active_call_count += call_weight_);
+    encoded_request_ = to_bytes(message);
+    run_when_permitted(call_weight_, [this] {
+      run_or_fail([this] {
+        require_field_count(encoded_request_, max_request_field_count);
+        handle_request(std::exchange(encoded_request_, {}));
+      });
     });
   });
 }
 
-void CallBase::begin_client_request() {
+void UnaryCallBase::handle_input_end() {
+  finish_call(Error(ErrorCode::invalid_argument, "the call has no request"));
+}
+
+void UnaryCallBase::begin_client_request() {
   is_client_request_ = true;
   ++context_.active_request_count;
   context_.require_serving();
 }
 
-void CallBase::run_or_fail(const std::function<void()>& function) {
+void UnaryCallBase::run_or_fail(const std::function<void()>& function) {
   try {
     function();
   } catch (const Error& error) {
-    context_.metrics.count_request_error(error.get_code());
-    send_error(to_grpc_status(error));
+    finish_call(error);
   }
 }
 
-void CallBase::post_to_workers(std::function<void()> task) {
+void UnaryCallBase::finish_call(const Result<std::string>& result) {
+  if (is_client_request_) context_.metrics.record_call(get_elapsed_time(arrival_time_));
+  if (const auto* error = std::get_if<Error>(&result)) {
+    context_.metrics.count_request_error(error->get_code());
+    return finish_output(http2::to_status(*error));
+  }
+  send_message(to_byte_view(std::get<std::string>(result)));
+  finish_output();
+}
+
+void UnaryCallBase::post_response(ResponseThread thread, std::function<std::string()> encode_response) {
+  if (thread == ResponseThread::rpc) {
+    return get_loop().post_task(
+        [this, self = shared_from_this(), encode_response = std::move(encode_response)] {
+          if (is_open()) finish_call(capture_error(encode_response));
+        });
+  }
   context_.workers.submit_task(
-      [self = shared_from_this(), task = std::move(task)] { self->run_or_fail(task); });
-}
-
-void* CallBase::create_finish_tag() {
-  if (is_client_request_) {
-    context_.metrics.record_call(
-        std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - arrival_time_));
-  }
-  return create_completion_tag([self = shared_from_this()](bool /*is_ok*/) {});
+      [this, self = shared_from_this(), encode_response = std::move(encode_response)] {
+        get_loop().post_task([this, self, result = capture_error(encode_response)] { finish_call(result); });
+      });
 }
 
 }  // namespace lemark

@@ -1,73 +1,74 @@
 #pragma once
 
-#include <grpcpp/grpcpp.h>
-
 #include "rpc/conversions.h"
-#include "server/service_context.h"
+#include "server/server_call.h"
 
 namespace lemark {
 
-// The part of a unary call that does not depend on its message types.
-class CallBase : public std::enable_shared_from_this<CallBase> {
- public:
-  explicit CallBase(ServiceContext& context) : context_(context) {}
-  virtual ~CallBase();
+// The thread that builds a response. A large one would delay the other connections of the RPC thread.
+enum class ResponseThread : uint8_t { rpc, worker };
 
-  // Authenticates the caller, applies its limits, and runs `handler`. An Error from it fails the call.
-  void admit_call(grpc::CompletionQueue& queue, size_t request_bytes, std::function<void()> handler);
-  const Caller& get_caller() const { return *caller_; }
-  grpc::ServerContext& get_server_context() { return server_context_; }
+// The part of a unary call that does not depend on its message types.
+class UnaryCallBase : public ServerCall {
+ public:
+  using ServerCall::ServerCall;
+  ~UnaryCallBase() override;
+
   // Refuses the call while the replica is draining, and otherwise makes draining wait for it.
   void begin_client_request();
 
  protected:
-  void run_or_fail(const std::function<void()>& function);
-  // Runs `task` off the replica thread. An Error from it fails the call.
-  void post_to_workers(std::function<void()> task);
-  void* create_finish_tag();
+  // Sends an encoded response, or the status of an Error.
+  void finish_call(const Result<std::string>& result);
+  // Thread-safe. Finishes the call with the result of `encode_response`, which runs on `thread`.
+  void post_response(ResponseThread thread, std::function<std::string()> encode_response);
 
  private:
-  virtual void send_error(const grpc::Status& status) = 0;
+  virtual void handle_request(ByteView request) = 0;
+  void handle_message(ByteView message) override;
+  void handle_input_end() override;
+  void run_or_fail(const std::function<void()>& function);
 
-  ServiceContext& context_;
-  grpc::ServerContext server_context_;
-  SharedCaller caller_;
-  std::chrono::steady_clock::time_point arrival_time_;
+  Bytes encoded_request_;
+  http2::TimePoint arrival_time_;
   size_t call_weight_ = 0;
   bool is_client_request_ = false;
 };
 
-// One unary call. Its handler answers once, from any thread, directly or through create_callback.
+// One unary call. Its handler answers once, directly or through create_callback.
 template <typename Request, typename Response>
-class UnaryCall : public CallBase {
+class UnaryCall final : public UnaryCallBase {
  public:
-  using CallBase::CallBase;
+  using Handler = void (*)(ServiceContext&, UnaryCall&);
 
-  Request& get_request() { return request_; }
-  grpc::ServerAsyncResponseWriter<Response>& get_writer() { return writer_; }
-  void send_response(const Response& response) {
-    writer_.Finish(response, grpc::Status::OK, create_finish_tag());
-  }
+  UnaryCall(ServiceLoop& loop, SharedCaller caller, size_t max_request_bytes, Handler handler)
+      : UnaryCallBase(loop, std::move(caller), max_request_bytes), handler_(handler) {}
+
+  const Request& get_request() const { return request_; }
+  void send_response(const Response& response) { finish_call(response.SerializeAsString()); }
 
   // Returns a callback for the replica thread. It fails the call on an Error, and otherwise answers with
-  // build_response(value), which runs on a worker thread and may throw an Error.
+  // build_response(value), which may throw an Error.
   template <typename Value, typename Builder>
-  Callback<Value> create_callback(Builder build_response) {
-    return [this, self = shared_from_this(), build_response](Result<Value> result) {
-      post_to_workers([this, build_response, result = std::move(result)]() mutable {
+  Callback<Value> create_callback(Builder build_response, ResponseThread thread = ResponseThread::rpc) {
+    return [this, self = shared_from_this(), build_response, thread](Result<Value> result) {
+      post_response(thread, [build_response, result = std::move(result)]() mutable {
         if (const auto* error = std::get_if<Error>(&result)) throw Error(*error);
-        send_response(build_response(std::get<Value>(result)));
+        const Response response = build_response(std::get<Value>(result));
+        return response.SerializeAsString();
       });
     };
   }
 
  private:
-  void send_error(const grpc::Status& status) override {
-    writer_.FinishWithError(status, create_finish_tag());
+  void handle_request(ByteView request) override {
+    request_ = http2::parse_proto<Request>(request);
+    request_.DiscardUnknownFields();
+    handler_(context_, *this);
   }
 
+  const Handler handler_;
   Request request_;
-  grpc::ServerAsyncResponseWriter<Response> writer_{&get_server_context()};
 };
 
 }  // namespace lemark

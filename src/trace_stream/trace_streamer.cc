@@ -4,17 +4,14 @@
 
 #include <condition_variable>
 
-#include "common/named_thread.h"
-#include "lemark/v1/validator.grpc.pb.h"
-#include "rpc/credentials.h"
+#include "http2/blocking_stream.h"
+#include "lemark/v1/validator.pb.h"
 #include "trace/trace_anchor.h"
 
 namespace lemark {
 namespace {
 
 constexpr auto reconnect_interval = std::chrono::milliseconds(100);
-// Just under the validator's poll interval.
-constexpr auto idle_duration = std::chrono::milliseconds(48);
 constexpr auto flush_timeout = std::chrono::seconds(1);
 constexpr size_t chunk_bytes = size_t{32} << 10;
 constexpr int max_answer_chunk_count = 16;
@@ -60,13 +57,13 @@ class TraceStreamer::State {
  public:
   State(TraceStreamerOptions options, const SigningKey& key)
       : options_(std::move(options)),
-        key_(key),
+        tls_context_(http2::create_client_context(key)),
         thread_(start_named_thread("trace-stream", ThreadClass::computation, [this] { run_streams(); })) {}
 
   ~State() {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
-    if (context_) context_->TryCancel();
+    if (stream_) stream_->post_cancel();
     changed_.notify_all();
   }
 
@@ -82,7 +79,6 @@ class TraceStreamer::State {
     std::unique_lock lock(mutex_);
     std::string previous_failure;
     while (!is_stopping_) {
-      context_.emplace();
       lock.unlock();
       const Result<std::string> result = capture_error([this] { return run_stream(); });
       const auto* error = std::get_if<Error>(&result);
@@ -100,17 +96,20 @@ class TraceStreamer::State {
 
   // Returns why the stream ended. Throws if the configuration names no validator.
   std::string run_stream() {
-    if (const PublicKey validator_key = options_.get_validator_key();
-        !stub_ || validator_key != pinned_key_) {
-      stub_.emplace(create_pinned_channel(options_.validator_address, validator_key, key_));
-      pinned_key_ = validator_key;
+    const PublicKey pinned_key = options_.get_validator_key();
+    const auto stream = http2::BlockingStream::open_call(
+        loop_, {options_.validator_address, pinned_key, tls_context_}, {"/lemark.v1.Validator/StreamTrace"});
+    {
+      const std::lock_guard lock(mutex_);
+      stream_ = stream;
+      if (is_stopping_) stream->post_cancel();
     }
-    const auto stream = stub_->StreamTrace(&*context_);
     try {
       std::optional<AnchoredTraceReader> reader;
       uint64_t complete_poll = 0;
-      for (v1::TracePoll poll; stream->Read(&poll);) {
-        if (options_.get_validator_key() != pinned_key_) {
+      while (const std::optional<Bytes> message = stream->read_message()) {
+        const auto poll = http2::parse_proto<v1::TracePoll>(*message);
+        if (options_.get_validator_key() != pinned_key) {
           throw_error(ErrorCode::permission_denied, "governance has replaced its key");
         }
         const uint64_t poll_number = count_poll(complete_poll);
@@ -121,24 +120,15 @@ class TraceStreamer::State {
         }
         const v1::TraceAnswer answer = read_answer(*reader, options_.anchor_path);
         if (answer.is_complete()) complete_poll = poll_number;
-        stream->Write(answer);
-        if (answer.is_complete()) wait_while_idle();
+        stream->post_message(answer.SerializeAsString());
       }
     } catch (const std::runtime_error& error) {
-      context_->TryCancel();
-      stream->Finish();
+      stream->post_cancel();
       return error.what();
     }
-    const grpc::Status status = stream->Finish();
+    const http2::Status status = stream->wait_for_status();
     // The text of a connection failure varies between attempts, which would repeat the warning.
-    return status.error_code() == grpc::UNAVAILABLE ? "it is unreachable" : status.error_message();
-  }
-
-  // A thread that waits in gRPC also polls the clients' sockets, and takes over from the RPC thread after
-  // each event.
-  void wait_while_idle() {
-    std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, idle_duration, [this] { return is_stopping_; });
+    return status.code == http2::StatusCode::unavailable ? "it is unreachable" : status.message;
   }
 
   // A poll also acknowledges the answers before it. Returns the poll's number.
@@ -152,14 +142,13 @@ class TraceStreamer::State {
   }
 
   const TraceStreamerOptions options_;
-  const SigningKey key_;
-  std::optional<v1::Validator::Stub> stub_;
-  PublicKey pinned_key_{};
+  const http2::TlsContext tls_context_;
+  http2::EventLoop loop_{"trace-socket", ThreadClass::computation};
   uint64_t pruned_below_ = 0;
 
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<grpc::ClientContext> context_;
+  std::shared_ptr<http2::BlockingStream> stream_;
   bool is_stopping_ = false;
   bool is_connected_ = false;
   uint64_t poll_count_ = 0;

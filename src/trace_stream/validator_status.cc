@@ -2,9 +2,8 @@
 
 #include <numeric>
 
-#include "lemark/v1/validator.grpc.pb.h"
-#include "rpc/conversions.h"
-#include "rpc/credentials.h"
+#include "http2/blocking_stream.h"
+#include "lemark/v1/validator.pb.h"
 
 namespace lemark {
 namespace {
@@ -21,17 +20,18 @@ const PublicKey& get_validator_key(const Configuration& configuration) {
 
 ValidatorStatus fetch_validator_status(const std::string& address, const Configuration& configuration,
                                        const SigningKey& own_key, Duration catch_up_timeout) {
-  v1::Validator::Stub stub(create_pinned_channel(address, get_validator_key(configuration), own_key));
-  grpc::ClientContext context;
-  context.set_deadline(std::chrono::system_clock::now() + catch_up_timeout + answer_timeout);
+  const http2::ClientOptions options{address, get_validator_key(configuration),
+                                     http2::create_client_context(own_key)};
+  const http2::CallHeaders headers{"/lemark.v1.Validator/GetValidatorStatus",
+                                   http2::Clock::now() + catch_up_timeout + answer_timeout};
   v1::GetValidatorStatusRequest request;
   request.set_catch_up_timeout_ms(std::chrono::ceil<std::chrono::milliseconds>(catch_up_timeout).count());
-  v1::GetValidatorStatusResponse response;
-  const grpc::Status status = stub.GetValidatorStatus(&context, request, &response);
-  if (!status.ok()) {
-    const Error error = from_grpc_status(status);
-    throw_error(error.get_code(), "the validator at {}: {}", address, error.what());
+  const Result<Bytes> result =
+      capture_error([&] { return http2::call_method(options, headers, request.SerializeAsString()); });
+  if (const auto* error = std::get_if<Error>(&result)) {
+    throw_error(error->get_code(), "the validator at {}: {}", address, error->what());
   }
+  const auto response = http2::parse_proto<v1::GetValidatorStatusResponse>(std::get<Bytes>(result));
   return {nlohmann::ordered_json::parse(response.report_json()),
           response.report_text(),
           {response.lag_counts().begin(), response.lag_counts().end()}};

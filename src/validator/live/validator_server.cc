@@ -1,19 +1,31 @@
 #include "validator/live/validator_server.h"
 
+#include <future>
+#include <list>
 #include <nlohmann/json.hpp>
 
+#include "common/file.h"
 #include "common/text.h"
 #include "http/page_server.h"
-#include "lemark/v1/validator.grpc.pb.h"
-#include "rpc/conversions.h"
-#include "rpc/credentials.h"
+#include "http2/blocking_stream.h"
+#include "http2/server.h"
+#include "lemark/v1/validator.pb.h"
 #include "validator/live/metrics.h"
 
 namespace lemark {
 namespace {
 
 constexpr std::chrono::milliseconds max_catch_up_timeout = std::chrono::seconds(60);
-constexpr int max_thread_count = 4 * max_replica_count;
+// Each call has a thread.
+constexpr size_t max_calls_per_key = 32;
+constexpr size_t max_answer_bytes = size_t{2} << 20;
+constexpr size_t max_status_request_bytes = 1024;
+constexpr http2::QuotaLimits replica_limits{.max_connection_count = 4,
+                                            .max_buffered_bytes = size_t{16} << 20};
+// About 100 calls per second.
+constexpr http2::QuotaLimits party_limits{.max_connection_count = max_calls_per_key,
+                                          .max_buffered_bytes = size_t{16} << 20,
+                                          .max_input_bytes_per_second = 1'000'000};
 // The certificate's key exists only in this process, and the configuration pins its issuer.
 constexpr auto certificate_lifetime = std::chrono::years(20);
 
@@ -24,6 +36,13 @@ bool is_party(const Configuration& configuration, const PublicKey& key) {
   return has_key(configuration.members) || has_key(configuration.governors) ||
          has_key(configuration.auditors) || has_key(configuration.operators) ||
          has_key(configuration.validators);
+}
+
+std::optional<ReplicaId> find_replica(const ConfigurationHistory& history, const PublicKey& key) {
+  for (const auto& [replica, replica_key] : collect_trusted_keys(history).replica_keys) {
+    if (replica_key == key) return replica;
+  }
+  return std::nullopt;
 }
 
 PollAnswer from_proto(const v1::TraceAnswer& message) {
@@ -38,15 +57,13 @@ PollAnswer from_proto(const v1::TraceAnswer& message) {
 
 }  // namespace
 
-class ValidatorServer::State : public v1::Validator::Service {
+class ValidatorServer::State {
  public:
   State(const ValidatorServerOptions& options, const SigningKey& key)
       : options_(options),
         genesis_(load_genesis(options.genesis_path)),
-        validator_(options.validation, load_history(), key),
-        credentials_(
-            std::make_shared<ReloadableServerCredentials>(issue_server_identity(key, certificate_lifetime))) {
-    const std::vector<PartyRecord> validators = load_history().get_latest().validators;
+        validator_(options.validation, *get_history(), key) {
+    const std::vector<PartyRecord> validators = get_history()->get_latest().validators;
     if (validators.empty() || validators.front().public_key != key.get_public_key()) {
       throw_error(ErrorCode::permission_denied,
                   "the key is not that of the first validator in the latest configuration of {} and {}",
@@ -55,75 +72,130 @@ class ValidatorServer::State : public v1::Validator::Service {
     if (!options.metrics_listen_address.empty()) {
       page_server_.emplace(options.metrics_listen_address, create_monitoring_pages(validator_));
     }
-    grpc::ServerBuilder builder;
-    builder.SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(max_thread_count));
-    add_tls_port(builder, options.listen_address, credentials_);
-    server_ = builder.RegisterService(this).BuildAndStart();
-    if (!server_) throw_error(ErrorCode::io_failure, "cannot listen on {}", options.listen_address);
+    raise_file_limit();
+    server_.emplace(http2::ServerOptions{
+                        .listen_address = options.listen_address,
+                        .find_quota = [this](const PublicKey& caller_key) { return find_quota(caller_key); },
+                        .accept_call = [this](const http2::IncomingCall& call) { return accept_call(call); }},
+                    issue_server_identity(key, certificate_lifetime));
   }
 
-  ~State() override {
-    validator_.stop_streams();
-    server_->Shutdown(std::chrono::system_clock::now());
-  }
+  ~State() { validator_.stop_streams(); }
 
   LiveValidator& get_validator() { return validator_; }
 
-  grpc::Status StreamTrace(grpc::ServerContext* context,
-                           grpc::ServerReaderWriter<v1::TracePoll, v1::TraceAnswer>* stream) override {
-    const PublicKey key = get_caller_key(*context).value_or(PublicKey{});
-    const Result<ReplicaId> caller = capture_error([&] { return find_replica(key); });
-    if (const auto* error = std::get_if<Error>(&caller)) return to_grpc_status(*error);
-    const ReplicaId replica = std::get<ReplicaId>(caller);
+ private:
+  using SharedStream = std::shared_ptr<http2::Stream>;
+
+  // Reads the file only if it has changed, because any key that connects causes a call.
+  std::shared_ptr<const ConfigurationHistory> get_history() {
+    std::error_code ignored_error;
+    const std::pair version(last_write_time(options_.history_path, ignored_error),
+                            file_size(options_.history_path, ignored_error));
+    const std::scoped_lock lock(mutex_);
+    if (std::exchange(history_version_, version) != version) {
+      history_ = capture_error([&] {
+        return std::make_shared<const ConfigurationHistory>(
+            load_optional_history(genesis_, options_.history_path));
+      });
+    }
+    if (const auto* error = std::get_if<Error>(&history_)) {
+      if (error->get_code() == ErrorCode::io_failure) history_version_.reset();
+      throw Error(*error);
+    }
+    return std::get<0>(history_);
+  }
+
+  std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) {
+    const auto result = capture_error([this] { return get_history(); });
+    if (std::holds_alternative<Error>(result)) return nullptr;
+    const ConfigurationHistory& history = *std::get<0>(result);
+    const bool is_replica = find_replica(history, key).has_value();
+    if (!is_replica && !is_party(history.get_latest(), key)) return nullptr;
+    const std::scoped_lock lock(mutex_);
+    std::shared_ptr<http2::Quota>& quota = quotas_[key];
+    if (!quota) quota = std::make_shared<http2::Quota>(is_replica ? replica_limits : party_limits);
+    return quota;
+  }
+
+  SharedStream accept_call(const http2::IncomingCall& call) {
+    const PublicKey key = call.client_key.value_or(PublicKey{});
+    if (call.headers.path == "/lemark.v1.Validator/GetValidatorStatus") {
+      if (!is_party(get_history()->get_latest(), key))
+        throw_error(ErrorCode::permission_denied, "the caller's key is not a party's");
+      return start_call_thread(call.loop, key, max_status_request_bytes,
+                               [this](http2::BlockingStream& stream) { return report_status(stream); });
+    }
+    if (call.headers.path != "/lemark.v1.Validator/StreamTrace") return nullptr;
+    const std::optional<ReplicaId> replica = find_replica(*get_history(), key);
+    if (!replica) {
+      throw_error(ErrorCode::permission_denied,
+                  "the caller's key is not a replica's in the genesis file or in {}",
+                  options_.history_path.filename().string());
+    }
+    return start_call_thread(
+        call.loop, key, max_answer_bytes,
+        [this, replica, key](http2::BlockingStream& stream) { return poll_replica(stream, *replica, key); });
+  }
+
+  SharedStream start_call_thread(http2::EventLoop& loop, const PublicKey& key, size_t max_message_bytes,
+                                 std::function<http2::Status(http2::BlockingStream&)> handle_call) {
+    std::list<std::future<void>>& calls = calls_by_key_[key];
+    calls.remove_if(
+        [](const auto& call) { return call.wait_for(Duration::zero()) == std::future_status::ready; });
+    if (calls.size() >= max_calls_per_key)
+      throw_error(ErrorCode::overloaded, "the caller has {} calls in progress, its limit", calls.size());
+    auto stream = std::make_shared<http2::BlockingStream>(loop, max_message_bytes);
+    calls.push_back(std::async(std::launch::async, [stream, handle_call = std::move(handle_call)]() noexcept {
+      const Result<http2::Status> result = capture_error([&] { return handle_call(*stream); });
+      const auto* error = std::get_if<Error>(&result);
+      stream->post_finish(error != nullptr ? http2::to_status(*error) : std::get<http2::Status>(result));
+    }));
+    return stream;
+  }
+
+  http2::Status poll_replica(http2::BlockingStream& stream, ReplicaId replica, const PublicKey& key) {
     const uint64_t stream_number = validator_.open_stream(replica, key);
     while (const std::optional<PollRequest> request = validator_.wait_for_poll(replica, stream_number)) {
       v1::TracePoll poll;
       poll.set_segment_number(request->position.segment_number);
       poll.set_offset(request->position.offset);
       poll.set_checkpoint_segment_number(request->checkpoint_segment_number);
-      v1::TraceAnswer answer;
-      if (!stream->Write(poll) || !stream->Read(&answer)) break;
-      validator_.add_answer(replica, *request, from_proto(answer));
+      stream.post_message(poll.SerializeAsString());
+      const std::optional<Bytes> answer = stream.read_message();
+      if (!answer) break;
+      validator_.add_answer(replica, *request, from_proto(http2::parse_proto<v1::TraceAnswer>(*answer)));
     }
-    return {grpc::UNAVAILABLE, "the validator closed the stream"};
+    return {http2::StatusCode::unavailable, "the validator closed the stream"};
   }
 
-  grpc::Status GetValidatorStatus(grpc::ServerContext* context, const v1::GetValidatorStatusRequest* request,
-                                  v1::GetValidatorStatusResponse* response) override {
-    const Result<bool> is_permitted = capture_error([&] {
-      return is_party(load_history().get_latest(), get_caller_key(*context).value_or(PublicKey{}));
-    });
-    if (const auto* error = std::get_if<Error>(&is_permitted)) return to_grpc_status(*error);
-    if (!std::get<bool>(is_permitted)) return {grpc::PERMISSION_DENIED, "the caller's key is not a party's"};
+  http2::Status report_status(http2::BlockingStream& stream) {
+    const std::optional<Bytes> message = stream.read_message();
+    if (!message) return {http2::StatusCode::invalid_argument, "the call has no request"};
+    const auto request = http2::parse_proto<v1::GetValidatorStatusRequest>(*message);
     const LiveStatus status = validator_.get_status(
-        std::min(std::chrono::milliseconds(request->catch_up_timeout_ms()), max_catch_up_timeout));
+        std::min(std::chrono::milliseconds(request.catch_up_timeout_ms()), max_catch_up_timeout));
     const double lag_ms = std::chrono::duration<double, std::milli>(status.lag).count();
     auto json = describe_report(status.report);
     json["lag_ms"] = lag_ms;
-    response->set_report_json(json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-    response->set_report_text(fmt::format("{}lag: {:.0f} ms\n", format_report(status.report), lag_ms));
-    response->mutable_lag_counts()->Add(status.lag_counts.begin(), status.lag_counts.end());
-    return grpc::Status::OK;
-  }
-
- private:
-  ConfigurationHistory load_history() const { return load_optional_history(genesis_, options_.history_path); }
-
-  ReplicaId find_replica(const PublicKey& key) const {
-    for (const auto& [replica, replica_key] : collect_trusted_keys(load_history()).replica_keys) {
-      if (replica_key == key) return replica;
-    }
-    throw_error(ErrorCode::permission_denied,
-                "the caller's key is not a replica's in the genesis file or in {}",
-                options_.history_path.filename().string());
+    v1::GetValidatorStatusResponse response;
+    response.set_report_json(json.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    response.set_report_text(fmt::format("{}lag: {:.0f} ms\n", format_report(status.report), lag_ms));
+    response.mutable_lag_counts()->Add(status.lag_counts.begin(), status.lag_counts.end());
+    stream.post_message(response.SerializeAsString());
+    return {};
   }
 
   const ValidatorServerOptions options_;
   const Configuration genesis_;
+  std::mutex mutex_;  // Guards the next three members.
+  std::optional<std::pair<std::filesystem::file_time_type, uintmax_t>> history_version_;
+  Result<std::shared_ptr<const ConfigurationHistory>> history_;
+  std::map<PublicKey, std::shared_ptr<http2::Quota>> quotas_;
   LiveValidator validator_;
-  std::shared_ptr<ReloadableServerCredentials> credentials_;
   std::optional<PageServer> page_server_;
-  std::unique_ptr<grpc::Server> server_;
+  std::map<PublicKey, std::list<std::future<void>>> calls_by_key_;  // Only the server's thread uses it.
+  std::optional<http2::Server> server_;
 };
 
 ValidatorServer::ValidatorServer(const ValidatorServerOptions& options, const SigningKey& key)

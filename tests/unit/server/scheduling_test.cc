@@ -85,7 +85,7 @@ TEST(TaskLoopTest, UrgentTasksAndTimersOvertakeBacklog) {
 }
 
 TEST(RateLimiterTest, AllowsBurstAndThenSpacesEvents) {
-  RateLimiter limiter(1000);
+  http2::RateLimiter limiter(1000);
   const auto now = std::chrono::steady_clock::now();
   EXPECT_EQ(limiter.reserve_events(100, now), 0ms);
   EXPECT_EQ(limiter.reserve_events(5, now), 0ms);

@@ -1,0 +1,78 @@
+#include "server/request_parsing.h"
+
+#include "rpc/conversions.h"
+
+namespace lemark {
+namespace {
+
+// Besides further_requests. It leaves room for the fields of later versions.
+constexpr size_t max_submit_field_count = 32;
+
+enum WireType : uint8_t { varint = 0, fixed64 = 1, length_delimited = 2, fixed32 = 5 };
+
+struct Field {
+  uint64_t number = 0;
+  ByteView encoded;
+  ByteView content;  // Without the tag and the length.
+};
+
+// Removes the first field from `message`.
+Field take_field(ByteView& message) {
+  google::protobuf::io::CodedInputStream input(message.data(), static_cast<int>(message.size()));
+  const uint32_t tag = input.ReadTag();
+  const uint32_t wire_type = tag & 7U;
+  uint64_t value = wire_type == fixed64 ? 8 : 4;
+  const bool is_valid =
+      wire_type == fixed64 || wire_type == fixed32 ||
+      ((wire_type == varint || wire_type == length_delimited) && input.ReadVarint64(&value));
+  const auto offset = static_cast<size_t>(input.CurrentPosition());
+  const uint64_t size = wire_type == varint ? 0 : value;
+  if (tag == 0 || !is_valid || size > message.size() - offset) {
+    throw_error(ErrorCode::invalid_argument, "the message has a malformed field with the tag {}", tag);
+  }
+  const Field field{tag >> 3U, message.first(offset + size), message.subspan(offset, size)};
+  message = message.subspan(field.encoded.size());
+  return field;
+}
+
+// Stores up to `max_further_count` encoded further requests in `further_requests`.
+ParsedSubmitRequest parse_submit_request(ByteView message, size_t max_further_count,
+                                         std::vector<ByteView>& further_requests) {
+  ParsedSubmitRequest parsed;
+  for (size_t field_count = 0; !message.empty() && parsed.is_well_formed;) {
+    const Field field = take_field(message);
+    if (field.number == v1::SubmitRequest::kFurtherRequestsFieldNumber) {
+      parsed.is_well_formed = further_requests.size() < max_further_count;
+      if (parsed.is_well_formed) further_requests.push_back(field.content);
+      continue;
+    }
+    google::protobuf::io::CodedInputStream input(field.encoded.data(),
+                                                 static_cast<int>(field.encoded.size()));
+    if (++field_count > max_submit_field_count || !parsed.request.MergeFromCodedStream(&input)) {
+      throw_error(ErrorCode::invalid_argument, "the message is not a SubmitRequest");
+    }
+  }
+  return parsed;
+}
+
+}  // namespace
+
+void require_field_count(ByteView message, size_t max_field_count) {
+  for (size_t field_count = 0; !message.empty(); take_field(message)) {
+    if (++field_count > max_field_count) {
+      throw_error(ErrorCode::invalid_argument, "the message has more than {} fields", max_field_count);
+    }
+  }
+}
+
+std::vector<ParsedSubmitRequest> parse_submit_message(ByteView message) {
+  std::vector<ByteView> further_requests;
+  std::vector<ParsedSubmitRequest> requests;
+  requests.push_back(parse_submit_request(message, max_submit_group_count - 1, further_requests));
+  if (!requests.front().is_well_formed) return requests;
+  for (const ByteView encoded : further_requests)
+    requests.push_back(parse_submit_request(encoded, 0, further_requests));
+  return requests;
+}
+
+}  // namespace lemark

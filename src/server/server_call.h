@@ -1,0 +1,44 @@
+#pragma once
+
+#include "http2/stream.h"
+#include "server/service_loop.h"
+
+namespace lemark {
+
+// A call of a known party. Like every stream, it is used only on its RPC thread.
+class ServerCall : public http2::Stream {
+ public:
+  ServerCall(ServiceLoop& loop, SharedCaller caller, size_t max_message_bytes)
+      : Stream(max_message_bytes),
+        loop_(loop),
+        context_(loop.get_context()),
+        caller_(std::move(caller)),
+        usage_(*caller_->usage) {}
+
+  // As of the start of the call. Thread-safe.
+  const Caller& get_caller() const { return *caller_; }
+  void post_request(ReplicaHost::Request request) { loop_.post_request(std::move(request)); }
+
+ protected:
+  // Governance may have rotated the key or suspended the member since the call started.
+  SharedCaller get_current_caller() const { return context_.callers.get_caller(caller_->public_key); }
+
+  // Runs `task` once the party's call rate permits `call_count` more, unless the call has ended by then.
+  // A refusal would cost as much as an answer, and would let a polling loop run faster.
+  void run_when_permitted(size_t call_count, const auto& task) {
+    const http2::TimePoint now = http2::Clock::now();
+    const Duration delay = usage_.rate_limiter.reserve_events(call_count, now);
+    if (delay == Duration::zero()) return task();
+    context_.metrics.count_event("call_throttled");
+    get_loop().schedule_task(now + delay, [self = shared_from_this(), task] {
+      if (self->is_open()) task();
+    });
+  }
+
+  ServiceLoop& loop_;
+  ServiceContext& context_;
+  const SharedCaller caller_;
+  CallerUsage& usage_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,32 @@
+#include "server/service_loop.h"
+
+namespace lemark {
+
+void ServiceLoop::post_request(ReplicaHost::Request request) {
+  get_handoff().requests.push_back(std::move(request));
+}
+
+void ServiceLoop::post_submission(Submission submission, http2::TimePoint arrival_time) {
+  Handoff& handoff = get_handoff();
+  if (handoff.submissions.empty()) handoff.arrival_time = arrival_time;
+  handoff.submissions.push_back(std::move(submission));
+}
+
+ServiceLoop::Handoff& ServiceLoop::get_handoff() {
+  if (handoff_) return *handoff_;
+  handoff_ = std::make_shared<Handoff>();
+  event_loop_.defer_task([this] {
+    context_.host.post_request(
+        [&context = context_, handoff = std::exchange(handoff_, nullptr)](Replica& replica) {
+          context.format_version.store(replica.get_format_version(), std::memory_order_relaxed);
+          if (!handoff->submissions.empty()) {
+            context.metrics.record_stage("intake", get_elapsed_time(handoff->arrival_time));
+            replica.submit_batches(handoff->submissions);
+          }
+          for (const ReplicaHost::Request& request : handoff->requests) request(replica);
+        });
+  });
+  return *handoff_;
+}
+
+}  // namespace lemark

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "http2/event_loop.h"
+#include "server/service_context.h"
+
+namespace lemark {
+
+// One RPC thread's connection to the replica. What an iteration produces reaches the replica thread as one
+// task. Methods run on the RPC thread.
+class ServiceLoop {
+ public:
+  ServiceLoop(ServiceContext& context, http2::EventLoop& event_loop)
+      : context_(context), event_loop_(event_loop) {}
+
+  // Both are thread-safe.
+  ServiceContext& get_context() const { return context_; }
+  http2::EventLoop& get_event_loop() const { return event_loop_; }
+
+  void post_request(ReplicaHost::Request request);
+  // The first `arrival_time` of each iteration is a sample of the stage `intake`.
+  void post_submission(Submission submission, http2::TimePoint arrival_time);
+
+ private:
+  struct Handoff {
+    std::vector<Submission> submissions;
+    std::vector<ReplicaHost::Request> requests;
+    http2::TimePoint arrival_time;
+  };
+
+  Handoff& get_handoff();
+
+  ServiceContext& context_;
+  http2::EventLoop& event_loop_;
+  std::shared_ptr<Handoff> handoff_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,36 @@
+#include "server/signature_cache.h"
+
+#include <cstring>
+
+namespace lemark {
+
+Digest& SignatureCache::get_slot(const SignedBatch& batch) {
+  size_t hash = 0;
+  std::memcpy(&hash, batch.signature_commitment.data(), sizeof hash);
+  return commitments_[hash % commitments_.size()];
+}
+
+std::vector<std::optional<Error>> SignatureCache::find_signature_errors(
+    std::span<const SharedBatch> batches) {
+  std::vector<size_t> missing_indexes;
+  std::vector<SharedBatch> missing_batches;
+  std::unique_lock lock(mutex_);
+  for (size_t index = 0; index < batches.size(); ++index) {
+    if (get_slot(*batches[index]) == batches[index]->signature_commitment) continue;
+    missing_indexes.push_back(index);
+    missing_batches.push_back(batches[index]);
+  }
+  lock.unlock();
+  hit_count_ += batches.size() - missing_batches.size();
+  std::vector<std::optional<Error>> missing_errors = find_batch_signature_errors(origin_, missing_batches);
+  std::vector<std::optional<Error>> errors(batches.size());
+  lock.lock();
+  for (size_t index = 0; index < missing_batches.size(); ++index) {
+    const SignedBatch& batch = *missing_batches[index];
+    if (!missing_errors[index]) get_slot(batch) = batch.signature_commitment;
+    errors[missing_indexes[index]] = std::move(missing_errors[index]);
+  }
+  return errors;
+}
+
+}  // namespace lemark

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <cstddef>
+
+namespace lemark {
+
+// Credits are bytes. A request is charged this much for its signature, on top of its size.
+constexpr size_t signature_credit_bytes = 4096;
+
+// Decides which member's requests are verified, which wait, and which are refused. Thread-safe; concurrent
+// callers can exceed a limit by one request each.
+class SubmitCredits {
+ public:
+  // One member's requests.
+  struct Account {
+    std::atomic<size_t> waiting_bytes = 0;   // Not yet decompressed, parsed or verified.
+    std::atomic<size_t> admitted_bytes = 0;  // From then until the final response, decompressed.
+  };
+
+  static constexpr size_t max_waiting_bytes = size_t{16} << 20;
+  // Beyond this total, only the members below an equal share of it are admitted.
+  static constexpr size_t shared_bytes = size_t{64} << 20;
+
+  explicit SubmitCredits(size_t max_member_bytes) : max_member_bytes_(max_member_bytes) {}
+
+  bool try_acquire_credit(Account& account, size_t byte_count, size_t member_count) {
+    const size_t share_bytes = total_bytes_ < shared_bytes ? shared_bytes : shared_bytes / member_count;
+    if (account.admitted_bytes >= std::min(max_member_bytes_, share_bytes)) return false;
+    account.admitted_bytes += byte_count;
+    total_bytes_ += byte_count;
+    return true;
+  }
+
+  void release_credit(Account& account, size_t byte_count) {
+    account.admitted_bytes -= byte_count;
+    total_bytes_ -= byte_count;
+  }
+
+ private:
+  const size_t max_member_bytes_;
+  std::atomic<size_t> total_bytes_ = 0;
+};
+
+}  // namespace lemark
