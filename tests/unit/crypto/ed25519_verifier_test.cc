@@ -53,6 +53,16 @@ TEST_P(Ed25519VerifierTest, RefusesEveryBitFlip) {
   EXPECT_EQ(count_accepted_cases(), 0);
 }
 
+// The challenge covers the altered encoding, so only the final comparison can refuse these.
+TEST_P(Ed25519VerifierTest, ComparesEveryBitOfCommitment) {
+  for (size_t bit = 0; bit < 256; ++bit) {
+    Encoding commitment = make_point(nonce_, 0);
+    commitment[bit / 8] ^= 1 << bit % 8;
+    cases_.push_back(sign_case(secret_, make_point(secret_, 0), nonce_, commitment, {}));
+  }
+  EXPECT_EQ(count_accepted_cases(), 0);
+}
+
 TEST_P(Ed25519VerifierTest, GivesSeparateVerdictsInEveryGroupSize) {
   for (uint8_t size = 0; size <= 70; ++size) {
     EXPECT_EQ(count_accepted_cases(), size - size / 3);
