@@ -65,6 +65,9 @@ The measured 2 us is 0.2 cores at 100,000 a second, so these were not built:
 | Huge pages for the tables | At most 0.2 us |
 | An inversion by a binary GCD instead of Fermat's theorem | 4 us per group. It is the next step if most groups turn out to hold one signature |
 
+On seven local replicas at 4,000 single signatures a second, the additions took 2.7% of all CPU samples, and the squarings of the inversions 2.2%.
+In that run, frames were still verified one signature at a time.
+
 ## Testing
 
 Of four faults planted in the verifier, the first unit tests missed one: comparing only 31 bytes of R. Flipping a bit of a finished signature also

@@ -1,5 +1,7 @@
 #include "pipeline/group_inbox.h"
 
+#include "receipt/batch_signatures.h"
+
 namespace lemark {
 namespace {
 
@@ -62,7 +64,7 @@ void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group)
         throw_error(ErrorCode::invalid_argument, "the group has {} batches, and states {}", batches.size(),
                     group->message.lookup_indexes.size());
       }
-      for (const SharedBatch& batch : batches) verify_batch_signature(origin, *batch);
+      verify_batch_signatures(origin, batches);
       return batches;
     });
     return [group, result = std::move(result)]() mutable { group->batches = std::move(result); };
