@@ -35,3 +35,15 @@ monotonic clock too, as a resumed virtual machine does, therefore gains nothing.
 ## What remains
 
 If a majority of replicas and half of the active members are wrong together, ledger time follows them.
+
+## The way back
+
+| Option | Result |
+|---|---|
+| Set the horizon to the right time minus the window | Compaction has already dropped those references, so a retry pays twice |
+| Rebuild the window from history | Every replica would read five days of history inside one entry, and transfers that were answered `expired` would execute |
+| Set the horizon to the time of the proposal | Governors sign offline for hours. Transfers of those hours were answered `expired`, and would execute |
+| **Governors name a time in the near future, which becomes both ledger time and horizon** | Chosen. Nothing that was created before it changes its status |
+
+A member whose clock followed the step has settled transfers dated in the future. Their references stay retained, unless ledger time
+went a further window beyond them. The leader scans the segments whose `created_at` range overlaps, and refuses the reset in that case.

@@ -35,6 +35,9 @@ class History {
   // Returns nothing only if no entry through get_last_index matches.
   std::optional<ReceiptRange> find_reference(const ReferenceSearch& search) const;
 
+  // Returns the latest created_at in `range` of any transfer. It reads every segment that may have one.
+  std::optional<Timestamp> find_latest_created_at(TimeRange range) const;
+
   // Yields every node of the tree through get_last_index, for roots and consistency proofs. The reader
   // itself is not thread-safe.
   NodeReader open_node_reader() const;

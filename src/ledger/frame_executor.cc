@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/codec.h"
 #include "common/error.h"
 #include "wire/snapshot_entry.h"
 
@@ -40,16 +41,23 @@ FrameExecutor::FrameExecutor(LedgerState& state, const FrameInput& input)
                 input.ledger_time, end.ledger_time);
   }
   end.configuration_state = apply_control_entries(end.configuration_state, input, state.tree);
-  for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
   end.ledger_time = input.ledger_time;
   end.retention_horizon =
       std::max(end.retention_horizon,
                compute_window_start(input.ledger_time, get_configuration().duplicate_window_seconds));
+  for (const ControlEntry& entry : input.control_entries) inspect_control_entry(entry);
 
   prepare_batches();
 }
 
 void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
+  if (entry.kind == EntryKind::governance) {
+    const Proposal proposal = decode_value<SignedProposal>(entry.body).proposal;
+    if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) {
+      changes_.end.ledger_time = std::min(changes_.end.ledger_time, reset->time);
+      changes_.end.retention_horizon = std::min(changes_.end.retention_horizon, reset->time);
+    }
+  }
   if (entry.kind != EntryKind::snapshot) return;
   if (const auto attestation = parse_snapshot_entry(entry.body)) {
     verify_snapshot_attestation(get_configuration(), *attestation);

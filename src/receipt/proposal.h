@@ -24,11 +24,19 @@ struct UncertifiedRecovery {
   static auto tie_fields(auto& self) { return std::tie(self.resume_checkpoint, self.certified_index); }
 };
 
+// Moves a ledger time that is in the future back to `time`. Transfers that were created before it stay
+// expired.
+struct TimeReset {
+  Timestamp time = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.time); }
+};
+
 struct Proposal {
   Digest base_digest{};  // The digest of configuration n, so that a proposal cannot be replayed.
   Configuration configuration;
   // A Checkpoint is the resume checkpoint of a recovery whose earlier entries are all certified.
-  std::variant<NoRecovery, Checkpoint, UncertifiedRecovery> recovery;
+  std::variant<NoRecovery, Checkpoint, UncertifiedRecovery, TimeReset> recovery;
 
   // Returns the last checkpoint that a disaster recovery keeps, or nullptr for any other proposal.
   const Checkpoint* find_resume_checkpoint() const {

@@ -47,6 +47,7 @@
 #include "service/intake.h"
 #include "service/member_reads.h"
 #include "service/open_batches.h"
+#include "service/proposal_intake.h"
 #include "service/queries.h"
 #include "service/receipt_lookup.h"
 
@@ -141,6 +142,7 @@ struct ReplicaComponents final : LocalConditions {
                   read_barrier, frame_log, history_queries, receipt_lookup};
   MemberReads member_reads{runtime, consensus, answer_steps, read_barrier, history_queries, receipt_lookup};
   BatchAnswers batch_answers{runtime, ledger, consensus, receipt_lookup};
+  ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,
                 commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};

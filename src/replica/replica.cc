@@ -103,8 +103,8 @@ void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTra
   components_->runtime.make_progress();
 }
 
-void Replica::submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback) {
-  components_->governance.submit_proposal(signed_proposal, std::move(callback));
+void Replica::submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback) {
+  components_->proposal_intake.submit_proposal(signed_proposal, callback);
   components_->runtime.make_progress();
 }
 

@@ -43,7 +43,7 @@ class Replica {
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
 
   // The callback gets the link to the new configuration, once that is committed.
-  void submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback);
+  void submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback);
   std::shared_ptr<const ConfigurationHistory> get_history() const;
 
   // Hands leadership to `target`, or to the most advanced follower if it is no_replica. The callback

@@ -1,7 +1,6 @@
 """The faults of a seven-replica cluster. Each one repairs what it broke, but leaves replicas catching up."""
 
 import itertools
-import os
 import random
 import shlex
 import shutil
@@ -9,11 +8,11 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from pathlib import Path
 
 from fault.attacks import DISK_ATTACKS, select_replica_attacks
 from fault.recording_client import get_time_ms, load_verifier
 from support.hung_reads import build_hung_read_environment, hang_reads
+from support.fake_clock import FakeClock
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 
 # A larger data directory is not copied again, so the earlier copy stands in for it.
@@ -25,15 +24,11 @@ def list_links(senders, receivers):
 
 
 def list_partition_links(*groups):
-    return [
-        link for pair in itertools.permutations(groups, 2) for link in list_links(*pair)
-    ]
+    return [link for pair in itertools.permutations(groups, 2) for link in list_links(*pair)]
 
 
 def list_files(directory):
-    return sorted(
-        path for path in directory.rglob("*") if path.is_file() and path.stat().st_size
-    )
+    return sorted(path for path in directory.rglob("*") if path.is_file() and path.stat().st_size)
 
 
 def copy_directory(source, destination):
@@ -48,9 +43,7 @@ class FaultInjector:
         self.workload = None
         self.edited_names = set()  # Replicas whose data directory the audit may refuse.
         self.adversary_names = []  # Replicas whose trace the validator may refuse.
-        self.restored_signer_names = (
-            set()
-        )  # Replicas with an old anchor, which confirms no trace tail.
+        self.restored_signer_names = set()  # Replicas with an old anchor, which confirms no trace tail.
         self.attempted_attacks = set()
         self._cluster = cluster
         self._network = network
@@ -61,21 +54,15 @@ class FaultInjector:
         self._copies_directory.mkdir()
         self._edited_copy_names = set()
         self._settings = {}  # By replica.
-        self._names = [
-            replica.name for replica in load_verifier(cluster).configuration.replicas
-        ]
+        self._names = [replica.name for replica in load_verifier(cluster).configuration.replicas]
 
     def route_through_proxies(self):
         """Restarts all replicas, and saves a first copy of their directories."""
         replicas = load_verifier(self._cluster).configuration.replicas
         self._names = [replica.name for replica in replicas]
         for source, target in itertools.permutations(replicas, 2):
-            address = self._network.open_route(
-                source.name, target.name, target.peer_address
-            )
-            self._settings.setdefault(source.name, {})[
-                f"peer_addresses.{target.name}"
-            ] = address
+            address = self._network.open_route(source.name, target.name, target.peer_address)
+            self._settings.setdefault(source.name, {})[f"peer_addresses.{target.name}"] = address
         self._kill_replicas(self._names)
         for name in self._names:
             self._save_copy(name)
@@ -88,9 +75,7 @@ class FaultInjector:
         getattr(self, f"inject_{fault_name}")()
 
     def log_action(self, text):
-        print(
-            f"{time.strftime('%H:%M:%S')} at_ms={get_time_ms():.0f} {text}", flush=True
-        )
+        print(f"{time.strftime('%H:%M:%S')} at_ms={get_time_ms():.0f} {text}", flush=True)
 
     def check_live_verdict(self):
         """Waits until the live validator has checked every cited event, and fails on a violation."""
@@ -173,9 +158,7 @@ class FaultInjector:
     def inject_random_links(self):
         """No majority need be connected, so no progress is required."""
         for _ in range(3):
-            self._block_links(
-                self._random.sample(list(itertools.permutations(self._names, 2)), 12)
-            )
+            self._block_links(self._random.sample(list(itertools.permutations(self._names, 2)), 12))
             time.sleep(self._random.uniform(0, self._max_hold_seconds / 2))
         self._heal_network()
 
@@ -195,9 +178,7 @@ class FaultInjector:
         self._damage_minority(self._restore_data_and_signer)
 
     def inject_missing_signer_state(self):
-        self._damage_minority(
-            lambda name: (self._cluster.directory / "signers" / name / "state").unlink()
-        )
+        self._damage_minority(lambda name: (self._cluster.directory / "signers" / name / "state").unlink())
 
     def inject_quorum_wipe(self):
         self._damage_quorum_member(self._remove_data)
@@ -217,9 +198,7 @@ class FaultInjector:
     def inject_replacement(self):
         (name,) = self._pick_replicas(1)
         self._kill_replicas([name])
-        self._cluster.run_command(
-            "cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS
-        )
+        self._cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
         self._remove_data(name)
         shutil.rmtree(self._copies_directory / f"{name}.data")
         self.workload.replicas = load_verifier(self._cluster).configuration.replicas
@@ -237,11 +216,7 @@ class FaultInjector:
     def inject_hung_archive(self):
         """Reads of one archive block on every replica."""
         self._restart_with_hung_read_library(self._names)
-        archive = (
-            self._cluster.directory
-            / "archives"
-            / self._random.choice(("first", "second"))
-        )
+        archive = self._cluster.directory / "archives" / self._random.choice(("first", "second"))
         with hang_reads(self._cluster, archive):
             self._hold_with_progress()
             self._hold_with_progress()
@@ -257,37 +232,25 @@ class FaultInjector:
 
     def inject_clock_jump(self):
         """The wall clock of one replica, which leads if it can, jumps past the duplicate window and back."""
-        (name,) = self._pick_replicas(1)
-        offset_path = self._cluster.directory / "clock_offset"
-        offset_path.write_text("+0")
-        library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        environment = os.environ | {
-            # libfaketime deadlocks in the initialization of jemalloc, so the default allocator is used.
-            "LD_PRELOAD": f"{library_path} libstdc++.so.6 libc.so.6",
-            "FAKETIME_TIMESTAMP_FILE": str(offset_path),
-            "FAKETIME_CACHE_DURATION": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            "NO_FAKE_STAT": "1",
-        }
-        self._kill_replicas([name])
-        self._cluster.run_command(
-            "cluster", "start", "--replica", name, env=environment
-        )
-        assert (
-            library_path.name
-            in Path(f"/proc/{self._cluster.get_pid(name)}/maps").read_text()
-        )
+        self._step_clocks(self._pick_replicas(1), self._random.sample(["+10d", "-10d", "+7", "-7"], 2))
+
+    def inject_majority_clock_step(self):
+        self._step_clocks(self._pick_replicas(4), ["+365d", "-365d", "+0"])
+
+    def _step_clocks(self, names, offsets):
+        clock = FakeClock(self._cluster.directory / "clock_offset")
+        for name in names:
+            self._kill_replicas([name])
+            clock.start_replica(self._cluster, name)
         wait_until(self._are_all_recovered, "no replica is recovering")
-        self._transfer_leadership(name)
-        for offset in self._random.sample(["+10d", "-10d", "+7", "-7"], 2):
-            self.log_action(f"set the clock of {name} to {offset}")
-            new_path = offset_path.with_suffix(".new")
-            new_path.write_text(offset)
-            new_path.rename(offset_path)
-            time.sleep(1)
+        self._transfer_leadership(names[0])
+        for offset in offsets:
+            self.log_action(f"set the clock of {names} to {offset}")
+            clock.set_offset(offset)
             self._hold_with_progress()
-        self._kill_replicas([name])
-        self._start_replicas([name])
+        for name in names:
+            self._kill_replicas([name])
+            self._start_replicas([name])
 
     def inject_bad_replica(self):
         """`lemark-adversary` follows and leads with the key of one replica, which then restarts empty."""
@@ -310,9 +273,7 @@ class FaultInjector:
             self._transfer_leadership(leader)
             self._hold_with_progress()
         metrics = self._cluster.fetch_page(name, "/metrics")[1]
-        attempted_attacks = [
-            attack for attack in attacks if f"attempted_{attack}" in metrics
-        ]
+        attempted_attacks = [attack for attack in attacks if f"attempted_{attack}" in metrics]
         self.log_action(f"attempted {attempted_attacks}")
         self.attempted_attacks.update(attempted_attacks)
         self._kill_replicas([name])
@@ -320,33 +281,17 @@ class FaultInjector:
         self._start_replicas([name])
 
     def _build_adversary_command(self, position, name, attack):
-        options = [
-            "--directory",
-            self._cluster.directory,
-            "--replica",
-            name,
-            "--attack",
-            attack,
-        ]
+        options = ["--directory", self._cluster.directory, "--replica", name, "--attack", attack]
         options += ["--seed", self._random.getrandbits(32)]
-        return [
-            str(part)
-            for part in (BIN_DIRECTORY / "lemark-adversary", position, *options)
-        ]
+        return [str(part) for part in (BIN_DIRECTORY / "lemark-adversary", position, *options)]
 
     def _transfer_leadership(self, name):
-        result = self._cluster.run_command(
-            "replica", "transfer-leadership", "--to", name, check=False
-        )
-        self.log_action(
-            f"transfer to {name}: {(result.stdout + result.stderr).strip()}"
-        )
+        result = self._cluster.run_command("replica", "transfer-leadership", "--to", name, check=False)
+        self.log_action(f"transfer to {name}: {(result.stdout + result.stderr).strip()}")
 
     def _are_all_recovered(self):
         replicas = self._cluster.get_replicas()
-        return all(
-            replicas[name]["role"] in ("leader", "follower") for name in self._names
-        )
+        return all(replicas[name]["role"] in ("leader", "follower") for name in self._names)
 
     def _list_others(self, names):
         return [name for name in self._names if name not in names]
@@ -372,9 +317,7 @@ class FaultInjector:
         yield
         time.sleep(1)  # Longer than an election, so that a wrong majority could form.
         self._hold_fault()
-        self._recorder.write_line(
-            {"type": "outage", "at_ms": start_ms, "until_ms": get_time_ms()}
-        )
+        self._recorder.write_line({"type": "outage", "at_ms": start_ms, "until_ms": get_time_ms()})
 
     def _block_links(self, links):
         self.log_action(f"block {' '.join(map('>'.join, links)) or 'nothing'}")
@@ -382,9 +325,7 @@ class FaultInjector:
 
     def _heal_network(self):
         """The bytes that were held back are lost for some replicas, and arrive late for the others."""
-        for name in self._pick_replicas(
-            self._random.choice((0, 2, 7)), includes_leader=False
-        ):
+        for name in self._pick_replicas(self._random.choice((0, 2, 7)), includes_leader=False):
             self._network.reset_connections(name)
         self._block_links([])
 
@@ -395,21 +336,13 @@ class FaultInjector:
     def _start_replicas(self, names):
         self.log_action(f"start {names}")
         with ThreadPoolExecutor(len(names)) as executor:
-            list(
-                executor.map(
-                    self._cluster.start_replica,
-                    names,
-                    [self._settings[name] for name in names],
-                )
-            )
+            list(executor.map(self._cluster.start_replica, names, [self._settings[name] for name in names]))
 
     def _restart_with_hung_read_library(self, names):
         self._kill_replicas(names)
         environment = build_hung_read_environment(self._cluster)
         for name in names:
-            self._cluster.run_command(
-                "cluster", "start", "--replica", name, env=environment
-            )
+            self._cluster.run_command("cluster", "start", "--replica", name, env=environment)
             self._cluster.stopped_names.discard(name)
         wait_until(self._are_all_recovered, "no replica is recovering")
 
@@ -446,8 +379,7 @@ class FaultInjector:
         with self._expect_outage():
             self._start_replicas([damaged])
             wait_until(
-                lambda: self._cluster.get_metric(damaged, "lemark_connected_peers")
-                == len(others),
+                lambda: self._cluster.get_metric(damaged, "lemark_connected_peers") == len(others),
                 f"{damaged} is connected to {others}",
             )
         self._heal_network()
@@ -455,18 +387,12 @@ class FaultInjector:
     def _save_copy(self, name):
         data_directory = self._cluster.directory / "data" / name
         data_copy = self._copies_directory / f"{name}.data"
-        if (
-            sum(path.stat().st_size for path in list_files(data_directory))
-            <= MAX_COPY_BYTES
-        ):
+        if sum(path.stat().st_size for path in list_files(data_directory)) <= MAX_COPY_BYTES:
             copy_directory(data_directory, data_copy)
             if name in self.edited_names:
                 self._edited_copy_names.add(name)
         data_copy.mkdir(exist_ok=True)
-        copy_directory(
-            self._cluster.directory / "signers" / name,
-            self._copies_directory / f"{name}.signer",
-        )
+        copy_directory(self._cluster.directory / "signers" / name, self._copies_directory / f"{name}.signer")
 
     def _remove_data(self, name):
         shutil.rmtree(self._cluster.directory / "data" / name)
@@ -475,10 +401,7 @@ class FaultInjector:
     def _restore_data(self, name):
         if name in self._edited_copy_names:
             self.edited_names.add(name)
-        copy_directory(
-            self._copies_directory / f"{name}.data",
-            self._cluster.directory / "data" / name,
-        )
+        copy_directory(self._copies_directory / f"{name}.data", self._cluster.directory / "data" / name)
 
     def _restore_data_and_signer(self, name):
         self._restore_data(name)
@@ -492,15 +415,9 @@ class FaultInjector:
         """The adversary edits the log and repairs its checksums, unless the log has too few transfers."""
         self.edited_names.add(name)
         attack = self._random.choice(DISK_ATTACKS)
-        result = run_program(
-            *self._build_adversary_command("disk", name, attack), check=False
-        )
-        self.log_action(
-            f"{attack} on {name}: {(result.stdout + result.stderr).strip()}"
-        )
-        assert (
-            result.returncode == 0 or "too few transfers" in result.stderr
-        ), result.stderr
+        result = run_program(*self._build_adversary_command("disk", name, attack), check=False)
+        self.log_action(f"{attack} on {name}: {(result.stdout + result.stderr).strip()}")
+        assert result.returncode == 0 or "too few transfers" in result.stderr, result.stderr
 
     def _corrupt_data(self, name):
         """Damages the newest log segment, and up to three other files."""
@@ -508,21 +425,12 @@ class FaultInjector:
         generator = random.Random(self._random.random())
         directory = self._cluster.directory / "data" / name
         paths = list_files(directory)
-        paths = {
-            max(directory.glob("log/*.log")),
-            *generator.sample(paths, min(3, len(paths))),
-        }
+        paths = {max(directory.glob("log/*.log")), *generator.sample(paths, min(3, len(paths)))}
         for path in sorted(paths):
             content = bytearray(path.read_bytes())
             offset = generator.randrange(len(content.rstrip(b"\0")) or 1)
-            action = (
-                generator.choice(("invert", "invert", "truncate", "remove"))
-                if content
-                else "remove"
-            )
-            self.log_action(
-                f"{action} {path.relative_to(self._cluster.directory)} at offset {offset}"
-            )
+            action = generator.choice(("invert", "invert", "truncate", "remove")) if content else "remove"
+            self.log_action(f"{action} {path.relative_to(self._cluster.directory)} at offset {offset}")
             if action == "remove":
                 path.unlink()
             else:
@@ -530,10 +438,6 @@ class FaultInjector:
                 path.write_bytes(content if action == "invert" else content[:offset])
 
 
-FAULT_NAMES = [
-    name.removeprefix("inject_")
-    for name in vars(FaultInjector)
-    if name.startswith("inject_")
-]
+FAULT_NAMES = [name.removeprefix("inject_") for name in vars(FaultInjector) if name.startswith("inject_")]
 # After a violation that it charges to the adversary, the validator checks only each replica's own steps.
 DEFAULT_FAULT_NAMES = [name for name in FAULT_NAMES if name != "bad_replica"]

@@ -53,7 +53,7 @@ def check_faults(cluster, fault_names, seed):
         ],
         ["quorum_wipe", "quorum_rollback", "quorum_rollback_with_signer"],
         ["archive_outage", "replacement", "clock_jump"],
-        ["hung_disk_reads", "hung_archive"],
+        ["hung_disk_reads", "hung_archive", "majority_clock_step"],
         ["site_loss", "edited_data", "bad_replica"],
     ],
     ids="-".join,

@@ -16,6 +16,7 @@ class Proposal:
     configuration: Configuration
     resume_checkpoint: Checkpoint | None  # Set for a disaster recovery.
     certified_index: int = 0  # Of a disaster recovery: it revokes the feed cursors above this index.
+    reset_time: int | None = None  # The new ledger time, in microseconds since the Unix epoch.
 
 
 def _read_checkpoint(reader: ByteReader) -> Checkpoint:
@@ -25,10 +26,12 @@ def _read_checkpoint(reader: ByteReader) -> Checkpoint:
 
 def _read_proposal(reader: ByteReader) -> Proposal:
     configuration, tag = read_configuration(reader), reader.read_integer(1)
-    if tag > 2:
-        raise InvalidArgumentError(f"the recovery tag is {tag}, expected 0 to 2")
+    if tag > 3:
+        raise InvalidArgumentError(f"the recovery tag is {tag}, expected 0 to 3")
     if tag == 0:
         return Proposal(configuration, None)
+    if tag == 3:
+        return Proposal(configuration, None, reset_time=reader.read_integer(8))
     checkpoint = _read_checkpoint(reader)
     certified_index = reader.read_integer(8) if tag == 2 else checkpoint.tree_size - 2
     return Proposal(configuration, checkpoint, certified_index)
@@ -43,6 +46,7 @@ def _is_freeze(base: Configuration, proposal: Proposal, signer_names: list[str])
     return (
         members != base.members
         and proposal.resume_checkpoint is None
+        and proposal.reset_time is None
         and proposal.configuration == replace(base, number=base.number + 1, members=members)
     )
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "receipt/leaf.h"
+#include "tools/common/formats.h"
 
 namespace lemark {
 namespace {
@@ -101,6 +102,9 @@ std::vector<std::string> describe_changes(const Configuration& base, const Propo
         fmt::format("revoke every feed cursor above index {}, the last with a surviving certificate",
                     uncertified->certified_index));
   }
+  if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
+    lines.push_back(fmt::format("RESET LEDGER TIME to {}; transfers created from then on settle",
+                                format_timestamp(reset->time)));
   const Json before = describe_configuration(base);
   for (const Json& change : Json::diff(before, describe_configuration(proposal.configuration))) {
     const std::string path = change["path"];

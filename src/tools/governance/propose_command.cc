@@ -1,5 +1,6 @@
 #include "common/file.h"
 #include "tools/common/connect.h"
+#include "tools/common/formats.h"
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/governance_client.h"
@@ -20,6 +21,7 @@ struct ProposeOptions {
   Names added_currencies, debit_caps;
   std::optional<uint32_t> governor_threshold, rules_version;
   std::optional<uint64_t> duplicate_window_seconds;
+  std::optional<std::string> reset_time;
   bool allow_site_majority = false;
   bool use_json = false;
 };
@@ -53,17 +55,26 @@ Configuration apply_actions(const ProposeOptions& options, Configuration target)
   return target;
 }
 
+Proposal plan_time_reset(const Configuration& base, const Configuration& target, const std::string& time) {
+  if (target != base) throw_error(ErrorCode::invalid_argument, "--reset-ledger-time must be the only action");
+  Proposal proposal = start_proposal(base);
+  proposal.recovery = TimeReset{parse_timestamp(time)};
+  return proposal;
+}
+
 void run_propose_command(const ProposeOptions& options) {
   const auto client = connect_client(options.connection, "operator");
   const ConfigurationHistory history =
       GovernanceClient(*client, options.connection.get_timeout()).fetch_history();
   const Configuration& base = history.get_latest();
   const Configuration target = apply_actions(options, base);
-  if (target == base)
+  if (target == base && !options.reset_time)
     throw_error(ErrorCode::invalid_argument, "the proposal changes nothing in configuration {}", base.number);
   validate_configuration(target);
   if (target.get_voters() != base.get_voters() && !options.allow_site_majority) reject_site_majority(target);
-  const ProposalFile file = make_proposal_file(history, plan_proposals(base, target));
+  const ProposalFile file = make_proposal_file(
+      history, options.reset_time ? std::vector{plan_time_reset(base, target, *options.reset_time)}
+                                  : plan_proposals(base, target));
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
   print_proposal_file(file, options.use_json);
 }
@@ -99,6 +110,8 @@ void add_propose_command(CLI::App& parent) {
   actions.add_option("--rules-version", options->rules_version, "Execution rules to activate");
   actions.add_option("--duplicate-window", options->duplicate_window_seconds,
                      "Seconds for which a reference is retained");
+  actions.add_option("--reset-ledger-time", options->reset_time,
+                     "The time, in the near future, to which a ledger time that is far ahead moves back");
   command.add_flag("--allow-site-majority", options->allow_site_majority,
                    "Permit one site to have a majority of the voters");
   add_json_option(command, options->use_json);

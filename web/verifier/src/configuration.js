@@ -45,24 +45,25 @@ export const checkpointCodec = defineRecord({
   root: digest,
   configurationNumber: u64,
 });
-// A tag byte precedes it: 0 for none, 1 for a checkpoint, and 2 for a checkpoint and the highest certified index.
-const resumeCheckpointCodec = {
+// A tag byte selects the fields.
+const recoveryVariants = [
+  {},
+  { resumeCheckpoint: checkpointCodec },
+  { resumeCheckpoint: checkpointCodec, certifiedIndex: u64 },
+  { resetTime: u64 },
+].map((fields) => defineRecord(fields));
+const recoveryCodec = {
   read(reader) {
     const tag = u8.read(reader);
-    if (tag > 2) throw new Error(`the resume checkpoint has the tag ${tag}, expected 0 to 2`);
-    if (tag === 0) return null;
-    return { ...checkpointCodec.read(reader), certifiedIndex: tag === 2 ? u64.read(reader) : null };
+    if (tag > 3) throw new Error(`the recovery tag is ${tag}, expected 0 to 3`);
+    return { tag, ...recoveryVariants[tag].read(reader) };
   },
-  encode(value) {
-    if (value === null) return [0];
-    const [tag, suffix] = value.certifiedIndex === null ? [1, []] : [2, u64.encode(value.certifiedIndex)];
-    return codec.concatenateBytes([[tag], checkpointCodec.encode(value), suffix]);
-  },
+  encode: (value) => codec.concatenateBytes([[value.tag], recoveryVariants[value.tag].encode(value)]),
 };
 const proposalCodec = defineRecord({
   baseDigest: digest,
   configuration: configurationCodec,
-  resumeCheckpoint: resumeCheckpointCodec,
+  recovery: recoveryCodec,
 });
 const signedProposalCodec = defineRecord({
   proposal: proposalCodec,
@@ -85,7 +86,7 @@ export function computeConfigurationDigest(configuration) {
 // A member alone may suspend itself, and change nothing else.
 function isFreeze(base, { proposal, signatures }) {
   const member = base.members.find(({ name }) => name === signatures[0]?.name);
-  if (signatures.length !== 1 || !member || member.isSuspended || proposal.resumeCheckpoint) return false;
+  if (signatures.length !== 1 || !member || member.isSuspended || proposal.recovery.tag !== 0) return false;
   const members = base.members.map((record) =>
     record === member ? { ...record, isSuspended: true } : record,
   );
@@ -109,10 +110,11 @@ export async function verifyProposal(history, encoded) {
   ) {
     throw new Error(`the proposal does not extend configuration ${base.number} of this ledger`);
   }
-  if (proposal.resumeCheckpoint && proposal.resumeCheckpoint.configurationNumber !== base.number) {
+  const { resumeCheckpoint = null } = proposal.recovery;
+  if (resumeCheckpoint && resumeCheckpoint.configurationNumber !== base.number) {
     throw new Error(`the resume checkpoint does not name configuration ${base.number}`);
   }
-  validateTransition(history, proposal.configuration, proposal.resumeCheckpoint !== null);
+  validateTransition(history, proposal.configuration, resumeCheckpoint !== null);
   const [signers, threshold] = isFreeze(base, signedProposal)
     ? [base.members, 1]
     : [base.governors, base.governorThreshold];
@@ -132,5 +134,5 @@ export async function verifyProposal(history, encoded) {
       `the proposal has ${signatures.length} governor signatures, the threshold is ${threshold}`,
     );
   }
-  return proposal;
+  return { ...proposal, resumeCheckpoint };
 }

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "maintenance/history_queries.h"
+#include "pipeline/governance.h"
+
+namespace lemark {
+
+// Passes governors' proposals to Governance. Before a TimeReset, it checks that no transfer which has
+// executed or expired could execute afterwards.
+class ProposalIntake {
+ public:
+  ProposalIntake(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+                 const Consensus& consensus, Governance& governance, HistoryQueries& history_queries)
+      : runtime_(runtime),
+        conditions_(conditions),
+        ledger_(ledger),
+        consensus_(consensus),
+        governance_(governance),
+        history_queries_(history_queries) {}
+
+  void submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback);
+
+ private:
+  // `forgotten_time` is the latest created_at from the reset's time on whose reference is no longer retained.
+  void check_time_reset(const TimeReset& reset, std::optional<Timestamp> forgotten_time) const;
+
+  Runtime& runtime_;
+  const LocalConditions& conditions_;
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  Governance& governance_;
+  HistoryQueries& history_queries_;
+};
+
+}  // namespace lemark

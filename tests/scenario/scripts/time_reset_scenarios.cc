@@ -1,0 +1,78 @@
+// Governors move back a ledger time that is far in the future.
+
+#include "scenario/scripts/script.h"
+
+namespace lemark::simulation {
+namespace {
+
+constexpr Duration year = std::chrono::days(365);
+
+Timestamp get_time_after(Script& script, Duration offset) {
+  return script.get_cluster().get_context().get_wall_time() + offset.count();
+}
+
+// The clocks of all replicas and of the member are ahead for one transfer, which is returned.
+SharedBatch step_all_clocks(Script& script, Duration offset) {
+  script.run_for(11s);
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset(offset);
+  script.run_for(1s);
+  const Timestamp created_at = get_time_after(script, offset);
+  SharedBatch batch = make_test_batch(
+      "bank01", {{.reference = std::to_string(created_at), .created_at = created_at, .amount_minor = 1}});
+  LEMARK_REQUIRE(!script.commit_batch(batch).receipts.empty());
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_wall_clock_offset({});
+  script.run_for(1s);
+  return batch;
+}
+
+Result<std::string> reset_time(Script& script, Duration offset) {
+  Proposal proposal = start_proposal(script.get_cluster().get_history().get_latest());
+  proposal.recovery = TimeReset{get_time_after(script, offset)};
+  std::optional<Result<std::string>> result;
+  script.get_cluster().submit_proposal(0, proposal,
+                                       [&](Result<std::string> answer) { result = std::move(answer); });
+  script.wait_until([&] { return result.has_value(); });
+  return *result;
+}
+
+}  // namespace
+
+LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
+  script.get_options().replica.snapshots.interval_entry_count = 60;
+  script.start_cluster(3);
+  const SharedBatch earlier = script.make_batch();
+  script.commit_batch(earlier);
+  const SharedBatch future = step_all_clocks(script, year);
+  const SharedBatch expired = script.make_batch();
+  for (int count = 0; count < 10; ++count) {
+    LEMARK_REQUIRE(script.commit_batch(expired).expired_offsets.size() == 1);
+    script.run_for(1s);
+  }
+  LEMARK_REQUIRE(!script.get_status(0).is_healthy && script.get_counter("snapshot_certified") > 0);
+
+  LEMARK_REQUIRE(std::holds_alternative<Error>(reset_time(script, 1s)));
+  LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 8s)));
+  script.run_for(8s);
+  script.crash_replicas(all_replicas);
+  script.start_processes(all_replicas);
+  LEMARK_REQUIRE(get_first_leaf(script.commit_batch(script.make_batch())).ledger_time <=
+                 get_time_after(script, 5s));
+  LEMARK_REQUIRE(script.commit_batch(earlier).receipts.front().is_replay);
+  LEMARK_REQUIRE(script.commit_batch(expired).expired_offsets.size() == 1);
+  LEMARK_REQUIRE(script.read_status(1, get_reference_key(future)) == TransferStatus::committed);
+  LEMARK_REQUIRE(script.read_settled_count(1) == 4);
+}
+
+LEMARK_SCENARIO(time_reset_is_refused_below_forgotten_transfer, 2) {
+  script.start_cluster(3);
+  step_all_clocks(script, 40s);
+  step_all_clocks(script, year);
+  const Result<std::string> refusal = reset_time(script, 8s);
+  LEMARK_REQUIRE(std::string_view(std::get<Error>(refusal).what()).find("would pay again") !=
+                 std::string_view::npos);
+  LEMARK_REQUIRE(script.get_status(0).configuration_number == 0);
+  LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 40s)));
+  script.run_for(40s);
+}
+
+}  // namespace lemark::simulation
