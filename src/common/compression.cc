@@ -46,4 +46,11 @@ SharedBytes decompress_bytes(ByteView compressed, size_t max_bytes) {
   return {buffer, ByteView(buffer.get(), status)};
 }
 
+size_t get_first_frame_size(ByteView compressed) {
+  const size_t size = ZSTD_findFrameCompressedSize(compressed.data(), compressed.size());
+  if (ZSTD_isError(size) != 0)
+    throw_error(ErrorCode::invalid_argument, "input is not a zstd frame: {}", ZSTD_getErrorName(size));
+  return size;
+}
+
 }  // namespace lemark

@@ -8,5 +8,7 @@ namespace lemark {
 SharedBytes compress_bytes(ByteView content, int level);
 // Throws Error(invalid_argument) if `compressed` is malformed, or its content exceeds `max_bytes`.
 SharedBytes decompress_bytes(ByteView compressed, size_t max_bytes);
+// Returns the size of the zstd frame at the start of `compressed`. Throws Error(invalid_argument).
+size_t get_first_frame_size(ByteView compressed);
 
 }  // namespace lemark

@@ -46,7 +46,7 @@ std::optional<ElectionCertificate> parse_term_start(const Frame& frame, const Ch
 
 SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const FramePreparation& preparation) {
   const FrameHeader& header = frame.header;
-  const auto& [batches, lookup, transfers, stated_leaves] = preparation;
+  const auto& [batches, lookup, transfers, stated_leaves, block_references] = preparation;
   const FrameOutput output = ledger.execute_frame(
       {header.term, header.ledger_time, frame.control_entries, batches, frame.proposal.has_value(),
        frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true});

@@ -4,6 +4,7 @@
 
 #include "ledger/hashed_leaves.h"
 #include "ledger/ledger.h"
+#include "wire/block.h"
 #include "wire/election.h"
 
 namespace lemark {
@@ -22,6 +23,7 @@ struct FramePreparation {
   std::optional<BatchLookup> lookup;
   SharedPreparedTransfers transfers;
   SharedHashedLeaves stated_leaves;
+  std::vector<BlockReference> block_references;  // For the frame's subscribers.
 };
 
 // Executes `frame`, which follows the last entry of `ledger`, and returns its leaves. Throws an Error, and

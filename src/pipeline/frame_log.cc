@@ -146,7 +146,7 @@ void FrameLog::append_encoded_frames() {
       log_.append_unsigned_frame(last_id.index);
     }
     store_frame(insert_proposal(std::move(encoding->unsigned_frame), content), std::move(encoding->leaves),
-                log_.get_last_proposal().election, execution->preparation.batches);
+                log_.get_last_proposal().election, execution->preparation);
     runtime_.defer_release(std::move(execution));
   }
 }
@@ -175,19 +175,22 @@ void FrameLog::accept_frame(const SharedFrame& frame, const FramePreparation& pr
   SharedElection election = log_.verify_frame(*frame);
   SharedHashedLeaves leaves = reexecute_frame(ledger_, *frame, preparation);
   log_.accept_frame(*frame, election, cause);
-  store_frame(frame, std::move(leaves), std::move(election), preparation.batches);
+  store_frame(frame, std::move(leaves), std::move(election), preparation);
 }
 
 void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
-                           std::span<const SharedBatch> batches) {
-  for (FrameObserver* observer : observers_) observer->handle_frame(*frame, batches);
+                           const FramePreparation& preparation) {
+  for (FrameObserver* observer : observers_) observer->handle_frame(*frame, preparation.batches);
   if (!is_replaying_) log_writer_.write_frame(frame);
   appended_bytes_ += frame->encoded.size();
+  for (const BlockReference& block : preparation.block_references) appended_bytes_ -= block.size;
   frames_.push_back({std::move(frame),
                      {leaves, &leaves->leaves},
                      std::move(leaves),
                      std::move(election),
-                     frames_.empty() ? 0 : get_end_offset(frames_.back())});
+                     frames_.empty() ? 0 : get_end_offset(frames_.back()),
+                     preparation.block_references,
+                     runtime_.get_time()});
   frame_bytes_ += estimate_memory_bytes(frames_.back());
   evict_frames();
 }

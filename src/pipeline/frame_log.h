@@ -21,6 +21,8 @@ struct LogFrame {
   SharedHashedLeaves hashed_leaves;  // It owns `leaves`.
   SharedElection election;           // Of the frame's term.
   uint64_t memory_offset = 0;        // The predecessor's, plus its estimate_memory_bytes.
+  std::vector<BlockReference> block_references;
+  Duration append_time{};
 };
 
 size_t estimate_memory_bytes(const LogFrame& frame);
@@ -116,7 +118,7 @@ class FrameLog : public LogObserver {
   void append_encoded_frames();
   void discard_executed_frames();
   void store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
-                   std::span<const SharedBatch> batches);
+                   const FramePreparation& preparation);
   void evict_frames();
 
   Runtime& runtime_;

@@ -19,6 +19,12 @@
 
 namespace lemark {
 
+// The blocks of a frame that this replica has verified before the frame arrived.
+struct KnownBlocks {
+  std::vector<BlockReference> references;
+  std::vector<std::shared_ptr<const std::vector<SharedBatch>>> batches;  // Per reference.
+};
+
 // Keeps a follower subscribed to one source, and appends the frames that it sends.
 //
 // The source is the leader or its successor, the site's relay, or any peer while recovering without a leader.
@@ -49,6 +55,12 @@ class FrameReceiver : public Component {
   void handle_message(const Cause& cause, const Divergence& message);
   void handle_message(const Cause& cause, const SubscriptionEnd& message);
   void handle_disconnect(ReplicaId peer);
+
+  bool is_current(const Cause& cause, uint64_t subscription_id) const;
+  // Requires is_current. Throws Error(invalid_argument).
+  void enqueue_frame(const Cause& cause, SharedFrame frame, KnownBlocks known_blocks);
+  // Notes that a frame of an earlier subscription has arrived from `sender`.
+  void observe_stale_frame(ReplicaId sender);
   // True if received frames have waited to be appended for a while, without a break.
   bool is_backlogged() const;
 
@@ -60,6 +72,7 @@ class FrameReceiver : public Component {
     SharedFrame frame;
     Cause cause;
     Duration arrival_time{};
+    KnownBlocks known_blocks;
     bool is_started = false;
     bool is_verified = false;
     Result<FramePreparation> preparation;  // The pool owns it from is_started until is_verified.
@@ -83,7 +96,6 @@ class FrameReceiver : public Component {
     Duration last_idle_time{};  // When no received frame was waiting.
   };
 
-  bool is_current(const Cause& cause, uint64_t subscription_id) const;
   ReplicaId select_source() const;
   void update_subscription();
   // The next subscription starts from the end of the log as it then is.
@@ -92,8 +104,6 @@ class FrameReceiver : public Component {
   void abandon_source();
   void acknowledge_frames();
   bool is_waiting_for_source() const;
-  // Notes that a frame of an earlier subscription has arrived from `sender`.
-  void observe_stale_frame(ReplicaId sender);
   Duration get_stall_timeout() const;
   void check_commit_progress();
   void distrust_stalled_leader();

@@ -1,6 +1,7 @@
 // The frames of a subscription: queueing, verifying on the pool, resolving a divergence, and appending.
 
 #include "pipeline/frame_receiver.h"
+#include "receipt/batch_signatures.h"
 #include "replication/send_window.h"
 
 namespace lemark {
@@ -17,12 +18,30 @@ constexpr uint64_t uncommitted_limit_factor = 4;
 // About 0.5 ms of work, which is worth a thread's wakeup.
 constexpr size_t signature_groups_per_thread = 4;
 
+// A known block counts only where a reader of the log finds a block with the same bounds.
+std::vector<SharedBatch> verify_unknown_blocks(std::string_view origin, const Frame& frame,
+                                               const KnownBlocks& known) {
+  size_t next_offset = 0;
+  return read_blocks(frame.batches.get_view(), [&](ByteView block) {
+    if (next_offset < known.references.size() && block.size() == known.references[next_offset].size &&
+        block.data() == frame.batches.data() + known.references[next_offset].offset) {
+      return *known.batches[next_offset++];
+    }
+    std::vector<SharedBatch> batches = decompress_block(block);
+    verify_batch_signatures(origin, batches);
+    return batches;
+  });
+}
+
 FramePreparation prepare_frame(Environment& environment, std::string_view origin, const Frame& frame,
-                               const PreparationBasis& basis) {
+                               const KnownBlocks& known, const PreparationBasis& basis) {
   const auto run_loop = [&](size_t count, const LoopBody& body) {
     environment.run_parallel_loop(count, count / signature_groups_per_thread, body);
   };
-  FramePreparation preparation{verify_frame_batches(origin, frame, run_loop)};
+  FramePreparation preparation{.batches = known.references.empty()
+                                              ? verify_frame_batches(origin, frame, run_loop)
+                                              : verify_unknown_blocks(origin, frame, known),
+                               .block_references = known.references};
   preparation.transfers = prepare_transfers(basis, preparation.batches);
   preparation.stated_leaves = hash_stated_leaves(frame, preparation.batches);
   return preparation;
@@ -37,7 +56,10 @@ Error make_branch_error(EntryId id) {
 
 void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& message) {
   if (!is_current(cause, message.subscription_id)) return observe_stale_frame(cause.sender);
-  SharedFrame frame = parse_frame(message.tail);
+  enqueue_frame(cause, parse_frame(message.tail), {});
+}
+
+void FrameReceiver::enqueue_frame(const Cause& cause, SharedFrame frame, KnownBlocks known_blocks) {
   if (frame->header.first_index <= subscription_.appended_index) return;
   const EntryId last_id = consensus_.get_last_id();
   if (frame->header.term == last_id.term && frame->header.first_index <= last_id.index &&
@@ -51,7 +73,8 @@ void FrameReceiver::handle_message(const Cause& cause, const FrameDelivery& mess
   auto& incoming = subscription_.frames[frame->header.first_index];
   if (incoming) return;
   subscription_.queued_bytes += frame->encoded.size();
-  incoming = std::make_shared<IncomingFrame>(IncomingFrame{std::move(frame), cause, runtime_.get_time()});
+  incoming = std::make_shared<IncomingFrame>(
+      IncomingFrame{std::move(frame), cause, runtime_.get_time(), std::move(known_blocks)});
 }
 
 void FrameReceiver::handle_message(const Cause& cause, const Divergence& message) {
@@ -112,7 +135,7 @@ void FrameReceiver::start_verification(const std::shared_ptr<IncomingFrame>& inc
                         if (!was_verified) {
                           incoming->preparation = capture_error([&] {
                             return prepare_frame(runtime_.environment, runtime_.get_origin(),
-                                                 *incoming->frame, basis);
+                                                 *incoming->frame, incoming->known_blocks, basis);
                           });
                         }
                         if (auto* preparation = std::get_if<0>(&incoming->preparation))

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t stored_read_bytes = size_t{2} << 20;
 // In election timeouts.
 constexpr int subscription_timeout = 3;
+constexpr int inline_duration = 10;
 constexpr int corruption_handover_interval = 10;
 
 // The log can be archived past a snapshot while a peer still fetches that snapshot. Without the history,
@@ -107,7 +108,12 @@ void FrameSender::make_progress() {
     while (subscription.next_index <= last_index && subscription.window.has_capacity() &&
            !contains_replica(reading_peers_, peer)) {
       if (const LogFrame* frame = frame_log_.find_frame(subscription.next_index)) {
-        send_frame(peer, subscription, *frame->frame);
+        // A subscriber that lags has not kept the blocks.
+        const bool is_recent = runtime_.get_time() - frame->append_time <
+                               runtime_.options.heartbeat_interval * min_significant_lag;
+        send_frame(peer, subscription, *frame->frame,
+                   is_recent && consensus_.is_voter(peer) ? frame->block_references
+                                                          : std::span<const BlockReference>());
       } else {
         read_stored_frames(peer, subscription);
       }
@@ -115,11 +121,48 @@ void FrameSender::make_progress() {
   }
 }
 
-void FrameSender::send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame) {
+void FrameSender::send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame,
+                             std::span<const BlockReference> shared_blocks) {
   const LogIndex last_index = frame.header.get_last_id().index;
   subscription.window.add_frame(last_index, frame.encoded.size());
   subscription.next_index = last_index + 1;
-  messenger_.send_message(peer, FrameDelivery{subscription.id, frame.encoded});
+  CompactFrame compact{subscription.id, frame.header.first_index};
+  for (const BlockReference& block : shared_blocks) {
+    const auto deadline = subscription.inline_deadlines.find(block.origin);
+    if (deadline == subscription.inline_deadlines.end() || runtime_.get_time() >= deadline->second)
+      compact.blocks.push_back(block);
+  }
+  if (compact.blocks.empty())
+    return messenger_.send_message(peer, FrameDelivery{subscription.id, frame.encoded});
+
+  compact.batches_offset = frame.batches.data() - frame.encoded.data();
+  Bytes rest;
+  const uint8_t* next_byte = frame.encoded.data();
+  for (const BlockReference& block : compact.blocks) {
+    rest.insert(rest.end(), next_byte, frame.batches.data() + block.offset);
+    next_byte = frame.batches.data() + block.offset + block.size;
+    subscription.requestable_bytes =
+        std::min<uint64_t>(subscription.requestable_bytes + block.size, max_window_bytes);
+  }
+  rest.insert(rest.end(), next_byte, frame.encoded.data() + frame.encoded.size());
+  compact.tail = SharedBytes(std::move(rest));
+  messenger_.send_message(peer, std::move(compact));
+}
+
+void FrameSender::handle_message(const Cause& cause, const BlockRequest& message) {
+  Subscription* subscription = find_subscription(cause.sender, message.subscription_id);
+  const LogFrame* frame = frame_log_.find_frame(message.first_index);
+  if (subscription == nullptr || frame == nullptr) return;
+  const auto block = std::ranges::find(frame->block_references, message.digest, &BlockReference::digest);
+  if (block == frame->block_references.end() || block->size > subscription->requestable_bytes) return;
+  subscription->requestable_bytes -= block->size;
+  if (message.is_origin_silent)
+    subscription->inline_deadlines[block->origin] =
+        runtime_.get_time() + runtime_.options.election_timeout * inline_duration;
+  const SharedBytes& batches = frame->frame->batches;
+  messenger_.send_message(
+      cause.sender,
+      BlockDelivery{batches.share_slice(batches.get_view().subspan(block->offset, block->size))});
 }
 
 void FrameSender::read_stored_frames(ReplicaId peer, const Subscription& subscription) {

@@ -27,6 +27,7 @@ class FrameSender : public Component, public FrameObserver {
   void handle_message(const Cause& cause, const Subscribe& message);
   void handle_message(const Cause& cause, const Progress& message);
   void handle_message(const Cause& cause, const Unsubscribe& message);
+  void handle_message(const Cause& cause, const BlockRequest& message);
   void handle_rollback(LogIndex last_index) override;
 
   void handle_tick() override;
@@ -38,11 +39,14 @@ class FrameSender : public Component, public FrameObserver {
     LogIndex next_index = 0;
     SendWindow window;
     Duration last_message_time{};
+    std::map<ReplicaId, Duration> inline_deadlines;  // Until then, each origin's blocks stay in the frames.
+    uint64_t requestable_bytes = 0;  // The blocks that were omitted, less those that were requested.
   };
 
   Subscription* find_subscription(ReplicaId peer, uint64_t id);
   Divergence describe_divergence(uint64_t subscription_id, EntryId common_id) const;
-  void send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame);
+  void send_frame(ReplicaId peer, Subscription& subscription, const Frame& frame,
+                  std::span<const BlockReference> shared_blocks = {});
   void read_stored_frames(ReplicaId peer, const Subscription& subscription);
   void hand_over_for_corruption();
   void send_stored_frames(ReplicaId peer, Subscription& subscription,

@@ -15,12 +15,31 @@ constexpr size_t max_started_group_count = 8;
 constexpr Duration skipped_allowance_interval = std::chrono::seconds(32);
 constexpr Duration max_skipped_burst_duration = std::chrono::seconds(3);
 
+QueuedGroup verify_group(const Configuration& configuration, ReplicaId sender, const BatchGroup& message) {
+  QueuedGroup group{sender, decompress_block(message.tail.get_view()), message.lookup_indexes};
+  for (const SharedBatch& batch : group.batches) group.byte_count += batch->encoded.size();
+  if (group.batches.size() != group.lookup_indexes.size() || group.byte_count > max_frame_batch_bytes ||
+      message.tail.size() > group.byte_count + group.byte_count / 8 + 64) {
+    throw_error(ErrorCode::invalid_argument, "the group states {} batches in {} bytes, and has {} in {}",
+                group.lookup_indexes.size(), message.tail.size(), group.batches.size(), group.byte_count);
+  }
+  verify_batch_signatures(configuration.origin, group.batches);
+  if (message.is_shared) {
+    group.shared_block = message.tail;
+    group.block_digest = compute_sha256({message.tail.get_view()});
+  }
+  for (auto offset = std::ssize(group.batches) - 1; offset >= 0; --offset) {
+    if (!is_batch_authorized(configuration, *group.batches[offset])) group.remove_batch(offset);
+  }
+  return group;
+}
+
 }  // namespace
 
 void GroupInbox::handle_message(const Cause& cause, const BatchGroup& message) {
   if (message.lookup_indexes.size() > max_group_batch_count)
     throw_error(ErrorCode::invalid_argument, "the group has {} batches", message.lookup_indexes.size());
-  if (!proposer_.accepts_batches()) return;
+  if (!proposer_.accepts_batches() || conditions_.get_format_version() == initial_format_version) return;
   Stream& stream = streams_[cause.sender];
   if (message.sequence == 0 && std::exchange(stream.id, message.stream_id) != message.stream_id)
     stream.next_sequence = 0;
@@ -57,32 +76,23 @@ bool GroupInbox::may_start_verification(ReplicaId origin, Stream& stream) {
 }
 
 void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
-  runtime_.submit_job(JobQueue::pool, [group, origin = runtime_.get_origin()]() -> Completion {
-    auto result = capture_error([&] {
-      std::vector<SharedBatch> batches = decompress_batches(group->message.tail);
-      if (batches.size() != group->message.lookup_indexes.size()) {
-        throw_error(ErrorCode::invalid_argument, "the group has {} batches, and states {}", batches.size(),
-                    group->message.lookup_indexes.size());
-      }
-      verify_batch_signatures(origin, batches);
-      return batches;
-    });
-    return [group, result = std::move(result)]() mutable { group->batches = std::move(result); };
+  runtime_.submit_job(JobQueue::pool, [group, configuration = ledger_.get_configuration()]() -> Completion {
+    auto result =
+        capture_error([&] { return verify_group(*configuration, group->cause.sender, group->message); });
+    return [group, result = std::move(result)]() mutable { group->verified = std::move(result); };
   });
 }
 
-void GroupInbox::queue_batches(const ReceivedGroup& group) {
-  if (const auto* error = std::get_if<Error>(&*group.batches))
+void GroupInbox::queue_batches(ReceivedGroup& group) {
+  if (const auto* error = std::get_if<Error>(&*group.verified))
     return messenger_.reject_message(group.cause, BatchGroup::name, *error);
   runtime_.record_stage("group_verification", group.arrival_time);
-  auto lookup_index = group.message.lookup_indexes.begin();
-  for (const SharedBatch& batch : std::get<0>(*group.batches))
-    proposer_.enqueue_batch({batch, group.cause.sender, *lookup_index++});
+  proposer_.enqueue_group(std::get<QueuedGroup>(std::move(*group.verified)));
 }
 
 void GroupInbox::make_progress() {
   for (auto& [origin, stream] : streams_) {
-    for (; !stream.groups.empty() && stream.groups.front()->batches; stream.groups.pop_front()) {
+    for (; !stream.groups.empty() && stream.groups.front()->verified; stream.groups.pop_front()) {
       --stream.started_group_count;
       stream.compressed_bytes -= stream.groups.front()->message.tail.size();
       queue_batches(*stream.groups.front());

@@ -11,15 +11,21 @@
 
 namespace lemark {
 
-// The get_charged_bytes that an origin has sent and not yet seen in its log, apart from its last batch.
+// The most that an origin has sent and not yet seen in its log, apart from its last batch.
 constexpr size_t origin_window_bytes = size_t{8} << 20;
 
 // The leader's end of each origin's stream of groups. It takes them without gaps, verifies them on the pool,
 // and queues their batches in order.
 class GroupInbox : public Component {
  public:
-  GroupInbox(Runtime& runtime, Messenger& messenger, Leadership& leadership, Proposer& proposer)
-      : Component(runtime), messenger_(messenger), leadership_(leadership), proposer_(proposer) {}
+  GroupInbox(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger, Messenger& messenger,
+             Leadership& leadership, Proposer& proposer)
+      : Component(runtime),
+        conditions_(conditions),
+        ledger_(ledger),
+        messenger_(messenger),
+        leadership_(leadership),
+        proposer_(proposer) {}
 
   void handle_message(const Cause& cause, const BatchGroup& message);
   void make_progress() override;
@@ -29,7 +35,7 @@ class GroupInbox : public Component {
     Cause cause;
     BatchGroup message;
     Duration arrival_time{};
-    std::optional<Result<std::vector<SharedBatch>>> batches;  // Set once verified.
+    std::optional<Result<QueuedGroup>> verified;
   };
   struct Stream {
     uint64_t id = 0;
@@ -44,8 +50,10 @@ class GroupInbox : public Component {
 
   bool may_start_verification(ReplicaId origin, Stream& stream);
   void start_verification(const std::shared_ptr<ReceivedGroup>& group);
-  void queue_batches(const ReceivedGroup& group);
+  void queue_batches(ReceivedGroup& group);
 
+  const LocalConditions& conditions_;
+  const Ledger& ledger_;
   Messenger& messenger_;
   Leadership& leadership_;
   Proposer& proposer_;

@@ -8,6 +8,8 @@ static_assert(group_target_bytes + max_batch_bytes <= max_frame_batch_bytes,
               "decompress_batches must accept a group");
 // Each group costs the leader a message and a job, and nothing commits before the next checkpoint.
 constexpr int groups_per_checkpoint = 3;
+// A shared block is stored as it is, so a smaller one waits for up to a checkpoint interval.
+constexpr size_t min_early_block_bytes = size_t{32} << 10;
 
 }  // namespace
 
@@ -29,15 +31,15 @@ void GroupSender::start_stream(ReplicaId leader) {
 
 uint64_t GroupSender::send_batch(const QueuedBatch& queued) {
   const uint64_t sequence = next_sequence_;
-  if (leader_ == runtime_.get_self()) {
-    proposer_.enqueue_batch(queued);
-  } else if (!uses_groups_) {
+  if (!uses_groups_) {
     messenger_.send_message(leader_, create_forwarding_message(queued));
   } else {
     batches_.push_back(queued.batch);
     lookup_indexes_.push_back(queued.lookup_index);
     byte_count_ += queued.batch->encoded.size();
-    if (byte_count_ >= group_target_bytes || batches_.size() == max_group_batch_count) close_group();
+    if (byte_count_ >= std::min(group_target_bytes, runtime_.options.frame_target_bytes) ||
+        batches_.size() == max_group_batch_count)
+      close_group();
     runtime_.request_progress();
   }
   return sequence;
@@ -50,13 +52,39 @@ void GroupSender::probe_stream() {
   }
 }
 
+bool GroupSender::is_sharing() const {
+  return rate_.get_bytes_per_second() >= runtime_.options.min_sharing_bytes_per_second;
+}
+
+void GroupSender::send_group(BatchGroup message) {
+  const BlockDelivery block{message.tail};
+  const bool is_shared = message.is_shared;
+  messenger_.send_message(leader_, std::move(message));
+  if (!is_shared) return;
+  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+    if (consensus_.is_voter(peer) && peer != leader_ && peer != runtime_.get_self())
+      messenger_.send_message(peer, block);
+  }
+}
+
 void GroupSender::close_group() {
+  rate_.record_total(total_bytes_ += byte_count_, runtime_.get_time());
+  if (leader_ == runtime_.get_self()) {
+    return proposer_.enqueue_group({.sender = leader_,
+                                    .batches = std::exchange(batches_, {}),
+                                    .lookup_indexes = std::exchange(lookup_indexes_, {}),
+                                    .byte_count = std::exchange(byte_count_, 0)});
+  }
   const auto group = closed_groups_.emplace_back(std::make_shared<OutgoingGroup>());
-  group->message = {stream_id_, next_sequence_++, std::exchange(lookup_indexes_, {})};
+  group->message = {stream_id_, next_sequence_++, std::exchange(lookup_indexes_, {}),
+                    is_sharing() && !batches_.empty()};
   byte_count_ = 0;
   last_close_time_ = runtime_.get_time();
-  runtime_.submit_job(JobQueue::pool, [group, batches = std::exchange(batches_, {})]() -> Completion {
-    return [group, compressed = compress_batches(batches)] {
+  runtime_.submit_job(JobQueue::pool, [this, group, batches = std::exchange(batches_, {})]() -> Completion {
+    const SharedBytes compressed = compress_batches(batches);
+    return [this, group, compressed,
+            block = group->message.is_shared ? make_verified_block(compressed, batches) : nullptr] {
+      if (block) block_cache_.add_block(runtime_.get_self(), block);
       group->message.tail = compressed;
       group->is_compressed = true;
     };
@@ -65,10 +93,12 @@ void GroupSender::close_group() {
 
 void GroupSender::make_progress() {
   for (; !closed_groups_.empty() && closed_groups_.front()->is_compressed; closed_groups_.pop_front())
-    messenger_.send_message(leader_, std::move(closed_groups_.front()->message));
+    send_group(std::move(closed_groups_.front()->message));
   if (batches_.empty()) return;
-  const Duration close_time = last_close_time_ + runtime_.options.checkpoint_interval / groups_per_checkpoint;
-  if (runtime_.get_time() >= close_time) return close_group();
+  const bool is_small_block = is_sharing() && byte_count_ < min_early_block_bytes;
+  const Duration close_time =
+      last_close_time_ + runtime_.options.checkpoint_interval / (is_small_block ? 1 : groups_per_checkpoint);
+  if (leader_ == runtime_.get_self() || runtime_.get_time() >= close_time) return close_group();
   timer_.schedule_wakeup(runtime_, close_time);
 }
 

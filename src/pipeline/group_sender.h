@@ -2,8 +2,9 @@
 
 #include <deque>
 
-#include "pipeline/batch_queue.h"
+#include "pipeline/block_cache.h"
 #include "pipeline/proposer.h"
+#include "pipeline/rate_estimator.h"
 #include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
@@ -11,15 +12,28 @@
 
 namespace lemark {
 
+struct QueuedBatch {
+  SharedBatch batch;
+  ReplicaId sender = 0;                  // The replica that it came from.
+  std::optional<LogIndex> lookup_index;  // If set, the batch is dropped once Ledger::is_lookup_stale.
+};
+
 // The message that carries one batch outside a stream, which format version 1 reads too.
 PeerMessage create_forwarding_message(const QueuedBatch& queued);
 
 // An origin's stream to the leader, which may be this replica. It collects batches into groups, compresses
-// those on the pool, and sends them in order.
+// those on the pool, and sends them in order. A busy origin also sends each group to the other voters, so
+// that the leader need not.
 class GroupSender : public Component {
  public:
-  GroupSender(Runtime& runtime, const LocalConditions& conditions, Messenger& messenger, Proposer& proposer)
-      : Component(runtime), conditions_(conditions), messenger_(messenger), proposer_(proposer) {}
+  GroupSender(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
+              Messenger& messenger, BlockCache& block_cache, Proposer& proposer)
+      : Component(runtime),
+        conditions_(conditions),
+        consensus_(consensus),
+        messenger_(messenger),
+        block_cache_(block_cache),
+        proposer_(proposer) {}
 
   // Forgets the groups that are not sent yet.
   void start_stream(ReplicaId leader);
@@ -39,10 +53,14 @@ class GroupSender : public Component {
     bool is_compressed = false;
   };
 
+  bool is_sharing() const;
   void close_group();
+  void send_group(BatchGroup message);
 
   const LocalConditions& conditions_;
+  const Consensus& consensus_;
   Messenger& messenger_;
+  BlockCache& block_cache_;
   Proposer& proposer_;
 
   ReplicaId leader_ = no_replica;
@@ -55,6 +73,8 @@ class GroupSender : public Component {
   std::vector<std::optional<LogIndex>> lookup_indexes_;
   size_t byte_count_ = 0;
 
+  uint64_t total_bytes_ = 0;
+  RateEstimator rate_{std::chrono::milliseconds(100)};
   Duration last_close_time_{};
   WakeupTimer timer_;
   std::deque<std::shared_ptr<OutgoingGroup>> closed_groups_;

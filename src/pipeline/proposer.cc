@@ -1,5 +1,7 @@
 #include "pipeline/proposer.h"
 
+#include "common/codec.h"
+
 namespace lemark {
 namespace {
 
@@ -10,24 +12,65 @@ constexpr size_t max_pending_bytes = size_t{6} << 20;
 constexpr size_t max_executed_frame_count = 8;
 // Nothing commits before the next checkpoint, so until then a smaller frame would only add overhead.
 constexpr size_t min_early_frame_bytes = size_t{128} << 10;
-// Each frame costs every replica several wakeups, but followers cannot verify a batch before its frame closes
-// (journal/single-signature.md).
-constexpr size_t max_frame_batch_count = 64;
+// Each frame costs every replica several wakeups, but followers cannot verify an unshared batch before its
+// frame closes (journal/single-signature.md).
+constexpr size_t max_frame_batch_count = 256;
+
+// Lists the batches and the shared blocks in `preparation`, and returns the frame's blocks. The batches
+// between two shared blocks become one block.
+SharedBytes join_groups(std::span<const QueuedGroup> groups, FramePreparation& preparation) {
+  std::vector<SharedBatch>& batches = preparation.batches;
+  std::vector<SharedBytes> blocks;
+  uint32_t byte_count = 0;
+  size_t compressed_batch_count = 0;
+  const auto add_block = [&](SharedBytes block) {
+    byte_count += block.size();
+    compressed_batch_count = batches.size();
+    blocks.push_back(std::move(block));
+  };
+  const auto add_unshared_block = [&] {
+    add_block(compress_batches(std::span(batches).subspan(compressed_batch_count)));
+  };
+  for (const QueuedGroup& group : groups) {
+    if (!group.shared_block.empty()) add_unshared_block();
+    batches.insert(batches.end(), group.batches.begin(), group.batches.end());
+    if (group.shared_block.empty()) continue;
+    preparation.block_references.push_back(
+        {byte_count, static_cast<uint32_t>(group.shared_block.size()), group.sender, group.block_digest});
+    add_block(group.shared_block);
+  }
+  add_unshared_block();
+  if (blocks.size() == 1) return blocks.front();
+  Bytes joined;
+  joined.reserve(byte_count);
+  for (const SharedBytes& block : blocks) ByteWriter(joined).write_raw(block.get_view());
+  return SharedBytes(std::move(joined));
+}
 
 }  // namespace
 
 bool Proposer::accepts_batches() const { return consensus_.is_leader() || leader_monitor_.is_taking_over(); }
 
-// The batch's origin answers its client, and notices by itself why a batch is dropped.
-void Proposer::enqueue_batch(QueuedBatch queued) {
-  const SignedBatch& batch = *queued.batch;
-  if (!is_batch_authorized(ledger_.get_configuration_state()->configuration, batch) ||
-      (batch.get_version() > initial_format_version &&
-       batch.get_version() > frame_log_.get_format_version())) {
-    return;
-  }
-  queue_.push_batch(std::move(queued));
+void QueuedGroup::remove_batch(ptrdiff_t offset) {
+  batches.erase(batches.begin() + offset);
+  lookup_indexes.erase(lookup_indexes.begin() + offset);
+  shared_block = {};
+}
+
+void Proposer::enqueue_group(QueuedGroup group) {
+  const ReplicaId sender = group.sender;
+  const size_t byte_count = group.byte_count;
+  queued_batch_count_ += group.batches.size();
+  queued_bytes_.at(sender) += byte_count;
+  queue_.push_value(sender, byte_count, std::move(group));
   runtime_.request_progress();
+}
+
+QueuedGroup Proposer::pop_group() {
+  QueuedGroup group = queue_.pop_value();
+  queued_batch_count_ -= group.batches.size();
+  queued_bytes_[group.sender] -= group.byte_count;
+  return group;
 }
 
 void Proposer::handle_message(const Cause& cause, const NonceRequest& message) {
@@ -65,8 +108,7 @@ bool Proposer::should_close_frame() const {
           options.max_uncommitted_entry_count) {
     return false;
   }
-  if (queue_.get_byte_count() >= options.frame_target_bytes ||
-      queue_.get_batch_count() >= max_frame_batch_count) {
+  if (queue_.get_byte_count() >= options.frame_target_bytes || queued_batch_count_ >= max_frame_batch_count) {
     return true;
   }
   return pending_frames_.empty() && (is_checkpoint_due() || queue_.get_byte_count() >= min_early_frame_bytes);
@@ -76,14 +118,14 @@ void Proposer::close_frame() {
   const auto frame = pending_frames_.emplace_back(std::make_shared<PendingFrame>());
   const size_t target_bytes = std::min(runtime_.options.frame_target_bytes, max_frame_batch_bytes);
   size_t& byte_count = frame->byte_count;
+  size_t batch_count = 0;
   do {
-    auto [batch, sender, lookup_index] = queue_.pop_batch();
-    byte_count += batch->encoded.size();
-    frame->transfer_count += batch->items.size();
-    frame->summaries.push_back({sender, lookup_index, batch->encoded.size(), std::ssize(batch->items)});
-    frame->preparation.batches.push_back(std::move(batch));
-  } while (!queue_.empty() && frame->summaries.size() < max_frame_batch_count &&
-           byte_count + queue_.get_next().batch->encoded.size() <= target_bytes);
+    const QueuedGroup& group = frame->groups.emplace_back(pop_group());
+    byte_count += group.byte_count;
+    batch_count += group.batches.size();
+    for (const SharedBatch& batch : group.batches) frame->transfer_count += batch->items.size();
+  } while (!queue_.empty() && batch_count < max_frame_batch_count &&
+           byte_count + queue_.get_next_byte_count() <= target_bytes);
   pending_transfer_count_ += frame->transfer_count;
   pending_bytes_ += byte_count;
   prepare_frame(frame);
@@ -105,25 +147,42 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
        stored = ledger_.get_stored_references(), basis = ledger_.get_preparation_basis()]() -> Completion {
         // The replica thread reads these fields only while compressed_batches is set.
         FramePreparation& preparation = frame->preparation;
+        if (!compressed) preparation = {};
+        const SharedBytes blocks = compressed ? *compressed : join_groups(frame->groups, preparation);
         preparation.lookup = try_look_up_batches(stored, preparation.batches);
         preparation.transfers = prepare_transfers(basis, preparation.batches);
         frame->member_times = list_member_times(preparation.batches);
-        return [frame, compressed = compressed ? *compressed : compress_batches(preparation.batches)] {
-          frame->compressed_batches = compressed;
-        };
+        return [frame, blocks] { frame->compressed_batches = blocks; };
       });
 }
 
 bool Proposer::drop_stale_batches(PendingFrame& frame) {
-  std::vector<SharedBatch>& batches = frame.preparation.batches;
-  const size_t batch_count = batches.size();
-  for (auto offset = std::ssize(batches) - 1; offset >= 0; --offset) {
-    const std::optional<LogIndex> lookup_index = frame.summaries[offset].lookup_index;
-    if (!lookup_index || !ledger_.is_lookup_stale(*batches[offset], *lookup_index)) continue;
-    batches.erase(batches.begin() + offset);
-    frame.summaries.erase(frame.summaries.begin() + offset);
+  bool has_dropped = false;
+  for (QueuedGroup& group : frame.groups) {
+    for (auto offset = std::ssize(group.batches) - 1; offset >= 0; --offset) {
+      const std::optional<LogIndex> lookup_index = group.lookup_indexes[offset];
+      if (!lookup_index || !ledger_.is_lookup_stale(*group.batches[offset], *lookup_index)) continue;
+      group.remove_batch(offset);
+      has_dropped = true;
+    }
   }
-  return batches.size() < batch_count;
+  std::erase_if(frame.groups, [](const QueuedGroup& group) { return group.batches.empty(); });
+  return has_dropped;
+}
+
+void Proposer::count_skipped_bytes(const PendingFrame& frame, std::span<const TransferResult> results) {
+  const auto is_skipped = [](const TransferResult& result) {
+    return result.disposition != Disposition::appended;
+  };
+  if (std::ranges::none_of(results, is_skipped)) return;
+  for (const QueuedGroup& group : frame.groups) {
+    for (const SharedBatch& batch : group.batches) {
+      const size_t count = batch->items.size();
+      skipped_bytes_[group.sender] +=
+          batch->encoded.size() * std::ranges::count_if(results.first(count), is_skipped) / count;
+      results = results.subspan(count);
+    }
+  }
 }
 
 void Proposer::append_pending_frame(PendingFrame& frame) {
@@ -133,22 +192,14 @@ void Proposer::append_pending_frame(PendingFrame& frame) {
                                      .ends_with_checkpoint = is_last_ready && is_checkpoint_due()},
                                     frame.member_times);
   runtime_.record_stage("frame_preparation", frame.preparation_start_time);
-  auto first_result = results->begin();
-  for (const BatchSummary& batch : frame.summaries) {
-    const ptrdiff_t count = batch.transfer_count;
-    const ptrdiff_t appended_count = std::ranges::count(first_result, first_result + count,
-                                                        Disposition::appended, &TransferResult::disposition);
-    if (appended_count < count)
-      skipped_bytes_.at(batch.sender) += batch.byte_count * (count - appended_count) / count;
-    first_result += count;
-  }
+  count_skipped_bytes(frame, *results);
 }
 
 void Proposer::drop_waiting_batches() {
   pending_frames_.clear();
   pending_transfer_count_ = 0;
   pending_bytes_ = 0;
-  while (!queue_.empty()) queue_.pop_batch();
+  while (!queue_.empty()) pop_group();
 }
 
 void Proposer::make_progress() {
@@ -162,7 +213,7 @@ void Proposer::make_progress() {
          frame_log_.is_lookup_current(pending_frames_.front()->preparation.lookup) &&
          frame_log_.get_executed_frame_count() < max_executed_frame_count) {
     const auto frame = pending_frames_.front();
-    if (drop_stale_batches(*frame) && !frame->summaries.empty()) {
+    if (drop_stale_batches(*frame) && !frame->groups.empty()) {
       frame->compressed_batches.reset();
       prepare_frame(frame);
       break;
@@ -170,7 +221,7 @@ void Proposer::make_progress() {
     pending_frames_.pop_front();
     pending_transfer_count_ -= frame->transfer_count;
     pending_bytes_ -= frame->byte_count;
-    if (!frame->summaries.empty()) append_pending_frame(*frame);
+    if (!frame->groups.empty()) append_pending_frame(*frame);
   }
   while (should_close_frame()) close_frame();
 

@@ -2,7 +2,7 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
-#include "pipeline/batch_queue.h"
+#include "pipeline/fair_queue.h"
 #include "pipeline/frame_log.h"
 #include "pipeline/log_writer.h"
 #include "protocol/leader_monitor.h"
@@ -13,8 +13,23 @@
 
 namespace lemark {
 
-// The leader's write pipeline: queues batches fairly, closes them into frames, compresses those on the pool,
-// appends them in order, and paces checkpoints.
+// Verified batches of one origin, which go into one frame.
+struct QueuedGroup {
+  ReplicaId sender = 0;
+  std::vector<SharedBatch> batches;
+  std::vector<std::optional<LogIndex>>
+      lookup_indexes;  // A batch with one is dropped once Ledger::is_lookup_stale.
+  // The block of exactly these batches, if the origin has sent it to every voter.
+  SharedBytes shared_block;
+  Digest block_digest{};
+  size_t byte_count = 0;  // Of the encoded batches.
+
+  // Its origin answers the client, and notices by itself why the batch is dropped.
+  void remove_batch(ptrdiff_t offset);
+};
+
+// The leader's write pipeline: gives the origins equal shares, queues their groups, closes them into frames,
+// compresses those on the pool, appends them in order, and paces checkpoints.
 class Proposer : public Component {
  public:
   Proposer(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, LeaderMonitor& leader_monitor,
@@ -29,8 +44,8 @@ class Proposer : public Component {
         frame_log_(frame_log) {}
 
   bool accepts_batches() const;
-  void enqueue_batch(QueuedBatch queued);
-  size_t get_queued_bytes(ReplicaId sender) const { return queue_.get_byte_count(sender); }
+  void enqueue_group(QueuedGroup group);
+  size_t get_queued_bytes(ReplicaId sender) const { return queued_bytes_.at(sender); }
   // The stored bytes of the transfers from `sender` that execution has skipped since the last call.
   uint64_t take_skipped_bytes(ReplicaId sender) { return std::exchange(skipped_bytes_.at(sender), 0); }
   void handle_message(const Cause& cause, const NonceRequest& message);
@@ -43,15 +58,9 @@ class Proposer : public Component {
   void make_progress() override;
 
  private:
-  struct BatchSummary {
-    ReplicaId sender = 0;
-    std::optional<LogIndex> lookup_index;
-    size_t byte_count = 0;
-    ptrdiff_t transfer_count = 0;
-  };
   struct PendingFrame {
     FramePreparation preparation;
-    std::vector<BatchSummary> summaries;  // One per batch.
+    std::vector<QueuedGroup> groups;
     size_t transfer_count = 0;
     size_t byte_count = 0;
     std::optional<SharedBytes> compressed_batches;  // Set once prepared on the pool.
@@ -59,6 +68,7 @@ class Proposer : public Component {
     std::vector<MemberTime> member_times;
   };
 
+  QueuedGroup pop_group();
   void drop_waiting_batches();
   bool is_checkpoint_due() const;
   bool should_close_frame() const;
@@ -66,6 +76,7 @@ class Proposer : public Component {
   void prepare_frame(const std::shared_ptr<PendingFrame>& frame);
   // Removes the batches whose lookup_index is stale. Returns true if there was one.
   bool drop_stale_batches(PendingFrame& frame);
+  void count_skipped_bytes(const PendingFrame& frame, std::span<const TransferResult> results);
   void append_pending_frame(PendingFrame& frame);
   std::shared_ptr<const std::vector<TransferResult>> append_draft(
       FrameDraft draft, std::span<const MemberTime> member_times = {});
@@ -78,7 +89,9 @@ class Proposer : public Component {
   LogWriter& log_writer_;
   FrameLog& frame_log_;
 
-  BatchQueue queue_;
+  FairQueue<ReplicaId, QueuedGroup> queue_;
+  size_t queued_batch_count_ = 0;
+  std::array<size_t, max_replica_count> queued_bytes_{};
   std::deque<std::shared_ptr<PendingFrame>> pending_frames_;
   size_t pending_transfer_count_ = 0;
   size_t pending_bytes_ = 0;

@@ -12,7 +12,7 @@ class LocalConditions {
 
   // The latest format version that every replica reads.
   virtual FormatVersion get_format_version() const = 0;
-  // The encoded size of all frames that the log has gained since the start.
+  // The encoded size of all frames that the log has gained since the start, without their shared blocks.
   virtual uint64_t get_appended_bytes() const = 0;
   virtual bool has_space_for_writes() const = 0;
   // How long the log's running disk job has taken so far.

@@ -17,8 +17,10 @@ bool holds_any(const PeerMessage& message) {
 // Messages that concern the position in a frame stream travel in order with its frames.
 Channel select_channel(const PeerMessage& message) {
   if (holds_any<SnapshotChunk, HistoryReply, ForwardedBatch, ConditionalBatch>(message)) return Channel::bulk;
-  return holds_any<FrameDelivery, Divergence, SubscriptionEnd, BatchGroup>(message) ? Channel::frames
-                                                                                    : Channel::control;
+  return holds_any<FrameDelivery, Divergence, SubscriptionEnd, BatchGroup, BlockDelivery, CompactFrame>(
+             message)
+             ? Channel::frames
+             : Channel::control;
 }
 
 void Messenger::send_message(ReplicaId peer, PeerMessage message) {

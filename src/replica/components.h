@@ -14,6 +14,7 @@
 #include "maintenance/snapshot_fetcher.h"
 #include "maintenance/snapshot_sender.h"
 #include "maintenance/snapshotter.h"
+#include "pipeline/frame_assembler.h"
 #include "pipeline/frame_log.h"
 #include "pipeline/frame_receiver.h"
 #include "pipeline/frame_sender.h"
@@ -113,10 +114,12 @@ struct ReplicaComponents final : LocalConditions {
   FrameReceiver frame_receiver{runtime,      *this,      ledger,         consensus, configurations,
                                ledger_clock, messenger,  leader_monitor, signer,    log,
                                certifier,    log_writer, frame_log};
+  BlockCache block_cache{runtime, *this, messenger};
+  FrameAssembler frame_assembler{runtime, messenger, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
   Governance governance{runtime, ledger, consensus, log, leadership, proposer};
-  GroupInbox group_inbox{runtime, messenger, leadership, proposer};
-  GroupSender group_sender{runtime, *this, messenger, proposer};
+  GroupInbox group_inbox{runtime, *this, ledger, messenger, leadership, proposer};
+  GroupSender group_sender{runtime, *this, consensus, messenger, block_cache, proposer};
 
   ConfigurationExchange configuration_exchange{runtime,   consensus,      configurations,
                                                messenger, leader_monitor, signer};

@@ -50,8 +50,9 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
         [&](const auto& body) {
           dispatch_message(cause, body, components.leader_monitor, components.certifier, components.election,
                            components.heartbeat_handler, components.branch_resolver, components.read_barrier,
-                           components.frame_sender, components.frame_receiver, components.proposer,
-                           components.group_inbox, components.configuration_exchange, components.snapshotter,
+                           components.frame_sender, components.frame_receiver, components.block_cache,
+                           components.frame_assembler, components.proposer, components.group_inbox,
+                           components.configuration_exchange, components.snapshotter,
                            components.snapshot_sender, components.snapshot_fetcher,
                            components.history_exchange, components.intake, components.forwarding_inbox);
         },

@@ -50,6 +50,10 @@ struct ReplicaOptions {
   // With Topology::adaptive, the leader sends up to this much itself.
   uint64_t max_direct_bytes_per_second = 160'000'000;
 
+  // An origin above this rate sends its blocks to every voter itself. Below it, blocks would be too small to
+  // compress well.
+  uint64_t min_sharing_bytes_per_second = 5'000'000;
+
   // For test programs only. A random order shows that no component depends on running before another.
   bool shuffles_components = false;
   std::shared_ptr<MessageInterceptor> interceptor;

@@ -17,6 +17,7 @@ static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_
               "the peers' complaints must overlap the origin's");
 // A leader that commits other entries may only be overloaded, so it gets this many times as long.
 constexpr int busy_timeout_factor = 4;
+constexpr size_t min_window_bytes = size_t{1} << 20;
 
 SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
 
@@ -84,8 +85,7 @@ void Intake::submit_batch(Submission submission) {
   if (auto error = find_admission_error(batch)) return submission.callback(create_refusal(std::move(*error)));
 
   const QueuedBatch queued{submission.batch, runtime_.get_self(), submission.lookup_index};
-  open_batches_.add_batch(queued).submissions.push_back(std::move(submission));
-  enqueue_batch(queued);
+  enqueue_batch(queued).submissions.push_back(std::move(submission));
 }
 
 // The peer waits to see the batch in its log, so even a committed one is ordered again.
@@ -97,19 +97,18 @@ void Intake::forward_batch(const QueuedBatch& queued) {
       find_admission_error(batch)) {
     return;
   }
-  open_batches_.add_batch(queued);
   enqueue_batch(queued);
 }
 
-void Intake::enqueue_batch(const QueuedBatch& queued) {
-  queue_.push_batch(queued);
+OpenBatch& Intake::enqueue_batch(const QueuedBatch& queued) {
+  const auto open = open_batches_.add_batch(queued);
+  queue_.push_value(std::string(queued.batch->member), get_charged_bytes(*queued.batch), open);
   runtime_.request_progress();
+  return *open;
 }
 
 void Intake::redirect_batches() {
-  while (!queue_.empty()) {
-    if (auto open = open_batches_.find_batch(*queue_.pop_batch().batch)) window_.push_back(std::move(open));
-  }
+  while (!queue_.empty()) window_.push_back(queue_.pop_value());
   const SubmitUpdate redirection = create_redirection();
   for (const auto& open : std::exchange(window_, {})) open_batches_.refuse_batch(*open, redirection);
   next_send_offset_ = 0;
@@ -144,10 +143,15 @@ void Intake::handle_message(const Cause& cause, const GroupRequest& message) {
   }
 }
 
+// The leader takes an origin's batches in order. So the window covers little more than the round trip, and a
+// backlog stays here, where members take turns and cancelled batches are dropped.
 bool Intake::has_window_capacity() const {
   const size_t sent_bytes = open_batches_.get_sent_bytes();
-  if (group_sender_.uses_groups()) return sent_bytes < origin_window_bytes;
-  return sent_bytes < forwarding_window_bytes && next_send_offset_ < forwarding_window_batch_count;
+  if (!group_sender_.uses_groups())
+    return sent_bytes < forwarding_window_bytes && next_send_offset_ < forwarding_window_batch_count;
+  const size_t recent_bytes =
+      execution_rate_.get_bytes_per_second() * runtime_.options.heartbeat_interval / std::chrono::seconds(1);
+  return sent_bytes < std::clamp(recent_bytes, min_window_bytes, origin_window_bytes);
 }
 
 void Intake::send_batch(OpenBatch& open) {
@@ -164,11 +168,9 @@ void Intake::send_batch(OpenBatch& open) {
 void Intake::send_waiting_batches() {
   while ((next_send_offset_ < window_.size() || !queue_.empty()) && has_window_capacity()) {
     if (next_send_offset_ == window_.size()) {
-      auto open = open_batches_.find_batch(*queue_.pop_batch().batch);
-      if (!open) continue;
       if (window_.empty())
         next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
-      window_.push_back(std::move(open));
+      window_.push_back(queue_.pop_value());
     }
     send_batch(*window_[next_send_offset_++]);
   }
@@ -221,6 +223,7 @@ void Intake::handle_tick() {
       log_.count_uncommitted_entries() > 0) {
     busy_deadline_ = now + options.election_timeout * resend_interval;
   }
+  execution_rate_.record_total(open_batches_.get_executed_bytes(), now);
   const ReplicaId leader = leader_monitor_.get_leader();
   if (leader != no_replica) leader_deadline_ = now + options.election_timeout * leader_timeout;
   if (leader == runtime_.get_self() && !leadership_.has_disk_space())

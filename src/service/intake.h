@@ -61,7 +61,7 @@ class Intake : public Component {
  private:
   std::optional<Error> find_admission_error(const SignedBatch& batch) const;
   SubmitUpdate create_redirection() const;
-  void enqueue_batch(const QueuedBatch& queued);
+  OpenBatch& enqueue_batch(const QueuedBatch& queued);
   void redirect_batches();
   // The replica that takes this origin's batches now, or no_replica.
   ReplicaId select_leader() const;
@@ -86,7 +86,8 @@ class Intake : public Component {
   BatchAnswers& batch_answers_;
   OpenBatches& open_batches_;
 
-  BatchQueue queue_;
+  FairQueue<std::string, OpenBatches::SharedOpenBatch> queue_;  // By member.
+  RateEstimator execution_rate_{std::chrono::milliseconds(10)};
   // The batches that have left the queue, in order. A finished one leaves only after all older ones.
   std::deque<OpenBatches::SharedOpenBatch> window_;
   size_t next_send_offset_ = 0;

@@ -54,14 +54,14 @@ void OpenBatches::count_batch(const OpenBatch& open, int sign) {
   if (open.group_number) sent_bytes_ += change;
 }
 
-OpenBatch& OpenBatches::add_batch(const QueuedBatch& queued) {
+OpenBatches::SharedOpenBatch OpenBatches::add_batch(const QueuedBatch& queued) {
   const auto [entry, is_new] =
       batches_.emplace(queued.batch->signature_commitment,
                        std::make_shared<OpenBatch>(OpenBatch{queued, runtime_.get_time()}));
   LEMARK_CHECK(is_new, "a batch of {} is already open", queued.batch->member);
   ++batch_counts_.at(queued.sender);
   count_batch(*entry->second, 1);
-  return *entry->second;
+  return entry->second;
 }
 
 void OpenBatches::set_group_number(OpenBatch& open, std::optional<uint64_t> group_number) {
@@ -115,6 +115,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     if (open && open->is_waiting() &&
         (consensus_.is_leader() || !is_refusal_unfounded(*batch, results, open->send_wall_time))) {
       count_batch(*open, -1);
+      executed_bytes_ += get_charged_bytes(*batch);
       open->execution = {{results.begin(), results.end()}, next_index, frame.header.get_last_id().index};
       executed_batches_.push_back(std::move(open));
     }

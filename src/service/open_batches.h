@@ -4,13 +4,17 @@
 #include <unordered_map>
 
 #include "consensus/consensus.h"
-#include "pipeline/batch_queue.h"
 #include "pipeline/frame_log.h"
+#include "pipeline/group_sender.h"
 #include "runtime/runtime.h"
 #include "service/batch_answers.h"
 #include "service/submission.h"
 
 namespace lemark {
+
+// What a batch counts in windows and queues: its size, and an allowance for its signature check and its
+// memory.
+inline size_t get_charged_bytes(const SignedBatch& batch) { return batch.encoded.size() + 512; }
 
 // A batch from its admission until its final answer.
 struct OpenBatch {
@@ -46,7 +50,7 @@ class OpenBatches : public Component, public FrameObserver {
 
   // Returns nullptr unless a batch with the same transfers and signature is open.
   SharedOpenBatch find_batch(const SignedBatch& batch) const;
-  OpenBatch& add_batch(const QueuedBatch& queued);
+  SharedOpenBatch add_batch(const QueuedBatch& queued);
   void refuse_batch(OpenBatch& open, const SubmitUpdate& refusal);
   // Answers the selected submissions with `refusal`, and finishes each batch that has lost its last one.
   void refuse_submissions(const std::function<bool(const Submission&)>& is_selected,
@@ -56,6 +60,8 @@ class OpenBatches : public Component, public FrameObserver {
   // Both count the get_charged_bytes of the batches that are not in the log.
   size_t get_waiting_bytes(std::string_view member) const;
   size_t get_sent_bytes() const { return sent_bytes_; }
+  // Of all batches that have reached the log since the start.
+  uint64_t get_executed_bytes() const { return executed_bytes_; }
   size_t get_batch_count(ReplicaId sender) const { return batch_counts_.at(sender); }
 
   void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
@@ -83,6 +89,7 @@ class OpenBatches : public Component, public FrameObserver {
   size_t reported_batch_count_ = 0;  // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, size_t> waiting_bytes_by_member_;
   size_t sent_bytes_ = 0;
+  uint64_t executed_bytes_ = 0;
   std::array<size_t, max_replica_count> batch_counts_{};
 };
 

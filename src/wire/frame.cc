@@ -1,20 +1,19 @@
 // Frame: u8 version, the fields of FrameContent, and from version 2 the salt key.
-// Batches: one zstd frame that states its content size. The content is each batch with a u32 length.
-// Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if the
-// detail is not 0), both sequence numbers as varints, and a nonzero detail as a zigzag varint.
+// Batches: zstd frames that state their content sizes, in version 1 only one. The content is each batch with
+// a u32 length. Results: per transfer, a tag byte (disposition in bits 0-2, outcome in bits 3-6, bit 7 set if
+// the detail is not 0), both sequence numbers as varints, and a nonzero detail as a zigzag varint.
 
 #include "wire/frame.h"
 
 #include "common/compression.h"
 #include "common/varint.h"
 #include "receipt/batch_signatures.h"
+#include "wire/block.h"
 
 namespace lemark {
 namespace {
 
 constexpr int compression_level = 1;
-// A batch has more than 64 bytes, so the u32 lengths add less than 1/16.
-constexpr size_t max_decompressed_bytes = max_frame_batch_bytes + max_frame_batch_bytes / 16;
 // An encoded transfer has more than 16 bytes.
 constexpr size_t max_frame_transfer_count = max_frame_batch_bytes / 16;
 // Keeps the index arithmetic on a forged header from overflowing.
@@ -128,12 +127,7 @@ SharedBytes compress_batches(std::span<const SharedBatch> batches) {
 }
 
 std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
-  std::vector<SharedBatch> batches;
-  if (compressed.empty()) return batches;
-  const SharedBytes content = decompress_bytes(compressed.get_view(), max_decompressed_bytes);
-  ByteReader reader(content);
-  while (!reader.get_remaining().empty()) batches.push_back(parse_batch(reader.read_value<SharedBytes>()));
-  return batches;
+  return read_blocks(compressed.get_view(), decompress_block);
 }
 
 std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Frame& frame,

@@ -7,6 +7,7 @@
 #include "receipt/history.h"
 #include "receipt/merkle.h"
 #include "trace/event.h"
+#include "wire/block.h"
 #include "wire/election.h"
 #include "wire/snapshot_messages.h"
 
@@ -266,10 +267,11 @@ struct BatchGroup {
   uint64_t stream_id = 0;
   uint64_t sequence = 0;
   std::vector<std::optional<LogIndex>> lookup_indexes;  // One per batch.
+  bool is_shared = false;                               // The other voters get `tail` as a BlockDelivery.
   SharedBytes tail;                                     // compress_batches.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.stream_id, self.sequence, self.lookup_indexes, self.tail);
+    return std::tie(self.stream_id, self.sequence, self.lookup_indexes, self.is_shared, self.tail);
   }
 };
 
@@ -282,6 +284,41 @@ struct GroupRequest {
 
   static auto tie_fields(auto& self) {
     return std::tie(self.stream_id, self.next_sequence, self.is_disk_full);
+  }
+};
+
+// A block from its origin, or from a source that answers a BlockRequest.
+struct BlockDelivery {
+  static constexpr std::string_view name = "block";
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) { return std::tie(self.tail); }
+};
+
+// A FrameDelivery without the blocks that the subscriber should have from their origins.
+struct CompactFrame {
+  static constexpr std::string_view name = "compact_frame";
+  uint64_t subscription_id = 0;
+  LogIndex first_index = 0;
+  uint32_t batches_offset = 0;         // Of the frame's `batches` in its encoding.
+  std::vector<BlockReference> blocks;  // In order.
+  SharedBytes tail;                    // The rest of the encoding.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.subscription_id, self.first_index, self.batches_offset, self.blocks, self.tail);
+  }
+};
+
+// Asks the source of a CompactFrame for one of its blocks.
+struct BlockRequest {
+  static constexpr std::string_view name = "block_request";
+  uint64_t subscription_id = 0;
+  LogIndex first_index = 0;
+  Digest digest{};
+  bool is_origin_silent = false;  // The source should leave that origin's blocks in its frames for a while.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.subscription_id, self.first_index, self.digest, self.is_origin_silent);
   }
 };
 
@@ -329,7 +366,8 @@ using PeerMessage =
                  CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
                  HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
-                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest>;
+                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
+                 BlockDelivery, CompactFrame, BlockRequest>;
 
 struct Envelope {
   Stamp stamp;

@@ -39,6 +39,9 @@ def start_cluster(cluster, rate, peer_timeout_ms):
     """Scales segments and snapshots to `rate`, so that a run seals, evicts and installs them."""
     archives = [cluster.directory / "archives" / name for name in ("first", "second")]
     settings = {
+        # So that relays and shared blocks occur at low rates too.
+        "max_direct_bytes_per_second": 200_000,
+        "min_sharing_bytes_per_second": 20_000,
         "segment_bytes": min(rate * 1024, 64 << 20),
         "frame_cache_bytes": min(rate * 4096, 96 << 20),
         "history.segment_entry_count": min(1 << (2 * rate).bit_length(), 1 << 17),

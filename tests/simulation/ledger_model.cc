@@ -1,5 +1,7 @@
 #include "simulation/ledger_model.h"
 
+#include "common/codec.h"
+#include "receipt/proposal.h"
 #include "simulation/context.h"
 
 namespace lemark::simulation {
@@ -18,8 +20,15 @@ void LedgerModel::append_leaf(ByteView encoded) {
   require_condition(leaf.id.index == leaves_.size() && leaf.id.term >= previous.id.term,
                     "P2: entry {} follows entry {}", format_transaction_id(leaf.id),
                     format_transaction_id(previous.id));
-  require_condition(leaf.ledger_time >= previous.ledger_time, "ledger time decreases at index {}",
-                    leaf.id.index);
+  // A governance entry and its checkpoint form one frame.
+  Timestamp reset_time = max_timestamp;
+  if (leaves_.size() > 1 && leaves_.end()[-2].kind == EntryKind::governance) {
+    const Proposal proposal =
+        decode_value<SignedProposal>(std::get<ByteView>(leaves_.end()[-2].body)).proposal;
+    if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) reset_time = reset->time;
+  }
+  require_condition(leaf.ledger_time >= std::min(previous.ledger_time, reset_time),
+                    "ledger time decreases at index {}", leaf.id.index);
   require_condition((leaf.kind == EntryKind::term_start) == (leaf.id.term != previous.id.term),
                     "a term must begin with exactly one term-start entry, but index {} has kind {}",
                     leaf.id.index, static_cast<int>(leaf.kind));

@@ -22,7 +22,9 @@ class FakeClock:
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             "NO_FAKE_STAT": "1",
         }
-        cluster.run_command("cluster", "start", "--replica", name, "--timeout", TIMEOUT_SECONDS, env=environment)
+        cluster.run_command(
+            "cluster", "start", "--replica", name, "--timeout", TIMEOUT_SECONDS, env=environment
+        )
         assert library_path.name in Path(f"/proc/{cluster.get_pid(name)}/maps").read_text()
 
     def set_offset(self, offset):

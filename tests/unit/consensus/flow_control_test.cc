@@ -1,9 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "pipeline/batch_queue.h"
+#include "pipeline/fair_queue.h"
 #include "replication/relay_plan.h"
 #include "replication/send_window.h"
-#include "testing/test_batch.h"
 
 namespace lemark {
 namespace {
@@ -73,14 +72,13 @@ TEST(RelayPlan, EachTopologyGivesEveryFollowerItsSource) {
   EXPECT_EQ(list_sources(Topology::chain, 0b1100110), "010005");
 }
 
-TEST(BatchQueue, ABacklogOfOneMemberDoesNotDelayAnother) {
-  BatchQueue queue;
-  for (int count = 0; count < 100; ++count)
-    queue.push_batch({make_test_batch("bank01", {{.reference = "a"}})});
-  for (int count = 0; count < 10; ++count) queue.pop_batch();
-  queue.push_batch({make_test_batch("bank02", {{.reference = "b"}})});
-  EXPECT_EQ(queue.pop_batch().batch->member, "bank02");
-  EXPECT_EQ(queue.get_batch_count(), 90);
+TEST(FairQueue, ABacklogOfOneKeyDoesNotDelayAnother) {
+  FairQueue<char, int> queue;
+  for (int value = 0; value < 100; ++value) queue.push_value('a', 10, value);
+  for (int value = 0; value < 10; ++value) EXPECT_EQ(queue.pop_value(), value);
+  queue.push_value('b', 10, -1);
+  EXPECT_EQ(queue.pop_value(), -1);
+  EXPECT_EQ(queue.get_byte_count(), 900);
 }
 
 }  // namespace
