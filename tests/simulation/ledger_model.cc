@@ -21,14 +21,17 @@ void LedgerModel::append_leaf(ByteView encoded) {
                     "P2: entry {} follows entry {}", format_transaction_id(leaf.id),
                     format_transaction_id(previous.id));
   // A governance entry and its checkpoint form one frame.
-  Timestamp reset_time = max_timestamp;
   if (leaves_.size() > 1 && leaves_.end()[-2].kind == EntryKind::governance) {
     const Proposal proposal =
         decode_value<SignedProposal>(std::get<ByteView>(leaves_.end()[-2].body)).proposal;
-    if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) reset_time = reset->time;
+    if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) {
+      reset_index_ = previous.id.index;
+      reset_time_ = reset->time;
+    }
   }
-  require_condition(leaf.ledger_time >= std::min(previous.ledger_time, reset_time),
-                    "ledger time decreases at index {}", leaf.id.index);
+  require_condition(
+      leaf.ledger_time >= (previous.id.index == reset_index_ ? reset_time_ : previous.ledger_time),
+      "ledger time decreases at index {}", leaf.id.index);
   require_condition((leaf.kind == EntryKind::term_start) == (leaf.id.term != previous.id.term),
                     "a term must begin with exactly one term-start entry, but index {} has kind {}",
                     leaf.id.index, static_cast<int>(leaf.kind));
@@ -120,6 +123,7 @@ std::vector<LogIndex> LedgerModel::list_feed_entries(std::string_view member, Lo
 }
 
 bool LedgerModel::is_outside_window(Timestamp created_at, LogIndex index) const {
+  if (index >= reset_index_ && created_at < reset_time_) return true;
   return leaves_.at(index).ledger_time > created_at + genesis_.duplicate_window_seconds * 1'000'000;
 }
 

@@ -47,6 +47,9 @@ class LedgerModel {
   MerkleTree tree_;
   std::map<NamePair, std::map<LogIndex, Balance>> balance_history_;
   std::map<NamePair, std::vector<LogIndex>> reference_entries_;
+  // Of the governors' last TimeReset.
+  LogIndex reset_index_ = 0;
+  Timestamp reset_time_ = 0;
 };
 
 }  // namespace lemark::simulation
