@@ -51,9 +51,11 @@ bool BypassPolicy::check_progress(ReplicaId origin, TimePoint now) {
     return needs_leader && std::exchange(bypassed_replicas_, 0) != 0;
   }
   stall_time_ += elapsed_time;
-  const Duration first_timeout =
-      needs_leader ? leader_stall_timeout : origin_stall_timeout + tracker_.get_answer_timeout(now);
-  if (stall_time_ < (is_bypassing() ? repeated_stall_timeout : first_timeout)) return false;
+  // An origin that answers the context's other clients probably has a backlog.
+  const bool is_busy = !needs_leader && now - tracker_.get_receipt_time(origin) < poll_delay;
+  const Duration first_timeout = needs_leader ? leader_stall_timeout : origin_stall_timeout;
+  const Duration timeout = is_bypassing() || is_busy ? repeated_stall_timeout : first_timeout;
+  if (stall_time_ < timeout + tracker_.get_answer_timeout(now)) return false;
   bypass_replica(needs_leader ? leader : origin, now);
   return true;
 }

@@ -14,7 +14,6 @@ constexpr Duration min_suspension_interval = 1s;
 constexpr int max_suspension_count = 2;
 // A longer time without a commit is a stall of the whole ledger.
 constexpr Duration max_progress_gap = 60ms;
-constexpr Duration max_poll_delay = 200ms;
 // The round trip is the least sample, since queueing only adds to one. It can double in this time.
 constexpr Duration round_trip_growth_time = 60s;
 
@@ -80,7 +79,7 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
     ReplicaState& other = replicas_[voter];
     const Duration round_trip = other.round_trip == Duration::max() ? Duration() : other.round_trip;
     other.is_unhealthy |= other.poll_time && majority_poll_time - *other.poll_time >
-                                                 std::min(2 * tolerance_, max_poll_delay) + round_trip;
+                                                 2 * tolerance_ + round_trip;
   });
 }
 

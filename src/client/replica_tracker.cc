@@ -154,7 +154,8 @@ void ReplicaTracker::update_leader(TimePoint now) {
 void ReplicaTracker::record_receipt(ReplicaId replica, Duration latency, TimePoint now) {
   const std::lock_guard lock(mutex_);
   ReplicaState& state = replicas_[replica];
-  state.smoothed_latency += (std::min(latency, max_latency_sample) - state.smoothed_latency) / 8;
+  const int divisor = now - state.receipt_time < latency_lifetime ? 8 : 1;
+  state.smoothed_latency += (std::min(latency, max_latency_sample) - state.smoothed_latency) / divisor;
   state.receipt_time = now;
 }
 
@@ -176,6 +177,13 @@ Duration ReplicaTracker::compute_answer_timeout(TimePoint now) const {
       latency = std::min(latency.value_or(Duration::max()), state.smoothed_latency);
   });
   return std::max(min_answer_timeout, answer_timeout_factor * latency.value_or(Duration()));
+}
+
+bool ReplicaTracker::reserve_move(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (now < next_move_time_) return false;
+  next_move_time_ = now + compute_answer_timeout(now);
+  return true;
 }
 
 void ReplicaTracker::record_refusal(ReplicaId replica, TimePoint now) {

@@ -58,6 +58,8 @@ class ReplicaTracker {
   TimePoint get_receipt_time(ReplicaId replica) const;
   // How long an origin may be silent: a multiple of the latency at the fastest origin in use.
   Duration get_answer_timeout(TimePoint now) const;
+  // Whether a client may leave a healthy origin now. Moves are spaced, since each costs a TLS handshake.
+  bool reserve_move(TimePoint now);
   // As in ReplicaHealth.
   void record_refusal(ReplicaId replica, TimePoint now);
   bool record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
@@ -107,6 +109,7 @@ class ReplicaTracker {
   TimePoint confirmation_expiry_time_;
   TimePoint search_start_time_;
   TimePoint last_poll_time_;
+  TimePoint next_move_time_;
   uint64_t poll_round_count_ = 0;
   ReplicaId last_selected_ = 0;
 };

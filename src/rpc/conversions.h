@@ -3,8 +3,6 @@
 // Conversions between the protobuf messages of the API and the C++ types.
 // Each from_proto takes untrusted input and throws Error(invalid_argument) if it is malformed.
 
-#include <grpcpp/support/status.h>
-
 #include "api/requests.h"
 #include "lemark/v1/ledger.pb.h"
 
@@ -16,10 +14,6 @@ constexpr int max_rpc_message_bytes = 8 << 20;
 // more once the message has submit_group_bytes.
 constexpr int max_submit_group_count = 256;
 constexpr size_t submit_group_bytes = size_t{256} << 10;
-
-grpc::Status to_grpc_status(const Error& error);
-// Requires a status other than OK. Timeouts and transport failures become `unavailable`.
-Error from_grpc_status(const grpc::Status& status);
 
 v1::TransactionId to_proto(EntryId id);
 EntryId from_proto(const v1::TransactionId& message);

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "common/compression.h"
+#include "http2/server.h"
 #include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
 #include "testing/test_genesis.h"
@@ -14,93 +15,45 @@ namespace {
 constexpr Term mock_term = 1;
 constexpr Duration poll_interval = std::chrono::milliseconds(1);
 
+// Passes each request to `answer_request`, in order, and again later for as long as that returns false.
+class MockStream final : public http2::Stream {
+ public:
+  using AnswerFunction = std::function<bool(http2::Stream&, ByteView request)>;
+
+  explicit MockStream(AnswerFunction answer_request) : answer_request_(std::move(answer_request)) {}
+
+ private:
+  void handle_message(ByteView message) override {
+    requests_.push_back(to_bytes(message));
+    if (requests_.size() == 1) answer_requests();
+  }
+
+  void answer_requests() {
+    for (; is_open() && !requests_.empty(); requests_.pop_front()) {
+      if (answer_request_(*this, requests_.front())) continue;
+      get_loop().schedule_task(http2::Clock::now() + poll_interval, [self = share_as<MockStream>()] { self->answer_requests(); });
+      return;
+    }
+  }
+
+  const AnswerFunction answer_request_;
+  std::deque<Bytes> requests_;
+};
+
 }  // namespace
 
-class MockCluster::Service final : public v1::Ledger::Service {
+class MockCluster::Service {
  public:
-  Service(MockCluster& cluster, const ReplicaRecord& record)
-      : cluster_(cluster),
-        id_(record.id),
-        credentials_(
-            std::make_shared<ReloadableServerCredentials>(issue_server_identity(make_replica_key(id_)))) {
-    grpc::ServerBuilder builder;
-    add_tls_port(builder, record.client_address, credentials_);
-    server_ = builder.RegisterService(this).BuildAndStart();
-    LEMARK_CHECK(server_ != nullptr, "cannot listen on {}", record.client_address);
-  }
-  ~Service() override { stop_server(); }
-
-  void stop_server() { server_->Shutdown(std::chrono::system_clock::now()); }
-
-  grpc::Status Submit(grpc::ServerContext* /*context*/,
-                      grpc::ServerReaderWriter<v1::SubmitResponse, v1::SubmitRequest>* stream) override {
-    for (v1::SubmitRequest request; stream->Read(&request);) {
-      if (const auto response = answer_submission(request)) stream->Write(*response);
-      for (const v1::SubmitRequest& further_request : request.further_requests()) {
-        if (const auto response = answer_submission(further_request)) stream->Write(*response);
-      }
-    }
-    return grpc::Status::OK;
+  Service(MockCluster& cluster, const ReplicaRecord& record) : cluster_(cluster), id_(record.id) {
+    const auto accept_call = [this](const http2::IncomingCall& call) {
+      return std::make_shared<MockStream>(std::bind_front(&Service::answer_request, this, call.headers.path));
+    };
+    const auto find_quota = [quota = std::make_shared<http2::Quota>(http2::QuotaLimits())](const PublicKey&) { return quota; };
+    server_.emplace(http2::ServerOptions{.listen_address = record.client_address, .find_quota = find_quota, .accept_call = accept_call},
+                    issue_server_identity(make_replica_key(id_)));
   }
 
-  grpc::Status GetBalance(grpc::ServerContext* context, const v1::GetBalanceRequest* request,
-                          v1::GetBalanceResponse* response) override {
-    const auto lock = wait_while_silent(*context);
-    log.min_commit_indexes.push_back(request->min_commit_index());
-    const auto account = cluster_.ledger_->find_committed_account(request->account(), request->currency());
-    if (!account) return to_grpc_status(Error(ErrorCode::not_found, "no such account"));
-    *response = to_proto(BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence,
-                                       get_commit_index()});
-    if (behavior.edit_balance_response) behavior.edit_balance_response(*response);
-    return grpc::Status::OK;
-  }
-
-  grpc::Status GetStatus(grpc::ServerContext* context, const v1::GetStatusRequest* request,
-                         v1::GetStatusResponse* response) override {
-    const auto lock = wait_while_silent(*context);
-    log.min_commit_indexes.push_back(request->min_commit_index());
-    *response = to_proto(answer_status(from_proto(*request)));
-    if (behavior.edit_status_response) behavior.edit_status_response(*response);
-    return grpc::Status::OK;
-  }
-
-  grpc::Status Read(grpc::ServerContext* context,
-                    grpc::ServerReaderWriter<v1::ReadResponse, v1::ReadRequest>* stream) override {
-    for (v1::ReadRequest request; stream->Read(&request);) stream->Write(answer_reads(context, request));
-    return grpc::Status::OK;
-  }
-
-  v1::ReadResponse answer_reads(grpc::ServerContext* context, const v1::ReadRequest& request) {
-    v1::ReadResponse response;
-    uint64_t query_id = request.first_query_id();
-    for (const auto& query : request.queries()) {
-      auto& answer = *response.add_answers();
-      answer.set_query_id(query_id++);
-      const grpc::Status status = query.has_balance()
-                                      ? GetBalance(context, &query.balance(), answer.mutable_balance())
-                                      : GetStatus(context, &query.status(), answer.mutable_status());
-      if (status.ok()) continue;
-      answer.mutable_failure()->set_code(status.error_code());
-      answer.mutable_failure()->set_message(status.error_message());
-    }
-    const std::lock_guard lock(cluster_.mutex_);
-    if (behavior.edit_read_response) behavior.edit_read_response(response);
-    return response;
-  }
-
-  grpc::Status GetReplicaStatus(grpc::ServerContext* context, const v1::GetReplicaStatusRequest* /*request*/,
-                                v1::GetReplicaStatusResponse* response) override {
-    auto lock = wait_while_silent(*context);
-    *response = to_proto(ReplicaStatus{.id = id_,
-                                       .term = mock_term,
-                                       .leader = behavior.reported_leader.value_or(cluster_.leader_),
-                                       .commit_index = get_commit_index(),
-                                       .format_version = cluster_.format_version_});
-    const Duration delay = behavior.status_delay;
-    lock.unlock();
-    std::this_thread::sleep_for(delay);
-    return grpc::Status::OK;
-  }
+  void stop_server() { server_.reset(); }
 
   MockBehavior behavior;
   MockLog log;
@@ -108,12 +61,50 @@ class MockCluster::Service final : public v1::Ledger::Service {
  private:
   LogIndex get_commit_index() const { return cluster_.leaves_.size() - 1; }
 
-  std::unique_lock<std::mutex> wait_while_silent(const grpc::ServerContext& context) {
-    for (;; std::this_thread::sleep_for(poll_interval)) {
-      const bool is_cancelled = context.IsCancelled();
-      std::unique_lock lock(cluster_.mutex_);
-      if (!behavior.is_silent || is_cancelled) return lock;
+  bool answer_request(const std::string& path, http2::Stream& stream, ByteView encoded) {
+    const std::lock_guard lock(cluster_.mutex_);
+    if (path.ends_with("/Submit")) {
+      const auto request = http2::parse_proto<v1::SubmitRequest>(encoded);
+      if (const auto response = answer_submission(request)) stream.send_proto(*response);
+      for (const v1::SubmitRequest& further_request : request.further_requests()) {
+        if (const auto response = answer_submission(further_request)) stream.send_proto(*response);
+      }
+    } else if (behavior.is_silent) {
+      return false;
+    } else if (path.ends_with("/Read")) {
+      stream.send_proto(answer_reads(http2::parse_proto<v1::ReadRequest>(encoded)));
+    } else if (path.ends_with("/GetReplicaStatus")) {
+      const auto response = to_proto(ReplicaStatus{.id = id_, .term = mock_term, .leader = behavior.reported_leader.value_or(cluster_.leader_), .commit_index = get_commit_index(), .format_version = cluster_.format_version_});
+      stream.get_loop().schedule_task(http2::Clock::now() + behavior.status_delay, [self = stream.shared_from_this(), response] {
+        self->send_proto(response);
+        self->finish_output();
+      });
+    } else {
+      stream.finish_output({http2::StatusCode::unimplemented, path});
     }
+    return true;
+  }
+
+  ReadAnswer answer_query(const BalanceQuery& query) const {
+    const auto account = cluster_.ledger_->find_committed_account(query.account, query.currency);
+    if (!account) return Error(ErrorCode::not_found, "no such account");
+    return BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence, get_commit_index()};
+  }
+
+  v1::ReadResponse answer_reads(const v1::ReadRequest& request) {
+    v1::ReadResponse response;
+    uint64_t query_id = request.first_query_id();
+    const auto log_and_answer = [this](const auto& query) -> ReadAnswer {
+      log.min_commit_indexes.push_back(query.min_commit_index);
+      return answer_query(query);
+    };
+    for (const auto& query : request.queries()) {
+      auto& answer = *response.add_answers() = to_proto(query_id++, std::visit(log_and_answer, from_proto(query)));
+      if (answer.has_balance() && behavior.edit_balance_response) behavior.edit_balance_response(*answer.mutable_balance());
+      if (answer.has_status() && behavior.edit_status_response) behavior.edit_status_response(*answer.mutable_status());
+    }
+    if (behavior.edit_read_response) behavior.edit_read_response(response);
+    return response;
   }
 
   std::optional<v1::SubmitResponse> answer_submission(const v1::SubmitRequest& request) {
@@ -143,7 +134,7 @@ class MockCluster::Service final : public v1::Ledger::Service {
     return response;
   }
 
-  StatusAnswer answer_status(const StatusQuery& query) const {
+  StatusAnswer answer_query(const StatusQuery& query) const {
     StatusAnswer answer{.commit_index = get_commit_index()};
     std::optional<LogIndex> index;
     if (const auto* key = std::get_if<ReferenceKey>(&query.key)) {

@@ -5,8 +5,7 @@
 
 #include "client/client.h"
 #include "ledger/ledger.h"
-#include "lemark/v1/ledger.grpc.pb.h"
-#include "rpc/credentials.h"
+#include "lemark/v1/ledger.pb.h"
 
 namespace lemark {
 
