@@ -55,6 +55,6 @@ file(GLOB CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME liblemark-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C++ client library, with its headers and CMake package.")
-string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libfmt-dev libgrpc++-dev libprotobuf-dev
+string(JOIN ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS libabsl-dev libfmt-dev libprotobuf-dev
        libnghttp2-dev libsodium-dev libzstd-dev libssl-dev libtomlplusplus-dev pkg-config)
 include(CPack)

@@ -1,22 +1,19 @@
-find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
-
 # Builds the library `name` from the .proto files in the further arguments, which are relative to `root`.
 function(lemark_add_proto_library name root)
   add_library(${name} STATIC)
   list(TRANSFORM ARGN PREPEND ${root}/ OUTPUT_VARIABLE proto_paths)
   foreach(proto_file IN LISTS ARGN)
     string(REGEX REPLACE "\\.proto$" "" stem ${CMAKE_CURRENT_BINARY_DIR}/${proto_file})
-    set(outputs ${stem}.pb.cc ${stem}.pb.h ${stem}.grpc.pb.cc ${stem}.grpc.pb.h)
+    set(outputs ${stem}.pb.cc ${stem}.pb.h)
     add_custom_command(
       OUTPUT ${outputs}
-      COMMAND protobuf::protoc -I . --cpp_out=${CMAKE_CURRENT_BINARY_DIR} --grpc_out=${CMAKE_CURRENT_BINARY_DIR}
-              --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN} ${proto_file}
+      COMMAND protobuf::protoc -I . --cpp_out=${CMAKE_CURRENT_BINARY_DIR} ${proto_file}
       WORKING_DIRECTORY ${root}
       DEPENDS ${proto_paths})
     target_sources(${name} PRIVATE ${outputs})
   endforeach()
   target_include_directories(${name} SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
-  target_link_libraries(${name} PUBLIC protobuf::libprotobuf PkgConfig::Grpc)
+  target_link_libraries(${name} PUBLIC protobuf::libprotobuf)
 endfunction()
 
 file(GLOB proto_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} lemark/v1/*.proto)

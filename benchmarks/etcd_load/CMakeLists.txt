@@ -1,3 +1,4 @@
+pkg_check_modules(Grpc REQUIRED IMPORTED_TARGET grpc++)
 add_executable(etcd-load main.cc etcd_kv.proto)
 protobuf_generate(TARGET etcd-load)
 target_include_directories(etcd-load SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

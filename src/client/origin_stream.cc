@@ -91,7 +91,8 @@ void OriginStream::check_stream(TimePoint now) {
     // A silent leader is left only for another one, so that overload causes no retry storm.
     const ReplicaId leader = is_silent || !is_ready_ ? tracker_.get_leader() : no_replica;
     if (leader != no_replica && leader != last_replica_) close_stream();
-  } else if (!is_ready_ && stream_->has_started() && now - silence_start_time_ >= probe_timeout + answer_timeout_) {
+  } else if (!is_ready_ && stream_->has_started() &&
+             now - silence_start_time_ >= probe_timeout + answer_timeout_) {
     handle_failure(attribute_error(last_replica_, Error(ErrorCode::unavailable, "no response")));
   } else if (has_origins()) {
     check_origin(now);

@@ -78,8 +78,8 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
   visit_replicas(voters_, [&](ReplicaId voter) {
     ReplicaState& other = replicas_[voter];
     const Duration round_trip = other.round_trip == Duration::max() ? Duration() : other.round_trip;
-    other.is_unhealthy |= other.poll_time && majority_poll_time - *other.poll_time >
-                                                 2 * tolerance_ + round_trip;
+    other.is_unhealthy |=
+        other.poll_time && majority_poll_time - *other.poll_time > 2 * tolerance_ + round_trip;
   });
 }
 

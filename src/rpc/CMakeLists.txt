@@ -1,1 +1,1 @@
-lemark_add_library(rpc lemark_tls lemark_receipt lemark_proto PkgConfig::Grpc absl::synchronization)
+lemark_add_library(rpc lemark_http2 lemark_receipt lemark_proto)

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/text.h"
+#include "http2/status.h"
 
 namespace lemark {
 namespace {
@@ -11,21 +12,20 @@ constexpr uint32_t max_created_day = 2'932'896;  // 9999-12-31.
 
 struct CodeMapping {
   ErrorCode code;
-  grpc::StatusCode grpc_code;
   v1::SubmitError::Code submit_code;
 };
 
 // A lookup returns the first match, so the order matters where a column repeats a value.
 constexpr std::array<CodeMapping, 9> code_mappings = {{
-    {ErrorCode::unavailable, grpc::UNAVAILABLE, v1::SubmitError::UNAVAILABLE},
-    {ErrorCode::invalid_argument, grpc::INVALID_ARGUMENT, v1::SubmitError::INVALID_ARGUMENT},
-    {ErrorCode::bad_signature, grpc::UNAUTHENTICATED, v1::SubmitError::BAD_SIGNATURE},
-    {ErrorCode::permission_denied, grpc::PERMISSION_DENIED, v1::SubmitError::PERMISSION_DENIED},
-    {ErrorCode::not_found, grpc::NOT_FOUND, v1::SubmitError::INVALID_ARGUMENT},
-    {ErrorCode::not_leader, grpc::FAILED_PRECONDITION, v1::SubmitError::NOT_LEADER},
-    {ErrorCode::overloaded, grpc::RESOURCE_EXHAUSTED, v1::SubmitError::OVERLOADED},
-    {ErrorCode::corrupt_data, grpc::UNAVAILABLE, v1::SubmitError::UNAVAILABLE},
-    {ErrorCode::io_failure, grpc::UNAVAILABLE, v1::SubmitError::UNAVAILABLE},
+    {ErrorCode::unavailable, v1::SubmitError::UNAVAILABLE},
+    {ErrorCode::invalid_argument, v1::SubmitError::INVALID_ARGUMENT},
+    {ErrorCode::bad_signature, v1::SubmitError::BAD_SIGNATURE},
+    {ErrorCode::permission_denied, v1::SubmitError::PERMISSION_DENIED},
+    {ErrorCode::not_found, v1::SubmitError::INVALID_ARGUMENT},
+    {ErrorCode::not_leader, v1::SubmitError::NOT_LEADER},
+    {ErrorCode::overloaded, v1::SubmitError::OVERLOADED},
+    {ErrorCode::corrupt_data, v1::SubmitError::UNAVAILABLE},
+    {ErrorCode::io_failure, v1::SubmitError::UNAVAILABLE},
 }};
 
 // Falls back to `unavailable`.
@@ -92,14 +92,6 @@ CompactLeaves parse_compact_leaves(const v1::SubmitResponse::CompactLeaves& mess
 }
 
 }  // namespace
-
-grpc::Status to_grpc_status(const Error& error) {
-  return {find_mapping(error.get_code(), &CodeMapping::code).grpc_code, error.what()};
-}
-
-Error from_grpc_status(const grpc::Status& status) {
-  return {find_mapping(status.error_code(), &CodeMapping::grpc_code).code, status.error_message()};
-}
 
 v1::TransactionId to_proto(EntryId id) {
   v1::TransactionId message;
@@ -356,9 +348,9 @@ v1::ReadResponse::Answer to_proto(uint64_t query_id, const ReadAnswer& answer) {
   } else if (const auto* status_answer = std::get_if<StatusAnswer>(&answer)) {
     *message.mutable_status() = to_proto(*status_answer);
   } else {
-    const grpc::Status status = to_grpc_status(std::get<Error>(answer));
-    message.mutable_failure()->set_code(status.error_code());
-    message.mutable_failure()->set_message(status.error_message());
+    const http2::Status status = http2::to_status(std::get<Error>(answer));
+    message.mutable_failure()->set_code(static_cast<uint32_t>(status.code));
+    message.mutable_failure()->set_message(status.message);
   }
   return message;
 }
@@ -366,10 +358,8 @@ v1::ReadResponse::Answer to_proto(uint64_t query_id, const ReadAnswer& answer) {
 ReadAnswer from_proto(const v1::ReadResponse::Answer& message) {
   if (message.has_balance()) return from_proto(message.balance());
   if (message.has_status()) return from_proto(message.status());
-  const uint32_t code = message.failure().code();
-  return from_grpc_status(
-      {code <= grpc::UNAUTHENTICATED ? static_cast<grpc::StatusCode>(code) : grpc::UNKNOWN,
-       message.failure().message()});
+  const auto code = static_cast<http2::StatusCode>(std::min<uint32_t>(message.failure().code(), UINT8_MAX));
+  return http2::to_error({code, message.failure().message()});
 }
 
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {

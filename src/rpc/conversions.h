@@ -8,8 +8,6 @@
 
 namespace lemark {
 
-// The gRPC message limit of both sides. It holds the largest batch, and a separate receipt for each transfer.
-constexpr int max_rpc_message_bytes = 8 << 20;
 // One message of a Submit stream holds at most this many requests or responses. A sender adds no
 // more once the message has submit_group_bytes.
 constexpr int max_submit_group_count = 256;

@@ -1,16 +1,13 @@
 """Clients keep working across governance changes, a disaster recovery and half-open connections."""
 
 import shutil
-import socket
-import socketserver
-import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
-from select import select
+from contextlib import ExitStack
 
 import pytest
 
 from lemark import Client, PermissionDeniedError, Transfer
+from support.client_proxy import start_client_proxies
 from support.gateway import Gateway
 from support.governance import apply_change, generate_party_key, run_transfer
 from support.payments import CSV_HEADER, get_current_time
@@ -96,35 +93,9 @@ def test_running_clients_adopt_a_disaster_recovery(cluster, tmp_path):
     assert read_gateway_balance(gateway) == -300
 
 
-class Firewall(socketserver.ThreadingTCPServer):
-    """A proxy that discards the bytes of all existing connections whenever `generation` changes."""
-
-    allow_reuse_address = daemon_threads = True
-    generation = 0
-
-    def __init__(self, address, target_port):
-        host, port = address.split(":")
-        super().__init__((host, int(port)), None)
-        self.target_port = target_port
-        threading.Thread(target=self.serve_forever, daemon=True).start()
-
-    def finish_request(self, source, _):
-        generation = self.generation
-        with suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
-            while data := (reader := select([source, target], [], [])[0][0]).recv(1 << 16):
-                if generation == self.generation:
-                    (target if reader is source else source).sendall(data)
-
-
 def test_clients_replace_half_open_connections(cluster, tmp_path):
-    client = cluster.connect_client("bank01")
     with ExitStack() as stack:
-        firewalls = []
-        for replica, port in zip(client.configuration.replicas, find_free_ports(3)):
-            cluster.stop_replica(replica.name)
-            firewalls.append(stack.enter_context(Firewall(replica.client_address, port)))
-            stack.callback(firewalls[-1].shutdown)
-            cluster.start_replica(replica.name, {"client_listen_address": f"127.0.0.1:{port}"})
+        firewalls = start_client_proxies(stack, cluster).values()
         gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 15)
         client = cluster.connect_client("bank01", timeout=18)
         client.submit_transfer(Transfer("first", "bank01", "bank02", 100, "EUR"))

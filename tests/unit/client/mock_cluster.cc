@@ -31,7 +31,8 @@ class MockStream final : public http2::Stream {
   void answer_requests() {
     for (; is_open() && !requests_.empty(); requests_.pop_front()) {
       if (answer_request_(*this, requests_.front())) continue;
-      get_loop().schedule_task(http2::Clock::now() + poll_interval, [self = share_as<MockStream>()] { self->answer_requests(); });
+      get_loop().schedule_task(http2::Clock::now() + poll_interval,
+                               [self = share_as<MockStream>()] { self->answer_requests(); });
       return;
     }
   }
@@ -48,9 +49,13 @@ class MockCluster::Service {
     const auto accept_call = [this](const http2::IncomingCall& call) {
       return std::make_shared<MockStream>(std::bind_front(&Service::answer_request, this, call.headers.path));
     };
-    const auto find_quota = [quota = std::make_shared<http2::Quota>(http2::QuotaLimits())](const PublicKey&) { return quota; };
-    server_.emplace(http2::ServerOptions{.listen_address = record.client_address, .find_quota = find_quota, .accept_call = accept_call},
-                    issue_server_identity(make_replica_key(id_)));
+    const auto find_quota = [quota = std::make_shared<http2::Quota>(http2::QuotaLimits())](const PublicKey&) {
+      return quota;
+    };
+    server_.emplace(
+        http2::ServerOptions{
+            .listen_address = record.client_address, .find_quota = find_quota, .accept_call = accept_call},
+        issue_server_identity(make_replica_key(id_)));
   }
 
   void stop_server() { server_.reset(); }
@@ -74,11 +79,17 @@ class MockCluster::Service {
     } else if (path.ends_with("/Read")) {
       stream.send_proto(answer_reads(http2::parse_proto<v1::ReadRequest>(encoded)));
     } else if (path.ends_with("/GetReplicaStatus")) {
-      const auto response = to_proto(ReplicaStatus{.id = id_, .term = mock_term, .leader = behavior.reported_leader.value_or(cluster_.leader_), .commit_index = get_commit_index(), .format_version = cluster_.format_version_});
-      stream.get_loop().schedule_task(http2::Clock::now() + behavior.status_delay, [self = stream.shared_from_this(), response] {
-        self->send_proto(response);
-        self->finish_output();
-      });
+      const auto response =
+          to_proto(ReplicaStatus{.id = id_,
+                                 .term = mock_term,
+                                 .leader = behavior.reported_leader.value_or(cluster_.leader_),
+                                 .commit_index = get_commit_index(),
+                                 .format_version = cluster_.format_version_});
+      stream.get_loop().schedule_task(http2::Clock::now() + behavior.status_delay,
+                                      [self = stream.shared_from_this(), response] {
+                                        self->send_proto(response);
+                                        self->finish_output();
+                                      });
     } else {
       stream.finish_output({http2::StatusCode::unimplemented, path});
     }
@@ -88,7 +99,8 @@ class MockCluster::Service {
   ReadAnswer answer_query(const BalanceQuery& query) const {
     const auto account = cluster_.ledger_->find_committed_account(query.account, query.currency);
     if (!account) return Error(ErrorCode::not_found, "no such account");
-    return BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence, get_commit_index()};
+    return BalanceAnswer{account->balance_minor, account->debit_cap_minor, account->sequence,
+                         get_commit_index()};
   }
 
   v1::ReadResponse answer_reads(const v1::ReadRequest& request) {
@@ -99,16 +111,18 @@ class MockCluster::Service {
       return answer_query(query);
     };
     for (const auto& query : request.queries()) {
-      auto& answer = *response.add_answers() = to_proto(query_id++, std::visit(log_and_answer, from_proto(query)));
-      if (answer.has_balance() && behavior.edit_balance_response) behavior.edit_balance_response(*answer.mutable_balance());
-      if (answer.has_status() && behavior.edit_status_response) behavior.edit_status_response(*answer.mutable_status());
+      auto& answer = *response.add_answers() =
+          to_proto(query_id++, std::visit(log_and_answer, from_proto(query)));
+      if (answer.has_balance() && behavior.edit_balance_response)
+        behavior.edit_balance_response(*answer.mutable_balance());
+      if (answer.has_status() && behavior.edit_status_response)
+        behavior.edit_status_response(*answer.mutable_status());
     }
     if (behavior.edit_read_response) behavior.edit_read_response(response);
     return response;
   }
 
   std::optional<v1::SubmitResponse> answer_submission(const v1::SubmitRequest& request) {
-    const std::lock_guard lock(cluster_.mutex_);
     const SharedBytes encoded =
         request.uncompressed_size() == 0
             ? SharedBytes(request.batch())
@@ -156,8 +170,7 @@ class MockCluster::Service {
 
   MockCluster& cluster_;
   const ReplicaId id_;
-  std::shared_ptr<ReloadableServerCredentials> credentials_;
-  std::unique_ptr<grpc::Server> server_;
+  std::optional<http2::Server> server_;
 };
 
 MockCluster::MockCluster(size_t replica_count, FormatVersion format_version)

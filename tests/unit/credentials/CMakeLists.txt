@@ -1,1 +1,1 @@
-lemark_add_test(credentials lemark_rpc lemark_transport)
+lemark_add_test(credentials lemark_http2)

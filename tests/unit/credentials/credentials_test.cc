@@ -1,11 +1,9 @@
-#include "rpc/credentials.h"
-
 #include <gmock/gmock.h>
 
 #include "common/error.h"
 #include "common/text.h"
-#include "lemark/v1/ledger.grpc.pb.h"
-#include "transport/socket_address.h"
+#include "http2/blocking_stream.h"
+#include "http2/server.h"
 
 namespace lemark {
 namespace {
@@ -13,40 +11,41 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-class CallerRecorder : public v1::Ledger::Service {
+class CallerReporter : public http2::Stream {
  public:
-  grpc::Status GetReplicaStatus(grpc::ServerContext* context, const v1::GetReplicaStatusRequest* /*request*/,
-                                v1::GetReplicaStatusResponse* response) override {
-    response->set_role(to_hex(get_caller_key(*context).value()));
-    return grpc::Status::OK;
+  explicit CallerReporter(const PublicKey& key) : key_(key) {}
+
+ private:
+  void handle_message(ByteView /*message*/) override {
+    send_message(key_);
+    finish_output();
   }
+
+  PublicKey key_;
 };
 
 class CredentialsTest : public testing::Test {
  protected:
-  CredentialsTest() {
-    grpc::ServerBuilder builder;
-    add_tls_port(builder, address_, credentials_);
-    builder.RegisterService(&service_);
-    server_ = builder.BuildAndStart();
-  }
-
   // Returns the caller's key as the server saw it, or nothing if the call fails.
   std::optional<std::string> call_server(const PublicKey& expected_server_key) {
-    grpc::ClientContext context;
-    v1::GetReplicaStatusResponse response;
-    const auto stub = v1::Ledger::NewStub(create_pinned_channel(address_, expected_server_key, client_key_));
-    if (!stub->GetReplicaStatus(&context, {}, &response).ok()) return std::nullopt;
-    return response.role();
+    try {
+      return to_hex(http2::call_method({fmt::format("127.0.0.1:{}", server_.get_port()), expected_server_key,
+                                        http2::create_client_context(client_key_)},
+                                       {"/test/GetCaller"}, ""));
+    } catch (const Error&) {
+      return std::nullopt;
+    }
   }
 
   SigningKey server_key_ = SigningKey::generate_key();
   SigningKey client_key_ = SigningKey::generate_key();
-  std::string address_ = fmt::format("127.0.0.1:{}", find_free_ports(1).front());
-  std::shared_ptr<ReloadableServerCredentials> credentials_ =
-      std::make_shared<ReloadableServerCredentials>(issue_server_identity(server_key_));
-  CallerRecorder service_;
-  std::unique_ptr<grpc::Server> server_;
+  http2::Server server_{{.listen_address = "127.0.0.1:0",
+                         .find_quota = [](const PublicKey&) { return nullptr; },
+                         .accept_call =
+                             [](const http2::IncomingCall& call) {
+                               return std::make_shared<CallerReporter>(call.client_key.value());
+                             }},
+                        issue_server_identity(server_key_)};
 };
 
 TEST_F(CredentialsTest, ServerSeesCallerKey) {
@@ -59,7 +58,7 @@ TEST_F(CredentialsTest, ClientRejectsOtherServerKey) {
 
 TEST_F(CredentialsTest, NewConnectionsUseReplacedIdentity) {
   const SigningKey next_key = SigningKey::generate_key();
-  credentials_->replace_identity(issue_server_identity(next_key));
+  server_.replace_identity(issue_server_identity(next_key));
   EXPECT_NE(call_server(next_key.get_public_key()), std::nullopt);
   EXPECT_EQ(call_server(server_key_.get_public_key()), std::nullopt);
 }
