@@ -66,13 +66,15 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
     progress_start_time_ = now;
   }
 
-  // One mismatch can be a change of leader that has not reached every replica.
-  const bool has_live_leader = leader != no_replica && !replicas_[leader].is_unhealthy;
-  state.leader_mismatch_count =
-      has_live_leader && status->leader != leader ? state.leader_mismatch_count + 1 : 0;
+  // Unless the leader has answered since, a mismatch can be the start of an election.
+  state.leader_mismatch_time = leader == no_replica || status->leader == leader
+                                   ? TimePoint::max()
+                                   : std::min(state.leader_mismatch_time, now);
+  const bool is_cut_off =
+      leader != no_replica && replicas_[leader].answered_poll_time > state.leader_mismatch_time;
   const bool is_lagging = status->commit_index < std::min(state.required_commit_index, commit_index_);
   if (is_lagging && !state.is_unhealthy) suspend_replica(replica, now);
-  state.is_unhealthy = is_lagging || state.leader_mismatch_count > 1 || status->role == "recovering";
+  state.is_unhealthy = is_lagging || is_cut_off || status->role == "recovering";
 
   const TimePoint majority_poll_time = compute_majority_value(&ReplicaState::answered_poll_time);
   visit_replicas(voters_, [&](ReplicaId voter) {

@@ -45,7 +45,7 @@ class ReplicaHealth {
     TimePoint answered_poll_time;
     LogIndex commit_index = 0;
     Duration round_trip = Duration::max();
-    int leader_mismatch_count = 0;
+    TimePoint leader_mismatch_time = TimePoint::max();  // Since then it has not named the majority's leader.
     bool is_unhealthy = false;
     TimePoint refusal_expiry_time;
     TimePoint suspension_expiry_time;
