@@ -198,6 +198,7 @@ void Connection::read_socket() {
 }
 
 void Connection::process_input() {
+  if (!tls_.get_input().empty()) silent_interval_count_ = 0;
   input_cost_bytes_ += tls_.get_input().size();
   std::array<uint8_t, tls_record_bytes> plaintext;  // NOLINT(*-member-init)
   // `plaintext` takes a whole record, so OpenSSL holds none back once it has consumed the input.

@@ -113,9 +113,9 @@ bool forward_forged_batch(Interception& interception) {
 }
 
 void send_group(Interception& interception, ReplicaId leader, const std::vector<SharedBatch>& batches) {
-  interception.send_message(
-      leader, BatchGroup{interception.random.draw_number(), 0,
-                         std::vector<std::optional<LogIndex>>(batches.size()), compress_batches(batches)});
+  interception.send_message(leader, BatchGroup{interception.random.draw_number(), 0,
+                                               std::vector<std::optional<LogIndex>>(batches.size()),
+                                               /*is_shared=*/false, compress_batches(batches)});
 }
 
 bool forge_group(Interception& interception) {
