@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "ledger/huge_pages.h"
+
 namespace lemark {
 
 // An array that grows in chunks, so that no append copies more than one chunk. Only the first chunk
@@ -23,7 +25,7 @@ class ChunkedArray {
  private:
   static constexpr size_t chunk_size = 4096;
 
-  std::vector<std::vector<Element>> chunks_;
+  std::vector<HugePageVector<Element>> chunks_;
   size_t size_ = 0;
 };
 

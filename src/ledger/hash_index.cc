@@ -16,7 +16,7 @@ void HashIndex::store_slot(Shard& shard, Slot slot) {
 void HashIndex::grow_shard(Shard& shard) {
   constexpr size_t min_slot_count = 8;
   const size_t slot_count = std::max(min_slot_count, 2 * shard.slots.size());
-  std::vector<Slot> old_slots = std::exchange(shard.slots, std::vector<Slot>(slot_count));
+  HugePageVector<Slot> old_slots = std::exchange(shard.slots, HugePageVector<Slot>(slot_count));
   shard.mask = static_cast<uint32_t>(slot_count - 1);
   // Half of the slots are empty, so a branch on that would be mispredicted.
   size_t used_count = 0;

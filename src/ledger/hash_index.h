@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/memory_corruption.h"
+#include "ledger/huge_pages.h"
 #include "ledger/prefetch.h"
 
 namespace lemark {
@@ -55,7 +56,7 @@ class HashIndex {
     uint32_t position = no_position;
   };
   struct Shard {
-    std::vector<Slot> slots;  // Empty, or a power of two in size and at most half full.
+    HugePageVector<Slot> slots;  // Empty, or a power of two in size and at most half full.
     uint32_t mask = 0;
     uint32_t entry_count = 0;
   };

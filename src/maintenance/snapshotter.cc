@@ -116,8 +116,10 @@ void Snapshotter::start_build() {
       if (build_queue_.empty() || build_queue_.front()->log.checkpoint.id != built.snapshot->id.last_id)
         return;
       std::shared_ptr<const void> finished_input = build_queue_.front();
+      SharedStoredReferences replaced_references = ledger_.get_stored_references();
       finish_build(built);
       free_on_snapshot_queue(std::move(finished_input));
+      free_on_snapshot_queue(std::move(replaced_references));
       send_signatures();
     };
   });

@@ -3,25 +3,28 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <memory>
 #include <span>
 #include <vector>
+
+#include "ledger/huge_pages.h"
 
 namespace lemark {
 
 constexpr size_t filter_chunk_bytes = size_t{16} << 10;
 
 struct FilterChunkDeleter {
-  void operator()(void* chunk) const;
+  void operator()(void* chunk) const { free_huge_page_block(chunk, filter_chunk_bytes); }
 };
 using FilterChunk = std::unique_ptr<void, FilterChunkDeleter>;
 
-// Returns filter_chunk_bytes of zeros from a process-wide pool of huge pages, which never shrinks.
-// Thread-safe.
-FilterChunk allocate_filter_chunk();
+// Returns filter_chunk_bytes of zeros.
+inline FilterChunk allocate_filter_chunk() {
+  return FilterChunk(std::memset(allocate_huge_page_block(filter_chunk_bytes), 0, filter_chunk_bytes));
+}
 
-// A zero-initialized array of integers. Filters are probed at random, so that with ordinary pages
-// most of a lookup's time would be TLB misses. Chunks of one size also cannot fragment the heap.
+// A zero-initialized array of integers, in huge pages. Chunks of one size cannot fragment their pool.
 template <typename Element>
 class FilterArray {
  public:

@@ -1,0 +1,74 @@
+#include "ledger/huge_pages.h"
+
+#include <sys/mman.h>
+
+#include <map>
+#include <mutex>
+#include <new>
+#include <span>
+
+namespace lemark {
+namespace {
+
+constexpr size_t huge_page_bytes = size_t{2} << 20;
+// Large enough that its unaligned ends, which get ordinary pages, are a small part.
+constexpr size_t region_bytes = 32 * huge_page_bytes;
+constexpr size_t block_alignment = 64;
+
+class BlockPool {
+ public:
+  void* take_block(size_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    if (std::vector<void*>& blocks = free_blocks_[byte_count]; !blocks.empty()) {
+      void* block = blocks.back();
+      blocks.pop_back();
+      return block;
+    }
+    if (unused_bytes_.size() < byte_count) add_region();
+    void* block = unused_bytes_.data();
+    unused_bytes_ = unused_bytes_.subspan(byte_count);
+    return block;
+  }
+
+  void return_block(void* block, size_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    free_blocks_[byte_count].push_back(block);
+  }
+
+ private:
+  // The region becomes resident one huge page at a time, as its blocks are first used.
+  void add_region() {
+    void* region = mmap(nullptr, region_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (region == MAP_FAILED) throw std::bad_alloc();
+    madvise(region, region_bytes, MADV_HUGEPAGE);  // Only a hint.
+    unused_bytes_ = {static_cast<std::byte*>(region), region_bytes};
+  }
+
+  std::mutex mutex_;
+  std::map<size_t, std::vector<void*>> free_blocks_;  // By size.
+  std::span<std::byte> unused_bytes_;
+};
+
+// It is never destroyed, since a static object may free its blocks at exit.
+BlockPool& get_block_pool() {
+  static auto* const pool = new BlockPool();  // NOLINT(*-non-const-global-variables)
+  return *pool;
+}
+
+bool is_pooled_size(size_t byte_count) {
+  return byte_count >= 4096 && byte_count <= huge_page_bytes && byte_count % block_alignment == 0;
+}
+
+}  // namespace
+
+void* allocate_huge_page_block(size_t byte_count) {
+  if (is_pooled_size(byte_count)) return get_block_pool().take_block(byte_count);
+  return operator new (byte_count, std::align_val_t{block_alignment});
+}
+
+void free_huge_page_block(void* block, size_t byte_count) {
+  if (is_pooled_size(byte_count)) return get_block_pool().return_block(block, byte_count);
+  operator delete (block, std::align_val_t{block_alignment});
+}
+
+}  // namespace lemark
