@@ -77,11 +77,20 @@ uint64_t RunFilter::compute_header_checksum() const {
   return compute_checksum(get_object_bytes(block_digests_), sum_words(prefix_bits_, slot_count_));
 }
 
+uint64_t RunFilter::compute_array_checksum() const {
+  uint64_t checksum = compute_checksum(get_object_bytes(bucket_checksums_));
+  const auto add_bytes = [&](ByteView bytes) { checksum += compute_checksum(bytes); };
+  buckets_.visit_chunks(add_bytes);
+  fingerprints_.visit_chunks(add_bytes);
+  return checksum;
+}
+
 void RunFilter::compute_checksums() {
   bucket_checksums_.resize(buckets_.size() - 1);
   for (size_t index = 0; index < bucket_checksums_.size(); ++index)
     bucket_checksums_[index] = compute_bucket_checksum(index);
   header_checksum_ = compute_header_checksum();
+  array_checksum_ = compute_array_checksum();
 }
 
 void RunFilter::verify_bucket(size_t index) const {
@@ -94,7 +103,7 @@ void RunFilter::verify_block_digests() const {
 
 void RunFilter::verify_checksums() const {
   verify_block_digests();
-  for (size_t index = 0; index < bucket_checksums_.size(); ++index) verify_bucket(index);
+  require_intact(array_checksum_ == compute_array_checksum(), filter_name);
 }
 
 Bytes RunFilter::encode_filter() const {

@@ -64,6 +64,7 @@ class RunFilter {
   void compute_checksums();
   uint16_t compute_bucket_checksum(size_t index) const;
   uint64_t compute_header_checksum() const;
+  uint64_t compute_array_checksum() const;
   void verify_bucket(size_t index) const;
   static uint16_t get_fingerprint(const RecordKey& key) { return static_cast<uint16_t>(key.low); }
   uint64_t get_slot(const RecordKey& key) const {
@@ -75,9 +76,10 @@ class RunFilter {
   FilterArray<Bucket> buckets_;
   FilterArray<uint16_t> fingerprints_;
   std::vector<Digest> block_digests_;
-  // These two are not stored.
+  // These are not stored.
   std::vector<uint16_t> bucket_checksums_;
   uint64_t header_checksum_ = 0;
+  uint64_t array_checksum_ = 0;
 };
 
 }  // namespace lemark
