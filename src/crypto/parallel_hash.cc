@@ -13,10 +13,9 @@ namespace lemark {
 #ifdef __x86_64__
 namespace {
 
-// With fewer messages, or with a long one among them, most lanes would idle.
-constexpr ptrdiff_t min_parallel_count = 8;
+constexpr size_t wide_lane_count = 16;
 
-bool has_parallel_size(ByteView message) { return message.size() >= 256 && message.size() <= 16'384; }
+bool has_parallel_size(ByteView message) { return message.size() >= 128 && message.size() <= 16'384; }
 
 // The library has no code for other CPUs, even for SHA-256.
 bool is_cpu_supported() {
@@ -24,19 +23,40 @@ bool is_cpu_supported() {
          __builtin_cpu_supports("sse4.2");
 }
 
-IMB_MGR* get_job_manager() {
-  thread_local const auto manager = [] {
-    std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> created(alloc_mb_mgr(0), free_mb_mgr);
-    LEMARK_CHECK(created != nullptr, "alloc_mb_mgr failed");
+using JobManager = std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>;
+
+JobManager create_job_manager(bool uses_avx) {
+  JobManager manager(alloc_mb_mgr(0), free_mb_mgr);
+  LEMARK_CHECK(manager != nullptr, "alloc_mb_mgr failed");
+  if (uses_avx) {
+    init_mb_mgr_auto(manager.get(), nullptr);
+  } else {
+    init_mb_mgr_sse(manager.get());
+  }
+  return manager;
+}
+
+// Returns nullptr if hashing one message at a time is fastest.
+IMB_MGR* select_job_manager(std::span<const ByteView> messages) {
+  size_t count = 0;
+  size_t total_bytes = 0;
+  size_t max_bytes = 0;
+  for (const ByteView message : messages) {
+    if (!has_parallel_size(message)) continue;
+    ++count;
+    total_bytes += message.size();
+    max_bytes = std::max(max_bytes, message.size());
+  }
+  if (count < 4 || !is_cpu_supported()) return nullptr;
+  // The widest code wins only if the longest message leaves few of its lanes idle.
+  if (total_bytes >= max_bytes * (wide_lane_count - 2)) {
     // The library's own detection would use AVX although the kernel has disabled it.
-    if (__builtin_cpu_supports("avx")) {
-      init_mb_mgr_auto(created.get(), nullptr);
-    } else {
-      init_mb_mgr_sse(created.get());
-    }
-    return created;
-  }();
-  return manager.get();
+    thread_local const JobManager wide_manager = create_job_manager(__builtin_cpu_supports("avx"));
+    return wide_manager.get();
+  }
+  // With the SHA extensions, the SSE code interleaves two messages.
+  thread_local const JobManager narrow_manager = create_job_manager(false);
+  return (narrow_manager->features & IMB_FEATURE_SHANI) != 0 ? narrow_manager.get() : nullptr;
 }
 
 void check_job(const IMB_JOB* job) {
@@ -44,8 +64,7 @@ void check_job(const IMB_JOB* job) {
                static_cast<int>(job->status));
 }
 
-void compute_in_parallel(std::span<const ByteView> messages, std::span<Digest> digests) {
-  IMB_MGR* manager = get_job_manager();
+void compute_in_parallel(IMB_MGR* manager, std::span<const ByteView> messages, std::span<Digest> digests) {
   for (size_t index = 0; index < messages.size(); ++index) {
     if (!has_parallel_size(messages[index])) {
       digests[index] = compute_sha256({messages[index]});
@@ -71,9 +90,7 @@ void compute_in_parallel(std::span<const ByteView> messages, std::span<Digest> d
 
 void compute_each_sha256(std::span<const ByteView> messages, std::span<Digest> digests) {
 #ifdef __x86_64__
-  if (is_cpu_supported() && std::ranges::count_if(messages, has_parallel_size) >= min_parallel_count) {
-    return compute_in_parallel(messages, digests);
-  }
+  if (IMB_MGR* manager = select_job_manager(messages)) return compute_in_parallel(manager, messages, digests);
 #endif
   std::ranges::transform(messages, digests.begin(),
                          [](ByteView message) { return compute_sha256({message}); });

@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "common/text.h"
 #include "crypto/parallel_hash.h"
+#include "receipt/batch_list.h"
 #include "receipt/configuration.h"
 #include "receipt/merkle.h"
 
@@ -31,7 +32,7 @@ BatchItem make_batch_item(std::string_view member, const Transfer& transfer) {
           transfer.payload};
 }
 
-// Fills every member except tree_size, root and signature_commitment.
+// Leaves tree_size and every digest zero.
 std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   if (encoded.size() > max_batch_bytes) {
     throw_error(ErrorCode::invalid_argument, "batch has {} bytes, the limit is {}", encoded.size(),
@@ -50,29 +51,47 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   validate_party_name("member", batch->member);
   validate_transfer_count(transfer_count);
 
-  std::array<Digest, max_batch_transfer_count> digests;
-  std::vector<ByteView> payloads(transfer_count);
   batch->items.reserve(transfer_count);
   for (uint32_t offset = 0; offset < transfer_count; ++offset) {
     const auto transfer = reader.read_value<Transfer>();
     validate_transfer(transfer);
-    payloads[offset] = batch->items.emplace_back(make_batch_item(batch->member, transfer)).payload;
+    batch->items.push_back(make_batch_item(batch->member, transfer));
   }
   if (version == salted_format_version) reader.read_fields(batch->salt_seed.emplace());
   reader.expect_end();
-  compute_each_sha256(payloads, digests);
-  for (uint32_t offset = 0; offset < transfer_count; ++offset) {
-    BatchItem& item = batch->items[offset];
-    item.fields.payload_digest = digests[offset];
-    item.transfer_digest = compute_transfer_digest(item.fields);
-  }
   return batch;
+}
+
+void set_transfer_digests(std::span<const std::shared_ptr<SignedBatch>> batches) {
+  std::vector<ByteView> payloads;
+  payloads.reserve(batches.size() == 1 ? batches.front()->items.size() : batches.size());
+  for (const auto& batch : batches) {
+    for (const BatchItem& item : batch->items) payloads.push_back(item.payload);
+  }
+  std::vector<Digest> digests(payloads.size());
+  compute_each_sha256(payloads, digests);
+  auto digest = digests.begin();
+  for (const auto& batch : batches) {
+    for (BatchItem& item : batch->items) {
+      item.fields.payload_digest = *digest++;
+      item.transfer_digest = compute_transfer_digest(item.fields);
+    }
+  }
 }
 
 void set_tree_root(SignedBatch& batch) {
   const std::vector<Digest> leaves = compute_tree_leaves(batch);
   batch.tree_size = static_cast<uint32_t>(leaves.size());
   batch.root = compute_merkle_root(leaves);
+}
+
+void set_digests(std::span<const std::shared_ptr<SignedBatch>> batches) {
+  set_transfer_digests(batches);
+  for (const auto& batch : batches) {
+    set_tree_root(*batch);
+    batch->signature_commitment =
+        compute_signature_commitment(batch->public_key, batch->tree_size, batch->root, batch->signature);
+  }
 }
 
 // Like the nonce of an Ed25519 signature, the seed is a secret function of the key and the content.
@@ -190,6 +209,7 @@ SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& 
   // The salt seed and the signature depend on the digests, so they are filled in after decoding.
   write_header({});
   const auto batch = decode_batch(SharedBytes(buffer, *buffer));
+  set_transfer_digests({&batch, 1});
   if (batch->salt_seed) {
     batch->salt_seed = derive_salt_seed(key, *batch);
     std::ranges::copy_backward(*batch->salt_seed, buffer->end());
@@ -215,10 +235,16 @@ SharedBatch sign_batch(std::string_view origin, std::string_view member, const S
 
 SharedBatch parse_batch(SharedBytes encoded) {
   const auto batch = decode_batch(std::move(encoded));
-  set_tree_root(*batch);
-  batch->signature_commitment =
-      compute_signature_commitment(batch->public_key, batch->tree_size, batch->root, batch->signature);
+  set_digests({&batch, 1});
   return batch;
+}
+
+std::vector<SharedBatch> parse_batch_list(const SharedBytes& content) {
+  std::vector<std::shared_ptr<SignedBatch>> batches;
+  ByteReader reader(content);
+  while (!reader.get_remaining().empty()) batches.push_back(decode_batch(reader.read_value<SharedBytes>()));
+  set_digests(batches);
+  return {std::make_move_iterator(batches.begin()), std::make_move_iterator(batches.end())};
 }
 
 }  // namespace lemark

@@ -1,7 +1,8 @@
 #include "wire/block.h"
 
-#include "common/codec.h"
 #include "common/compression.h"
+#include "common/error.h"
+#include "receipt/batch_list.h"
 #include "wire/frame.h"
 
 namespace lemark {
@@ -15,11 +16,7 @@ constexpr size_t max_decompressed_bytes = max_frame_batch_bytes + max_frame_batc
 std::vector<SharedBatch> decompress_block(ByteView block) {
   if (get_first_frame_size(block) != block.size())
     throw_error(ErrorCode::invalid_argument, "the block is not one zstd frame");
-  std::vector<SharedBatch> batches;
-  const SharedBytes content = decompress_bytes(block, max_decompressed_bytes);
-  ByteReader reader(content);
-  while (!reader.get_remaining().empty()) batches.push_back(parse_batch(reader.read_value<SharedBytes>()));
-  return batches;
+  return parse_batch_list(decompress_bytes(block, max_decompressed_bytes));
 }
 
 std::vector<SharedBatch> read_blocks(

@@ -29,6 +29,11 @@ TEST(ParallelHashTest, AgreesWithSingleHashForEverySize) {
   expect_single_digests(sizes);
 }
 
+TEST(ParallelHashTest, AgreesWithSingleHashForFewMessagesOfEverySize) {
+  for (size_t size = 0; size < 2200; ++size)
+    expect_single_digests({size, 200, size + 64, 16'384 - size, 129});
+}
+
 TEST(ParallelHashTest, AgreesWithSingleHashForEveryCount) {
   for (size_t count = 0; count <= 70; ++count) expect_single_digests(std::vector<size_t>(count, 1024));
 }
