@@ -44,16 +44,14 @@ void append_key_table(std::span<const uint64_t> entries, EncodedSegment& segment
     offsets[get_bucket_index(entry, bucket_count) + 1] += sizeof entry;
   }
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  size_t bucket_offset = object.size();
+  const std::vector<size_t> bucket_offsets = offsets;
   object.resize(offsets.back());
   for (const uint64_t entry : entries) {
     size_t& offset = offsets[get_bucket_index(entry, bucket_count)];
     std::memcpy(&object[offset], &entry, sizeof entry);
     offset += sizeof entry;
   }
-  for (size_t bucket = 0; bucket < bucket_count; bucket_offset = offsets[bucket++]) {
-    segment.manifest.buckets.push_back(make_extent(object, bucket_offset, offsets[bucket]));
-  }
+  segment.manifest.buckets = make_extents(object, bucket_offsets);
   segment.manifest.index_object = make_extent(object, 0, object.size());
 }
 

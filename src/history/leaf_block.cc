@@ -10,28 +10,42 @@ constexpr uint8_t block_version = 1;
 constexpr size_t block_leaf_count = size_t{1} << block_level;
 constexpr size_t max_transfer_string_bytes = UINT8_MAX;
 
+// Bounds the differences of a leaf apart from a control body: five strings, two digests and the varints.
+constexpr size_t max_difference_bytes = 1536;
+
+// Writes into a buffer that is known to be large enough.
+struct UncheckedOutput {
+  void append_varint(uint64_t value) {
+    for (; value >= 0x80; value >>= 7) *next++ = static_cast<uint8_t>(value | 0x80);
+    *next++ = static_cast<uint8_t>(value);
+  }
+  void append_bytes(ByteView bytes) { next = std::ranges::copy(bytes, next).out; }
+
+  uint8_t* next;
+};
+
 // Each write_difference appends nothing and returns false if the values are equal.
 template <ScalarField Value>
-bool write_difference(Value& previous, Value value, Bytes& output) {
+bool write_difference(Value& previous, Value value, UncheckedOutput& output) {
   if (value == previous) return false;
   const uint64_t difference =
       static_cast<uint64_t>(value) - static_cast<uint64_t>(std::exchange(previous, value));
-  append_varint(encode_zigzag(static_cast<int64_t>(difference)), output);
+  output.append_varint(encode_zigzag(static_cast<int64_t>(difference)));
   return true;
 }
 
-bool write_difference(Digest& previous, const Digest& value, Bytes& output) {
+bool write_difference(Digest& previous, const Digest& value, UncheckedOutput& output) {
   if (value == previous) return false;
-  ByteWriter(output).write_fields(previous = value);
+  output.append_bytes(previous = value);
   return true;
 }
 
-bool write_difference(std::string& previous, std::string_view value, Bytes& output) {
+bool write_difference(std::string& previous, std::string_view value, UncheckedOutput& output) {
   const size_t prefix_size = std::ranges::mismatch(value, previous).in1 - value.begin();
   if (prefix_size == value.size() && prefix_size == previous.size()) return false;
-  append_varint(prefix_size, output);
-  append_varint(value.size() - prefix_size, output);
-  ByteWriter(output).write_raw(to_byte_view(value.substr(prefix_size)));
+  output.append_varint(prefix_size);
+  output.append_varint(value.size() - prefix_size);
+  output.append_bytes(to_byte_view(value.substr(prefix_size)));
   previous = value;
   return true;
 }
@@ -83,13 +97,14 @@ void LeafBlockWriter::append_leaf(const Leaf& leaf) {
   const TransferFields& fields = body.fields;
   const ExecutionResult& result = body.result;
   ++previous_.index;
-  differences_.clear();
+  differences_.resize(max_difference_bytes + control_body.size());
+  UncheckedOutput output{differences_.data()};
   uint64_t mask = 0;
   const auto write_differences = [&](const auto&... values) {
     std::apply(
         [&](auto&... previous) {
           unsigned bit = 0;
-          ((mask |= uint64_t{write_difference(previous, values, differences_)} << bit++), ...);
+          ((mask |= uint64_t{write_difference(previous, values, output)} << bit++), ...);
         },
         LeafFields::tie_fields(previous_));
   };
@@ -99,7 +114,7 @@ void LeafBlockWriter::append_leaf(const Leaf& leaf) {
                     leaf.ledger_time, leaf.kind, result.outcome, fields.operation, result.detail,
                     leaf.id.term, leaf.id.index, control_body);
   append_varint(mask, block_);
-  ByteWriter(block_).write_raw(differences_);
+  ByteWriter(block_).write_raw(ByteView(differences_.data(), output.next));
 }
 
 LeafList decode_leaf_block(ByteView block) {

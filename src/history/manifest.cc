@@ -5,6 +5,7 @@
 
 #include "common/codec.h"
 #include "common/text.h"
+#include "crypto/parallel_hash.h"
 
 namespace lemark {
 namespace {
@@ -41,6 +42,20 @@ void FrameChunk::add_frame(const Frame& frame) {
 Extent make_extent(ByteView object, size_t begin, size_t end) {
   return {static_cast<uint32_t>(begin), static_cast<uint32_t>(end - begin),
           compute_sha256({object.subspan(begin, end - begin)})};
+}
+
+std::vector<Extent> make_extents(ByteView object, std::span<const size_t> offsets) {
+  std::vector<ByteView> contents(offsets.size() - 1);
+  for (size_t index = 0; index < contents.size(); ++index)
+    contents[index] = object.subspan(offsets[index], offsets[index + 1] - offsets[index]);
+  std::vector<Digest> digests(contents.size());
+  compute_each_sha256(contents, digests);
+  std::vector<Extent> extents(contents.size());
+  for (size_t index = 0; index < contents.size(); ++index) {
+    extents[index] = {static_cast<uint32_t>(offsets[index]), static_cast<uint32_t>(contents[index].size()),
+                      digests[index]};
+  }
+  return extents;
 }
 
 ByteView slice_extent(ByteView object, const Extent& extent) {

@@ -107,6 +107,8 @@ struct EncodedSegment {
 
 // Describes the bytes [begin, end) of `object`.
 Extent make_extent(ByteView object, size_t begin, size_t end);
+// The extents between consecutive `offsets`, which are not empty.
+std::vector<Extent> make_extents(ByteView object, std::span<const size_t> offsets);
 // Returns the unverified bytes of `extent`. Throws an Error if `object` ends before them.
 ByteView slice_extent(ByteView object, const Extent& extent);
 // Throws Error(corrupt_data) unless `content` has the size and the digest of `extent`.

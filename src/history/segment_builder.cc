@@ -193,15 +193,21 @@ void SegmentBuilder::encode_blocks(EncodedSegment& segment) const {
   const uint64_t first_block = first_index_ >> block_level;
   const uint64_t last_block = segment.manifest.range.last_index >> block_level;
   std::vector<BlockRecord> page;
+  Bytes& object = segment.index_object;
+  std::vector<size_t> offsets = {object.size()};
   for (uint64_t block = first_block; block <= last_block; ++block) {
     const bool is_partial = block - first_block == blocks_.size();
     const SharedBytes encoded = is_partial ? partial_block_.copy_block() : blocks_[block - first_block];
     const bool has_root = !is_partial && block << block_level >= first_index_;
-    page.push_back({append_extent(encoded.get_view(), segment.index_object),
-                    has_root ? block_tree_.get_node(0, block) : Digest{}});
+    ByteWriter(object).write_raw(encoded.get_view());
+    offsets.push_back(object.size());
+    page.push_back({{}, has_root ? block_tree_.get_node(0, block) : Digest{}});
     if (block == last_block || (block + 1) % (1U << (page_level - block_level)) == 0) {
-      segment.manifest.pages.push_back(append_extent(encode_fields(page), segment.index_object));
+      const std::vector<Extent> extents = make_extents(object, offsets);
+      for (size_t index = 0; index < page.size(); ++index) page[index].extent = extents[index];
+      segment.manifest.pages.push_back(append_extent(encode_fields(page), object));
       page.clear();
+      offsets = {object.size()};
     }
   }
 }
