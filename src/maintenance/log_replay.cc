@@ -10,6 +10,20 @@ constexpr uint64_t entries_per_commit = 20'000;
 
 }  // namespace
 
+void LogReplay::prepare_frames(std::span<const SharedFrame> frames) {
+  const PreparationBasis basis = ledger_.get_preparation_basis();
+  preparations_.assign(frames.size(), {});
+  runtime_.environment.run_parallel_loop(frames.size(), frames.size() / 2, [&](size_t index) {
+    preparations_[index] = capture_error([&] {
+      FramePreparation preparation{decompress_batches(frames[index]->batches)};
+      preparation.lookup = look_up_batches(nullptr, preparation.batches);
+      preparation.transfers = prepare_transfers(basis, preparation.batches);
+      preparation.stated_leaves = hash_stated_leaves(*frames[index], preparation.batches);
+      return preparation;
+    });
+  });
+}
+
 bool LogReplay::accept_record(const LogRecord& record) {
   if (const auto* frame = std::get_if<SharedFrame>(&record)) return accept_frame(*frame);
   remember_certificate(std::get<CommitCertificate>(record));
@@ -37,7 +51,8 @@ void LogReplay::finish_replay() {
 // A frame that needs a damaged run ends the log, as a damaged frame does. The peers then supply both.
 bool LogReplay::look_up_frame(const Frame& frame, FramePreparation& preparation) {
   try {
-    preparation.lookup = replay_check_.look_up_frame(frame, preparation.batches);
+    preparation.lookup =
+        replay_check_.look_up_frame(frame, preparation.batches, std::move(preparation.lookup.value()));
     return true;
   } catch (const Error& error) {
     const bool has_peer = ledger_.get_configuration()->replicas.size() > 1;
@@ -50,18 +65,17 @@ bool LogReplay::look_up_frame(const Frame& frame, FramePreparation& preparation)
 }
 
 bool LogReplay::accept_frame(const SharedFrame& frame) {
-  const auto batches = capture_error([&] { return decompress_batches(frame->batches); });
-  const auto* parsed_batches = std::get_if<std::vector<SharedBatch>>(&batches);
-  FramePreparation preparation;
-  if (parsed_batches != nullptr) preparation.batches = *parsed_batches;
-  if (parsed_batches != nullptr && !look_up_frame(*frame, preparation)) return false;
+  Result<FramePreparation> result = std::move(preparations_.at(0));
+  preparations_.pop_front();
+  auto* preparation = std::get_if<FramePreparation>(&result);
+  if (preparation != nullptr && !look_up_frame(*frame, *preparation)) return false;
   try {
-    if (parsed_batches == nullptr) throw Error(std::get<Error>(batches));
+    if (preparation == nullptr) throw Error(std::get<Error>(result));
     if (frame->header.get_previous_id() != consensus_.get_last_id()) {
       throw_error(ErrorCode::corrupt_data, "it does not follow entry {}",
                   format_transaction_id(consensus_.get_last_id()));
     }
-    frame_log_.accept_frame(frame, preparation, {});
+    frame_log_.accept_frame(frame, *preparation, {});
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;
     spdlog::error("the stored frame at index {} is invalid, so the log ends before it: {}",
@@ -94,11 +108,15 @@ void LogReplay::apply_certificate() {
 }
 
 void LogReplay::replay_log() {
+  runtime_.environment.register_keys(*ledger_.get_configuration());
   frame_log_.set_replaying(true);
   LogStore& store = log_writer_.get_store();
   const LogIndex base_index = consensus_.get_last_id().index;
   try {
-    store.replay_records(base_index + 1, [this](const LogRecord& record) { return accept_record(record); });
+    store.replay_records(
+        base_index + 1, [this](const LogRecord& record) { return accept_record(record); },
+        [this](std::span<const SharedFrame> frames) { prepare_frames(frames); });
+    preparations_.clear();
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::corrupt_data || !snapshotter_.is_repairing()) throw;
     snapshotter_.get_store().get_pieces().remove_damaged_pieces();

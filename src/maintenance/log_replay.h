@@ -34,6 +34,8 @@ class LogReplay {
   void replay_log();
 
  private:
+  // Computes, in parallel, all that the execution of `frames` needs apart from their lookups.
+  void prepare_frames(std::span<const SharedFrame> frames);
   bool accept_record(const LogRecord& record);
   void finish_replay();
   bool look_up_frame(const Frame& frame, FramePreparation& preparation);
@@ -52,7 +54,8 @@ class LogReplay {
   ReplayCheck& replay_check_;
   Snapshotter& snapshotter_;
 
-  std::optional<CommitCertificate> certificate_;  // The highest so far, not yet verified.
+  std::deque<Result<FramePreparation>> preparations_;  // Of the next frames.
+  std::optional<CommitCertificate> certificate_;       // The highest so far, not yet verified.
 };
 
 }  // namespace lemark

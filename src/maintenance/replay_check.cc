@@ -12,7 +12,8 @@ bool depends_on_record(const TransferResult& result) {
 
 }  // namespace
 
-BatchLookup ReplayCheck::look_up_frame(const Frame& frame, std::span<const SharedBatch> batches) {
+BatchLookup ReplayCheck::look_up_frame(const Frame& frame, std::span<const SharedBatch> batches,
+                                       BatchLookup lookup) {
   assumed_keys_.clear();
   const SharedStoredReferences& stored = ledger_.get_stored_references();
   // Execution rejects a frame whose results are malformed or too few.
@@ -21,7 +22,6 @@ BatchLookup ReplayCheck::look_up_frame(const Frame& frame, std::span<const Share
   if (stored == nullptr || results == nullptr || std::ranges::any_of(*results, depends_on_record)) {
     return look_up_batches(stored, batches);
   }
-  BatchLookup lookup = look_up_batches(nullptr, batches);
   lookup.source = stored;
   auto result = results->begin();
   for (const RecordKey& key : lookup.identity_keys) {

@@ -21,7 +21,8 @@ class ReplayCheck : public Component {
       : Component(runtime), conditions_(conditions), ledger_(ledger), consensus_(consensus) {}
 
   // Returns the lookup with which to execute the stored `frame`. Throws the errors of StoredReferences.
-  BatchLookup look_up_frame(const Frame& frame, std::span<const SharedBatch> batches);
+  // `lookup` is the look_up_batches of `batches` without a source.
+  BatchLookup look_up_frame(const Frame& frame, std::span<const SharedBatch> batches, BatchLookup lookup);
   // Call it once the frame of the last look_up_frame has executed.
   void accept_frame(EntryId last_id);
   // Ends the check of the frames through `last_index`, whose root a majority has certified.

@@ -41,14 +41,16 @@ class Environment {
   virtual ~Environment() = default;
 
   virtual void submit_job(JobQueue queue, Job job) = 0;
-  // For jobs of JobQueue::pool: a ParallelLoop on the calling thread and up to `helper_count` others of the
-  // queue.
+  // For jobs of JobQueue::pool, and for the start: a ParallelLoop on the calling thread and up to
+  // `helper_count` others of that queue.
   virtual void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) = 0;
   virtual void schedule_callback(Duration delay, Completion callback) = 0;
   // The peer receives `head` and `tail` as one message. A message may be lost, duplicated or reordered.
   virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) = 0;
   // Announces the peers and clients to accept: once at start, and after each change.
   virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;
+  // Lets the signatures of the parties of `configuration` be checked faster. It authorizes nothing.
+  virtual void register_keys(const Configuration& /*configuration*/) {}
   // The latest version that `replica` reads, as of its last connection, or 0 if it has not connected.
   virtual FormatVersion get_announced_version(ReplicaId replica) = 0;
 

@@ -106,9 +106,13 @@ void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, Shar
   transport_.send_message(peer, channel, std::move(head), std::move(tail));
 }
 
+void ReplicaHost::register_keys(const Configuration& configuration) {
+  for (const ReplicaRecord& replica : configuration.replicas) register_known_key(replica.public_key);
+  for (const MemberRecord& member : configuration.members) register_known_key(member.public_key);
+}
+
 void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> configuration) {
-  for (const ReplicaRecord& replica : configuration->replicas) register_known_key(replica.public_key);
-  for (const MemberRecord& member : configuration->members) register_known_key(member.public_key);
+  register_keys(*configuration);
   transport_.apply_configuration(configuration);
   callers_.apply_configuration(*configuration);
   const std::scoped_lock lock(configuration_mutex_);

@@ -36,6 +36,7 @@ class ReplicaHost : private Environment {
   void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
+  void register_keys(const Configuration& configuration) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   Duration get_monotonic_time() override;
   Timestamp get_wall_time() override;

@@ -16,6 +16,9 @@ namespace {
 constexpr size_t max_buffered_bytes = size_t{1} << 20;
 constexpr size_t max_cached_table_count = 16;
 
+constexpr size_t replay_group_record_count = 128;
+constexpr size_t replay_group_bytes = size_t{4} << 20;
+
 using RecordFilter = std::function<bool(const LogRecord&)>;
 
 bool is_frame_at(const std::optional<LogRecord>& record, LogIndex index) {
@@ -148,8 +151,32 @@ struct LogStore::State {
     return !highest_certificate || certificate.checkpoint.id.index > highest_certificate->checkpoint.id.index;
   }
 
+  // Replays the next records of `reader`, and moves `offset` past each accepted one. Returns false at the end
+  // of the records, or at a rejected one.
+  bool replay_group(LogSegmentReader& reader, uint64_t& offset, LogIndex first_index,
+                    const RecordFilter& accept_record, const FramePreview& preview_frames) {
+    std::vector<std::pair<LogRecord, uint64_t>> records;
+    std::vector<SharedFrame> frames;
+    while (records.size() < replay_group_record_count && reader.get_offset() - offset < replay_group_bytes) {
+      auto record = reader.read_record();
+      if (!record) break;
+      const auto* frame = std::get_if<SharedFrame>(&*record);
+      if (frame != nullptr && (*frame)->header.first_index >= first_index) frames.push_back(*frame);
+      records.emplace_back(std::move(*record), reader.get_offset());
+    }
+    if (preview_frames) preview_frames(frames);
+    for (const auto& [record, end_offset] : records) {
+      const LogIndex record_index = next_index;
+      if (!replay_record(record, first_index, accept_record)) return false;
+      if (next_index != record_index) active_table.add_frame(record_index, offset);
+      offset = end_offset;
+    }
+    return !records.empty();
+  }
+
   // Returns true if the next segment continues this one. Otherwise this one becomes the active segment.
-  bool replay_segment(LogIndex segment, LogIndex first_index, const RecordFilter& accept_record) {
+  bool replay_segment(LogIndex segment, LogIndex first_index, const RecordFilter& accept_record,
+                      const FramePreview& preview_frames) {
     auto file = file_system.open_file(get_segment_path(segment), OpenMode::read_write);
     if (segment == *segments.rbegin()) {
       // After a failed sync, Linux keeps pages in the cache that never reached the disk.
@@ -160,11 +187,7 @@ struct LogStore::State {
     active_segment = next_index = segment;
     active_table = {};
     uint64_t offset = reader.get_offset();
-    while (const auto record = reader.read_record()) {
-      const LogIndex record_index = next_index;
-      if (!replay_record(*record, first_index, accept_record)) break;
-      if (next_index != record_index) active_table.add_frame(record_index, offset);
-      offset = reader.get_offset();
+    while (replay_group(reader, offset, first_index, accept_record, preview_frames)) {
     }
     const uint64_t data_end = reader.find_data_end();
     const auto successor = segments.upper_bound(segment);
@@ -175,14 +198,15 @@ struct LogStore::State {
     return false;
   }
 
-  void replay_log(LogIndex first_index, const RecordFilter& accept_record) {
+  void replay_log(LogIndex first_index, const RecordFilter& accept_record,
+                  const FramePreview& preview_frames = {}) {
     active_file.reset();
     highest_certificate.reset();
     auto segment = segments.upper_bound(first_index);
     if (segment == segments.begin()) {
       drop_segments_from(0, true);
     } else {
-      for (--segment; replay_segment(*segment, first_index, accept_record);) ++segment;
+      for (--segment; replay_segment(*segment, first_index, accept_record, preview_frames);) ++segment;
     }
     if (!active_file || next_index < first_index) start_segment(first_index);
     synced_end_index = next_index;
@@ -304,8 +328,9 @@ LogStore::LogStore(FileSystem& file_system, const std::filesystem::path& directo
 
 LogStore::~LogStore() = default;
 
-void LogStore::replay_records(LogIndex first_index, const RecordFilter& accept_record) {
-  state_->run_mutation([&] { state_->replay_log(first_index, accept_record); });
+void LogStore::replay_records(LogIndex first_index, const RecordFilter& accept_record,
+                              const FramePreview& preview_frames) {
+  state_->run_mutation([&] { state_->replay_log(first_index, accept_record, preview_frames); });
 }
 
 void LogStore::append_record(const LogRecord& record) {

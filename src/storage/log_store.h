@@ -30,7 +30,10 @@ class LogStore {
   // which `accept_record` returns false. Everything accepted is durable on return, and the rest is moved to
   // the subdirectory "damaged". If the log ends before `first_index` or starts after it, the next appended
   // frame starts at `first_index`. Certificates are passed in increasing order.
-  void replay_records(LogIndex first_index, const std::function<bool(const LogRecord&)>& accept_record);
+  // `preview_frames`, if set, gets each group of frames before `accept_record` gets the first of them.
+  using FramePreview = std::function<void(std::span<const SharedFrame>)>;
+  void replay_records(LogIndex first_index, const std::function<bool(const LogRecord&)>& accept_record,
+                      const FramePreview& preview_frames = {});
 
   void append_record(const LogRecord& record);
   // Durably removes the frames after `last_index`, which ends a frame. Keeps the highest certificate,
