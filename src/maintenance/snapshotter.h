@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 
@@ -107,6 +108,7 @@ class Snapshotter : public Component, public LogObserver {
   SnapshotStore store_;
   std::optional<CertifiedSnapshot> certified_;
   SharedSnapshot built_;
+  std::atomic<uint64_t> filter_load_count_ = 0;  // The jobs of load_filters end when it changes.
   std::optional<Duration> repair_start_time_;
   std::map<LogIndex, Candidate> candidates_;
   std::deque<std::shared_ptr<const BuildInput>> build_queue_;

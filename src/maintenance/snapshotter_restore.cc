@@ -15,14 +15,17 @@ constexpr size_t filter_loader_count = 8;
 // A lookup that needs a filter before its job has reached it loads the filter itself.
 void Snapshotter::load_filters(const BuilderState& state) {
   const auto runs = std::make_shared<const RunTree::RunList>(state.runs.list_runs());
+  const uint64_t load_count = ++filter_load_count_;
   for (size_t loader = 0; loader < std::min(filter_loader_count, runs->size()); ++loader) {
-    runtime_.environment.submit_job(JobQueue::history, [runs, loader, snapshot = state.snapshot] {
-      for (size_t offset = loader; offset < runs->size(); offset += filter_loader_count) {
-        // Damage starts a repair, and the first lookup that needs the filter reports any other Error.
-        describe_failure([&] { (*runs)[offset]->load_filter(); });
-      }
-      return Completion();
-    });
+    runtime_.environment.submit_job(
+        JobQueue::history, [this, load_count, runs, loader, snapshot = state.snapshot] {
+          for (size_t offset = loader; offset < runs->size() && filter_load_count_ == load_count;
+               offset += filter_loader_count) {
+            // Damage starts a repair, and the first lookup that needs the filter reports any other Error.
+            describe_failure([&] { (*runs)[offset]->load_filter(); });
+          }
+          return Completion();
+        });
   }
 }
 

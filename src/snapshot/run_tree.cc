@@ -46,10 +46,14 @@ struct RunTree::Probe {
   PositionRange slot;
 };
 
-RunTree::RunTree(const PieceStore& pieces, const RunTreeDescriptor& descriptor)
+RunTree::RunTree(const PieceStore& pieces, const RunTreeDescriptor& descriptor, const RunList& known_runs)
     : table_count_(descriptor.table_count) {
-  for (const RunTreeDescriptor::Run& run : descriptor.runs) {
-    nodes_[run.range].push_back({std::make_shared<const ReferenceRun>(pieces, run), run.compacted_children});
+  std::map<Bytes, std::shared_ptr<const ReferenceRun>> runs_by_descriptor;
+  for (const auto& run : known_runs) runs_by_descriptor[encode_fields(run->get_descriptor())] = run;
+  for (const RunTreeDescriptor::Run& entry : descriptor.runs) {
+    auto& run = runs_by_descriptor[encode_fields(static_cast<const RunDescriptor&>(entry))];
+    if (!run) run = std::make_shared<const ReferenceRun>(pieces, entry);
+    nodes_[entry.range].push_back({run, entry.compacted_children});
   }
 }
 

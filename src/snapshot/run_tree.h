@@ -36,8 +36,8 @@ class RunTree final : public StoredReferences {
   using RunList = std::vector<std::shared_ptr<const ReferenceRun>>;
 
   RunTree() = default;
-  // Each filter is loaded at its first use.
-  RunTree(const PieceStore& pieces, const RunTreeDescriptor& descriptor);
+  // Each filter is loaded at its first use, unless `known_runs` has its run.
+  RunTree(const PieceStore& pieces, const RunTreeDescriptor& descriptor, const RunList& known_runs = {});
 
   // Adds the records of `table`, drops the runs that precede `retention_horizon`, and compacts.
   // After an Error, discard the tree.

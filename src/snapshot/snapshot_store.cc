@@ -86,7 +86,8 @@ LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint
     throw_error(ErrorCode::not_found, "snapshot at index {} lacks {} pieces", snapshot->id.last_id.index,
                 count);
   }
-  RunTree runs(pieces_, manifest.references);
+  // Loading every filter can take longer than the interval between snapshots.
+  RunTree runs(pieces_, manifest.references, builder_state_.runs.list_runs());
   Ledger ledger(manifest.summary, share_references(snapshot, runs), hash_seed);
   AccountImage accounts(pieces_, manifest.account_groups, ledger);
   ledger.finish_restore();

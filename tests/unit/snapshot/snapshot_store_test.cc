@@ -113,6 +113,19 @@ TEST_F(SnapshotStoreTest, AccountLimitHoldsAfterARollbackAndARestore) {
   EXPECT_FALSE(ledger.find_committed_account("bank01/excess", "EUR"));
 }
 
+TEST_F(SnapshotStoreTest, LaterSnapshotKeepsTheLoadedFilters) {
+  const SharedSnapshot first = take_snapshot("a").snapshot;
+  const SharedSnapshot second = take_snapshot("b").snapshot;
+  store.reset_builder({});
+  LoadedSnapshot loaded = store.load_snapshot(first, 1);
+  const RunTree::RunList first_runs = loaded.builder_state.runs.list_runs();
+  store.reset_builder(std::move(loaded.builder_state));
+
+  const RunTree::RunList second_runs = store.load_snapshot(second, 1).builder_state.runs.list_runs();
+  ASSERT_EQ(second_runs.size(), 2);
+  EXPECT_EQ(&second_runs.front()->load_filter(), &first_runs.at(0)->load_filter());
+}
+
 TEST_F(SnapshotStoreTest, AttestationOfAMinorityIsAnInvalidEntry) {
   const SnapshotId id = take_snapshot("a").snapshot->id;
   EXPECT_ERROR(commit_frame({make_attestation_entry(id, 1)}, {}), invalid_argument, "fewer than a majority");
