@@ -63,6 +63,8 @@ def test_bank_traffic_has_real_connections_and_reports_each_member_and_second(sh
               *(sum(second[key] for second in report["seconds"]) for key in ("count", "receipt_count"))]
     assert totals == [report["offered_count"]] * 3
     assert report["members"]["bank01"]["count"] > report["members"]["bank04"]["count"] > 0
+    assert any(0 < stage["p50_ms"] <= stage["p99_ms"]
+               for stages in report["stages"].values() for stage in stages.values())
 
 
 def test_bulk_files_are_measured_apart_from_single_payments(shared_cluster):

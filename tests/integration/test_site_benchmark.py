@@ -39,7 +39,7 @@ def test_failed_run_is_reported_and_the_next_one_measures_a_failover(tmp_path):
     assert sum(second["count"] for second in report["seconds"]) == report["offered_count"]
     assert (list(report["sites"]), len(report["members"])) == (["a", "b", "c"], 4)
     assert min(latency["p50_ms"] for latency in report["sites"].values()) >= 20
-    assert report["echo_p99_ms"] >= 30
+    assert report["echo_p99_ms"] >= 30 and report["stages"]
     assert not list((tmp_path / "data").iterdir())
 
 
