@@ -24,6 +24,9 @@ same storage if each shows the other's marker; one direction alone is an archive
 Registration happens at the first upload, not at the start, since volumes are often mounted after a first trial start. Two groups of replicas
 know that an empty location is wrong even at their first use: those whose catalog already has archived segments, and those that joined a running ledger.
 
+For a founding replica, the device number decides after all, but only at the first write and without being stored: an empty directory on the
+file system of `/` or of the data directory is refused. A mount point on a third file system, or a mistyped empty bucket, still passes.
+
 The identity is checked before each write and at both ends of a segment's pass. That adds about eight small reads to a scrub of two archives.
 A volume that is unmounted and mounted again between two such checks is not noticed until the next scrub.
 

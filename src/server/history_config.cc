@@ -8,6 +8,7 @@
 
 #include "history/archive_registry.h"
 #include "server/config_values.h"
+#include "server/mount_guard.h"
 
 namespace lemark {
 namespace {
@@ -19,12 +20,13 @@ constexpr uint64_t max_lookup_thread_count = 1024;
 
 std::shared_ptr<Archive> read_directory_archive(TomlReader& table,
                                                 const std::filesystem::path& base_directory,
-                                                const ReplicaOptions& options) {
+                                                const ReplicaOptions& options, bool allow_local_archives) {
   const std::filesystem::path root = read_path(table, "directory", base_directory);
   if (is_inside(root, options.data_directory)) {
     table.throw_key_error("directory", "must be outside data_directory");
   }
-  return make_directory_archive(get_posix_file_system(), root, format_replica_name(options.id));
+  const auto archive = make_directory_archive(get_posix_file_system(), root, format_replica_name(options.id));
+  return allow_local_archives ? archive : make_mount_guard(archive, options.data_directory);
 }
 
 // The values become HTTP headers. The message omits them, because they are secret.
@@ -119,6 +121,7 @@ void read_history_options(TomlReader& file, const std::filesystem::path& base_di
   read_integer(table, "local_retention_bytes", 0, INT64_MAX, history.local_retention_bytes);
   read_integer(table, "lookup_thread_count", 1, max_lookup_thread_count, history.lookup_thread_count);
   read_milliseconds(table, "scrub_interval_ms", 1, history.scrub_interval);
+  const bool allow_local_archives = table.get_boolean("allow_local_archives", false);
   table.reject_unknown_keys();
 
   for (TomlReader& entry : file.get_tables("archives")) {
@@ -126,7 +129,7 @@ void read_history_options(TomlReader& file, const std::filesystem::path& base_di
     if (is_directory == entry.has_key("url")) entry.throw_key_error("url", "give either it or directory");
     const auto timeout_seconds = static_cast<unsigned>(
         entry.get_integer("timeout_seconds", 1, max_timeout_seconds, default_timeout_seconds));
-    auto archive = is_directory ? read_directory_archive(entry, base_directory, options)
+    auto archive = is_directory ? read_directory_archive(entry, base_directory, options, allow_local_archives)
                                 : read_s3_archive(entry, base_directory, timeout_seconds);
     entry.reject_unknown_keys();
     for (const auto& earlier : history.archives) {

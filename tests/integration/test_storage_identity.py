@@ -1,6 +1,7 @@
 """A replica writes only to directories and archives that are its own."""
 
 import shutil
+import tempfile
 
 import pytest
 
@@ -184,3 +185,25 @@ def test_archive_of_another_ledger_is_not_written(start_cluster, archives):
     wait_for_log(cluster, "r0", "belongs to another ledger")
     assert get_history_metric(cluster, "r0", "evicted_segments") == 0
     assert [read_files(archive) for archive in archives] == expected_files
+
+
+def test_founding_replica_does_not_take_an_empty_mount_point_for_an_archive(
+    start_cluster, archives
+):
+    cluster = start_cluster(
+        format_archives_option(*({"directory": str(path)} for path in archives)),
+        replicas=1,
+        settings={**SMALL_HISTORY, "history.allow_local_archives": False},
+    )
+    history = submit_history(cluster.connect_client("bank01"), "unmounted")
+    wait_for_log(cluster, "r0", "probably unmounted")
+    assert get_history_metric(cluster, "r0", "evicted_segments") == 0
+    assert not read_files(archives[0]) and not read_files(archives[1])
+
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as volume:
+        for archive in archives:
+            archive.rmdir()
+            archive.symlink_to(tempfile.mkdtemp(dir=volume))
+        wait_until_evicted(cluster)
+        check_receipts(cluster, "r0", history)
+        cluster.stop_all()

@@ -175,6 +175,11 @@ void ClusterDirectory::apply_settings(ReplicaId id, const std::vector<std::strin
   const std::filesystem::path config_path = get_config_path(format_replica_name(id));
   toml::table table = toml::parse_file(config_path.string());
   for (const std::string& setting : settings) merge_table(parse_setting(setting), table);
+  // A cluster on one host has no volumes to mount.
+  if (table.contains("archives")) {
+    if (auto* history = table.insert("history", toml::table{}).first->second.as_table())
+      history->insert("allow_local_archives", true);
+  }
   const std::string text = format_table(table);
   parse_server_config(TomlReader::parse_text(text, "--set"), config_path.parent_path());
   replace_file(config_path, text);
