@@ -18,6 +18,9 @@ A blocked file system call cannot be cancelled, so each call runs on another thr
 After a timeout the archive is stalled, and reads skip it. The blocked call ends the stall when it returns. It may never return, so the archiver
 probes at intervals of an eighth of the stall's duration, which blocks about 80 threads in a week (computed).
 
+An archive that took 0.4 s for each read was never stalled, and stayed the preferred one. A feed of 5,000 entries then timed out after 30 s,
+against 0.3 s from the other archive. So a read of over 0.1 s now makes the next one try the others first. Two slow archives alternate.
+
 ## The leader's disk
 
 | Signal for resigning | Verdict |

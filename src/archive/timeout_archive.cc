@@ -15,6 +15,8 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr Duration prompt_read_timeout = std::chrono::milliseconds(500);
+// After a read that took this long, the next one tries the other archives first.
+constexpr Duration slow_read_duration = std::chrono::milliseconds(100);
 constexpr Duration idle_thread_timeout = std::chrono::seconds(30);
 // A stalled archive holds at most this many further readers, so that the others can serve local data.
 constexpr size_t max_stalled_read_count = 4;
@@ -135,9 +137,12 @@ class TimeoutArchive final : public Archive {
   }
 
   std::optional<Bytes> try_read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
-    if (is_stalled()) return std::nullopt;
-    return try_call(std::min(timeout_, prompt_read_timeout),
-                    [=](Archive& archive) { return archive.read_range(name, offset, max_bytes); });
+    if (is_stalled() || was_last_read_slow_.exchange(false)) return std::nullopt;
+    const auto start_time = SteadyClock::now();
+    auto content = try_call(std::min(timeout_, prompt_read_timeout),
+                            [=](Archive& archive) { return archive.read_range(name, offset, max_bytes); });
+    was_last_read_slow_ = content && SteadyClock::now() - start_time >= slow_read_duration;
+    return content;
   }
 
   Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
@@ -191,6 +196,7 @@ class TimeoutArchive final : public Archive {
 
   const std::shared_ptr<Archive> archive_;
   const Duration timeout_;
+  std::atomic<bool> was_last_read_slow_ = false;
   const std::shared_ptr<ElasticPool> pool_ = std::make_shared<ElasticPool>();
   const std::shared_ptr<StallTracker> tracker_ = std::make_shared<StallTracker>();
 };

@@ -60,6 +60,29 @@ TEST_F(TimeoutArchiveTest, ReadsUseTheOtherCopyAndWaitForTheHungOneOnce) {
   while (archive_->is_stalled()) std::this_thread::yield();
 }
 
+struct SlowArchive final : ForwardingArchive {
+  using ForwardingArchive::ForwardingArchive;
+
+  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
+    ++read_count;
+    std::this_thread::sleep_for(std::chrono::milliseconds(110));
+    return ForwardingArchive::read_range(name, offset, max_bytes);
+  }
+
+  std::atomic<size_t> read_count = 0;
+};
+
+TEST_F(TimeoutArchiveTest, ReadsLeaveASlowArchiveThatNeverTimesOut) {
+  const auto slow_archive =
+      std::make_shared<SlowArchive>(make_directory_archive(file_system_, "/archive0", "r0"));
+  replica_.options.archives[0] = make_timeout_archive(slow_archive, std::chrono::seconds(10));
+  replica_.restart();
+  replica_.commit_from(1);
+  replica_.expect_complete_history();
+  EXPECT_EQ(slow_archive->read_count, 1);
+  while (replica_.options.archives[0]->is_stalled()) std::this_thread::yield();
+}
+
 TEST_F(TimeoutArchiveTest, HungLastCopyIsUnavailableAndBlocksFewThreads) {
   file_system_.remove_directory("/archive1");
   for (size_t count = 0; count < 100; ++count) {
