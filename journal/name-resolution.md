@@ -22,6 +22,7 @@ Seconds until the replicas were healthy, in one run each with three replicas and
 | Lookups of a stopped peer time out (measured from 0.5 s after a restart) | 0.01 |
 | The name server stops, and the network drops packets for 1.5 s | 0.22 |
 
+The C++ client also keeps each name's last addresses. Without them, a gateway that lost its connections during such an outage stayed down until its end.
 Addresses are not stored, so a replica that restarts during a name server outage waits for its end.
 
 The peer and monitoring ports refused new connections at their limits, which let idle ones lock everyone out. They now close the oldest

@@ -3,7 +3,32 @@
 #include <sys/epoll.h>
 #include <unistd.h>
 
+#include <map>
+#include <mutex>
+
 namespace lemark::http2 {
+namespace {
+
+constexpr Duration cached_name_timeout = std::chrono::milliseconds(250);
+
+// The last successful resolution of each name. Thread-safe.
+class AddressCache {
+ public:
+  std::vector<IpAddress> get_addresses(const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    return addresses_[name];
+  }
+  void store_addresses(const std::string& name, std::vector<IpAddress> addresses) {
+    const std::lock_guard lock(mutex_);
+    addresses_[name] = std::move(addresses);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, std::vector<IpAddress>> addresses_;
+};
+
+}  // namespace
 
 std::shared_ptr<ClientConnection> ClientConnection::open_connection(EventLoop& loop, ClientOptions options) {
   auto addresses = capture_error([&] { return resolve_address(options.address, /*may_block=*/false); });
@@ -22,15 +47,27 @@ ClientConnection::ClientConnection(EventLoop& loop, ClientOptions options)
   tls_.set_application_data(&options_.server_key);
 }
 
-// getaddrinfo cannot be cancelled, so its thread may outlive the connection and the loop.
+// getaddrinfo cannot be cancelled, so its thread may outlive the connection and the loop. If it fails or is
+// slow, the name's last result is used; TLS authenticates the server at any address.
 void ClientConnection::resolve_name() {
-  set_timer(options_.handshake_timeout,
-            [this] { close_connection("timed out resolving " + options_.address); });
-  std::thread([this, weak_self = weak_from_this(), address = options_.address,
-               post_task = loop_->create_task_poster()] {
-    post_task([this, weak_self,
-               result = capture_error([&] { return resolve_address(address, /*may_block=*/true); })] {
-      if (const auto self = weak_self.lock(); self && !is_closed()) handle_addresses(result);
+  static const auto cache = std::make_shared<AddressCache>();
+  const auto handle_first_result =
+      [this, has_result = std::make_shared<bool>(false)](Result<std::vector<IpAddress>> result) {
+        if (std::exchange(*has_result, true)) return;
+        const std::vector<IpAddress> cached_addresses = cache->get_addresses(options_.address);
+        if (std::holds_alternative<Error>(result) && !cached_addresses.empty()) result = cached_addresses;
+        handle_addresses(std::move(result));
+      };
+  const bool is_cached = !cache->get_addresses(options_.address).empty();
+  set_timer(is_cached ? cached_name_timeout : options_.handshake_timeout, [this, handle_first_result] {
+    handle_first_result(Error(ErrorCode::unavailable, "timed out resolving " + options_.address));
+  });
+  std::thread([this, handle_first_result, weak_self = weak_from_this(), address = options_.address,
+               shared_cache = cache, post_task = loop_->create_task_poster()] {
+    const auto result = capture_error([&] { return resolve_address(address, /*may_block=*/true); });
+    if (const auto* addresses = std::get_if<0>(&result)) shared_cache->store_addresses(address, *addresses);
+    post_task([this, handle_first_result, weak_self, result] {
+      if (const auto self = weak_self.lock(); self && !is_closed()) handle_first_result(result);
     });
   }).detach();
 }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "http2/blocking_stream.h"
+#include "unit/transport/mock_name_server.h"
 
 namespace lemark::http2 {
 namespace {
@@ -99,6 +100,17 @@ TEST_F(ServerTest, RefusesCallBeforeItsFirstMessage) {
   EXPECT_EQ(open_call({"/absent"})->wait_for_status().code, StatusCode::unimplemented);
 }
 
+TEST_F(ServerTest, ClientReconnectsWhileLookupsFailOrHang) {
+  start_server();
+  options_.address = fmt::format("replica.test:{}", server_->get_port());
+  set_mock_addresses("replica.test", {"127.0.0.1"});
+  EXPECT_TRUE(check_echo(*open_call({"/echo"})));
+  set_mock_addresses("replica.test", {});
+  EXPECT_TRUE(check_echo(*open_call({"/echo"})));
+  block_mock_lookups("replica.test");
+  EXPECT_TRUE(check_echo(*open_call({"/echo"})));
+}
+
 TEST_F(ServerTest, RefusesOversizedMessage) {
   start_server();
   const auto stream = open_call({"/echo"});
@@ -113,6 +125,7 @@ TEST_F(ServerTest, EndsCallAtItsDeadline) {
 }
 
 TEST_F(ServerTest, ResolvesHostName) {
+  set_mock_addresses("localhost", {"::1", "127.0.0.1"});
   start_server();
   options_.address = fmt::format("localhost:{}", server_->get_port());
   EXPECT_EQ(to_string_view(call_method(options_, {"/echo"}, "request")), "request");

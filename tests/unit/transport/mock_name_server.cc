@@ -50,6 +50,7 @@ void block_mock_lookups(const std::string& name) { set_record(name, {.is_blocked
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): glibc uses reserved names.
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** results) {
   const auto parse_address = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if ((hints->ai_flags & AI_NUMERICHOST) != 0) return parse_address(name, service, hints, results);
   const lemark::NameRecord record = lemark::get_record(name);
   if (record.is_blocked) pause();
   addrinfo numeric_hints = *hints;
