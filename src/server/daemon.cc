@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "crypto/key_file.h"
 #include "model/checked_trace_sink.h"
+#include "receipt/weak_keys.h"
 #include "server/certificate_source.h"
 #include "server/directory_identity.h"
 #include "server/monitor.h"
@@ -161,6 +162,16 @@ class Daemon {
   SteadyClock::time_point next_certificate_check_time_;
 };
 
+// A ledger that already runs with a weak key must still open, so that governance can replace that key.
+void reject_weak_genesis_at_first_start(const ReplicaOptions& options) {
+  if (options.configuration_history->get_latest().number == 0 &&
+      options.genesis.find_replica(options.id) != nullptr &&
+      !std::filesystem::exists(get_anchor_path(options.signer_directory)) &&
+      !std::filesystem::exists(options.data_directory / "log")) {
+    reject_weak_keys(options.genesis);
+  }
+}
+
 void lock_directories(const ServerConfig& config) {
   lock_directory(config.replica.signer_directory);
   for (const auto& directory : {config.replica.data_directory, config.trace_directory}) {
@@ -195,6 +206,7 @@ void run_daemon(const ServerConfig& config) {
     enable_process_reload();
     const SigningKey key = load_replica_key(config);
     verify_directory_identities(config, key.get_public_key());
+    reject_weak_genesis_at_first_start(config.replica);
     lock_directories(config);
     write_directory_identities(config, key.get_public_key());
     restrict_replica_directories(config);

@@ -1,5 +1,6 @@
 """No party of any role enters a ledger with a key that is not a point of prime order."""
 
+import shutil
 from dataclasses import replace
 
 import grpc
@@ -10,7 +11,7 @@ from interop.receipt_vectors import GENESIS, create_replica, format_genesis, for
 from lemark import Verifier, load_signing_key
 from lemark.configuration import Party, encode_configuration
 from lemark.encoding import encode_list, encode_string, to_base64
-from support.programs import run_lemark
+from support.programs import run_lemark, run_program
 from support.raw_client import RawClient
 
 WEAK_KEYS = {
@@ -63,3 +64,14 @@ def test_leader_refuses_signed_proposal_with_weak_key(shared_cluster):
     signed_proposal = proposal + encode_list(["governor1", "governor2"], encode_signature)
     error = client.start_call("SubmitProposal", signed_proposal=signed_proposal).exception()
     assert error.code() == grpc.StatusCode.INVALID_ARGUMENT and "of second is weak" in error.details()
+
+
+@pytest.mark.parametrize("role", ["members", "governors", "auditors", "operators"])
+def test_replica_founds_no_ledger_with_weak_key(shared_cluster, tmp_path, role):
+    (tmp_path / "genesis.toml").write_text(shared_cluster.genesis_path.read_text() + format_weak_record(role))
+    for path in (tmp_path / "config/r0.toml", tmp_path / "signers/r0/key.pem"):
+        path.parent.mkdir(parents=True)
+        shutil.copy(shared_cluster.directory / path.relative_to(tmp_path), path)
+    result = run_program("lemarkd", "--config", tmp_path / "config/r0.toml", check=False)
+    assert result.returncode == 1 and "of r20 is weak" in result.stderr
+    assert not (tmp_path / "data").exists()
