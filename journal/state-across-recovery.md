@@ -24,6 +24,9 @@ It is accepted wrongly with a probability of about (entries since the recovery) 
 
 The price: a cursor that 1.0.0 saved after a recovery looks like one from before it. It is refused, and the error gives both ways on.
 
+That left 1.0.0 and plain gRPC clients skipping payments without an error. So the third option was added for them: without `is_cursor_checked`,
+a replica refuses every index that a recovery has reused. They must be upgraded after a recovery, which is better than a wrong feed.
+
 ## Wrong guess: everything before the resume checkpoint is kept
 
 The surviving disk can be that of a leader that was cut off. Its uncommitted tail is salvaged, since it may have had receipts.

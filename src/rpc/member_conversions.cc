@@ -8,6 +8,7 @@ v1::WatchRequest to_proto(const WatchQuery& query) {
   v1::WatchRequest message;
   message.set_member(query.member);
   message.set_cursor(query.cursor.value_or(0));
+  message.set_is_cursor_checked(true);
   message.set_start_at_end(!query.cursor);
   message.set_last_index(query.last_index.value_or(0));
   message.set_account(query.account);

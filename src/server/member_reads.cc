@@ -1,9 +1,26 @@
 #include "server/member_reads.h"
 
+#include "receipt/recovery.h"
 #include "rpc/member_conversions.h"
 
 namespace lemark {
 namespace {
+
+// A plain index does not show whether it was read before or after a recovery. During an upgrade from format
+// version 1, its clients get the same answer from every replica.
+std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogIndex cursor) {
+  if (replica.get_format_version() == initial_format_version) return std::nullopt;
+  for (const Recovery& recovery : list_recoveries(*replica.get_history())) {
+    if (cursor <= recovery.certified_index) continue;
+    return Error(
+        ErrorCode::invalid_argument,
+        fmt::format("cursor {0} may predate a disaster recovery, which revoked entries {1} to {0}. "
+                    "Upgrade to a client that sets is_cursor_checked. If the cursor does predate it, "
+                    "reverse what was read from them, and resume from cursor {2}",
+                    cursor, recovery.certified_index + 1, recovery.certified_index));
+  }
+  return std::nullopt;
+}
 
 void handle_watch(ServiceContext& context, UnaryCall<v1::WatchRequest, v1::WatchResponse>& call) {
   call.begin_client_request();
@@ -14,7 +31,11 @@ void handle_watch(ServiceContext& context, UnaryCall<v1::WatchRequest, v1::Watch
   }
   auto callback = call.create_callback<WatchAnswer>(
       [](const WatchAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
-  call.post_request([query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
+  call.post_request([query = std::move(query), callback = std::move(callback),
+                     is_checked = call.get_request().is_cursor_checked()](Replica& replica) mutable {
+    if (query.cursor && !is_checked) {
+      if (const auto error = find_unchecked_cursor_error(replica, *query.cursor)) return callback(*error);
+    }
     replica.read_feed(std::move(query), std::move(callback));
   });
 }

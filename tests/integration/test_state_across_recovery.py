@@ -5,6 +5,7 @@ import re
 import shutil
 from itertools import islice
 
+import grpc
 import pytest
 
 import lemark
@@ -12,6 +13,7 @@ from support.gateway import Gateway
 from support.governance import apply_change, run_transfer, verify_receipt_file
 from support.payments import CSV_HEADER, create_transfers, get_current_time
 from support.programs import run_lemark_json, wait_until
+from support.raw_client import RawClient
 from support.recovery import back_up_replica, recover_ledger
 
 REVOCATION_PATTERN = re.compile(r"revoked entries (\d+) to (\d+)\..* resume from cursor (\d+)")
@@ -200,3 +202,20 @@ def test_statements_and_commit_indexes_across_a_recovery(cluster, tmp_path):
     gateway = Gateway(cluster, "bank02", tmp_path / "token")
     status, body = gateway.send_request("GET", f"/v1/balances/EUR?min_commit_index={lost.index}")
     assert status == 400 and f"to {lost.index} are revoked" in body["error"]["message"]
+
+
+def test_replica_refuses_an_unchecked_cursor_at_a_reused_index(cluster, tmp_path):
+    kept = pay_bank02(cluster, "kept", 1)[0]
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.index)
+    lost = pay_bank02(cluster, "lost", 2)[-1]
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    assert pay_bank02(cluster, "new", 5)[-1].index > lost.index
+    wait_until(lambda: cluster.get_metric("r3", "lemark_format_version") > 1, "version 2 is active")
+    client = RawClient(cluster, "r3", "bank02", history_path=cluster.directory / "history.txt")
+
+    error = client.start_call("Watch", member="bank02", cursor=lost.index).exception()
+    assert error.code() == grpc.StatusCode.INVALID_ARGUMENT
+    first_index, last_index, resume_cursor = map(int, REVOCATION_PATTERN.search(error.details()).groups())
+    assert kept.index <= resume_cursor == first_index - 1 and last_index == lost.index
+    assert client.start_call("Watch", member="bank02", cursor=resume_cursor).exception() is None

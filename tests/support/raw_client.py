@@ -20,10 +20,10 @@ CHANNEL_OPTIONS = (
 class RawClient:
     """A connection to the replica `replica_name`, with the key of `party` unless `key` is given."""
 
-    def __init__(self, cluster, replica_name, party, key=None):
+    def __init__(self, cluster, replica_name, party, key=None, history_path=None):
         self.party = party
         self.key = key or load_signing_key(cluster.directory / "keys" / f"{party}.pem")
-        self.configuration = Verifier.load_files(cluster.genesis_path, None).configuration
+        self.configuration = Verifier.load_files(cluster.genesis_path, history_path).configuration
         replica = next(replica for replica in self.configuration.replicas if replica.name == replica_name)
         credentials = grpc.ssl_channel_credentials(
             create_trust_anchor(replica.public_key),

@@ -34,6 +34,7 @@ def is_incoming_payment(member: str, receipt: Receipt) -> bool:
 def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadline: float) -> TransferPage:
     """`request.cursor` is a feed cursor, which each attempt converts with the history that it has."""
     cursor = request.cursor
+    request.is_cursor_checked = True
 
     def read_replica(replica: Replica, timeout: float) -> TransferPage | InvalidArgumentError:
         codec = connections.verifier.cursor_codec

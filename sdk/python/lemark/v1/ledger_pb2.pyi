@@ -364,10 +364,11 @@ class TransactionId(_message.Message):
     def __init__(self, term: _Optional[int] = ..., index: _Optional[int] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ["account", "currency", "cursor", "last_index", "max_count", "member", "min_commit_index", "settled_only", "start_at_end", "wait_ms"]
+    __slots__ = ["account", "currency", "cursor", "is_cursor_checked", "last_index", "max_count", "member", "min_commit_index", "settled_only", "start_at_end", "wait_ms"]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
     CURRENCY_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    IS_CURSOR_CHECKED_FIELD_NUMBER: _ClassVar[int]
     LAST_INDEX_FIELD_NUMBER: _ClassVar[int]
     MAX_COUNT_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
@@ -378,6 +379,7 @@ class WatchRequest(_message.Message):
     account: str
     currency: str
     cursor: int
+    is_cursor_checked: bool
     last_index: int
     max_count: int
     member: str
@@ -385,7 +387,7 @@ class WatchRequest(_message.Message):
     settled_only: bool
     start_at_end: bool
     wait_ms: int
-    def __init__(self, member: _Optional[str] = ..., cursor: _Optional[int] = ..., start_at_end: bool = ..., account: _Optional[str] = ..., currency: _Optional[str] = ..., max_count: _Optional[int] = ..., wait_ms: _Optional[int] = ..., min_commit_index: _Optional[int] = ..., settled_only: bool = ..., last_index: _Optional[int] = ...) -> None: ...
+    def __init__(self, member: _Optional[str] = ..., cursor: _Optional[int] = ..., start_at_end: bool = ..., account: _Optional[str] = ..., currency: _Optional[str] = ..., max_count: _Optional[int] = ..., wait_ms: _Optional[int] = ..., min_commit_index: _Optional[int] = ..., settled_only: bool = ..., last_index: _Optional[int] = ..., is_cursor_checked: bool = ...) -> None: ...
 
 class WatchResponse(_message.Message):
     __slots__ = ["commit_index", "next_cursor", "receipts"]
