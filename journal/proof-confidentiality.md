@@ -56,6 +56,8 @@ tolerates, announces the format version. The leader writes the lowest announced 
 It must not fall back when a replica is down after a restart, so the log's version is a lower bound. The first attempt used only
 committed frames. A scenario with a power loss showed that the last certificate need not be durable, so the last frame counts too.
 
+A replica that never connected kept even a new ledger at version 1. So the first frame considers only the replicas that have connected.
+
 Clients read the active version from each response. Trying version 2 and falling back on a refusal would let a later batch overtake a refused one.
 
 ## What remains exposed

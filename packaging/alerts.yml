@@ -77,6 +77,19 @@ groups:
         annotations:
           summary: "Ledger time is {{ $value }} s in the future."
           runbook: operations.md#lemarkledgertimeahead
+      - alert: LemarkFormatOutdated
+        expr: max(lemark_format_version) < 2
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Format version 2 is not active, so new entries have no salts.
+          runbook: operations.md#lemarkformatoutdated
+      - alert: LemarkUnsaltedBatches
+        expr: sum(rate(lemark_events_total{event="unsalted_batch_admitted"}[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A member signs batches without salts, so its creditors can guess each other's payments.
+          runbook: operations.md#lemarkunsaltedbatches
       - alert: LemarkDiskFillingUp
         expr: >-
           predict_linear(lemark_disk_available_bytes[1h], 24 * 3600) < lemark_disk_reserve_bytes

@@ -23,6 +23,17 @@ class FormatActivation {
     return std::max(committed_version_, common_version);
   }
 
+  // The version of a ledger's first frame. A replica that has not connected has no data to upgrade, so it
+  // does not hold a new ledger at an older version.
+  static FormatVersion get_founding_version(Environment& environment, const Configuration& genesis) {
+    FormatVersion common_version = max_format_version;
+    for (const ReplicaRecord& replica : genesis.replicas) {
+      if (const FormatVersion version = environment.get_announced_version(replica.id); version != 0)
+        common_version = std::min(common_version, version);
+    }
+    return common_version;
+  }
+
  private:
   FormatVersion committed_version_ = initial_format_version;
 };

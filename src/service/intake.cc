@@ -84,6 +84,8 @@ void Intake::submit_batch(Submission submission) {
     return batch_answers_.answer_committed_batch(std::move(submission), {*results});
   if (auto error = find_admission_error(batch)) return submission.callback(create_refusal(std::move(*error)));
 
+  if (!batch.salt_seed && batch.items.size() > 1 && conditions_.get_format_version() >= salted_format_version)
+    runtime_.environment.increment_counter("unsalted_batch_admitted");
   const QueuedBatch queued{submission.batch, runtime_.get_self(), submission.lookup_index};
   enqueue_batch(queued).submissions.push_back(std::move(submission));
 }

@@ -18,6 +18,8 @@ tests:
       - {series: lemark_disk_reserve_bytes, values: 1000+0x60}
       - {series: lemark_history_unarchived_segments, values: 500+0x60}
       - {series: lemark_archives, values: 0+0x60}
+      - {series: lemark_format_version, values: 2+0x60}
+      - {series: 'lemark_events_total{event="unsalted_batch_admitted"}', values: 5+0x60}
       - {series: lemark_clock_seconds, values: 2+60x60}
       - {series: lemark_ledger_time_seconds, values: 0+60x60}
       - {series: lemark_tls_certificate_expiry_time_seconds, values: 9000000+0x60}
@@ -43,6 +45,8 @@ tests:
       - {series: lemark_history_unarchived_segments, values: 500+0x60}
       - {series: lemark_history_damaged_segments, values: 1+0x60}
       - {series: lemark_archives, values: 2+0x60}
+      - {series: lemark_format_version, values: 1+0x60}
+      - {series: 'lemark_events_total{event="unsalted_batch_admitted"}', values: 0+1x60}
       - {series: lemark_stalled_archives, values: 1+0x60}
       - {series: lemark_memory_reloads_total, values: 1+0x60}
       - {series: lemark_clock_seconds, values: 7+60x60}
@@ -51,4 +55,4 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 19}]

@@ -3,6 +3,7 @@
 import base64
 import os
 import re
+import socket
 import struct
 from datetime import datetime, timezone
 
@@ -13,6 +14,7 @@ from lemark.encoding import DIGEST_SIZE
 from lemark.leaf import BODY_OFFSET, OUTCOME_OFFSET, Outcome
 from lemark.merkle import hash_leaf, hash_node
 from lemark.transfer import compute_transfer_digest, encode_transfer, sign_batch
+from support.cluster import Cluster
 from support.history import SMALL_HISTORY, format_archives_option, submit_history, wait_until_evicted
 from support.programs import wait_until
 from support.raw_client import RawClient
@@ -94,6 +96,22 @@ def test_evidence_confirms_no_guess_of_another_transfer(shared_cluster, tmp_path
     assert proof and proof.isdisjoint(map(guess_leaf_hash, receipts))
 
 
+def test_new_ledger_has_salts_although_a_replica_never_connects(tmp_path, request):
+    cluster = Cluster(tmp_path / "cluster")
+    request.addfinalizer(cluster.tear_down)
+    # The port is in use, so this creates the cluster but starts no replica.
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        setting = f"peer_listen_address=127.0.0.1:{listener.getsockname()[1]}"
+        assert cluster.run_command("cluster", "up", "--replicas", 3, "--set", setting, check=False).returncode
+        cluster.stop_all()
+    for name in ("r0", "r1"):
+        config_path = cluster.get_config_path(name)
+        config_path.write_text(re.sub("peer_listen_address.*", "", config_path.read_text()))
+        cluster.start_replica(name)
+    answers = cluster.connect_client("bank01").submit_transfers(create_batch("founding"))
+    assert all(get_salt(answer.receipt) for answer in answers)
+
+
 def test_every_kind_of_leaf_of_an_unsalted_batch_has_its_own_salt(cluster):
     transfers = create_batch("unsalted")
     now = transfers[0].created_at
@@ -104,6 +122,13 @@ def test_every_kind_of_leaf_of_an_unsalted_batch_has_its_own_salt(cluster):
         Transfer("closing", "bank01", "", 0, "EUR", now, operation=Operation.CLOSE_STATEMENT),
     ]
     submit_unsalted_batch(cluster, transfers)
+    wait_until(
+        lambda: any(
+            cluster.get_metric(name, "lemark_events_total", event="unsalted_batch_admitted")
+            for name in cluster.get_replica_names()
+        ),
+        "the unsalted batch is counted",
+    )
     # The retry is a salted batch in another order, and gets the same entries.
     payer = cluster.connect_client("bank01")
     receipts = [answer.receipt for answer in reversed(payer.submit_transfers(transfers[::-1]))]
