@@ -1,6 +1,7 @@
 """Programs keep working with an old CPU, a full log pipe, idle connections and too few file descriptors."""
 
 import configparser
+import fcntl
 import os
 import platform
 import resource
@@ -12,8 +13,9 @@ from pathlib import Path
 
 import pytest
 
+from support.gateway import Gateway
 from support.governance import run_transfer
-from support.payments import CSV_HEADER, get_current_time
+from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
 from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
 
 
@@ -57,6 +59,18 @@ def test_systemd_unit_has_no_start_limit(path):
     unit = configparser.ConfigParser(strict=False, interpolation=None)
     unit.read(path)
     assert unit["Unit"]["StartLimitIntervalSec"] == "0" and unit["Service"]["Restart"] == "on-failure"
+
+
+def test_full_standard_error_does_not_block_the_gateway(shared_cluster, tmp_path):
+    gateway = Gateway(shared_cluster, "bank01", tmp_path / "token")
+    pipe_bytes = fcntl.fcntl(gateway.process.stderr, fcntl.F_SETPIPE_SZ, 4096)
+    bics = load_bics(shared_cluster)
+    document = format_pacs008(bics["bank01"], bics["bank02"], {"past-date": "1.00"}).replace(
+        "<SttlmInf>", "<IntrBkSttlmDt>2020-01-01</IntrBkSttlmDt><SttlmInf>"
+    )
+    for _ in range(pipe_bytes // 50):
+        assert gateway.send_request("POST", "/v1/transfers", document, "application/xml")[0] == 200
+    assert gateway.process.stderr.readline().startswith("warning: line 2: IntrBkSttlmDt")
 
 
 def create_socket_pair():

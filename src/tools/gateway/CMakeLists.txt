@@ -1,3 +1,3 @@
 find_package(prometheus-cpp REQUIRED)
 
-lemark_add_commands(gateway lemark_payments Boost::headers OpenSSL::SSL prometheus-cpp::core)
+lemark_add_commands(gateway lemark_payments lemark_server Boost::headers OpenSSL::SSL prometheus-cpp::core)

@@ -1,6 +1,8 @@
 #include "tools/gateway/commands.h"
 
 #include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <thread>
@@ -8,6 +10,7 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "crypto/random_text.h"
+#include "server/log_sink.h"
 #include "tools/common/connect.h"
 #include "tools/gateway/gateway_api.h"
 #include "tools/gateway/http_server.h"
@@ -59,6 +62,8 @@ void run_gateway(GatewayOptions& options) {
   fmt::print("Gateway of {} listens on {}, with the token in {}\n", client->get_name(), server.get_url(),
              options.token_path.string());
   std::fflush(stdout);
+  spdlog::default_logger()->sinks() = {create_non_blocking_sink(STDERR_FILENO)};
+  spdlog::set_pattern("%l: %v");
   server.serve_until_signal([&api](HttpRequest request, const HttpResponder& respond) {
     api.handle_request(std::move(request), respond);
   });

@@ -1,5 +1,7 @@
 #include "tools/gateway/gateway_api.h"
 
+#include <spdlog/spdlog.h>
+
 #include <atomic>
 #include <sstream>
 
@@ -274,7 +276,7 @@ void GatewayApi::post_payment_file(const Call& call) const {
         }
         instructions->push_back(instruction);
       });
-  for (const std::string& warning : summary.warnings) fmt::print(stderr, "warning: {}\n", warning);
+  for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
   const auto format_response = [configuration, format = summary.format,
                                 instructions](const InstructionAnswers& answers) {
     return format_status_report(*configuration, format, *instructions, answers);
