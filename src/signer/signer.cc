@@ -94,7 +94,7 @@ class StateFile {
             const std::optional<SignerState>& state) {
     const std::filesystem::path temporary_path = path.string() + ".tmp";
     if (file_system.has_path(temporary_path)) file_system.remove_file(temporary_path);
-    file_ = file_system.open_file(temporary_path, OpenMode::create_private);
+    file_ = file_system.open_file(temporary_path, OpenMode::create_or_truncate);
     record_ = {.public_key = public_key, .file_identity = file_->get_identity(), .state = state};
     // With both slots written, a later sync has no file metadata to flush.
     for (size_t slot = 0; slot < slot_count; ++slot) file_->write_at(slot * slot_bytes, encode_slot(record_));
@@ -137,8 +137,7 @@ void Signer::initialize_directory(FileSystem& file_system, const std::filesystem
     }
   }
   file_system.create_directories(directory);
-  replace_file(file_system, directory / key_file_name, to_byte_view(format_signing_key(key)),
-               OpenMode::create_private);
+  replace_file(file_system, directory / key_file_name, to_byte_view(format_signing_key(key)));
   const StateFile state_file(file_system, directory / state_file_name, key.get_public_key(), SignerState{});
 }
 

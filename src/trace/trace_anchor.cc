@@ -60,7 +60,7 @@ std::filesystem::path create_anchor_file(const std::filesystem::path& path, Shor
   FileSystem& file_system = get_posix_file_system();
   std::filesystem::path temporary_path = path.string() + ".tmp";
   if (file_system.has_path(temporary_path)) file_system.remove_file(temporary_path);
-  const auto file = file_system.open_file(temporary_path, OpenMode::create_private);
+  const auto file = file_system.open_file(temporary_path, OpenMode::create_or_truncate);
   fill_random_bytes(tag_key);
   Bytes content = encode_fields(Preamble{.tag_key = tag_key, .file_identity = file->get_identity()});
   content.resize(anchor_bytes);

@@ -86,7 +86,7 @@ TEST_P(FileSystemTest, IdentitySurvivesRenameButNotCopy) {
 TEST(PosixFileSystemTest, LockIsExclusiveUntilClose) {
   const TemporaryDirectory directory;
   const auto open_lock_file = [&] {
-    return get_posix_file_system().open_file(directory.get_path() / "lock", OpenMode::create_private);
+    return get_posix_file_system().open_file(directory.get_path() / "lock", OpenMode::create_or_truncate);
   };
   auto holder = open_lock_file();
   holder->acquire_lock();
