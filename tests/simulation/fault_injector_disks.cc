@@ -83,6 +83,9 @@ void FaultInjector::hang_archive(ReplicaId /*replica*/) {
     for (const ReplicaId id : replicas) {
       dynamic_cast<SimulatedArchive&>(*cluster_.get_host(id).get_options().history.archives.at(index))
           .set_hung(is_hung);
+      // Uploads and scrubs block until their timeout, which can exceed the duration of the fault.
+      if (SimulatedHost& host = cluster_.get_host(id); host.is_running())
+        host.get_queues().set_stalled(JobQueue::archive, is_hung);
     }
   };
   set_hung(true);

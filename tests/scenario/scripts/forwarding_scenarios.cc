@@ -40,6 +40,31 @@ LEMARK_SCENARIO(leader_that_ignores_forwarded_batch_is_replaced, 3) {
   LEMARK_REQUIRE(record->has_receipts() && script.get_status(0).role != "leader");
 }
 
+LEMARK_SCENARIO(leader_that_ignores_forwarded_batch_is_replaced_during_upgrade, 3) {
+  script.start_replicas(5);
+  for (ReplicaId replica = 0; replica < 5; ++replica)
+    script.get_host(replica).set_outdated_peers(make_set({4}));
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.drop_messages<ForwardedBatch>(all_replicas, make_set({0}));
+  const auto record = forward_batch(script, 1, script.make_batch());
+  script.run_for(7s);
+  LEMARK_REQUIRE(record->has_receipts() && script.get_status(0).role != "leader");
+  script.commit_transfer(followers);
+}
+
+LEMARK_SCENARIO(full_queue_of_one_member_refuses_no_other_member, 2) {
+  script.get_options().replica.max_member_queue_bytes = 1;
+  script.start_cluster(3);
+  for (int count = 0; count < 4; ++count) script.submit_batch(0, script.make_batch());
+  const TestTransfer transfer{.created_at = script.get_cluster().get_context().get_wall_time(),
+                              .debtor_account = "bank02",
+                              .creditor_account = "bank01"};
+  const auto record = script.submit_batch(0, make_test_batch("bank02", {transfer}));
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(script.get_counter("write_refused_for_overload") > 0 && record->has_receipts());
+}
+
 LEMARK_SCENARIO(complaints_of_minority_cause_no_election, 2) {
   script.start_cluster(5);
   script.drop_messages<BatchGroup, ForwardedBatch>(make_set({1, 2}));
@@ -60,7 +85,10 @@ LEMARK_SCENARIO(member_cannot_depose_correct_leader, 2) {
   const std::array batches{retry, make_test_batch("bank01", {{.reference = "expired", .created_at = 1}}),
                            make_test_batch("bank01", {{.reference = "future", .created_at = 2 * now}})};
   for (size_t round = 0; round < 300; ++round) {
-    for (int count = 0; count < 4; ++count) script.submit_batch(0, script.make_batch());
+    for (int count = 0; count < 4; ++count) {
+      script.submit_batch(0, retry);
+      script.submit_batch(0, script.make_batch());
+    }
     for (const ReplicaId follower : list_replica_ids(followers))
       forward_batch(script, follower, batches.at(round % batches.size()));
     script.run_for(100ms);
