@@ -21,6 +21,10 @@ class DurableSigner : public Component {
   Signature sign_message(ByteView message) const { return signer_.get_key().sign_message(message); }
   const SigningKey& get_key() const { return signer_.get_key(); }
   bool is_saving() const { return is_saving_; }
+  // How long the save in progress has taken so far, or zero.
+  Duration get_save_duration() const {
+    return is_saving_ ? runtime_.get_time() - save_start_time_ : Duration{};
+  }
 
   // Saves the current term even without a vote, so that no restart returns to an earlier one.
   void request_term_save() { required_term_ = consensus_.get_term(); }

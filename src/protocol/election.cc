@@ -20,11 +20,23 @@ void Election::postpone_election() {
       runtime_.options.election_timeout * std::clamp(failed_election_count_, 1, max_timeout_factor);
   deadline_ = runtime_.get_time() + timeout + runtime_.draw_duration(timeout / 2);
   pre_vote_term_ = 0;
-  leader_monitor_.take_election_deadline();
+  heartbeat_deadline_ = Duration::max();
+  has_deferred_election_ = false;
+  leader_monitor_.take_max_election_delay();
+}
+
+void Election::schedule_election(Duration max_random_delay) {
+  heartbeat_deadline_ = Duration::max();
+  const std::vector<ReplicaId> candidates = ranking_.list_candidates();
+  const auto position = std::ranges::find(candidates, runtime_.get_self());
+  Duration delay = runtime_.options.heartbeat_interval / 2 * (position - candidates.begin());
+  if (position == candidates.end()) delay += runtime_.draw_duration(max_random_delay);
+  deadline_ = runtime_.get_time() + delay;
 }
 
 void Election::expedite_election(Duration delay) {
   deadline_ = std::min(deadline_, runtime_.get_time() + delay);
+  heartbeat_deadline_ = Duration::max();
 }
 
 void Election::acknowledge_leader() {
@@ -32,6 +44,7 @@ void Election::acknowledge_leader() {
   unused_vote_counts_ = {};
   large_step_counts_ = {};
   postpone_election();
+  heartbeat_deadline_ = runtime_.get_time() + runtime_.options.election_timeout;
 }
 
 // A claim needs no disk write, so it would otherwise always arrive before the votes.
@@ -82,7 +95,8 @@ void Election::handle_message(const Cause& cause, const HeartbeatReply& message)
 }
 
 void Election::handle_tick() {
-  deadline_ = std::min(deadline_, leader_monitor_.take_election_deadline());
+  if (const auto max_delay = leader_monitor_.take_max_election_delay()) schedule_election(*max_delay);
+  if (runtime_.get_time() >= heartbeat_deadline_) schedule_election(runtime_.options.election_timeout / 2);
   if (consensus_.is_leader()) {
     acknowledge_leader();
   } else if (runtime_.get_time() >= deadline_) {
@@ -129,6 +143,14 @@ void Election::handle_message(const Cause& cause, const PreVoteRequest& message)
   // Of two simultaneous pre-votes one yields, which avoids most split votes.
   if (is_granted && (message.checkpoint > own_checkpoint || cause.sender < runtime_.get_self()))
     pre_vote_term_ = 0;
+  // The sender's vote request is about to arrive. Deferring only once keeps a bad replica from blocking this
+  // one.
+  if (is_granted && !std::exchange(has_deferred_election_, true)) {
+    const Duration min_deadline = runtime_.get_time() + runtime_.options.heartbeat_interval * 2;
+    deadline_ =
+        std::max(deadline_, min_deadline + runtime_.draw_duration(runtime_.options.heartbeat_interval));
+    heartbeat_deadline_ = std::max(heartbeat_deadline_, min_deadline);
+  }
   // The leader seems gone and this replica has the better log, so it need not wait for its own timeout.
   if (is_open && message.checkpoint < own_checkpoint && pre_vote_term_ == 0 && failed_election_count_ == 0) {
     expedite_election(runtime_.draw_duration(runtime_.options.heartbeat_interval));

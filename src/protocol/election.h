@@ -27,8 +27,8 @@ class Election : public Component {
  public:
   Election(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
            Messenger& messenger, const SignatureChecks& signatures, DisasterRecovery& recovery,
-           LeaderMonitor& leader_monitor, DurableSigner& signer, ProtocolLog& log,
-           const VoteProofs& vote_proofs, Leadership& leadership, Certifier& certifier)
+           LeaderMonitor& leader_monitor, const CandidateRanking& ranking, DurableSigner& signer,
+           ProtocolLog& log, const VoteProofs& vote_proofs, Leadership& leadership, Certifier& certifier)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
@@ -36,6 +36,7 @@ class Election : public Component {
         signatures_(signatures),
         recovery_(recovery),
         leader_monitor_(leader_monitor),
+        ranking_(ranking),
         signer_(signer),
         log_(log),
         vote_proofs_(vote_proofs),
@@ -50,7 +51,8 @@ class Election : public Component {
 
   // Restarts the election timer and abandons a pre-vote.
   void postpone_election();
-  void expedite_election(Duration delay);
+  // Stands after the better-placed candidates, or within `max_random_delay` if there is no ranking.
+  void schedule_election(Duration max_random_delay);
   // Reports that the current term has a leader.
   void acknowledge_leader();
   // Stands in the next term without a pre-vote, if this replica may stand.
@@ -66,6 +68,7 @@ class Election : public Component {
   void make_progress() override;
 
  private:
+  void expedite_election(Duration delay);
   bool is_open_to_candidate(ReplicaId candidate) const;
   void yield_learner_log(EntryId candidate_checkpoint);
   bool is_collecting_votes() const;
@@ -83,6 +86,7 @@ class Election : public Component {
   const SignatureChecks& signatures_;
   DisasterRecovery& recovery_;
   LeaderMonitor& leader_monitor_;
+  const CandidateRanking& ranking_;
   DurableSigner& signer_;
   ProtocolLog& log_;
   const VoteProofs& vote_proofs_;
@@ -90,6 +94,8 @@ class Election : public Component {
   Certifier& certifier_;
 
   Duration deadline_{};
+  Duration heartbeat_deadline_ = Duration::max();
+  bool has_deferred_election_ = false;  // Since the last restart of the timer.
   Duration next_request_time_{};
   int failed_election_count_ = 0;
   std::array<Duration, max_replica_count> next_term_claim_times_{};

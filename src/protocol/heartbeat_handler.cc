@@ -44,7 +44,8 @@ void HeartbeatHandler::handle_message(const Cause& cause, const Handover& messag
   leader_monitor_.record_handover(successor);
   election_.postpone_election();
   if (successor == runtime_.get_self()) return election_.start_election();
-  if (successor != no_replica) election_.handle_early_request(successor);
+  if (successor != no_replica) return election_.handle_early_request(successor);
+  election_.schedule_election(runtime_.options.election_timeout / 2);
 }
 
 }  // namespace lemark

@@ -97,8 +97,7 @@ void LeaderMonitor::handle_tick() {
 
 void LeaderMonitor::forget_leader(Duration max_election_delay) {
   is_leader_live_ = false;
-  election_deadline_ =
-      std::min(election_deadline_, runtime_.get_time() + runtime_.draw_duration(max_election_delay));
+  max_election_delay_ = max_election_delay;
 }
 
 void LeaderMonitor::distrust_replica(ReplicaId replica) {

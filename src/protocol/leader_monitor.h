@@ -34,9 +34,10 @@ class LeaderMonitor : public Component {
   EntryId get_leader_last_id() const { return leader_last_id_; }
   ReplicaId get_relay() const { return relay_; }
   Term get_resigned_term() const { return resigned_term_; }
-  // If the leader was lost since the last call, returns the time by which to stand, and otherwise the
-  // maximum.
-  Duration take_election_deadline() { return std::exchange(election_deadline_, Duration::max()); }
+  // If the leader was lost since the last call, returns the limit of a random delay before standing.
+  std::optional<Duration> take_max_election_delay() {
+    return std::exchange(max_election_delay_, std::nullopt);
+  }
 
   // Tells the peers that the leader does not commit a forwarded batch. Call it for as long as that lasts.
   // A leader is distrusted only once a majority complains, so that a minority's complaints cost nothing.
@@ -62,7 +63,7 @@ class LeaderMonitor : public Component {
   ReplicaId successor_ = no_replica;
   Duration successor_deadline_{};
   Duration last_heartbeat_time_{};
-  Duration election_deadline_ = Duration::max();
+  std::optional<Duration> max_election_delay_;
   EntryId leader_last_id_;
   ReplicaId relay_ = no_replica;
   Duration next_relay_change_time_{};

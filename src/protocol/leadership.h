@@ -3,6 +3,7 @@
 #include "api/requests.h"
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
+#include "protocol/candidate_ranking.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/ledger_clock.h"
@@ -20,7 +21,7 @@ class Leadership : public Component {
  public:
   Leadership(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger, Consensus& consensus,
              const ConfigurationChain& configurations, LedgerClock& ledger_clock, Messenger& messenger,
-             LeaderMonitor& leader_monitor, ProtocolLog& log)
+             LeaderMonitor& leader_monitor, const CandidateRanking& ranking, ProtocolLog& log)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
@@ -29,6 +30,7 @@ class Leadership : public Component {
         ledger_clock_(ledger_clock),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
+        ranking_(ranking),
         log_(log) {}
 
   void start_term(const ElectionCertificate& election, const Cause& cause);
@@ -54,6 +56,9 @@ class Leadership : public Component {
   // The target of a handover in progress, or no_replica. The leader appends no transfer meanwhile.
   ReplicaId get_successor() const { return successor_; }
   void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+  // The first of CandidateRanking's candidates that has caught up, or no_replica. Requires leadership.
+  ReplicaId find_best_candidate() const;
+  void start_handover(ReplicaId successor);
 
   void handle_tick() override;
   void make_progress() override;
@@ -80,7 +85,6 @@ class Leadership : public Component {
   ReplicaId select_successor() const;
   void send_heartbeats();
   void check_health();
-  void start_handover(ReplicaId successor);
   void advance_handover();
   void resign_leadership(ReplicaId successor);
   void answer_handover_requests();
@@ -92,6 +96,7 @@ class Leadership : public Component {
   LedgerClock& ledger_clock_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
+  const CandidateRanking& ranking_;
   ProtocolLog& log_;
 
   ElectionCertificate election_;

@@ -16,7 +16,16 @@ constexpr uint64_t max_successor_lag_factor = 4;
 
 }  // namespace
 
+ReplicaId Leadership::find_best_candidate() const {
+  const ReplicaSet followers = get_caught_up_followers();
+  for (const ReplicaId candidate : ranking_.list_candidates()) {
+    if (contains_replica(followers, candidate)) return candidate;
+  }
+  return no_replica;
+}
+
 ReplicaId Leadership::select_successor() const {
+  if (const ReplicaId candidate = find_best_candidate(); candidate != no_replica) return candidate;
   const ReplicaSet followers = get_responsive_followers(runtime_.options.election_timeout);
   const auto get_rank = [this](ReplicaId peer) {
     const HeartbeatReply& reply = followers_.at(peer).reply;

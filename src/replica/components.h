@@ -33,6 +33,7 @@
 #include "protocol/election.h"
 #include "protocol/heartbeat_handler.h"
 #include "protocol/leader_monitor.h"
+#include "protocol/leader_placement.h"
 #include "protocol/leadership.h"
 #include "protocol/ledger_clock.h"
 #include "protocol/local_conditions.h"
@@ -90,10 +91,13 @@ struct ReplicaComponents final : LocalConditions {
   ProtocolLog log{runtime, ledger, consensus, configurations, signatures, recovery, leader_monitor, signer};
   VoteProofs vote_proofs{ledger, consensus, signatures, log};
   CommitLag commit_lag{runtime, consensus, log};
+  LinkMonitor link_monitor{runtime, *this, consensus, configurations, messenger, leader_monitor, signer};
+  CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
   Leadership leadership{runtime,      *this,     ledger,         consensus, configurations,
-                        ledger_clock, messenger, leader_monitor, log};
+                        ledger_clock, messenger, leader_monitor, ranking, log};
+  LeaderPlacement placement{runtime, *this, consensus, messenger, leader_monitor, link_monitor, ranking, leadership};
   Certifier certifier{runtime, *this, consensus, messenger, signatures, signer, log, leadership};
-  Election election{runtime, consensus, configurations, messenger,  signatures, recovery, leader_monitor,
+  Election election{runtime, consensus, configurations, messenger,  signatures, recovery, leader_monitor, ranking,
                     signer,  log,       vote_proofs,    leadership, certifier};
   HeartbeatHandler heartbeat_handler{runtime,    *this,          consensus, configurations, messenger,
                                      signatures, leader_monitor, certifier, election};

@@ -48,7 +48,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
   components.messenger.receive_message(sender, message, [&](const Cause& cause, const PeerMessage& decoded) {
     std::visit(
         [&](const auto& body) {
-          dispatch_message(cause, body, components.leader_monitor, components.certifier, components.election,
+          dispatch_message(cause, body, components.leader_monitor, components.link_monitor, components.placement, components.certifier, components.election,
                            components.heartbeat_handler, components.branch_resolver, components.read_barrier,
                            components.frame_sender, components.frame_receiver, components.block_cache,
                            components.frame_assembler, components.proposer, components.group_inbox,
@@ -78,6 +78,7 @@ bool Replica::is_throttled(ReplicaId peer) const { return components_->peer_thro
 
 void Replica::handle_disconnect(ReplicaId peer) {
   components_->leader_monitor.handle_disconnect(peer);
+  components_->link_monitor.handle_disconnect(peer);
   components_->frame_receiver.handle_disconnect(peer);
   components_->runtime.make_progress();
 }
@@ -119,9 +120,11 @@ void Replica::read_consistency(const ConsistencyQuery& query, Callback<Consisten
 }
 
 void Replica::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {
-  components_->leadership.transfer_leadership(target, std::move(callback));
+  components_->placement.transfer_leadership(target, std::move(callback));
   components_->runtime.make_progress();
 }
+
+void Replica::set_draining(bool is_draining) { components_->link_monitor.set_draining(is_draining); }
 
 ReplicaStatus Replica::get_status() const {
   const Consensus& consensus = components_->consensus;

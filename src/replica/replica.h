@@ -49,6 +49,8 @@ class Replica {
   // Hands leadership to `target`, or to the most advanced follower if it is no_replica. The callback
   // gets the new leader, at once if this replica does not lead.
   void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+  // No leader selects a draining replica as its successor while another is healthy.
+  void set_draining(bool is_draining);
   ReplicaStatus get_status() const;
 
  private:

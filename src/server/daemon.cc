@@ -71,6 +71,7 @@ class Daemon {
     do {
       monitor_.request_sample();
       rpc_server_.set_ready(monitor_.get_unready_reason().empty());
+      report_draining();
       if (context_.is_draining && monitor_.get_status().role == "leader") start_handover();
       refresh_certificate();
     } while (!wait_for_stop_signal(sample_interval));
@@ -80,6 +81,7 @@ class Daemon {
     spdlog::info("draining before the stop");
     context_.is_draining = true;
     rpc_server_.set_ready(false);
+    report_draining();
     start_handover();
     const auto deadline = SteadyClock::now() + shutdown_timeout;
     while ((is_handing_over_ || context_.active_request_count > 0) && is_majority_connected() &&
@@ -108,6 +110,11 @@ class Daemon {
   bool is_majority_connected() const {
     return contains_majority(host_.get_transport().get_connected_peers() | to_replica_set(config_.replica.id),
                              host_.get_configuration()->get_voters());
+  }
+
+  void report_draining() {
+    host_.post_request(
+        [is_draining = context_.is_draining.load()](Replica& replica) { replica.set_draining(is_draining); });
   }
 
   void start_handover() {

@@ -9,6 +9,7 @@
 #include "trace/event.h"
 #include "wire/block.h"
 #include "wire/election.h"
+#include "wire/placement_messages.h"
 #include "wire/snapshot_messages.h"
 
 namespace lemark {
@@ -367,7 +368,7 @@ using PeerMessage =
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
                  HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
                  Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
-                 BlockDelivery, CompactFrame, BlockRequest>;
+                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice>;
 
 struct Envelope {
   Stamp stamp;

@@ -35,6 +35,7 @@ void JobQueues::set_completions_held(JobQueue queue, bool is_held) {
 }
 
 void JobQueues::resume_all() {
+  sync_delay_ = {};
   for (const auto& [queue, state] : queues_) {
     if (state.is_stalled) set_stalled(queue, false);
     if (state.holds_completions) set_completions_held(queue, false);
@@ -47,7 +48,10 @@ void JobQueues::schedule_jobs(JobQueue queue) {
   while (!state.is_stalled && state.scheduled_job_count < concurrency) {
     ++state.scheduled_job_count;
     const Duration limit = queue == JobQueue::pool ? latencies_.cpu_job : latencies_.disk_job;
-    schedule_task_(random_.draw_log_duration(limit / 50, limit), [this, queue] { run_job(queue); });
+    const Duration sync_delay =
+        queue == JobQueue::log || queue == JobQueue::signer ? sync_delay_ : Duration{};
+    schedule_task_(sync_delay + random_.draw_log_duration(limit / 50, limit),
+                   [this, queue] { run_job(queue); });
   }
 }
 

@@ -30,6 +30,8 @@ class JobQueues {
   void set_stalled(JobQueue queue, bool is_stalled);
   // While completions are held, the queue's jobs still run.
   void set_completions_held(JobQueue queue, bool is_held);
+  // Adds `delay` to each job of the log and of the signer, until resume_all.
+  void set_sync_delay(Duration delay) { sync_delay_ = delay; }
   void resume_all();
 
  private:
@@ -47,6 +49,7 @@ class JobQueues {
 
   RandomSource& random_;
   HostLatencies latencies_;
+  Duration sync_delay_{};
   TaskScheduler schedule_task_;
   std::map<JobQueue, QueueState> queues_;
 };

@@ -8,8 +8,7 @@ void SimulatedNetwork::send_packet(const Packet& packet) {
   sent_packets_.push_back(packet);
   if (random.draw_percent(conditions_.loss_percent)) return context_.increment_counter("fault.packet_lost");
 
-  const Duration latency =
-      enqueue_on_uplink(packet) + random.draw_duration(conditions_.min_latency, conditions_.max_latency);
+  const Duration latency = enqueue_on_uplink(packet) + draw_link_latency(packet);
   const auto draw_late_delay = [&] {
     return latency + random.draw_log_duration(100us, conditions_.max_reorder_delay);
   };
@@ -24,6 +23,24 @@ void SimulatedNetwork::send_packet(const Packet& packet) {
   Duration& arrival_time = last_arrival_times_[{packet.sender, packet.receiver, packet.channel}];
   arrival_time = std::max(arrival_time, context_.get_time() + latency);
   schedule_arrival(packet, arrival_time - context_.get_time());
+}
+
+void SimulatedNetwork::set_round_trip(ReplicaSet first, ReplicaSet second, Duration round_trip) {
+  for (const ReplicaId replica : list_replica_ids(first)) {
+    for (const ReplicaId peer : list_replica_ids(second))
+      round_trips_[std::minmax(replica, peer)] = round_trip;
+  }
+}
+
+Duration SimulatedNetwork::draw_link_latency(const Packet& packet) {
+  RandomSource& random = context_.get_random();
+  Duration latency = random.draw_duration(conditions_.min_latency, conditions_.max_latency);
+  const auto round_trip = round_trips_.find(std::minmax(packet.sender, packet.receiver));
+  if (round_trip != round_trips_.end()) latency += round_trip->second / 2;
+  const ReplicaSet endpoints = to_replica_set(packet.sender) | to_replica_set(packet.receiver);
+  if ((retransmissions_.replicas & endpoints) != 0 && random.draw_percent(retransmissions_.loss_percent))
+    latency += retransmissions_.delay;
+  return latency;
 }
 
 Duration SimulatedNetwork::enqueue_on_uplink(const Packet& packet) {

@@ -40,6 +40,12 @@ class SimulatedNetwork {
   void set_conditions(NetworkConditions conditions) { conditions_ = conditions; }
   // The frames and bulk data of `sender` then share one queue, which drains at this rate.
   void limit_uplink(ReplicaId sender, uint64_t bytes_per_second) { uplinks_[sender] = {bytes_per_second}; }
+  // Adds half of `round_trip` to the latency between `first` and `second`, in each direction.
+  void set_round_trip(ReplicaSet first, ReplicaSet second, Duration round_trip);
+  // As on TCP, a lost packet from or to `replicas` arrives `delay` late, and delays those behind it.
+  void set_retransmissions(ReplicaSet replicas, uint64_t loss_percent, Duration delay) {
+    retransmissions_ = {replicas, loss_percent, delay};
+  }
   // Drops the packets from `senders` to `receivers`.
   void block_links(ReplicaSet senders, ReplicaSet receivers);
   // Drops the packets between `group` and all other replicas, in both directions.
@@ -63,6 +69,13 @@ class SimulatedNetwork {
     Duration idle_time{};  // When its queue will be empty.
   };
 
+  struct Retransmissions {
+    ReplicaSet replicas = 0;
+    uint64_t loss_percent = 0;
+    Duration delay{};
+  };
+
+  Duration draw_link_latency(const Packet& packet);
   // Returns how long `packet` takes to leave its sender.
   Duration enqueue_on_uplink(const Packet& packet);
   void schedule_arrival(const Packet& packet, Duration delay);
@@ -73,6 +86,8 @@ class SimulatedNetwork {
   std::array<ReplicaSet, max_replica_count> blocked_receivers_{};
   std::map<std::tuple<ReplicaId, ReplicaId, Channel>, Duration> last_arrival_times_;
   std::map<ReplicaId, Uplink> uplinks_;
+  std::map<std::pair<ReplicaId, ReplicaId>, Duration> round_trips_;  // By the lower and the higher ID.
+  Retransmissions retransmissions_;
   PacketFilter filter_;
   std::vector<Packet> held_packets_;
   std::vector<Packet> sent_packets_;

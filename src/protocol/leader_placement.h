@@ -1,0 +1,57 @@
+#pragma once
+
+#include "protocol/candidate_ranking.h"
+#include "protocol/leadership.h"
+
+namespace lemark {
+
+// Decides when the leader hands over because it is slow, or because another replica is better placed.
+class LeaderPlacement : public Component {
+ public:
+  LeaderPlacement(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
+                  Messenger& messenger, const LeaderMonitor& leader_monitor, const LinkMonitor& link_monitor,
+                  CandidateRanking& ranking, Leadership& leadership)
+      : Component(runtime),
+        conditions_(conditions),
+        consensus_(consensus),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        link_monitor_(link_monitor),
+        ranking_(ranking),
+        leadership_(leadership) {}
+
+  // An operator's request. Unless this replica drains, the new leader then stays for a while, wherever it is.
+  void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+  void handle_message(const Cause& cause, const HandoverNotice& message);
+  void handle_tick() override;
+
+ private:
+  std::optional<HandoverReason> find_placement_reason(const LatencyModel& model, ReplicaId candidate) const;
+  // Each returns true once its condition has lasted long enough for a handover.
+  bool track_slowness(bool is_slow, Duration elapsed_time);
+  bool track_misplacement(bool is_misplaced, Duration elapsed_time);
+  void start_handover(ReplicaId successor, HandoverReason reason);
+  void announce_handover(ReplicaId successor, HandoverReason reason);
+  void record_notice(const HandoverNotice& notice);
+
+  const LocalConditions& conditions_;
+  const Consensus& consensus_;
+  Messenger& messenger_;
+  const LeaderMonitor& leader_monitor_;
+  const LinkMonitor& link_monitor_;
+  CandidateRanking& ranking_;
+  Leadership& leadership_;
+
+  Duration check_time_{};  // On the monotonic clock, which also advances while this replica is starved.
+  Duration slow_duration_{};
+  Duration responsive_duration_{};
+  Duration misplaced_duration_{};
+  // True from taking over from a slow leader until this one has been responsive for a while.
+  bool has_slow_predecessor_ = false;
+  Term notice_term_ = 0;
+  ReplicaId pinned_leader_ = no_replica;
+  Duration pin_deadline_{};
+  Duration next_uncorroborated_time_{};
+};
+
+}  // namespace lemark

@@ -1,0 +1,147 @@
+#include "protocol/link_monitor.h"
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+// In heartbeat intervals. The leader is probed in every one.
+constexpr int probe_interval = 4;
+constexpr int report_lifetime = 3 * probe_interval;
+constexpr int high_load_duration = 50;
+
+constexpr Duration max_usual_timer_delay = std::chrono::milliseconds(2);
+constexpr size_t max_probe_count = 16;
+constexpr size_t delay_sample_count = 4;
+constexpr int smoothing_factor = 8;
+
+uint32_t to_microseconds(Duration duration) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(duration.count(), 0, UINT32_MAX));
+}
+
+}  // namespace
+
+void LinkMonitor::handle_message(const Cause& cause, const LinkProbe& message) {
+  if (message.report.links.size() > max_replica_count) {
+    throw_error(ErrorCode::invalid_argument, "the report has {} links, expected at most {}",
+                message.report.links.size(), max_replica_count);
+  }
+  Link& link = links_[cause.sender];
+  link.report = message.report;
+  link.report_time = runtime_.get_time();
+  messenger_.send_message(cause.sender, LinkProbeReply{message.nonce});
+}
+
+void LinkMonitor::handle_message(const Cause& cause, const LinkProbeReply& message) {
+  Link& link = links_[cause.sender];
+  link.silence_start_time.reset();
+  const auto answered = std::ranges::find(link.probes, message.nonce, &Probe::nonce);
+  if (answered == link.probes.end() || answered->round_trip) return;
+  Duration minimum = runtime_.get_time() - answered->send_time;
+  answered->round_trip = minimum;
+  for (const Probe& probe : link.probes) minimum = std::min(minimum, probe.round_trip.value_or(minimum));
+  // A saturated link or processor delays every probe, which must not count as distance.
+  const Duration peer_timer_delay(link.report ? link.report->timer_delay_microseconds : 0);
+  if (is_load_high() || std::max(timer_delay_, peer_timer_delay) > max_usual_timer_delay)
+    minimum = std::min(minimum, link.min_round_trip.value_or(minimum));
+  link.min_round_trip = minimum;
+}
+
+Duration LinkMonitor::get_silence_duration(ReplicaId peer) const {
+  const auto link = links_.find(peer);
+  const Duration now = runtime_.get_time();
+  return link == links_.end() ? Duration{} : now - link->second.silence_start_time.value_or(now);
+}
+
+bool LinkMonitor::is_responsive(ReplicaId peer) const {
+  return get_silence_duration(peer) < runtime_.options.election_timeout / 3;
+}
+
+const LinkReport* LinkMonitor::find_report(ReplicaId replica) const {
+  if (replica == runtime_.get_self()) return &own_report_;
+  const auto entry = links_.find(replica);
+  if (entry == links_.end() || !is_responsive(replica)) return nullptr;
+  const Link& link = entry->second;
+  const Duration age = runtime_.get_time() - link.report_time;
+  return link.report && age < runtime_.options.heartbeat_interval * report_lifetime ? &*link.report : nullptr;
+}
+
+// A probe counts with its age until it or a later one is answered.
+Duration LinkMonitor::compute_queueing_delay(const Link& link, Duration min_round_trip) const {
+  Duration total_delay{};
+  Duration reply_time = runtime_.get_time();
+  for (size_t offset = 1; offset <= std::min(link.probes.size(), delay_sample_count); ++offset) {
+    const Probe& probe = link.probes[link.probes.size() - offset];
+    if (probe.round_trip) reply_time = probe.send_time + *probe.round_trip;
+    total_delay += std::max(reply_time - probe.send_time - min_round_trip, Duration{});
+  }
+  return total_delay / int64_t{delay_sample_count};
+}
+
+void LinkMonitor::sample_sync_delay() {
+  const Duration delay = std::max(conditions_.get_log_stall_duration(), signer_.get_save_duration());
+  const EntryId durable_id = consensus_.get_durable_id();
+  const bool is_idle = std::exchange(sampled_durable_id_, durable_id) == durable_id && delay == Duration{};
+  if (!is_idle) sync_delay_ += (delay - sync_delay_) / smoothing_factor;
+}
+
+void LinkMonitor::sample_timer_delay() {
+  const Duration now = runtime_.environment.get_monotonic_time();
+  const Duration tick_gap = now - std::exchange(tick_monotonic_time_, now).value_or(now);
+  const Duration delay =
+      std::clamp(tick_gap - runtime_.options.heartbeat_interval / 4, {}, runtime_.options.election_timeout);
+  timer_delay_ += (delay - timer_delay_) / smoothing_factor;
+}
+
+void LinkMonitor::sample_load() {
+  const Duration now = runtime_.get_time();
+  const std::chrono::duration<double> elapsed_time = now - std::exchange(load_sample_time_, now);
+  const uint64_t appended_bytes = conditions_.get_appended_bytes();
+  const uint64_t direct_bytes = (appended_bytes - std::exchange(load_sample_bytes_, appended_bytes)) *
+                                (configurations_.get_latest()->replicas.size() - 1);
+  if (static_cast<double>(direct_bytes) >
+      static_cast<double>(runtime_.options.max_direct_bytes_per_second) * elapsed_time.count()) {
+    high_load_deadline_ = now + runtime_.options.heartbeat_interval * high_load_duration;
+  }
+}
+
+void LinkMonitor::update_own_report() {
+  own_report_ = {.can_answer = consensus_.can_answer(),
+                 .can_lead = !is_draining_ && consensus_.can_answer() && conditions_.has_space_for_writes() &&
+                             conditions_.is_replay_checked() && !conditions_.is_backlogged() &&
+                             !conditions_.is_repairing() && !conditions_.has_hung_query(),
+                 .sync_delay_microseconds = to_microseconds(sync_delay_),
+                 .timer_delay_microseconds = to_microseconds(timer_delay_)};
+  for (const auto& [peer, link] : links_) {
+    // The delay of a leader matters most when its replies are overdue.
+    if (!link.min_round_trip || (!is_responsive(peer) && peer != leader_monitor_.get_leader())) continue;
+    own_report_.links.push_back({peer, to_microseconds(*link.min_round_trip),
+                                 to_microseconds(compute_queueing_delay(link, *link.min_round_trip))});
+  }
+}
+
+void LinkMonitor::send_probe(ReplicaId peer) {
+  Link& link = links_[peer];
+  if (link.probes.size() == max_probe_count) link.probes.pop_front();
+  link.probes.push_back({runtime_.environment.draw_random_number(), runtime_.get_time()});
+  if (!link.silence_start_time) link.silence_start_time = runtime_.get_time();
+  messenger_.send_message(peer, LinkProbe{link.probes.back().nonce, own_report_});
+}
+
+void LinkMonitor::handle_tick() {
+  sample_sync_delay();
+  sample_timer_delay();
+  if (runtime_.get_time() < next_round_time_) return;
+  next_round_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
+  if (conditions_.get_format_version() == initial_format_version) return links_.clear();
+  std::erase_if(links_, [this](const auto& entry) { return !configurations_.has_replica(entry.first); });
+  const bool probes_all_peers = round_count_++ % probe_interval == 0;
+  if (probes_all_peers) sample_load();
+  update_own_report();
+  for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
+    if (replica.id != runtime_.get_self() && (probes_all_peers || replica.id == leader_monitor_.get_leader()))
+      send_probe(replica.id);
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "consensus/consensus.h"
+#include "protocol/configuration_chain.h"
+#include "protocol/durable_signer.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/local_conditions.h"
+#include "protocol/messenger.h"
+#include "runtime/runtime.h"
+#include "wire/messages.h"
+
+namespace lemark {
+
+// Measures the round trip to every peer, and exchanges the results and this replica's health with them.
+// It sends nothing at the initial format version.
+class LinkMonitor : public Component {
+ public:
+  LinkMonitor(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
+              const ConfigurationChain& configurations, Messenger& messenger,
+              const LeaderMonitor& leader_monitor, const DurableSigner& signer)
+      : Component(runtime),
+        conditions_(conditions),
+        consensus_(consensus),
+        configurations_(configurations),
+        messenger_(messenger),
+        leader_monitor_(leader_monitor),
+        signer_(signer) {}
+
+  void handle_message(const Cause& cause, const LinkProbe& message);
+  void handle_message(const Cause& cause, const LinkProbeReply& message);
+  void handle_disconnect(ReplicaId peer) { links_[peer].report.reset(); }
+  void handle_tick() override;
+
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  bool is_draining() const { return is_draining_; }
+  // Whether the log has recently grown faster than a leader can send it to every follower.
+  bool is_load_high() const { return runtime_.get_time() < high_load_deadline_; }
+  // The age of the first probe since the last reply of `peer`, or zero.
+  Duration get_silence_duration(ReplicaId peer) const;
+  // Returns nullptr unless `replica` is this one, or responds and has sent a report recently.
+  const LinkReport* find_report(ReplicaId replica) const;
+
+ private:
+  struct Probe {
+    uint64_t nonce = 0;
+    Duration send_time{};
+    std::optional<Duration> round_trip;
+  };
+  struct Link {
+    std::deque<Probe> probes;  // The latest, oldest first.
+    std::optional<Duration> min_round_trip;
+    std::optional<Duration> silence_start_time;
+    std::optional<LinkReport> report;
+    Duration report_time{};
+  };
+
+  bool is_responsive(ReplicaId peer) const;
+  Duration compute_queueing_delay(const Link& link, Duration min_round_trip) const;
+  void sample_sync_delay();
+  void sample_timer_delay();
+  void sample_load();
+  void update_own_report();
+  void send_probe(ReplicaId peer);
+
+  const LocalConditions& conditions_;
+  const Consensus& consensus_;
+  const ConfigurationChain& configurations_;
+  Messenger& messenger_;
+  const LeaderMonitor& leader_monitor_;
+  const DurableSigner& signer_;
+
+  std::map<ReplicaId, Link> links_;
+  LinkReport own_report_;
+  Duration next_round_time_{};
+  uint64_t round_count_ = 0;
+  bool is_draining_ = false;
+
+  Duration sync_delay_{};
+  Duration timer_delay_{};
+  std::optional<Duration> tick_monotonic_time_;
+  EntryId sampled_durable_id_;
+  Duration load_sample_time_{};
+  uint64_t load_sample_bytes_ = 0;
+  Duration high_load_deadline_{};
+};
+
+}  // namespace lemark
