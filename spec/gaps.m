@@ -22,6 +22,7 @@ var
     -- Each replica's barrier that was replayed after the answers to it.
     late_barrier_nonces: array [Replica] of Nonce;
     terms: array [Term] of record is_base_guessed: boolean; end;
+    is_suspended_barrier_late: array [Replica] of array [Nonce] of boolean;
   end;
 
 procedure set_gaps(open_replicas: ReplicaSet; ended_replicas: ReplicaSet);
@@ -71,6 +72,21 @@ procedure mark_late_step(replica: Replica);
 begin
   gaps.late_barrier_nonces[replica] := history.barriers[replica].nonce;
   forget_barrier_start(replica);
+end;
+
+procedure mark_barrier_suspension(replica: Replica; nonce: Nonce);
+begin
+  if gaps.late_barrier_nonces[replica] = nonce then
+    gaps.is_suspended_barrier_late[replica][nonce] := true;
+  end;
+end;
+
+procedure mark_barrier_resumption(replica: Replica; nonce: Nonce);
+begin
+  if gaps.is_suspended_barrier_late[replica][nonce] then
+    gaps.late_barrier_nonces[replica] := nonce;
+    clear gaps.is_suspended_barrier_late[replica][nonce];
+  end;
 end;
 
 function has_gap_in_term(replica: Replica; term: Term): boolean;

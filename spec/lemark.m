@@ -30,6 +30,7 @@ const
   ENABLE_SIGNER_LOSS: false;
   ENABLE_SNAPSHOTS: false;
   ENABLE_READS: false;
+  ENABLE_CONCURRENT_READS: false;
   ENABLE_RECOVERY: false;
   ENABLE_DENIALS: false;
   ENABLE_ALL_QUORUMS: false;    -- Changes to any voters, not only to TARGET_VOTERS.
@@ -77,6 +78,16 @@ type
     previous_term: Term;
   end;
 
+  -- A read barrier, and the lowest answer of each peer to it. A peer that restarts before its mark is saved
+  -- can answer again, with a lower checkpoint.
+  Barrier: record
+    nonce: Nonce;
+    certified_term: Term;
+    certified_index: Index;
+    responders: ReplicaSet;
+    answers: array [Replica] of record term: Term; index: Index; end;
+  end;
+
   ReplicaState: record
     role: Role;
     genesis_voters: ReplicaSet;
@@ -111,6 +122,7 @@ type
     barrier_phase: BarrierPhase;
     barrier_nonce: Nonce;
     barrier_responders: ReplicaSet;
+    is_barrier_suspended: array [Nonce] of boolean;
     absent_reference: Reference;  -- The latest that a search of the committed history did not find.
   end;
 
@@ -149,15 +161,9 @@ type
     certified_index: Index;
     -- The terms of the entries below this index are unknown. Only gaps.m raises it above 0.
     first_known_index: Index;
-    -- Each replica's latest read barrier, and the lowest answer of each peer to it. A peer that
-    -- restarts before its mark is saved can answer again, with a lower checkpoint.
-    barriers: array [Replica] of record
-      nonce: Nonce;
-      certified_term: Term;
-      certified_index: Index;
-      responders: ReplicaSet;
-      answers: array [Replica] of record term: Term; index: Index; end;
-    end;
+    -- Each replica's current barrier, and the others that it has in flight.
+    barriers: array [Replica] of Barrier;
+    suspended_barriers: array [Replica] of array [Nonce] of Barrier;
     restart_count: 0 .. MAX_RESTART_COUNT;
   end;
 
@@ -304,13 +310,16 @@ begin
     & has_one_quorum_from(self, replicas[self].commit_index);
 end;
 
--- A learner's answer from before its promotion proves nothing, so a change of quorum voids the barrier.
+-- A learner's answer from before its promotion proves nothing, so a change of quorum voids every barrier.
 procedure adopt_quorum(self: Replica; index: Index);
 begin
   if replicas[self].barrier_phase = WAITING
     & !is_same_quorum(replicas[self].quorum, replicas[self].checkpoints[index].quorum) then
     replicas[self].barrier_phase := IDLE;
     replicas[self].barrier_responders := 0;
+  end;
+  if !is_same_quorum(replicas[self].quorum, replicas[self].checkpoints[index].quorum) then
+    clear replicas[self].is_barrier_suspended;
   end;
   replicas[self].quorum := replicas[self].checkpoints[index].quorum;
 end;
@@ -392,6 +401,7 @@ begin
   replicas[self].role := FOLLOWER;
   replicas[self].barrier_phase := IDLE;
   replicas[self].barrier_responders := 0;
+  clear replicas[self].is_barrier_suspended;
   replicas[self].absent_reference := 0;
 end;
 
@@ -725,6 +735,26 @@ begin
     history.barriers[requester].answers[responder].term := term;
     history.barriers[requester].answers[responder].index := index;
   end;
+  if nonce != 0 & history.suspended_barriers[requester][nonce].nonce = nonce
+    & !(contains_replica(history.suspended_barriers[requester][nonce].responders, responder)
+        & is_at_least(term, index, history.suspended_barriers[requester][nonce].answers[responder].term,
+                      history.suspended_barriers[requester][nonce].answers[responder].index)) then
+    history.suspended_barriers[requester][nonce].responders :=
+      add_replica(history.suspended_barriers[requester][nonce].responders, responder);
+    history.suspended_barriers[requester][nonce].answers[responder].term := term;
+    history.suspended_barriers[requester][nonce].answers[responder].index := index;
+  end;
+end;
+
+procedure record_barrier_suspension(requester: Replica; nonce: Nonce);
+begin
+  history.suspended_barriers[requester][nonce] := history.barriers[requester];
+end;
+
+procedure record_barrier_resumption(requester: Replica; nonce: Nonce);
+begin
+  history.barriers[requester] := history.suspended_barriers[requester][nonce];
+  clear history.suspended_barriers[requester][nonce];
 end;
 
 procedure record_read(reader: Replica; commit_index: Index);
@@ -845,8 +875,9 @@ end;
 
 function is_explored_barrier_request(requester: Replica; nonce: Nonce): boolean;
 begin
-  return is_explored_argument(replicas[requester].barrier_phase = WAITING
-                              & replicas[requester].barrier_nonce = nonce);
+  return is_explored_argument(
+    (replicas[requester].barrier_phase = WAITING & replicas[requester].barrier_nonce = nonce)
+    | replicas[requester].is_barrier_suspended[nonce]);
 end;
 
 ----------------------------------------------------------------------------------------------------
@@ -1358,6 +1389,34 @@ ruleset self: Replica; nonce: Nonce do
     replicas[self].barrier_nonce := nonce;
     replicas[self].barrier_responders := 0;
     record_barrier(self, nonce);
+  end;
+end;
+
+-- The current barrier stays in flight and collects answers, while the replica starts or resumes another.
+ruleset self: Replica; nonce: Nonce do
+  rule "suspend_barrier"
+    is_explored_feature(ENABLE_CONCURRENT_READS)
+    & replicas[self].barrier_phase = WAITING
+    & nonce = replicas[self].barrier_nonce
+    & nonce != 0
+  ==> begin
+    replicas[self].barrier_phase := IDLE;
+    replicas[self].barrier_responders := 0;
+    replicas[self].is_barrier_suspended[nonce] := true;
+    record_barrier_suspension(self, nonce);
+  end;
+end;
+
+-- A suspended barrier replaces the current one.
+ruleset self: Replica; nonce: Nonce do
+  rule "resume_barrier"
+    replicas[self].is_barrier_suspended[nonce]
+  ==> begin
+    replicas[self].barrier_phase := WAITING;
+    replicas[self].barrier_nonce := nonce;
+    replicas[self].barrier_responders := 0;
+    clear replicas[self].is_barrier_suspended[nonce];
+    record_barrier_resumption(self, nonce);
   end;
 end;
 

@@ -216,6 +216,11 @@ class Emitter:
 
     def emit_statement(self, statement: syntax.Statement, function: syntax.Function | None) -> list[str]:
         match statement:
+            case syntax.Assignment(syntax.Element(array=array, index=index), None) if (
+                isinstance(array.type, syntax.ArrayType) and array.type.index_type.maximum > MAX_DENSE_INDEX
+            ):
+                table = self.emit_designator(array, is_written=True)
+                return [f"{table}.erase_element({self.emit_expression(index)});"]
             case syntax.Assignment(target, value):
                 code = (
                     "{}"

@@ -749,3 +749,55 @@ begin
   return replicas[self].barrier_phase = FINISHED ->
     replicas[self].commit_index >= history.barriers[self].certified_index;
 end;
+
+-- The same holds for each suspended barrier.
+
+function get_start_term(self: Replica; nonce: Nonce): Term;
+begin
+  return history.suspended_barriers[self][nonce].certified_term;
+end;
+
+function get_start_index(self: Replica; nonce: Nonce): Index;
+begin
+  return history.suspended_barriers[self][nonce].certified_index;
+end;
+
+function is_suspended_answer_at_least(self: Replica; nonce: Nonce; responder: Replica; term: Term;
+                                      index: Index): boolean;
+begin
+  return contains_replica(history.suspended_barriers[self][nonce].responders, responder) ->
+    is_at_least(history.suspended_barriers[self][nonce].answers[responder].term,
+                history.suspended_barriers[self][nonce].answers[responder].index, term, index);
+end;
+
+function invariant_suspended_barrier_start(self: Replica; nonce: Nonce): boolean;
+begin
+  return was_committed(get_start_term(self, nonce), get_start_index(self, nonce))
+    & (is_origin(get_start_term(self, nonce), get_start_index(self, nonce))
+       | (get_start_term(self, nonce) = 0 & get_start_index(self, nonce) = 0)
+       | ghost.entries[get_start_term(self, nonce)][get_start_index(self, nonce)].is_decided);
+end;
+
+function invariant_suspended_decider_answer(self: Replica; nonce: Nonce; responder: Replica): boolean;
+begin
+  return trigger_on(history.suspended_barriers[self][nonce].answers[responder].index)
+    & contains_replica(ghost.entries[get_start_term(self, nonce)][get_start_index(self, nonce)].deciders,
+                       responder) ->
+    is_suspended_answer_at_least(self, nonce, responder, get_start_term(self, nonce), get_start_index(self, nonce));
+end;
+
+function invariant_suspended_epoch_decider_answer(self: Replica; nonce: Nonce; responder: Replica;
+                                                  epoch: Epoch): boolean;
+begin
+  return trigger_on(history.suspended_barriers[self][nonce].answers[responder].index)
+    & trigger_on(ghost.epochs[epoch].index) & epoch <= ghost.last_epoch & has_decided_epoch(responder, epoch)
+    & reaches_epoch(get_start_term(self, nonce), get_start_index(self, nonce), epoch) ->
+    is_suspended_answer_at_least(self, nonce, responder, ghost.epochs[epoch].term, ghost.epochs[epoch].index);
+end;
+
+function invariant_suspended_waiting_barrier(self: Replica; nonce: Nonce): boolean;
+begin
+  return replicas[self].is_barrier_suspended[nonce] & replicas[self].commit_index < get_start_index(self, nonce) ->
+    reaches_epoch(get_start_term(self, nonce), get_start_index(self, nonce),
+                  ghost.entries[replicas[self].checkpoint_term][replicas[self].checkpoint_index].epoch);
+end;

@@ -329,6 +329,12 @@ begin
     <= ghost.entries[history.barriers[self].certified_term][history.barriers[self].certified_index].epoch;
 end;
 
+function install_snapshot_lemma_suspended_epoch(self: Replica; nonce: Nonce; term: Term; index: Index): boolean;
+begin
+  return history.proposals[term][index].is_proposed & index < get_start_index(self, nonce) ->
+    ghost.entries[term][index].epoch <= ghost.entries[get_start_term(self, nonce)][get_start_index(self, nonce)].epoch;
+end;
+
 function advance_commit_lemma_certified(term: Term; index: Index): boolean;
 begin
   return was_certified(term, index);

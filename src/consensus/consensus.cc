@@ -52,7 +52,7 @@ void Consensus::restart(const SignerState& state) {
 
 void Consensus::lose_signer(uint64_t nonce, bool is_restart, const Cause& cause) {
   role_ = Role::follower;
-  barrier_responders_ = 0;
+  is_barrier_void_ = true;
   saved_signer_ = {};
   signer_ = {.term = get_last_id().term};
   is_signer_lost_ = true;

@@ -129,13 +129,16 @@ class Consensus {
     return !is_recovering() && !is_signer_unused() && get_commit_id().index >= resume_index_;
   }
   void start_barrier(uint64_t nonce);
-  // True if the quorum has changed since start_barrier. The barrier must then start again.
+  // The current barrier stays in flight, and the steps below apply to it again after resume_barrier.
+  void suspend_barrier();
+  void resume_barrier(uint64_t nonce);
+  // True if the quorum has changed since the last start_barrier. Every barrier must then start again.
   bool is_barrier_void() const { return is_barrier_void_; }
   // Returns the highest checkpoint that this replica may have co-signed.
   EntryId answer_barrier(ReplicaId requester, uint64_t nonce, const Cause& cause);
-  bool can_confirm_barrier(ReplicaId responder, EntryId highest_signed) const;
+  bool can_confirm_barrier(EntryId highest_signed) const;
   void confirm_barrier(ReplicaId responder, EntryId highest_signed, const Cause& cause);
-  bool can_finish_barrier() const { return has_quorum(barrier_responders_); }
+  bool can_finish_barrier(ReplicaSet responders) const { return has_quorum(responders); }
   void finish_barrier();
   void answer_read();
   EntryStatus answer_status(EntryId id);
@@ -173,7 +176,6 @@ class Consensus {
   LogIndex resume_index_ = 0;
 
   uint64_t barrier_nonce_ = 0;
-  ReplicaSet barrier_responders_ = 0;
   bool is_barrier_void_ = false;
 };
 

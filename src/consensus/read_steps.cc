@@ -5,8 +5,14 @@ namespace lemark {
 void Consensus::start_barrier(uint64_t nonce) {
   barrier_nonce_ = nonce;
   is_barrier_void_ = false;
-  barrier_responders_ = 0;
   record_step(Step::start_barrier, {nonce});
+}
+
+void Consensus::suspend_barrier() { record_step(Step::suspend_barrier, {barrier_nonce_}); }
+
+void Consensus::resume_barrier(uint64_t nonce) {
+  barrier_nonce_ = nonce;
+  record_step(Step::resume_barrier, {nonce});
 }
 
 EntryId Consensus::answer_barrier(ReplicaId requester, uint64_t nonce, const Cause& cause) {
@@ -15,20 +21,16 @@ EntryId Consensus::answer_barrier(ReplicaId requester, uint64_t nonce, const Cau
   return answer;
 }
 
-bool Consensus::can_confirm_barrier(ReplicaId responder, EntryId highest_signed) const {
-  return !contains_replica(barrier_responders_, responder) && get_commit_id() >= highest_signed;
+bool Consensus::can_confirm_barrier(EntryId highest_signed) const {
+  return get_commit_id() >= highest_signed;
 }
 
 void Consensus::confirm_barrier(ReplicaId responder, EntryId highest_signed, const Cause& cause) {
-  barrier_responders_ |= to_replica_set(responder);
   record_step(Step::confirm_barrier, {responder, barrier_nonce_, highest_signed.term, highest_signed.index},
               cause);
 }
 
-void Consensus::finish_barrier() {
-  barrier_responders_ = 0;
-  record_step(Step::finish_barrier, {get_commit_id().index});
-}
+void Consensus::finish_barrier() { record_step(Step::finish_barrier, {get_commit_id().index}); }
 
 void Consensus::answer_read() { record_step(Step::answer_read, {get_commit_id().index}); }
 

@@ -27,6 +27,13 @@ class Table {
     return elements_[index];
   }
 
+  void erase_element(Value key) {
+    const size_t index = find_lower_bound(key);
+    if (index == keys_.size() || keys_[index] != key) return;
+    keys_.erase(keys_.begin() + static_cast<ptrdiff_t>(index));
+    elements_.erase(elements_.begin() + static_cast<ptrdiff_t>(index));
+  }
+
   // Whether `predicate` holds for each key in [first_key, end_key) that is not pruned. It must depend on the
   // key's element alone, so that one absent key stands for all.
   bool is_true_for_keys(auto predicate, Value first_key = 0, std::optional<Value> end_key = {}) const {

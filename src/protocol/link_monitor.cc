@@ -53,8 +53,10 @@ Duration LinkMonitor::get_silence_duration(ReplicaId peer) const {
   return link == links_.end() ? Duration{} : now - link->second.silence_start_time.value_or(now);
 }
 
+// A follower must know of a lost site before its election timeout. A leader with bad links needs late
+// reports.
 bool LinkMonitor::is_responsive(ReplicaId peer) const {
-  return get_silence_duration(peer) < runtime_.options.election_timeout / 3;
+  return get_silence_duration(peer) < runtime_.options.election_timeout / (consensus_.is_leader() ? 1 : 3);
 }
 
 const LinkReport* LinkMonitor::find_report(ReplicaId replica) const {
@@ -106,8 +108,7 @@ void LinkMonitor::sample_load() {
 }
 
 void LinkMonitor::update_own_report() {
-  own_report_ = {.can_answer = consensus_.can_answer(),
-                 .can_lead = !is_draining_ && consensus_.can_answer() && conditions_.has_space_for_writes() &&
+  own_report_ = {.can_lead = !is_draining_ && consensus_.can_answer() && conditions_.has_space_for_writes() &&
                              conditions_.is_replay_checked() && !conditions_.is_backlogged() &&
                              !conditions_.is_repairing() && !conditions_.has_hung_query(),
                  .sync_delay_microseconds = to_microseconds(sync_delay_),

@@ -8,12 +8,17 @@ namespace {
 constexpr size_t max_waiting_read_count = 100'000;
 // In election timeouts. After this long without a barrier, a peer that was silent may have returned.
 constexpr int silence_expiry_duration = 4;
+// Concurrent barriers start at least this far apart, and further if the oldest is overdue.
+constexpr Duration min_start_interval = std::chrono::milliseconds(1);
+constexpr int starts_per_barrier_age = 12;
 
 }  // namespace
 
 void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action) {
-  if (waiting_reads_.size() >= max_waiting_read_count) {
-    return action(Error(ErrorCode::overloaded, fmt::format("{} reads are waiting", waiting_reads_.size())));
+  size_t read_count = waiting_reads_.size();
+  for (const Barrier& barrier : barriers_) read_count += barrier.reads.size();
+  if (read_count >= max_waiting_read_count) {
+    return action(Error(ErrorCode::overloaded, fmt::format("{} reads are waiting", read_count)));
   }
   waiting_reads_.push_back(
       {min_commit_index, runtime_.get_time() + runtime_.options.read_timeout, std::move(action)});
@@ -27,117 +32,176 @@ void ReadBarrier::handle_message(const Cause& cause, const BarrierRequest& messa
 
 void ReadBarrier::handle_message(const Cause& cause, const BarrierReply& message) {
   silence_start_times_.at(cause.sender).reset();
-  if (!active_reads_.empty() && message.nonce == nonce_) {
-    replies_.try_emplace(cause.sender, Reply{message.highest_signed, cause});
-  }
+  const auto barrier = std::ranges::find(barriers_, message.nonce, &Barrier::nonce);
+  if (barrier == barriers_.end()) return;
+  barrier->replies.try_emplace(cause.sender, Reply{message.highest_signed, cause});
+  barrier->needs_check = true;
 }
 
 // Fails the reads that expire by `deadline`.
 void ReadBarrier::fail_reads(Duration deadline, const std::string& reason) {
-  for (std::vector<Read>* reads : {&active_reads_, &waiting_reads_}) {
-    const auto end = std::ranges::find_if(*reads, [&](const Read& read) { return read.deadline > deadline; });
-    const std::vector<Read> failed_reads(std::make_move_iterator(reads->begin()),
-                                         std::make_move_iterator(end));
-    reads->erase(reads->begin(), end);
-    const LogIndex commit_index = consensus_.get_commit_id().index;
-    for (const Read& read : failed_reads) {
-      read.action(Error(ErrorCode::unavailable,
-                        read.min_commit_index <= commit_index
-                            ? reason
-                            : fmt::format("{}; its commit index {} is below min_commit_index {}", reason,
-                                          commit_index, read.min_commit_index)));
-    }
+  std::vector<Read> failed_reads;
+  const auto take_expired_reads = [&](std::vector<Read>& reads) {
+    const auto end = std::ranges::find_if(reads, [&](const Read& read) { return read.deadline > deadline; });
+    std::move(reads.begin(), end, std::back_inserter(failed_reads));
+    reads.erase(reads.begin(), end);
+  };
+  for (Barrier& barrier : barriers_) take_expired_reads(barrier.reads);
+  take_expired_reads(waiting_reads_);
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  for (const Read& read : failed_reads) {
+    read.action(Error(ErrorCode::unavailable,
+                      read.min_commit_index <= commit_index
+                          ? reason
+                          : fmt::format("{}; its commit index {} is below min_commit_index {}", reason,
+                                        commit_index, read.min_commit_index)));
   }
 }
 
 void ReadBarrier::handle_tick() {
   fail_reads(runtime_.get_time(),
              "no majority confirmed that this replica is up to date before the read timeout");
-  if (!active_reads_.empty() && runtime_.get_time() >= next_request_time_) send_requests();
+  checked_commit_id_.reset();
+  if (!barriers_.empty() && runtime_.get_time() >= next_request_time_) send_requests(barriers_.back());
 }
 
 void ReadBarrier::make_progress() {
-  if (active_reads_.empty() && waiting_reads_.empty()) return;
+  if (barriers_.empty() && waiting_reads_.empty()) return;
   if (!consensus_.can_answer()) {
-    return fail_reads(Duration::max(), format_replica_name(runtime_.get_self()) + " is recovering");
+    fail_reads(Duration::max(), format_replica_name(runtime_.get_self()) + " is recovering");
+    return barriers_.clear();
   }
-  if (!active_reads_.empty() && consensus_.is_barrier_void()) {
-    runtime_.environment.increment_counter("barrier_repeated_for_new_quorum");
-    waiting_reads_.insert(waiting_reads_.begin(), std::make_move_iterator(active_reads_.begin()),
-                          std::make_move_iterator(active_reads_.end()));
-    active_reads_.clear();
+  if (!barriers_.empty() && consensus_.is_barrier_void()) restart_barriers();
+  while (!barriers_.empty() && barriers_.front().reads.empty()) take_oldest_barrier();
+  if (!barriers_.empty() && !barriers_.back().is_suspended) confirm_replies(barriers_.back());
+  const EntryId commit_id = consensus_.get_commit_id();
+  const bool checks_all = std::exchange(checked_commit_id_, commit_id) != commit_id;
+  for (size_t index = barriers_.size(); index-- > 0;) {
+    if ((std::exchange(barriers_[index].needs_check, false) || checks_all) && can_finish(barriers_[index])) {
+      finish_barrier(index);
+      break;
+    }
   }
-  if (!active_reads_.empty()) confirm_replies();
-  if (active_reads_.empty()) start_barrier();
+  if (!waiting_reads_.empty()) start_barrier();
+}
+
+void ReadBarrier::restart_barriers() {
+  runtime_.environment.increment_counter("barrier_repeated_for_new_quorum");
+  for (Barrier& barrier : std::exchange(barriers_, {}))
+    std::ranges::move(barrier.reads, std::back_inserter(waiting_reads_));
+  std::ranges::stable_sort(waiting_reads_, {}, &Read::deadline);
 }
 
 void ReadBarrier::start_barrier() {
+  const Duration now = runtime_.get_time();
+  if (!barriers_.empty()) {
+    const Duration age = last_start_time_ - barriers_.front().start_time;
+    const Duration interval = std::max(min_start_interval, age / starts_per_barrier_age);
+    const Duration start_time =
+        last_start_time_ + std::min(interval, runtime_.options.heartbeat_interval / 2);
+    if (now < start_time) return start_timer_.schedule_wakeup(runtime_, start_time);
+  }
   const LogIndex commit_index = consensus_.get_commit_id().index;
   // A read that has waited this long may name an index that a disaster recovery revoked. A barrier decides.
   const Duration overdue_deadline =
-      runtime_.get_time() + runtime_.options.read_timeout - runtime_.options.election_timeout / 2;
+      now + runtime_.options.read_timeout - runtime_.options.election_timeout / 2;
   const auto is_ready = [&](const Read& read) {
     if (consensus_.get_resume_index() > 0 && read.deadline < overdue_deadline) return true;
     return read.min_commit_index <= commit_index;
   };
   if (std::ranges::none_of(waiting_reads_, is_ready)) return;
-  for (Read& read : std::exchange(waiting_reads_, {})) {
-    (is_ready(read) ? active_reads_ : waiting_reads_).push_back(std::move(read));
-  }
-  nonce_ = runtime_.environment.draw_random_number();
-  const Duration previous_start_time = std::exchange(start_time_, runtime_.get_time());
-  if (start_time_ - previous_start_time > runtime_.options.election_timeout * silence_expiry_duration)
+  if (now - std::exchange(last_start_time_, now) >
+      runtime_.options.election_timeout * silence_expiry_duration)
     silence_start_times_ = {};
-  confirmed_replicas_ = 0;
-  consensus_.start_barrier(nonce_);
-  replies_ = {{runtime_.get_self(), {consensus_.answer_barrier(runtime_.get_self(), nonce_, {}), {}}}};
-  send_requests();
-  confirm_replies();
+  suspend_newest_barrier();
+  Barrier& barrier = barriers_.emplace_back(Barrier{++last_nonce_, now});
+  for (Read& read : std::exchange(waiting_reads_, {})) {
+    (is_ready(read) ? barrier.reads : waiting_reads_).push_back(std::move(read));
+  }
+  consensus_.start_barrier(barrier.nonce);
+  barrier.replies[runtime_.get_self()] = {consensus_.answer_barrier(runtime_.get_self(), barrier.nonce, {})};
+  send_requests(barrier);
 }
 
-void ReadBarrier::send_requests() {
+void ReadBarrier::send_requests(const Barrier& barrier) {
   next_request_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
   for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
-    if (replies_.contains(replica.id)) continue;
-    messenger_.send_message(replica.id, BarrierRequest{nonce_});
+    if (barrier.replies.contains(replica.id)) continue;
+    messenger_.send_message(replica.id, BarrierRequest{barrier.nonce});
     if (auto& start_time = silence_start_times_.at(replica.id); !start_time) start_time = runtime_.get_time();
   }
 }
 
-bool ReadBarrier::tolerates_false_reply() const {
-  return std::ranges::all_of(replies_, [this](const auto& entry) {
+void ReadBarrier::confirm_replies(Barrier& barrier) {
+  for (const auto& [responder, reply] : barrier.replies) {
+    if (contains_replica(barrier.confirmed_replicas, responder) ||
+        !consensus_.can_confirm_barrier(reply.highest_signed)) {
+      continue;
+    }
+    consensus_.confirm_barrier(responder, reply.highest_signed, reply.cause);
+    barrier.confirmed_replicas |= to_replica_set(responder);
+  }
+}
+
+bool ReadBarrier::can_finish(const Barrier& barrier) const {
+  ReplicaSet confirmed_replicas = 0;
+  for (const auto& [responder, reply] : barrier.replies) {
+    if (consensus_.can_confirm_barrier(reply.highest_signed)) confirmed_replicas |= to_replica_set(responder);
+  }
+  const bool has_quorum = consensus_.can_finish_barrier(confirmed_replicas);
+  return has_quorum && (tolerates_false_reply(barrier, confirmed_replicas) ||
+                        !should_wait_for_further_voter(barrier, confirmed_replicas));
+}
+
+bool ReadBarrier::tolerates_false_reply(const Barrier& barrier, ReplicaSet confirmed_replicas) const {
+  return std::ranges::all_of(barrier.replies, [&](const auto& entry) {
     return entry.first == runtime_.get_self() ||
-           consensus_.has_quorum(confirmed_replicas_ & ~to_replica_set(entry.first));
+           consensus_.has_quorum(confirmed_replicas & ~to_replica_set(entry.first));
   });
 }
 
 // One voter that is ahead may be the bad one, so it delays a read only as long as a silent one. Of two, one
 // is correct.
-bool ReadBarrier::should_wait_for_further_voter() const {
+bool ReadBarrier::should_wait_for_further_voter(const Barrier& barrier, ReplicaSet confirmed_replicas) const {
   const Duration oldest_time = runtime_.get_time() - runtime_.options.election_timeout / 2;
   int advanced_voter_count = 0;
   for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
-    if (!consensus_.is_voter(peer) || contains_replica(confirmed_replicas_, peer)) continue;
-    const bool has_replied = replies_.contains(peer);
+    if (!consensus_.is_voter(peer) || contains_replica(confirmed_replicas, peer)) continue;
+    const bool has_replied = barrier.replies.contains(peer);
     if (has_replied && ++advanced_voter_count > 1) return true;
-    if ((has_replied ? start_time_ : silence_start_times_.at(peer).value_or(start_time_)) > oldest_time)
-      return true;
+    if (barrier.start_time > oldest_time && (has_replied || !is_silent_since(peer, oldest_time))) return true;
   }
   return false;
 }
 
-void ReadBarrier::confirm_replies() {
-  for (const auto& [responder, reply] : replies_) {
-    if (!consensus_.can_confirm_barrier(responder, reply.highest_signed)) continue;
-    consensus_.confirm_barrier(responder, reply.highest_signed, reply.cause);
-    confirmed_replicas_ |= to_replica_set(responder);
-  }
-  const bool can_finish =
-      consensus_.can_finish_barrier() && (tolerates_false_reply() || !should_wait_for_further_voter());
-  if (!can_finish) return;
+bool ReadBarrier::is_silent_since(ReplicaId peer, Duration time) const {
+  return silence_start_times_.at(peer).value_or(Duration::max()) <= time ||
+         runtime_.get_time() - link_monitor_.get_silence_duration(peer) <= time;
+}
+
+void ReadBarrier::suspend_newest_barrier() {
+  if (barriers_.empty() || std::exchange(barriers_.back().is_suspended, true)) return;
+  barriers_.back().confirmed_replicas = 0;
+  consensus_.suspend_barrier();
+}
+
+ReadBarrier::Barrier ReadBarrier::take_oldest_barrier() {
+  Barrier barrier = std::move(barriers_.front());
+  barriers_.pop_front();
+  suspend_newest_barrier();
+  if (barrier.is_suspended) consensus_.resume_barrier(barrier.nonce);
+  return barrier;
+}
+
+void ReadBarrier::finish_barrier(size_t index) {
+  std::vector<Barrier> served_barriers;
+  while (served_barriers.size() <= index) served_barriers.push_back(take_oldest_barrier());
+  confirm_replies(served_barriers.back());
   consensus_.finish_barrier();
-  for (const Read& read : std::exchange(active_reads_, {}))
-    read.action(recovery_.find_revoked_index_error(read.min_commit_index));
+  for (const Barrier& barrier : served_barriers) {
+    for (const Read& read : barrier.reads)
+      read.action(recovery_.find_revoked_index_error(read.min_commit_index));
+  }
 }
 
 }  // namespace lemark

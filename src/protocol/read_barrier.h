@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/disaster_recovery.h"
+#include "protocol/link_monitor.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
 #include "wire/messages.h"
@@ -12,8 +14,8 @@
 namespace lemark {
 
 // Makes reads linearizable without leases. A barrier asks a majority for the highest checkpoint that
-// each has co-signed, and finishes when the local commit has reached those. One barrier serves all the
-// reads that were waiting when it started.
+// each has co-signed, and finishes when the local commit has reached those. It serves all the reads
+// that arrived before it started, and no barrier waits for an earlier one.
 //
 // That majority can share only one replica with a certificate's signers, and that one may lie. So the
 // barrier also waits for one more voter, unless no further voter responds in time.
@@ -23,12 +25,14 @@ class ReadBarrier : public Component {
   using ReadAction = std::function<void(const std::optional<Error>&)>;
 
   ReadBarrier(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
-              Messenger& messenger, DisasterRecovery& recovery)
+              Messenger& messenger, DisasterRecovery& recovery, const LinkMonitor& link_monitor)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
-        recovery_(recovery) {}
+        recovery_(recovery),
+        link_monitor_(link_monitor),
+        last_nonce_(runtime.environment.draw_random_number() / 2) {}
 
   void wait_for_barrier(LogIndex min_commit_index, ReadAction action);
   void handle_message(const Cause& cause, const BarrierRequest& message);
@@ -47,27 +51,49 @@ class ReadBarrier : public Component {
     EntryId highest_signed;
     Cause cause;
   };
+  struct Barrier {
+    uint64_t nonce = 0;
+    Duration start_time{};
+    std::vector<Read> reads;
+    std::map<ReplicaId, Reply> replies;
+    ReplicaSet confirmed_replicas = 0;  // Since it last became the current barrier of Consensus.
+    bool is_suspended = false;
+    bool needs_check = true;  // It has gained a reply since the last can_finish.
+  };
 
   void fail_reads(Duration deadline, const std::string& reason);
+  void restart_barriers();
   void start_barrier();
-  void send_requests();
-  void confirm_replies();
-  // Whether the confirmed voters remain a quorum without any one peer.
-  bool tolerates_false_reply() const;
-  bool should_wait_for_further_voter() const;
+  void send_requests(const Barrier& barrier);
+  // Requires that `barrier` is the current one of Consensus.
+  void confirm_replies(Barrier& barrier);
+  bool can_finish(const Barrier& barrier) const;
+  // Whether `confirmed_replicas` remain a quorum without any one peer.
+  bool tolerates_false_reply(const Barrier& barrier, ReplicaSet confirmed_replicas) const;
+  bool should_wait_for_further_voter(const Barrier& barrier, ReplicaSet confirmed_replicas) const;
+  // Whether `peer` has ignored a barrier or a probe since `time`.
+  bool is_silent_since(ReplicaId peer, Duration time) const;
+  void suspend_newest_barrier();
+  // Removes the oldest barrier, which becomes the current one of Consensus.
+  Barrier take_oldest_barrier();
+  // Finishes the barrier at `index`, which also serves the reads of the earlier ones.
+  void finish_barrier(size_t index);
 
   Consensus& consensus_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;
   DisasterRecovery& recovery_;
+  const LinkMonitor& link_monitor_;
 
+  // Starts at a random value, so that no reply to an earlier process matches.
+  uint64_t last_nonce_;
   std::vector<Read> waiting_reads_;
-  std::vector<Read> active_reads_;  // Empty exactly if no barrier is in progress.
-  uint64_t nonce_ = 0;
-  std::map<ReplicaId, Reply> replies_;
-  ReplicaSet confirmed_replicas_ = 0;
-  Duration start_time_{};
+  std::deque<Barrier> barriers_;  // Oldest first. All but the newest are suspended.
+  // A new commit or a tick makes every barrier need a check.
+  std::optional<EntryId> checked_commit_id_;
+  Duration last_start_time_{};
   Duration next_request_time_{};
+  WakeupTimer start_timer_;
   // The time of each peer's oldest request without a later reply, during a series of barriers.
   std::array<std::optional<Duration>, max_replica_count> silence_start_times_;
 };

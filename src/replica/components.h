@@ -94,16 +94,18 @@ struct ReplicaComponents final : LocalConditions {
   LinkMonitor link_monitor{runtime, *this, consensus, configurations, messenger, leader_monitor, signer};
   CandidateRanking ranking{runtime, consensus, leader_monitor, link_monitor};
   Leadership leadership{runtime,      *this,     ledger,         consensus, configurations,
-                        ledger_clock, messenger, leader_monitor, ranking, log};
-  LeaderPlacement placement{runtime, *this, consensus, messenger, leader_monitor, link_monitor, ranking, leadership};
+                        ledger_clock, messenger, leader_monitor, ranking,   log};
+  LeaderPlacement placement{runtime,        *this,        consensus, messenger,
+                            leader_monitor, link_monitor, ranking,   leadership};
   Certifier certifier{runtime, *this, consensus, messenger, signatures, signer, log, leadership};
-  Election election{runtime, consensus, configurations, messenger,  signatures, recovery, leader_monitor, ranking,
-                    signer,  log,       vote_proofs,    leadership, certifier};
+  Election election{runtime,     consensus,      configurations, messenger, signatures,
+                    recovery,    leader_monitor, ranking,        signer,    log,
+                    vote_proofs, leadership,     certifier};
   HeartbeatHandler heartbeat_handler{runtime,    *this,          consensus, configurations, messenger,
                                      signatures, leader_monitor, certifier, election};
   BranchResolver branch_resolver{runtime, consensus, messenger, leader_monitor,
                                  signer,  log,       certifier, election};
-  ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery};
+  ReadBarrier read_barrier{runtime, consensus, configurations, messenger, recovery, link_monitor};
 
   LogWriter log_writer{runtime, consensus, log};
   History history{runtime.environment.get_file_system(),

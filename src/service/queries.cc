@@ -115,8 +115,19 @@ void Queries::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
   resolve_reference(read);
 }
 
+std::optional<LogIndex> Queries::find_recent_use(const ReferenceKey& key) const {
+  BatchLookup empty_lookup = look_up_reference(nullptr, key.member, key.reference);
+  empty_lookup.source = ledger_.get_stored_references();
+  const std::optional<LogIndex> index =
+      try_lookup([&] {
+        return ledger_.find_reference(key.member, key.reference, empty_lookup);
+      }).value_or(std::nullopt);
+  return index <= consensus_.get_commit_id().index ? index : std::nullopt;
+}
+
 bool Queries::needs_lookup(const ReferenceRead& read) const {
-  return read.lookup.source != ledger_.get_stored_references() && !precedes_window(read.get_key());
+  return read.lookup.source != ledger_.get_stored_references() && !precedes_window(read.get_key()) &&
+         !find_recent_use(read.get_key());
 }
 
 void Queries::look_up_stored_reference(const SharedRead& read) {
@@ -158,6 +169,8 @@ Result<std::optional<EntryId>> Queries::find_retained_entry(const ReferenceRead&
   const ReferenceKey& key = read.get_key();
   // A reference may have been reused since then.
   if (precedes_window(key)) return std::optional<EntryId>();
+  if (const auto recent_index = find_recent_use(key))
+    return std::optional(consensus_.get_terms().get_entry_id(*recent_index));
   const auto index =
       try_lookup([&] { return ledger_.find_reference(key.member, key.reference, read.lookup); });
   if (!index) return create_repair_error();
@@ -213,7 +226,10 @@ void Queries::resolve_current_reference(const SharedRead& read) {
     });
   };
   if (!key.created_at) return find_match(std::nullopt);
-  find_conflicting_use(read, 1, std::move(find_match));
+  const auto search_conflicts = [this, read, find_match] { find_conflicting_use(read, 1, find_match); };
+  // A transfer that has committed during the barrier needs no search.
+  if (id && id->index <= answer.commit_index) return find_committed_match(read, id, search_conflicts);
+  search_conflicts();
 }
 
 void Queries::find_conflicting_use(const SharedRead& read, Timestamp min_created_at,

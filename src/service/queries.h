@@ -41,6 +41,8 @@ class Queries {
 
   // True if the time that `key` gives is before the duplicate window.
   bool precedes_window(const ReferenceKey& key) const;
+  // Returns the committed use of `key`, if the tables in memory hold it. No stored reference overrides that.
+  std::optional<LogIndex> find_recent_use(const ReferenceKey& key) const;
   // True if `read` has no lookup in the current stored references, which a snapshot may have replaced.
   bool needs_lookup(const ReferenceRead& read) const;
   // Reads the disk on another thread, and then starts again at resolve_reference.

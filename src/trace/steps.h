@@ -42,6 +42,8 @@ enum class Step : uint8_t {
   answer_expired,
   deny_checkpoint,
   abandon_checkpoints,
+  suspend_barrier,
+  resume_barrier,
 };
 
 }  // namespace lemark

@@ -131,6 +131,10 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
     add_violation(trace.id, trace.id, record, failure);
   }
   if (event.step == Step::start_barrier) model::mark_barrier_start(history_, trace.id);
+  if (event.step == Step::suspend_barrier)
+    model::mark_barrier_suspension(history_, trace.id, event.arguments[0]);
+  if (event.step == Step::resume_barrier)
+    model::mark_barrier_resumption(history_, trace.id, event.arguments[0]);
   if (event.step == Step::cosign_checkpoint)
     trace.owed_cosignatures.mark_found({event.arguments[0], event.arguments[1]});
   if (is_late) {

@@ -21,15 +21,13 @@ struct LinkMeasurement {
 };
 
 struct LinkReport {
-  bool can_answer = false;  // It answers read barriers.
   bool can_lead = false;
   uint32_t sync_delay_microseconds = 0;   // The mean age of its syncs in progress.
   uint32_t timer_delay_microseconds = 0;  // How late its timers run, on average.
   std::vector<LinkMeasurement> links;     // To the peers that respond.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.can_answer, self.can_lead, self.sync_delay_microseconds,
-                    self.timer_delay_microseconds, self.links);
+    return std::tie(self.can_lead, self.sync_delay_microseconds, self.timer_delay_microseconds, self.links);
   }
 };
 

@@ -126,7 +126,7 @@ LEMARK_SCENARIO(false_link_reports_cause_at_most_one_handover, 2) {
   const ReplicaId bad_replica = script.get_options().seed % 2 == 0 ? 2 : 6;
   script.drop_messages<LinkProbe>(to_replica_set(bad_replica));
   for (int round = 0; round < 300; ++round) {
-    LinkReport report{.can_answer = true, .can_lead = true};
+    LinkReport report{.can_lead = true};
     const auto peers = list_replica_ids(all_sites & ~to_replica_set(bad_replica));
     for (const ReplicaId peer : peers) {
       const uint32_t microseconds = peer == script.get_cluster().find_leader() ? 200'000 : 0;

@@ -1,4 +1,4 @@
-#include "scenario/scripts/script.h"
+#include "scenario/scripts/three_sites.h"
 
 namespace lemark::simulation {
 
@@ -128,6 +128,74 @@ LEMARK_SCENARIO(reads_on_bare_majority_wait_only_once, 3) {
   const Duration start_time = context.get_time();
   for (int count = 0; count < 10; ++count) LEMARK_REQUIRE(script.read_settled_count(1) == 1);
   LEMARK_REQUIRE(context.get_time() - start_time < 50ms);
+}
+
+LEMARK_SCENARIO(first_read_on_bare_majority_does_not_wait, 3) {
+  script.start_cluster(7);
+  script.crash_replicas(make_set({4, 5, 6}));
+  for (int count = 0; count < 3; ++count) {
+    script.run_for(2s);
+    const Duration start_time = script.get_cluster().get_context().get_time();
+    LEMARK_REQUIRE(script.read_settled_count(1) == 1);
+    require_latency_at_most(script.get_cluster().get_context().get_time() - start_time, 10ms);
+  }
+}
+
+// Reads at the far site overlap each other and writes. With an even seed, the leader's site is lost first.
+LEMARK_SCENARIO(concurrent_reads_take_one_round_trip, 6) {
+  start_three_sites(script, 0);
+  const bool is_site_lost = script.get_options().seed % 2 == 0;
+  if (is_site_lost) script.crash_replicas(site_a);
+  script.run_for(2s);
+  const auto send_read = [&](ReplicaId replica, const std::function<void()>& record_success) {
+    script.submit_batch(3, script.make_batch(), /*may_forward=*/true);
+    script.get_cluster().read_balance(replica, {"bank02", "EUR"},
+                                      [record_success](const Result<BalanceAnswer>& result) {
+                                        if (std::holds_alternative<BalanceAnswer>(result)) record_success();
+                                      });
+  };
+  require_latency_at_most(measure_max_latency(script, site_c, 500ms, 700us, send_read),
+                          is_site_lost ? 25ms : 18ms);
+  LEMARK_REQUIRE(script.get_step_count(5, Step::resume_barrier) > 0);
+}
+
+// The replies to the first barrier predate the second transfer, and must not serve the second read.
+LEMARK_SCENARIO(replies_to_earlier_barrier_serve_no_later_read, 3) {
+  script.start_cluster(3);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.hold_messages<BarrierReply>(all_replicas);
+  const auto balances = std::make_shared<std::vector<int64_t>>();
+  const auto start_read = [&] {
+    script.get_cluster().read_balance(2, {"bank02", "EUR"}, [balances](const Result<BalanceAnswer>& result) {
+      balances->push_back(std::get<BalanceAnswer>(result).balance_minor);
+    });
+    script.run_for(10ms);
+  };
+  start_read();
+  const std::vector<Packet> first_replies = script.wait_for_held_packets();
+  script.commit_transfer();
+  start_read();
+  for (const Packet& packet : first_replies) script.get_network().inject_packet(packet);
+  script.run_for(200ms);
+  LEMARK_REQUIRE(*balances == std::vector<int64_t>{1});
+  script.heal_network();
+  script.wait_until([&] { return balances->size() == 2; });
+  LEMARK_REQUIRE(balances->back() == 2);
+}
+
+LEMARK_SCENARIO(status_of_recent_reference_needs_no_job, 2) {
+  script.get_options().replica.snapshots.interval_entry_count = 200;
+  script.start_cluster(3);
+  script.commit_batch(script.make_batch(250));
+  script.run_for(5s);
+  const SharedBatch batch = script.make_batch();
+  script.commit_batch(batch);
+  script.wait_until_converged();
+  script.get_host(1).get_queues().set_stalled(JobQueue::history, true);
+  ReferenceKey key = get_reference_key(batch);
+  LEMARK_REQUIRE(script.read_status(1, key) == TransferStatus::committed);
+  key.created_at.reset();
+  LEMARK_REQUIRE(script.read_status(1, key) == TransferStatus::committed);
 }
 
 }  // namespace lemark::simulation

@@ -40,6 +40,22 @@ TEST_F(GapTest, RefusesAStaleBarrierAnswerAfterAPowerLoss) {
   EXPECT_EQ(report.violations[0].charged_replica, 1);
 }
 
+TEST_F(GapTest, AcceptsAnAnswerToASuspendedBarrierOnlyForThatBarrier) {
+  run_[0].start_barrier(1);
+  run_[0].suspend_barrier();
+  run_[0].start_barrier(2);
+  run_[0].suspend_barrier();
+  run_[1].answer_barrier(0, 1, run_.cite_latest_event(0));
+  run_[0].resume_barrier(1);
+  run_[0].confirm_barrier(1, {1, 1}, run_.cite_latest_event(1));
+  EXPECT_THAT(validate_run().violations, ::testing::IsEmpty());
+  run_[0].resume_barrier(2);
+  run_[0].confirm_barrier(1, {1, 1}, run_.cite_latest_event(1));
+  const ValidationReport report = validate_run();
+  ASSERT_EQ(report.get_verdict(), "invalid");
+  EXPECT_THAT(report.violations[0].condition, ::testing::HasSubstr("was_barrier_answered"));
+}
+
 TEST_F(GapTest, StartsThePeriodAfterTheLastMessageFromALostTail) {
   const Cause answer = request_barrier_answer(0);
   run_.cut_power(1, 1);
