@@ -37,3 +37,17 @@ The snapshot search found that a replica could issue a receipt at a snapshot's c
 that certificate in `install_snapshot`. The simulator then rejected 7 of 20,000 correct runs: a later certificate often is the only one that
 commits such a checkpoint. My second guess, that no receipts are issued there, failed too, since old receipts carry older certificates.
 The assertion was what was wrong. The promise is that a certificate covers the entry, and it now says so. The searches found no protocol bug.
+
+## Where the time of the checks goes
+
+The two searches of 26 million states were the suspects when the checks reached 11 minutes on 8 cores, but a state costs only 3 us.
+Most of the time went into building a program for each of about 60 configurations. CPU seconds, in single runs on a loaded machine:
+
+| Per configuration | Before | After | Change |
+|---|---|---|---|
+| Compiling the explorer | 11.3 | 3.9 | The guards were instantiated for four visitors, and now once (6.3); then `-O1` |
+| Searching 3.2 million states | 9.6 | 10.0 | |
+| `murphi2xml` | 3.1 | 1.6 | It copies syntax trees, so a larger malloc cache helps |
+| Generating Rumur's verifier | 27.9 | 24.4 | The same |
+| Compiling it | 21.1 | 13.2 | `-DNDEBUG`, which removes only Rumur's own assertions; measured with field reordering and symmetry code off too |
+| Running it on 60,270 states | 44.7 | 42.6 | |

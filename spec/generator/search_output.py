@@ -14,7 +14,7 @@ def emit_enumeration(emitter: Emitter, rule: syntax.Rule) -> list[str]:
             (depth for depth, parameter in enumerate(rule.parameters) if parameter in nodes), default=0
         )
 
-    lines = [f"visit(Arguments{{{', '.join(map(emit_name, rule.parameters[1:]))}}});"]
+    lines = [f"enabled.push_back(Arguments{{{', '.join(map(emit_name, rule.parameters[1:]))}}});"]
     for depth, parameter in reversed(list(enumerate(rule.parameters))):
         tests = [
             f"if (!{emitter.emit_expression(conjunct)}) {'continue' if depth else 'return'};"
@@ -55,11 +55,13 @@ def emit_search_header(model: syntax.Model) -> list[str]:
         "inline void check_invariants(const State& state)", emitter.emit_statements(model.invariants)
     )
     lines += emit_block(
-        "inline void visit_arguments(const State& state, size_t rule_index, Value self_, auto&& visit)",
+        "[[gnu::noinline]] inline void append_enabled_arguments("
+        "const State& state, size_t rule_index, Value self_, std::vector<Arguments>& enabled)",
         emit_switch([emit_enumeration(emitter, rule) for rule in model.rules]),
     )
     lines += emit_block(
-        "inline void apply_rule(State& state, size_t rule_index, Value self, const Arguments& arguments)",
+        "[[gnu::noinline]] inline void apply_rule("
+        "State& state, size_t rule_index, Value self, const Arguments& arguments)",
         emit_switch(
             [emit_argument_bindings(rule) + emitter.emit_statements(rule.body) for rule in model.rules]
         ),

@@ -14,5 +14,7 @@ if(NOT LEMARK_SANITIZERS)
   add_test(NAME proof COMMAND nice ${PROJECT_SOURCE_DIR}/scripts/prove.sh --jobs ${worker_count})
   add_test(NAME proof_checks COMMAND nice /usr/bin/python3 -m pytest -n ${worker_count} tests/model/proof_checks.py
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
-  set_tests_properties(model proof proof_checks PROPERTIES TIMEOUT 3600)
+  # Rumur and murphi2xml spend 40% of their time in malloc without a larger cache.
+  set_tests_properties(model proof proof_checks PROPERTIES TIMEOUT 3600
+                       ENVIRONMENT GLIBC_TUNABLES=glibc.malloc.tcache_count=65535)
 endif()

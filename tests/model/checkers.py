@@ -62,7 +62,7 @@ def run_rumur(specification, thread_count=THREAD_COUNT):
             *("--value-type=uint32_t", "--pack-state=off", f"--threads={thread_count}", f"--output={source}"),
             input_text=add_reduction(specification),
         )
-        run_program("cc", "-std=c11", "-O1", "-mcx16", "-o", verifier, source, "-lpthread")
+        run_program("cc", "-std=c11", "-O1", "-DNDEBUG", "-mcx16", "-o", verifier, source, "-lpthread")
         output = subprocess.run([verifier], stdout=subprocess.PIPE, text=True, check=False).stdout
     report = ElementTree.fromstring(output)
     summary = report.find("summary")
@@ -84,7 +84,7 @@ def run_explorer(specification, mode, count, thread_count=THREAD_COUNT):
             f"-I{path}" for path in (directory, ROOT_DIRECTORY / "src", ROOT_DIRECTORY / "tests")
         ]
         source = Path(__file__).with_name("explorer.cc")
-        run_program("c++", "-std=c++20", "-O2", "-pthread", *include_options, "-o", explorer, source)
+        run_program("c++", "-std=c++20", "-O1", "-pthread", *include_options, "-o", explorer, source)
         output = run_program(explorer, mode, str(count), str(thread_count))
     firing_counts = {
         name: int(count) for name, count in re.findall(r"^fired (\w+) (\d+)", output, re.MULTILINE)

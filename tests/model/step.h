@@ -44,6 +44,14 @@ bool is_equal(const Part& left, const Part& right) {
   return std::memcmp(&left, &right, sizeof(Part)) == 0;
 }
 
+// The guards are not instantiated per visitor, because compiling them takes longer than most searches.
+void visit_arguments(const State& state, size_t rule_index, Value self, auto&& visit) {
+  thread_local std::vector<Arguments> enabled;  // One per type of `visit`.
+  enabled.clear();
+  append_enabled_arguments(state, rule_index, self, enabled);
+  for (const Arguments& arguments : enabled) visit(arguments);
+}
+
 inline State compute_successor(State state, const RuleInstance& step) {
   apply_rule(state, step.rule_index, step.self, step.arguments);
   return state;
