@@ -48,7 +48,8 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
   components.messenger.receive_message(sender, message, [&](const Cause& cause, const PeerMessage& decoded) {
     std::visit(
         [&](const auto& body) {
-          dispatch_message(cause, body, components.leader_monitor, components.link_monitor, components.placement, components.certifier, components.election,
+          dispatch_message(cause, body, components.leader_monitor, components.link_monitor,
+                           components.placement, components.certifier, components.election,
                            components.heartbeat_handler, components.branch_resolver, components.read_barrier,
                            components.frame_sender, components.frame_receiver, components.block_cache,
                            components.frame_assembler, components.proposer, components.group_inbox,
