@@ -17,6 +17,7 @@ from support.gateway import Gateway
 from support.governance import run_transfer
 from support.payments import CSV_HEADER, format_pacs008, get_current_time, load_bics
 from support.programs import BIN_DIRECTORY, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from support.raw_input import open_connections
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="the CPU models are those of x86-64")
@@ -111,13 +112,6 @@ def test_full_log_channel_blocks_neither_replica_nor_validator(start_cluster, cr
             process.terminate()
             assert process.wait(TIMEOUT_SECONDS) == 0
         assert b"log lines, because the output was full" in os.read(read_end, 1 << 24)
-
-
-def open_connections(stack, address, count):
-    host, port = address.split(":")
-    return [
-        stack.enter_context(socket.create_connection((host, port), TIMEOUT_SECONDS)) for _ in range(count)
-    ]
 
 
 def get_monitoring_address(cluster, name):

@@ -1,6 +1,5 @@
 """Grouped and compressed requests on the Submit stream of a real replica."""
 
-import struct
 from datetime import datetime, timezone
 
 import pytest
@@ -10,13 +9,11 @@ from lemark.leaf import Outcome, parse_leaf
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitError, SubmitRequest
 from support.raw_client import RawClient
+from support.raw_input import encode_zstd_header
 
 pytestmark = pytest.mark.sanitizer
 
 MAX_FURTHER_REQUEST_COUNT = 255
-ZSTD_MAGIC = 0xFD2FB528
-# A single segment, with a content size field of four bytes (RFC 8878, section 3.1.1.1).
-ZSTD_FRAME_DESCRIPTOR = 0xA0
 RAW_BLOCK, COMPRESSED_BLOCK = 0, 2
 
 
@@ -26,7 +23,7 @@ def client(shared_cluster):
 
 
 def encode_zstd_frame(content, stated_size=None, block_type=RAW_BLOCK):
-    header = struct.pack("<IBI", ZSTD_MAGIC, ZSTD_FRAME_DESCRIPTOR, stated_size or len(content))
+    header = encode_zstd_header(stated_size or len(content))
     return header + (len(content) << 3 | block_type << 1 | 1).to_bytes(3, "little") + content
 
 

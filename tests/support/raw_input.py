@@ -1,0 +1,21 @@
+"""Input for a server that no client library would produce."""
+
+import socket
+import struct
+
+from support.programs import TIMEOUT_SECONDS
+
+ZSTD_MAGIC = 0xFD2FB528
+# A single segment, with a content size field of four bytes (RFC 8878, section 3.1.1.1).
+ZSTD_FRAME_DESCRIPTOR = 0xA0
+
+
+def encode_zstd_header(content_size):
+    return struct.pack("<IBI", ZSTD_MAGIC, ZSTD_FRAME_DESCRIPTOR, content_size)
+
+
+def open_connections(stack, address, count):
+    host, port = address.split(":")
+    return [
+        stack.enter_context(socket.create_connection((host, port), TIMEOUT_SECONDS)) for _ in range(count)
+    ]
