@@ -3,7 +3,7 @@
 namespace lemark {
 namespace {
 
-// journal/rpc-server.md has the CPU time and the delay of other values.
+// Adds half of this on average, to a request and to its response (journal/rpc-server.md).
 constexpr auto max_poll_interval = std::chrono::microseconds(500);
 
 }  // namespace

@@ -8,6 +8,8 @@ namespace lemark {
 
 // Credits are bytes. A request is charged this much for its signature, on top of its size.
 constexpr size_t signature_credit_bytes = 4096;
+// And this much for each transfer after the first, once it is parsed.
+constexpr size_t transfer_credit_bytes = 1024;
 
 // Decides which member's requests are verified, which wait, and which are refused. Thread-safe; concurrent
 // callers can exceed a limit by one request each.
@@ -28,9 +30,13 @@ class SubmitCredits {
   bool try_acquire_credit(Account& account, size_t byte_count, size_t member_count) {
     const size_t share_bytes = total_bytes_ < shared_bytes ? shared_bytes : shared_bytes / member_count;
     if (account.admitted_bytes >= std::min(max_member_bytes_, share_bytes)) return false;
+    acquire_credit(account, byte_count);
+    return true;
+  }
+
+  void acquire_credit(Account& account, size_t byte_count) {
     account.admitted_bytes += byte_count;
     total_bytes_ += byte_count;
-    return true;
   }
 
   void release_credit(Account& account, size_t byte_count) {

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t max_inline_bytes = size_t{24} << 10;
 // The credit that one iteration checks itself, in about a millisecond.
 constexpr size_t max_iteration_bytes = size_t{1} << 20;
+// Of one member. Their transfers are not yet charged.
+constexpr size_t max_worker_job_count = 8;
 // Another thread may return a member's credit.
 constexpr auto credit_poll_interval = std::chrono::milliseconds(1);
 
@@ -67,8 +69,7 @@ void SubmitQueue::admit_jobs() {
   }
   if (small_jobs_.empty()) return;
   const std::vector<std::optional<Error>> errors = check_jobs(small_jobs_);
-  for (size_t index = 0; index < errors.size(); ++index)
-    small_jobs_[index]->owner->handle_checked_job(*small_jobs_[index], errors[index]);
+  for (size_t index = 0; index < errors.size(); ++index) finish_check(*small_jobs_[index], errors[index]);
   small_jobs_.clear();
 }
 
@@ -79,7 +80,7 @@ bool SubmitQueue::try_admit_job(MemberQueue& queue, http2::TimePoint now) {
   const size_t uncompressed_bytes = get_uncompressed_bytes(job->request);
   const size_t credit_bytes = job->waiting_bytes + uncompressed_bytes;
   if (!is_abandoned) {
-    if (now < queue.resume_time ||
+    if (now < queue.resume_time || queue.worker_job_count == max_worker_job_count ||
         !context_.submit_credits.try_acquire_credit(usage.submit_account, credit_bytes,
                                                     context_.callers.get_member_count())) {
       return false;
@@ -98,18 +99,32 @@ bool SubmitQueue::try_admit_job(MemberQueue& queue, http2::TimePoint now) {
   } else if (credit_bytes <= max_inline_bytes) {
     small_jobs_.push_back(std::move(job));
   } else {
-    verify_on_worker(std::move(job));
+    verify_on_worker(queue, std::move(job));
   }
   return true;
 }
 
-void SubmitQueue::verify_on_worker(SharedSubmitJob job) {
+void SubmitQueue::verify_on_worker(MemberQueue& queue, SharedSubmitJob job) {
+  ++queue.worker_job_count;
   WorkerPool::FairShare& share = job->caller->usage->worker_share;
   const size_t cost = job->admitted_bytes;
-  context_.workers.submit_fair_task(share, cost, [this, job = std::move(job)] {
-    loop_.post_task(
-        [job, error = check_jobs({&job, 1}).front()] { job->owner->handle_checked_job(*job, error); });
+  context_.workers.submit_fair_task(share, cost, [this, &queue, job = std::move(job)] {
+    loop_.post_task([this, &queue, job, error = check_jobs({&job, 1}).front()] {
+      --queue.worker_job_count;
+      finish_check(*job, error);
+    });
   });
+}
+
+void SubmitQueue::finish_check(SubmitJob& job, const std::optional<Error>& error) {
+  if (job.batch && job.batch->items.size() > 1) {
+    CallerUsage& usage = *job.caller->usage;
+    const size_t credit_bytes = (job.batch->items.size() - 1) * transfer_credit_bytes;
+    job.admitted_bytes += credit_bytes;
+    context_.submit_credits.acquire_credit(usage.submit_account, credit_bytes);
+    usage.work_limiter.reserve_events(credit_bytes, http2::Clock::now());
+  }
+  job.owner->handle_checked_job(job, error);
 }
 
 std::vector<std::optional<Error>> SubmitQueue::check_jobs(std::span<const SharedSubmitJob> jobs) const {

@@ -19,13 +19,15 @@ class SubmitQueue {
  private:
   struct MemberQueue {
     std::deque<SharedSubmitJob> jobs;
-    http2::TimePoint resume_time;  // Set by the member's input rate.
+    http2::TimePoint resume_time;  // Set by the member's work rate.
+    size_t worker_job_count = 0;
   };
 
   void admit_jobs();
   // Returns false if the first job of `queue` must wait.
   bool try_admit_job(MemberQueue& queue, http2::TimePoint now);
-  void verify_on_worker(SharedSubmitJob job);
+  void verify_on_worker(MemberQueue& queue, SharedSubmitJob job);
+  void finish_check(SubmitJob& job, const std::optional<Error>& error);
   // Thread-safe. Sets the batch of each job, or returns its error.
   std::vector<std::optional<Error>> check_jobs(std::span<const SharedSubmitJob> jobs) const;
 

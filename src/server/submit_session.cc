@@ -12,6 +12,9 @@ constexpr size_t max_unsent_bytes = size_t{256} << 10;
 
 // The size of a receipt in a response if it shares its proof and certificate with no other.
 constexpr size_t receipt_response_bytes = 2048;
+// A replay does not wait for a commit, so only this charge to the member's work rate keeps large ones from
+// occupying the replica thread. It permits about 100,000 replayed transfers per second.
+constexpr size_t replayed_transfer_work_bytes = 8192;
 constexpr uint32_t overload_retry_delay_ms = 100;
 constexpr auto min_expiry_interval = std::chrono::milliseconds(10);
 constexpr uint32_t updates_per_stage_sample = 61;
@@ -236,6 +239,9 @@ void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
   Metrics& metrics = context_.metrics;
   const size_t receipt_count = count_receipts(update);
   if (receipt_count > 0) metrics.record_receipts(receipt_count, get_elapsed_time(job.arrival_time));
+  if (receipt_count > 1 && std::ranges::all_of(update.receipts, &ReceiptRun::is_replay)) {
+    usage_.work_limiter.reserve_events(receipt_count * replayed_transfer_work_bytes, http2::Clock::now());
+  }
   if (update.error) metrics.count_request_error(update.error->get_code());
   if (is_open()) {
     if (!response_ && groups_responses_)

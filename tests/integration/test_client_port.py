@@ -78,7 +78,7 @@ def test_overload_is_refused_unverified_and_abandoned_batches_never_execute(star
     settings = {"max_party_calls_per_second": 10**9}
     cluster = start_cluster(replicas=1, settings=settings)
     client = RawClient(cluster, "r0", "bank01")
-    # The member's input rate admits each of these groups in no less than 0.5 s.
+    # The member's work rate admits each of these groups in no less than 0.5 s.
     slow_request = SubmitRequest(batch=compress_zeros(2 * MEBIBYTE), uncompressed_size=2 * MEBIBYTE)
     slow_group = SubmitRequest(further_requests=[slow_request] * 255)
     slow_group.MergeFrom(slow_request)
@@ -91,7 +91,8 @@ def test_overload_is_refused_unverified_and_abandoned_batches_never_execute(star
 
     def wait_for_arrival():
         wait_until(
-            lambda: cluster.get_metric("r0", "lemark_submitted_batches_total") == sent_count, "all have arrived"
+            lambda: cluster.get_metric("r0", "lemark_submitted_batches_total") == sent_count,
+            "all batches have arrived",
         )
 
     calls = [send_request(slow_group) for _ in range(14)]
@@ -108,7 +109,8 @@ def test_overload_is_refused_unverified_and_abandoned_batches_never_execute(star
     for call in calls:
         call.cancel()
 
-    errors = {(response.error.code, response.error.retry_delay_ms) for call in forged_calls for response in call}
+    responses = [response for call in forged_calls for response in call]
+    errors = {(response.error.code, response.error.retry_delay_ms) for response in responses}
     assert errors == {(SubmitError.BAD_SIGNATURE, 0), (SubmitError.OVERLOADED, 100)}
     assert "timeout_ms" in next(expiring_call).error.message
     assert client.submit_batches(client.sign_transfer("later"))[0].receipts
@@ -122,7 +124,7 @@ def test_retry_is_not_verified_again_but_an_altered_one_is(shared_cluster):
     client = RawClient(shared_cluster, leader, "bank01")
     batch = client.sign_transfer("retried", payload=b"payload")
     altered_batch = batch.replace(b"payload", b"altered")
-    responses = [client.submit_batches(content)[0] for content in (batch, batch, altered_batch, altered_batch)]
+    responses = [client.submit_batches(content)[0] for content in [batch] * 2 + [altered_batch] * 2]
     assert [response.error.code for response in responses] == [0, 0] + [SubmitError.BAD_SIGNATURE] * 2
     assert shared_cluster.get_metric(leader, "lemark_signature_cache_hits_total") == 1
     for result in ("receipted", "invalid"):
@@ -137,24 +139,24 @@ def test_draining_replica_redirects_new_batches(cluster):
     client = RawClient(cluster, name, "bank01")
     for batch in (client.sign_transfer("redirected"), b""):
         (response,) = client.send_requests([SubmitRequest(batch=batch, forward=True)])
-        assert (response.error.code, response.error.message) == (SubmitError.NOT_LEADER, f"{name} is draining")
+        assert response.error.code == SubmitError.NOT_LEADER and "draining" in response.error.message
 
 
 def test_health_fails_while_the_port_cannot_accept_and_both_ports_recover(start_cluster):
     cluster = start_cluster(replicas=1)
     wait_until(lambda: cluster.fetch_page("r0", "/healthz")[0] == 200, "r0 is healthy")
     process_ids = [cluster.get_pid(name) for name in ("r0", "validator")]
-    monitoring_address = cluster.get_replicas()["r0"]["monitoring_address"]
+    replica = cluster.get_replicas()["r0"]
     with ExitStack() as stack:
         # The monitoring port cannot accept either, so its connections precede the limit.
-        connections = open_connections(stack, monitoring_address, 100)
+        connections = open_connections(stack, replica["monitoring_address"], 100)
         cluster.fetch_page("r0", "/healthz")
         for process_id in process_ids:
             limits = resource.prlimit(process_id, resource.RLIMIT_NOFILE)
             resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
             stack.callback(resource.prlimit, process_id, resource.RLIMIT_NOFILE, limits)
         open_connections(stack, get_validator_address(cluster), 1)
-        open_connections(stack, RawClient(cluster, "r0", "bank01").configuration.replicas[0].client_address, 1)
+        open_connections(stack, replica["client_address"], 1)
 
         def is_port_failure_reported():
             time.sleep(0.1)
