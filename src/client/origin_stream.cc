@@ -9,6 +9,7 @@ constexpr uint64_t probe_request_id = 0;
 constexpr Duration min_check_interval = 4ms;
 // After this long without a receipt for any client of the context, the replicas are polled.
 constexpr Duration suspicion_timeout = 100ms;
+// It grows with each failed replica, since a backlog of handshakes may be the cause.
 constexpr Duration probe_timeout = 1s;
 // A batch extends the answer timeout by 1 us for this many bytes.
 constexpr size_t bytes_per_microsecond = 16;
@@ -92,7 +93,8 @@ void OriginStream::check_stream(TimePoint now) {
     const ReplicaId leader = is_silent || !is_ready_ ? tracker_.get_leader() : no_replica;
     if (leader != no_replica && leader != last_replica_) close_stream();
   } else if (!is_ready_ && stream_->has_started() &&
-             now - silence_start_time_ >= probe_timeout + answer_timeout_) {
+             now - silence_start_time_ >=
+                 probe_timeout * (1 + 2 * std::popcount(failed_replicas_)) + answer_timeout_) {
     handle_failure(attribute_error(last_replica_, Error(ErrorCode::unavailable, "no response")));
   } else if (has_origins()) {
     check_origin(now);
