@@ -33,11 +33,20 @@ SharedBlock make_verified_block(SharedBytes compressed, std::vector<SharedBatch>
       VerifiedBlock{std::move(compressed), digest, std::move(batches), memory_bytes});
 }
 
+bool BlockCache::is_suspended(const Sender& sender) const {
+  return sender.memory_bytes >= max_memory_bytes || runtime_.get_time() < sender.resume_time;
+}
+
+void BlockCache::expect_reply(ReplicaId source) {
+  senders_.at(source).reply_deadline = runtime_.get_time() + runtime_.options.election_timeout;
+}
+
 void BlockCache::handle_message(const Cause& cause, const BlockDelivery& message) {
   Sender& sender = senders_.at(cause.sender);
   // A backlogged replica gets whole frames, and would verify every batch twice.
-  if (sender.memory_bytes >= max_memory_bytes || sender.unverified_bytes >= max_unverified_bytes ||
-      (sender.memory_bytes >= max_memory_bytes / 16 && conditions_.is_backlogged())) {
+  if (is_suspended(sender) || sender.unverified_bytes >= max_unverified_bytes ||
+      (sender.memory_bytes >= max_memory_bytes / 16 && conditions_.is_backlogged() &&
+       runtime_.get_time() >= sender.reply_deadline)) {
     return runtime_.environment.increment_counter("block_dropped");
   }
   sender.unverified_bytes += overhead_bytes + message.tail.size();
@@ -51,12 +60,17 @@ void BlockCache::start_verifications(Sender& sender) {
     --sender.started_count;
     sender.unverified_bytes -= overhead_bytes + queue.front().compressed.size();
   }
+  for (; queue.size() > sender.started_count && is_suspended(sender); queue.pop_back()) {
+    runtime_.environment.increment_counter("block_dropped");
+    sender.unverified_bytes -= overhead_bytes + queue.back().compressed.size();
+  }
   while (sender.started_count < std::min(queue.size(), max_started_count)) {
     ReceivedBlock& received = queue[sender.started_count++];
     runtime_.submit_job(JobQueue::pool, [this, &sender, &received]() -> Completion {
       auto result = capture_error([&] { return verify_block(runtime_.get_origin(), received.compressed); });
       return [this, &sender, &received, result = std::move(result)] {
         if (const auto* error = std::get_if<Error>(&result)) {
+          sender.resume_time = runtime_.get_time() + runtime_.options.election_timeout;
           messenger_.reject_message(received.cause, BlockDelivery::name, *error);
         } else {
           add_block(received.cause.sender, std::get<SharedBlock>(result));

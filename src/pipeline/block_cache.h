@@ -27,6 +27,8 @@ class BlockCache : public Component {
       : Component(runtime), conditions_(conditions), messenger_(messenger) {}
 
   void handle_message(const Cause& cause, const BlockDelivery& message);
+  // Notes that a frame waits for a block that `source` is about to send.
+  void expect_reply(ReplicaId source);
   void add_block(ReplicaId sender, const SharedBlock& block);
   // Returns nullptr if the block is not verified yet.
   SharedBlock take_block(const Digest& digest);
@@ -51,12 +53,15 @@ class BlockCache : public Component {
     std::deque<std::pair<Duration, Digest>> expiry_queue;
     size_t memory_bytes = 0;
     Duration last_use_time{};
+    Duration reply_deadline{};
+    Duration resume_time{};  // After an invalid block.
   };
   struct CachedBlock {
     ReplicaId sender = 0;
     SharedBlock block;
   };
 
+  bool is_suspended(const Sender& sender) const;
   void start_verifications(Sender& sender);
   SharedBlock remove_block(const Digest& digest);
 

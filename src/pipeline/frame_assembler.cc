@@ -47,6 +47,8 @@ void FrameAssembler::fill_slots(IncompleteFrame& frame) {
   const CompactFrame& message = frame.message;
   const Duration now = runtime_.get_time();
   const Duration request_time = frame.arrival_time + runtime_.options.heartbeat_interval / 10;
+  // An origin can keep other blocks unverified for long.
+  const bool is_overdue = now >= frame.arrival_time + 2 * runtime_.options.heartbeat_interval;
   for (size_t offset = 0; offset < frame.slots.size(); ++offset) {
     Slot& slot = frame.slots[offset];
     const BlockReference& reference = message.blocks[offset];
@@ -56,9 +58,10 @@ void FrameAssembler::fill_slots(IncompleteFrame& frame) {
       --frame.missing_count;
     } else if (now < request_time) {
       timer_.schedule_wakeup(runtime_, request_time);
-    } else if (block_cache_.get_unverified_time(reference.origin) > request_time &&
+    } else if ((is_overdue || block_cache_.get_unverified_time(reference.origin) > request_time) &&
                !std::exchange(slot.is_requested, true)) {
       runtime_.environment.increment_counter("block_requested");
+      block_cache_.expect_reply(frame.cause.sender);
       const bool is_origin_silent =
           now - block_cache_.get_last_use_time(reference.origin) > runtime_.options.election_timeout / 2;
       messenger_.send_message(frame.cause.sender, BlockRequest{message.subscription_id, message.first_index,

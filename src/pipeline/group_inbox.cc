@@ -18,12 +18,12 @@ constexpr Duration max_skipped_burst_duration = std::chrono::seconds(3);
 QueuedGroup verify_group(const Configuration& configuration, ReplicaId sender, const BatchGroup& message) {
   QueuedGroup group{sender, decompress_block(message.tail.get_view()), message.lookup_indexes};
   for (const SharedBatch& batch : group.batches) group.byte_count += batch->encoded.size();
-  if (group.batches.size() != group.lookup_indexes.size() || group.byte_count > max_frame_batch_bytes ||
+  if (group.batches.empty() || group.batches.size() != group.lookup_indexes.size() ||
+      group.byte_count > max_frame_batch_bytes ||
       message.tail.size() > group.byte_count + group.byte_count / 8 + 64) {
     throw_error(ErrorCode::invalid_argument, "the group states {} batches in {} bytes, and has {} in {}",
                 group.lookup_indexes.size(), message.tail.size(), group.batches.size(), group.byte_count);
   }
-  verify_batch_signatures(configuration.origin, group.batches);
   if (message.is_shared) {
     group.shared_block = message.tail;
     group.block_digest = compute_sha256({message.tail.get_view()});
@@ -31,6 +31,7 @@ QueuedGroup verify_group(const Configuration& configuration, ReplicaId sender, c
   for (auto offset = std::ssize(group.batches) - 1; offset >= 0; --offset) {
     if (!is_batch_authorized(configuration, *group.batches[offset])) group.remove_batch(offset);
   }
+  verify_batch_signatures(configuration.origin, group.batches);
   return group;
 }
 
@@ -66,9 +67,10 @@ void GroupInbox::handle_message(const Cause& cause, const BatchGroup& message) {
 bool GroupInbox::may_start_verification(ReplicaId origin, Stream& stream) {
   if (stream.started_group_count == std::min(stream.groups.size(), max_started_group_count)) return false;
   const Duration now = runtime_.get_time();
-  stream.repayment_time = std::max(stream.repayment_time, now) +
-                          Duration(proposer_.take_skipped_bytes(origin) * skipped_allowance_interval.count() /
-                                   runtime_.options.max_uncommitted_bytes);
+  const uint64_t wasted_bytes = proposer_.take_skipped_bytes(origin) + std::exchange(stream.dropped_bytes, 0);
+  stream.repayment_time =
+      std::max(stream.repayment_time, now) +
+      Duration(wasted_bytes * skipped_allowance_interval.count() / runtime_.options.max_uncommitted_bytes);
   const bool is_throttled = stream.repayment_time - now > max_skipped_burst_duration;
   if (!std::exchange(stream.is_throttled, is_throttled) && is_throttled)
     runtime_.environment.increment_counter("origin_throttled");
@@ -83,11 +85,19 @@ void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group)
   });
 }
 
-void GroupInbox::queue_batches(ReceivedGroup& group) {
-  if (const auto* error = std::get_if<Error>(&*group.verified))
+void GroupInbox::queue_batches(Stream& stream, ReceivedGroup& group) {
+  if (const auto* error = std::get_if<Error>(&*group.verified)) {
+    // A few bytes can cost milliseconds of decompression and hashing.
+    stream.repayment_time =
+        std::max(stream.repayment_time, runtime_.get_time()) + runtime_.options.heartbeat_interval;
     return messenger_.reject_message(group.cause, BatchGroup::name, *error);
+  }
   runtime_.record_stage("group_verification", group.arrival_time);
-  proposer_.enqueue_group(std::get<QueuedGroup>(std::move(*group.verified)));
+  auto& queued = std::get<QueuedGroup>(*group.verified);
+  // A stale batch that reaches a frame makes the proposer prepare that frame again.
+  queued.remove_stale_batches(ledger_);
+  stream.dropped_bytes += queued.removed_bytes;
+  if (!queued.batches.empty()) proposer_.enqueue_group(std::move(queued));
 }
 
 void GroupInbox::make_progress() {
@@ -95,7 +105,7 @@ void GroupInbox::make_progress() {
     for (; !stream.groups.empty() && stream.groups.front()->verified; stream.groups.pop_front()) {
       --stream.started_group_count;
       stream.compressed_bytes -= stream.groups.front()->message.tail.size();
-      queue_batches(*stream.groups.front());
+      queue_batches(stream, *stream.groups.front());
     }
     while (may_start_verification(origin, stream))
       start_verification(stream.groups[stream.started_group_count++]);

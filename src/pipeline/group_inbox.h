@@ -43,6 +43,7 @@ class GroupInbox : public Component {
     std::deque<std::shared_ptr<ReceivedGroup>> groups;
     size_t started_group_count = 0;  // The first ones, which are on the pool or verified.
     size_t compressed_bytes = 0;
+    uint64_t dropped_bytes = 0;  // Of stale and unauthorized batches. They count as skipped.
     bool is_throttled = false;
     Duration next_request_time{};
     Duration repayment_time{};  // When its allowance has covered the bytes that execution has skipped.
@@ -50,7 +51,7 @@ class GroupInbox : public Component {
 
   bool may_start_verification(ReplicaId origin, Stream& stream);
   void start_verification(const std::shared_ptr<ReceivedGroup>& group);
-  void queue_batches(ReceivedGroup& group);
+  void queue_batches(Stream& stream, ReceivedGroup& group);
 
   const LocalConditions& conditions_;
   const Ledger& ledger_;

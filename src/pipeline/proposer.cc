@@ -52,9 +52,19 @@ SharedBytes join_groups(std::span<const QueuedGroup> groups, FramePreparation& p
 bool Proposer::accepts_batches() const { return consensus_.is_leader() || leader_monitor_.is_taking_over(); }
 
 void QueuedGroup::remove_batch(ptrdiff_t offset) {
+  removed_bytes += batches[offset]->encoded.size();
   batches.erase(batches.begin() + offset);
   lookup_indexes.erase(lookup_indexes.begin() + offset);
   shared_block = {};
+}
+
+bool QueuedGroup::remove_stale_batches(const Ledger& ledger) {
+  const size_t batch_count = batches.size();
+  for (auto offset = std::ssize(batches) - 1; offset >= 0; --offset) {
+    const std::optional<LogIndex> lookup_index = lookup_indexes[offset];
+    if (lookup_index && ledger.is_lookup_stale(*batches[offset], *lookup_index)) remove_batch(offset);
+  }
+  return batches.size() < batch_count;
 }
 
 void Proposer::enqueue_group(QueuedGroup group) {
@@ -158,14 +168,7 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
 
 bool Proposer::drop_stale_batches(PendingFrame& frame) {
   bool has_dropped = false;
-  for (QueuedGroup& group : frame.groups) {
-    for (auto offset = std::ssize(group.batches) - 1; offset >= 0; --offset) {
-      const std::optional<LogIndex> lookup_index = group.lookup_indexes[offset];
-      if (!lookup_index || !ledger_.is_lookup_stale(*group.batches[offset], *lookup_index)) continue;
-      group.remove_batch(offset);
-      has_dropped = true;
-    }
-  }
+  for (QueuedGroup& group : frame.groups) has_dropped |= group.remove_stale_batches(ledger_);
   std::erase_if(frame.groups, [](const QueuedGroup& group) { return group.batches.empty(); });
   return has_dropped;
 }

@@ -22,10 +22,13 @@ struct QueuedGroup {
   // The block of exactly these batches, if the origin has sent it to every voter.
   SharedBytes shared_block;
   Digest block_digest{};
-  size_t byte_count = 0;  // Of the encoded batches.
+  size_t byte_count = 0;  // Of the encoded batches, with the removed ones.
+  size_t removed_bytes = 0;
 
   // Its origin answers the client, and notices by itself why the batch is dropped.
   void remove_batch(ptrdiff_t offset);
+  // Returns true if there was one.
+  bool remove_stale_batches(const Ledger& ledger);
 };
 
 // The leader's write pipeline: gives the origins equal shares, queues their groups, closes them into frames,

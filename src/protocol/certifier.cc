@@ -41,13 +41,26 @@ void Certifier::apply_early_cosignatures() {
   }
 }
 
+// After an equivocation, a truncation can replace a checkpoint by another with the same ID.
+Certifier::SignatureSet& Certifier::get_signature_set(const Checkpoint& checkpoint) {
+  SignatureSet& set = cosignatures_[checkpoint.id];
+  if (set.checkpoint != checkpoint) set = {checkpoint};
+  return set;
+}
+
 void Certifier::verify_cosignature(const Cause& cause, const CoSignature& message) {
   const Checkpoint* checkpoint = consensus_.find_checkpoint(message.checkpoint);
   if (checkpoint == nullptr || message.checkpoint <= consensus_.get_commit_id()) return;
-  if (contains_replica(cosignatures_[message.checkpoint].signers, cause.sender)) return;
+  if (contains_replica(get_signature_set(*checkpoint).signers, cause.sender)) return;
   if (!consensus_.get_quorum_at(message.checkpoint.index).has_voter(cause.sender)) return;
+  // A correct peer may be on another branch, so a failure causes a pause and never enough rejections to
+  // throttle it.
+  Duration& next_verification_time = peers_[cause.sender].next_verification_time;
+  if (runtime_.get_time() < next_verification_time) return;
+  next_verification_time = runtime_.get_time() + runtime_.options.heartbeat_interval;
   signatures_.verify_replica_signature(*checkpoint, cause.sender, encode_checkpoint(*checkpoint),
                                        message.signature);
+  next_verification_time = {};
   add_cosignature(*checkpoint, {cause.sender, message.signature}, cause);
 }
 
@@ -57,7 +70,7 @@ void Certifier::handle_message(const Cause& cause, const CertificateNotice& mess
 
 void Certifier::add_cosignature(const Checkpoint& checkpoint, const ReplicaSignature& signature,
                                 const Cause& cause) {
-  SignatureSet& set = cosignatures_[checkpoint.id];
+  SignatureSet& set = get_signature_set(checkpoint);
   set.signatures.push_back(signature);
   set.signers |= to_replica_set(signature.replica);
   if (!consensus_.can_advance_commit(checkpoint, set.signers)) return;

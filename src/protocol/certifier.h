@@ -49,6 +49,7 @@ class Certifier : public Component {
     Cause cause;
   };
   struct SignatureSet {
+    Checkpoint checkpoint;
     std::vector<ReplicaSignature> signatures;
     ReplicaSet signers = 0;
   };
@@ -60,10 +61,12 @@ class Certifier : public Component {
   struct PeerSignatures {
     EntryId last_checkpoint;
     std::deque<ReceivedCosignature> early_cosignatures;  // They have overtaken their frames.
+    Duration next_verification_time{};
   };
 
   // In format version 1, the leader collects them and sends the certificate.
   bool are_cosignatures_shared() const { return conditions_.get_format_version() > initial_format_version; }
+  SignatureSet& get_signature_set(const Checkpoint& checkpoint);
   void verify_cosignature(const Cause& cause, const CoSignature& message);
   void apply_early_cosignatures();
   Bytes encode_checkpoint(const Checkpoint& checkpoint) const;

@@ -10,6 +10,7 @@ namespace {
 // In election timeouts. The last three are compared with wait_time_.
 constexpr int leader_timeout = 3;
 constexpr int resend_interval = 3;
+constexpr int min_forward_interval = resend_interval - 1;
 constexpr int broadcast_timeout = 2;
 constexpr int complaint_timeout = 16;
 constexpr int abandon_timeout = 48;
@@ -99,6 +100,12 @@ void Intake::forward_batch(const QueuedBatch& queued) {
       find_admission_error(batch)) {
     return;
   }
+  if (!proposer_.accepts_batches()) {
+    Duration& next_forward_time = next_forward_times_.at(queued.sender);
+    if (runtime_.get_time() < next_forward_time)
+      return runtime_.environment.increment_counter("forwarded_batch_dropped");
+    next_forward_time = runtime_.get_time() + runtime_.options.election_timeout * min_forward_interval;
+  }
   enqueue_batch(queued);
 }
 
@@ -158,7 +165,10 @@ bool Intake::has_window_capacity() const {
 
 void Intake::send_batch(OpenBatch& open) {
   if (!open.is_waiting() || open.group_number) return;
-  if (!open.submissions.empty() && std::ranges::all_of(open.submissions, is_cancelled)) {
+  // Clients give up before the complaint timeout, so the oldest batch stays while this leader is timed.
+  const bool is_timed =
+      &open == window_.front().get() && wait_time_ > Duration::zero() && conditions_.has_space_for_writes();
+  if (!is_timed && !open.submissions.empty() && std::ranges::all_of(open.submissions, is_cancelled)) {
     runtime_.environment.increment_counter("cancelled_batch_dropped");
     return open_batches_.refuse_batch(open, create_redirection());
   }

@@ -95,6 +95,7 @@ class Intake : public Component {
   bool was_leading_ = false;
   Duration leader_deadline_{};  // Batches wait for a leader until then.
   Duration full_disk_deadline_{};
+  std::array<Duration, max_replica_count> next_forward_times_{};  // Of a follower, per peer.
 
   Duration wait_time_{};  // Of the oldest batch. It runs slower while the ledger is busy.
   Duration last_tick_time_{};

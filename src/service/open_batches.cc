@@ -134,6 +134,9 @@ void OpenBatches::handle_rollback(LogIndex last_index) {
     executed_batches_.pop_back();
   }
   reported_batch_count_ = std::min(reported_batch_count_, executed_batches_.size());
+  // A snapshot replaces the log, and may cover any batch that was sent.
+  if (last_index > 0) return;
+  for (const auto& [commitment, open] : batches_) set_group_number(*open, std::nullopt);
 }
 
 // A relay could forge an unsigned tail, in which a transaction ID would name a transfer that never has it.

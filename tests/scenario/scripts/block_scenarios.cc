@@ -1,6 +1,7 @@
 // Origins send their blocks to every voter, and the leader's frames name them by digest.
 
 #include "common/codec.h"
+#include "common/compression.h"
 #include "scenario/scripts/script.h"
 
 namespace lemark::simulation {
@@ -36,6 +37,13 @@ SharedBytes forge_block(Script& script) {
   Bytes encoded = to_bytes(batch->encoded.get_view());
   *std::ranges::search(encoded, batch->signature).begin() ^= 1;
   return compress_batches(std::vector{parse_batch(SharedBytes(std::move(encoded)))});
+}
+
+// Returns a valid block of about 1 KB that decompresses to 1.8 MB.
+SharedBytes make_compressible_block(int number, std::string_view member = "bank01") {
+  const std::vector<TestTransfer> transfers(
+      30, {.reference = std::to_string(number), .payload = std::string(max_payload_bytes, 'x')});
+  return compress_batches(std::vector{make_test_batch(member, transfers)});
 }
 
 }  // namespace
@@ -80,10 +88,7 @@ LEMARK_SCENARIO(flood_of_blocks_evicts_no_other_origins_block, 1) {
   const Packet group = script.wait_for_held_packets().front();
   script.clear_message_rules();
   for (int count = 0; count < 24; ++count) {
-    const std::vector<TestTransfer> transfers(
-        30, {.reference = std::to_string(count), .payload = std::string(max_payload_bytes, 'x')});
-    script.forge_message(6, 2,
-                         BlockDelivery{compress_batches(std::vector{make_test_batch("bank01", transfers)})});
+    script.forge_message(6, 2, BlockDelivery{make_compressible_block(count)});
     script.run_for(1ms);
   }
   script.get_network().inject_packet(group);
@@ -107,6 +112,84 @@ LEMARK_SCENARIO(forged_block_beside_shared_block_is_refused, 2) {
   script.forge_message(0, 2, frame);
   script.run_for(50ms);
   LEMARK_REQUIRE(script.get_counter("rejected_frame_bad_signature") == 1);
+}
+
+// Followers refuse a reference to so small a block, and would hold it against the leader.
+LEMARK_SCENARIO(block_without_batches_enters_no_frame, 2) {
+  start_sharing_cluster(script);
+  script.get_host(0).get_queues().set_stalled(JobQueue::pool, true);
+  const SharedBytes empty_block = compress_bytes({}, /*level=*/1);
+  for (uint64_t sequence = 0; sequence < 8; sequence += 2) {
+    script.forge_message(6, 0, BatchGroup{1, sequence, {}, /*is_shared=*/true, empty_block});
+    script.forge_message(6, 0,
+                         BatchGroup{1,
+                                    sequence + 1,
+                                    {std::nullopt},
+                                    /*is_shared=*/false,
+                                    compress_batches(std::vector{script.make_batch()})});
+  }
+  script.get_host(0).clear_faults();
+  script.run_for(50ms);
+  require_undisturbed_convergence(script);
+  LEMARK_REQUIRE(script.get_counter("rejected_batch_group_invalid") == 4 &&
+                 script.read_settled_count(0) == 5);
+}
+
+// The groups reach no frame: they are malformed, have a stale lookup_index, or come from no member.
+LEMARK_SCENARIO(origin_of_dropped_groups_is_throttled, 3) {
+  start_sharing_cluster(script);
+  const uint64_t seed = script.get_options().seed;
+  script.commit_batch(make_test_batch("bank01", {{.reference = "0", .created_at = test_time - 1}}));
+  BatchGroup group{.tail = make_compressible_block(0, seed == 3 ? "stranger" : "bank01")};
+  if (seed > 1) group.lookup_indexes = {0};
+  for (; group.sequence < 100; ++group.sequence) script.forge_message(6, 0, group);
+  script.run_for(50ms);
+  LEMARK_REQUIRE(script.get_counter("origin_throttled") > 0 && script.read_settled_count(0) == 101);
+}
+
+// All of them arrive before the first is decompressed.
+LEMARK_SCENARIO(queued_blocks_count_toward_memory_limit, 1) {
+  start_sharing_cluster(script);
+  for (int count = 0; count < 40; ++count)
+    script.forge_message(6, 2, BlockDelivery{make_compressible_block(count)});
+  script.run_for(50ms);
+  LEMARK_REQUIRE(script.get_counter("block_dropped") >= 15);
+}
+
+LEMARK_SCENARIO(invalid_block_suspends_verification_for_its_sender, 1) {
+  start_sharing_cluster(script);
+  const BlockDelivery forged{forge_block(script)};
+  for (int count = 0; count < 100; ++count) {
+    script.forge_message(6, 2, forged);
+    if (count >= 50) script.run_for(200us);
+  }
+  LEMARK_REQUIRE(script.get_counter("block_dropped") >= 90);
+}
+
+// The leader's earlier blocks are replies that the origin's copies have overtaken.
+LEMARK_SCENARIO(backlogged_follower_accepts_requested_block, 2) {
+  start_sharing_cluster(script);
+  for (const int number : {0, 1}) script.forge_message(0, 2, BlockDelivery{make_compressible_block(number)});
+  script.run_for(5ms);
+  script.get_host(2).get_queues().set_stalled(JobQueue::pool, true);
+  script.drop_messages<Heartbeat>(all_replicas, make_set({2}));
+  script.commit_transfer();
+  script.run_for(125ms);
+  script.drop_messages<BlockDelivery>(make_set({1}), make_set({2}));
+  commit_through_origin(script, script.make_batch());
+  script.run_for(20ms);
+  LEMARK_REQUIRE(script.get_counter("block_requested") > 0 && script.get_counter("block_dropped") == 0);
+}
+
+// The origin keeps the follower's pool busy with other blocks, any of which could be the withheld one.
+LEMARK_SCENARIO(unverified_blocks_delay_request_only_briefly, 2) {
+  start_sharing_cluster(script);
+  script.get_host(2).get_queues().set_stalled(JobQueue::pool, true);
+  script.forge_message(1, 2, BlockDelivery{make_compressible_block(0)});
+  script.drop_messages<BlockDelivery>(make_set({1}), make_set({2}));
+  commit_through_origin(script, script.make_batch());
+  script.run_for(110ms);
+  LEMARK_REQUIRE(count_sent_bytes<BlockRequest>(script, 2) > 0);
 }
 
 }  // namespace lemark::simulation

@@ -37,6 +37,42 @@ void require_rejection(Script& script, ReplicaId sender, ReplicaId receiver, Pee
   LEMARK_REQUIRE(script.get_step_count(receiver, Step::reject_message) == rejection_count + 1);
 }
 
+struct Equivocation {
+  Checkpoint forged_checkpoint;
+  Packet cosignature;  // From r1 to r2, for the other checkpoint with that ID.
+};
+
+// The leader r0 of three sends r2 another frame than r1. r2 cannot sync it, and no co-signature arrives.
+Equivocation send_conflicting_frames(Script& script) {
+  script.start_cluster(3);
+  script.get_cluster().get_trace_monitor().excuse_replica(0);
+  MerkleTree tree = fetch_committed_tree(script, {1, script.get_status(0).commit_index});
+  script.get_host(2).get_queues().set_stalled(JobQueue::log, true);
+  script.hold_messages<CoSignature>(make_set({1}), make_set({2}));
+  script.drop_messages<CoSignature>(all_replicas);
+  script.hold_messages<FrameDelivery>(make_set({0}), make_set({2}));
+  script.submit_batch(0, script.make_batch());
+  script.run_for(30ms);
+  const std::vector<Packet> packets = script.wait_for_held_packets();
+  const auto frame_packet = std::ranges::find_if(packets, is_message<FrameDelivery>);
+  const auto cosignature_packet = std::ranges::find_if(packets, is_message<CoSignature>);
+  LEMARK_REQUIRE(frame_packet != packets.end() && cosignature_packet != packets.end());
+
+  auto delivery = std::get<FrameDelivery>(decode_envelope(frame_packet->bytes).message);
+  FrameContent content = *parse_frame(delivery.tail);
+  ++content.header.ledger_time;
+  const LeafList leaves = build_frame_leaves(*encode_frame(content));
+  for (size_t offset = 0; offset < leaves.size(); ++offset)
+    tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
+  Checkpoint& checkpoint = content.proposal.value().checkpoint;
+  checkpoint.root = compute_root(tree.get_node_reader(), tree.get_size());
+  content.proposal->signature = sign_proposal(0, checkpoint);
+  delivery.tail = encode_frame(content)->encoded;
+  script.forge_message(0, 2, delivery);
+  script.wait_until([&] { return script.get_status(2).last_index == checkpoint.id.index; });
+  return {checkpoint, *cosignature_packet};
+}
+
 }  // namespace
 
 // The leader marks a new transfer as a retry, and a retry as new.
@@ -162,6 +198,29 @@ LEMARK_SCENARIO(one_accusation_abandons_no_checkpoint, 3) {
   script.forge_message(1, 2, BranchReply{{request.points.at(0).checkpoint}, 0});
   script.run_for(1s);
   LEMARK_REQUIRE(script.get_status(2).durable_index > id.index);
+}
+
+// r2 replaces its checkpoint by the other one with that ID, for which it then gets a single co-signature.
+LEMARK_SCENARIO(cosignatures_of_two_branches_form_no_certificate, 3) {
+  const auto [checkpoint, cosignature] = send_conflicting_frames(script);
+  const CommitCertificate forged = make_test_certificate(checkpoint, make_set({0}));
+  script.forge_message(0, 2, CoSignature{checkpoint.id, forged.signatures.front().signature});
+  script.crash_replicas(make_set({0}), CrashKind::kill);
+  script.start_processes(make_set({0}));
+  script.elect_leader(1);
+  script.wait_until([&] { return script.get_status(2).last_index > checkpoint.id.index; });
+  script.get_network().inject_packet(cosignature);
+  script.run_for(1ms);
+  LEMARK_REQUIRE(script.get_status(2).commit_index < checkpoint.id.index);
+}
+
+// The leader can cause any number of co-signatures of r1 that do not verify on the branch of r2.
+LEMARK_SCENARIO(cosigner_of_other_branch_is_not_throttled, 1) {
+  const Packet cosignature = send_conflicting_frames(script).cosignature;
+  for (int count = 0; count < 500; ++count) script.get_network().inject_packet(cosignature);
+  script.run_for(1ms);
+  LEMARK_REQUIRE(script.get_counter("peer_throttled") == 0);
+  script.crash_replicas(make_set({2}));
 }
 
 }  // namespace lemark::simulation

@@ -133,4 +133,41 @@ LEMARK_SCENARIO(full_disks_cause_no_election, 2) {
   require_no_election(script);
 }
 
+// Each client cancels its batch after 300 ms. The leader restarts the stream, where cancelled batches are
+// dropped, so that no batch reaches the complaint timeout.
+LEMARK_SCENARIO(leader_that_ignores_cancelled_batches_is_replaced, 2) {
+  script.start_cluster(5);
+  script.drop_messages<ForwardedBatch>(all_replicas, make_set({0}));
+  script.hold_messages<BatchGroup>(all_replicas, make_set({0}));
+  for (int round = 0; round < 30; ++round) {
+    const auto is_cancelled = std::make_shared<std::atomic<bool>>();
+    script.get_host(1).post_call([&](Replica& origin) {
+      origin.submit_batch({.batch = script.make_batch(),
+                           .callback = [](const SubmitUpdate&) {},
+                           .may_forward = true,
+                           .is_cancelled = is_cancelled});
+    });
+    script.run_for(300ms);
+    *is_cancelled = true;
+    for (const Packet& packet : script.get_network().take_held_packets()) {
+      const auto group = std::get<BatchGroup>(decode_envelope(packet.bytes).message);
+      script.forge_message(0, packet.sender, GroupRequest{group.stream_id});
+    }
+  }
+  LEMARK_REQUIRE(script.get_counter("leader_ignored_clients") > 0 && script.get_status(0).role != "leader");
+}
+
+// Otherwise each follower would store the replays in the log, and use up its own allowance of skipped bytes.
+LEMARK_SCENARIO(follower_passes_on_few_batches_of_peer, 1) {
+  script.start_cluster(5);
+  const SharedBatch batch = script.make_batch();
+  script.commit_batch(batch);
+  const LogIndex last_index = script.get_status(0).last_index;
+  for (int count = 0; count < 50; ++count) {
+    script.forge_message(4, 1, ForwardedBatch{batch->encoded});
+    script.run_for(20ms);
+  }
+  LEMARK_REQUIRE(script.get_status(0).last_index == last_index + 2);
+}
+
 }  // namespace lemark::simulation

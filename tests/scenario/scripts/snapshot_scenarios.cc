@@ -560,4 +560,23 @@ LEMARK_SCENARIO(candidate_with_only_a_snapshot_sends_valid_evidence, 3) {
   LEMARK_REQUIRE(script.get_step_count(3, Step::reject_message) == 0);
 }
 
+// The origin never sees the frames with its batches, and the ledger stays busy.
+LEMARK_SCENARIO(origin_answers_batches_that_snapshot_covers, 2) {
+  start_cluster(script);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  std::vector<std::shared_ptr<const SubmitRecord>> records(20);
+  for (auto& record : records) record = script.submit_batch(2, script.make_batch(), /*may_forward=*/true);
+  for (int count = 0; count < 500 && script.get_step_count(2, Step::install_snapshot) == 0; ++count) {
+    script.commit_batch(script.make_batch(40), make_set({0, 1}));
+    script.run_for(20ms);
+  }
+  script.heal_network();
+  for (int count = 0; count < 30; ++count) {
+    script.commit_transfer();
+    script.run_for(100ms);
+  }
+  LEMARK_REQUIRE(script.get_step_count(2, Step::install_snapshot) > 0);
+  for (const auto& record : records) LEMARK_REQUIRE(record->final_update);
+}
+
 }  // namespace lemark::simulation

@@ -124,6 +124,15 @@ TEST_F(ServerTest, EndsCallAtItsDeadline) {
             StatusCode::deadline_exceeded);
 }
 
+TEST_F(ServerTest, KeepsIdleConnectionThatAnswersPings) {
+  start_server();
+  options_.keepalive_interval = std::chrono::seconds(2);
+  const auto stream = open_call({"/echo"});
+  ASSERT_TRUE(check_echo(*stream));
+  std::this_thread::sleep_for(options_.keepalive_interval * 7 / 2);
+  EXPECT_TRUE(check_echo(*stream));
+}
+
 TEST_F(ServerTest, ResolvesHostName) {
   set_mock_addresses("localhost", {"::1", "127.0.0.1"});
   start_server();
