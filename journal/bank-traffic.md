@@ -24,6 +24,7 @@ library's own retries, on machines that were set up by hand. `lemark bench --tra
 | It was still often above the ledger's own p99 | Probably the deletion of the run's data just before it | It runs before the deletion: mostly 11 to 50 ms |
 | Three of the five runs that followed etcd were disturbed. Two had stalls of 200 to 550 ms for 10 to 15 s, and one collapsed before its fault | My guess is that a virtual machine stalls while it frees gigabytes | A pause of 3 s per GB freed. No run followed etcd after that, so its effect is unmeasured |
 | With the same leader, the p99 before a fault was 46, 72, 154 and 152 ms in four consecutive runs | Probably other tenants: that machine's stolen time was 58% of its busy time | The report has the stolen cores |
+| On one host at a load average of 130, seven replicas with 2,000 connections time out, the release too | The router waited for a core for 9 s of 12 | None. Three replicas complete it. The full size is untested on an idle host |
 
 ## The release, 7c88a75
 

@@ -71,8 +71,8 @@ class SyntheticWorkload final : public Workload {
     };
     // These open every connection, a few at a time, so that no TLS handshake times out in a queue.
     const size_t connection_count = members_.get_connection_count();
-    submit_per_account("connecting", &MemberPool::submit_transfer, 0, connection_count, connect_window_size,
-                       build_opening);
+    submit_per_account("connecting", &MemberPool::submit_transfer, 0, connection_count,
+                       std::max<size_t>(members_.scale_count(connect_window_size), 1), build_opening);
     submit_per_account("opening accounts", &MemberPool::submit_bulk_transfer, connection_count,
                        accounts_.size(), setup_window_size, build_opening);
     const std::vector<double> rank_shares = rank_distribution_.probabilities();
