@@ -42,6 +42,18 @@ groups:
         annotations:
           summary: "The validator is {{ $value | humanizeDuration }} behind."
           runbook: operations.md#lemarkvalidatorlag
+      - alert: LemarkPaymentsNotSettling
+        # Invalid batches count only if no batch at all gets receipts.
+        expr: >-
+          sum(rate(lemark_batch_results_total{result="receipted"}[2m]))
+          < (sum(rate(lemark_submitted_batches_total[2m])) - sum(rate(lemark_batch_results_total{result="invalid"}[2m]))) / 2
+          or sum(rate(lemark_batch_results_total{result="receipted"}[2m])) == 0 and sum(rate(lemark_submitted_batches_total[2m])) > 0
+          or absent(lemark_is_healthy == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Most submitted batches get no receipts, or no replica is healthy.
+          runbook: operations.md#lemarkpaymentsnotsettling
       - alert: LemarkNoQuorum
         # This also holds for a site that scrapes only its own replicas.
         expr: absent(lemark_has_leader == 1)

@@ -11,6 +11,7 @@ tests:
       - {series: lemark_validator_lost_windows, values: 2+0x60}
       - {series: 'lemark_validator_replica_silent{replica="r9"}', values: 1+0x60}
       - {series: lemark_has_leader, values: 1+0x60}
+      - {series: lemark_is_healthy, values: 1+0x60}
       - {series: lemark_is_leader, values: 1+0x60}
       - {series: lemark_voters, values: 7+0x60}
       - {series: lemark_connected_peers, values: 4+0x60}
@@ -55,4 +56,48 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 60m
-        exp_samples: [{labels: "{}", value: 19}]
+        exp_samples: [{labels: "{}", value: 20}]
+  - name: an idle ledger raises no payment alert
+    interval: 1m
+    input_series:
+      - {series: lemark_is_healthy, values: 1+0x5}
+      - {series: lemark_submitted_batches_total, values: 0+0x5}
+      - {series: 'lemark_batch_results_total{result="receipted"}', values: 0+0x5}
+      - {series: 'lemark_batch_results_total{result="invalid"}', values: 0+0x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LemarkPaymentsNotSettling", alertstate="firing"}) or vector(0)
+        eval_time: 5m
+        exp_samples: [{labels: "{}", value: 0}]
+  - name: invalid batches beside receipted ones raise no payment alert
+    interval: 1m
+    input_series:
+      - {series: lemark_is_healthy, values: 1+0x5}
+      - {series: lemark_submitted_batches_total, values: 0+900x5}
+      - {series: 'lemark_batch_results_total{result="receipted"}', values: 0+90x5}
+      - {series: 'lemark_batch_results_total{result="invalid"}', values: 0+800x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LemarkPaymentsNotSettling", alertstate="firing"}) or vector(0)
+        eval_time: 5m
+        exp_samples: [{labels: "{}", value: 0}]
+  - name: expired, refused or unanswered batches raise the payment alert on healthy replicas
+    interval: 1m
+    input_series:
+      - {series: lemark_is_healthy, values: 1+0x5}
+      - {series: lemark_submitted_batches_total, values: 0+100x5}
+      - {series: 'lemark_batch_results_total{result="receipted"}', values: 0+40x5}
+      - {series: 'lemark_batch_results_total{result="invalid"}', values: 0+0x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LemarkPaymentsNotSettling", alertstate="firing"}) or vector(0)
+        eval_time: 5m
+        exp_samples: [{labels: "{}", value: 1}]
+  - name: the payment alert fires if every batch is invalid
+    interval: 1m
+    input_series:
+      - {series: lemark_is_healthy, values: 1+0x5}
+      - {series: lemark_submitted_batches_total, values: 0+100x5}
+      - {series: 'lemark_batch_results_total{result="receipted"}', values: 0+0x5}
+      - {series: 'lemark_batch_results_total{result="invalid"}', values: 0+100x5}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LemarkPaymentsNotSettling", alertstate="firing"}) or vector(0)
+        eval_time: 5m
+        exp_samples: [{labels: "{}", value: 1}]

@@ -20,7 +20,8 @@ def test_promtool_accepts_metrics_and_alerts_use_only_those(shared_cluster):
     leader = shared_cluster.wait_for_leader()
     client = shared_cluster.connect_client("bank01")
     client.submit_transfers([Transfer(f"m{index}", "bank01", "bank02", 1, "EUR") for index in range(5)])
-    assert shared_cluster.get_metric(leader, "lemark_receipted_transfers_total") == 5
+    names = shared_cluster.get_replica_names()
+    assert sum(shared_cluster.get_metric(name, "lemark_receipted_transfers_total") for name in names) == 5
     wait_until(lambda: shared_cluster.get_metric(leader, "lemark_commit_index") > 5, "the commit is sampled")
     exported_names = {}
     for name in ("r0", "r1", "r2", "validator"):
