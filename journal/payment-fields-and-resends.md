@@ -57,3 +57,16 @@ In one run with 20,000 transactions on 3 replicas, the original took 0.9 s, an i
 since each payload is a call of its own. The journal of a replay has 880 bytes per receipt instead of 210.
 
 The next steps would be one lookup per batch on the leader, and a call that returns the payloads of a range.
+
+## Independent check
+
+- The name table covers pacs.008 and pacs.009 versions 02 to 06, compared with Go types generated from their schemas (github.com/yudaprama/iso20022).
+- Of 68 public CBPR+, Fedwire and generated samples, with their agents and currency replaced, 54 passed `--check`. The others were refused by name:
+  4 `COVE`, 3 `INGA`, 1 advice, 4 without `CreDtTm` and 2 with wrong totals. The pacs.002 of a replay and of AM05 passes its schema.
+- Still paid, and now refused or replayed: a mistyped branch code of a member whose head office is another member; a CSV row behind `#`;
+  `TestService`, an `ADV` namespace and a `ReturnedPayments` wrapper; a flagged resend that had gained a UETR.
+- `INDA` and `ClrSys` stay as they are: the named payer pays the named agent the named amount, when it is due.
+
+The lookups count against `max_party_calls_per_second`, which caps a file at 70,000 rows a second on 7 replicas. For 400,000 rows at a load
+average of 80, alternating runs gave 42,700 and 51,400 a second with the limit, and 55,000 and 71,500 without. Neither client thread was
+more than half busy, so the lost rate needs a call that checks a whole batch of references at once.

@@ -40,3 +40,19 @@ is the earlier use. The simulator's checker had missed both faults, because it e
 - The replay flag was first set on pending runs only. Every existing test passed, since none read it.
 - The gateway's accept loop already retried after EMFILE, but the new test lost its connection: an `io_context` opens its descriptors
   on first use. Each now opens them at startup.
+
+## A UUID with a new `created_at`
+
+Payment files looked a UETR up at any age, but the command line, the gateway's JSON and both libraries paid it again after the window.
+The lookup is now in the libraries. It adds a linearizable read to each UUID's latency, and searches the archives of an old ledger.
+A check by the replica would avoid the round trip and cover old clients too; it was not built. Skipping the lookup while the ledger is
+younger than its window was rejected, since it would speed up only benchmarks.
+
+Not closed: a reference that an older client stored as `RENT ` or in upper case is found only under that spelling, except by a flagged
+ISO 20022 resend. Looking up the upper case of every UUID would double the reads, and white space has too many variants.
+
+## Two originals
+
+Ed25519 is deterministic, so two callers who sent the same transfer to two replicas signed the same bytes. Each replica found its
+batch in the log, and neither said `is_replay`. The libraries now salt every batch with a random seed, even one of a single transfer.
+That costs 16 bytes and two hashes per such batch, and a replica can no longer join a newly signed retry to the open original.

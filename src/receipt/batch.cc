@@ -109,6 +109,49 @@ Digest compute_salt(const SaltSeed& salt_seed, uint32_t offset) {
   return compute_sha256({buffer.get_view()});
 }
 
+enum class SaltSource : uint8_t { none, random, content };
+
+// Returns the offset of the public key.
+size_t write_unsigned_header(Bytes& encoded, std::string_view member) {
+  validate_party_name("member", member);
+  ByteWriter writer(encoded);
+  writer.write_fields(uint8_t{initial_format_version}, member);
+  const size_t key_offset = encoded.size();
+  writer.write_fields(PublicKey{}, Signature{}, uint32_t{0});
+  return key_offset;
+}
+
+SharedBatch sign_encoded_batch(Bytes encoded, size_t key_offset, uint32_t transfer_count,
+                               std::string_view origin, const SigningKey& key, SaltSource salt_source) {
+  if (salt_source != SaltSource::none) {
+    encoded.front() = salted_format_version;
+    ByteWriter(encoded).write_fields(SaltSeed{});
+  }
+  const auto buffer = std::make_shared<Bytes>(std::move(encoded));
+  const auto write_header = [&](const Signature& signature) {
+    std::ranges::copy(encode_fields(key.get_public_key(), signature, transfer_count), &(*buffer)[key_offset]);
+  };
+  // The salt seed and the signature depend on the digests, so they are filled in after decoding.
+  write_header({});
+  const auto batch = decode_batch(SharedBytes(buffer, *buffer));
+  set_transfer_digests({&batch, 1});
+  if (batch->salt_seed) {
+    if (salt_source == SaltSource::random) {
+      fill_random_bytes(*batch->salt_seed);
+    } else {
+      batch->salt_seed = derive_salt_seed(key, *batch);
+    }
+    std::ranges::copy_backward(*batch->salt_seed, buffer->end());
+  }
+  set_tree_root(*batch);
+  batch->signature =
+      key.sign_message(encode_batch_statement(origin, batch->member, batch->tree_size, batch->root));
+  write_header(batch->signature);
+  batch->signature_commitment =
+      compute_signature_commitment(batch->public_key, batch->tree_size, batch->root, batch->signature);
+  return batch;
+}
+
 }  // namespace
 
 std::string_view get_account_owner(std::string_view account_name) {
@@ -181,12 +224,8 @@ Digest compute_signature_commitment(const PublicKey& public_key, uint32_t tree_s
 }
 
 BatchBuilder::BatchBuilder(std::string_view member, size_t reserved_bytes) {
-  validate_party_name("member", member);
   encoded_.reserve(max_encoded_fields_bytes + reserved_bytes);
-  ByteWriter writer(encoded_);
-  writer.write_fields(uint8_t{initial_format_version}, member);
-  key_offset_ = encoded_.size();
-  writer.write_fields(PublicKey{}, Signature{}, transfer_count_);
+  key_offset_ = write_unsigned_header(encoded_, member);
 }
 
 void BatchBuilder::add_transfer(const Transfer& transfer) {
@@ -196,41 +235,23 @@ void BatchBuilder::add_transfer(const Transfer& transfer) {
 
 SharedBatch BatchBuilder::sign_batch(std::string_view origin, const SigningKey& key,
                                      FormatVersion format_version) && {
-  // The proof of a single transfer has no hashes.
-  if (format_version >= salted_format_version && transfer_count_ > 1) {
-    encoded_.front() = salted_format_version;
-    ByteWriter(encoded_).write_fields(SaltSeed{});
-  }
-  const auto buffer = std::make_shared<Bytes>(std::move(encoded_));
-  const auto write_header = [&](const Signature& signature) {
-    std::ranges::copy(encode_fields(key.get_public_key(), signature, transfer_count_),
-                      &(*buffer)[key_offset_]);
-  };
-  // The salt seed and the signature depend on the digests, so they are filled in after decoding.
-  write_header({});
-  const auto batch = decode_batch(SharedBytes(buffer, *buffer));
-  set_transfer_digests({&batch, 1});
-  if (batch->salt_seed) {
-    batch->salt_seed = derive_salt_seed(key, *batch);
-    std::ranges::copy_backward(*batch->salt_seed, buffer->end());
-  }
-  set_tree_root(*batch);
-  batch->signature =
-      key.sign_message(encode_batch_statement(origin, batch->member, batch->tree_size, batch->root));
-  write_header(batch->signature);
-  batch->signature_commitment =
-      compute_signature_commitment(batch->public_key, batch->tree_size, batch->root, batch->signature);
-  return batch;
+  // A random seed also distinguishes two callers' batches of the same transfers, so only one is the original.
+  return sign_encoded_batch(std::move(encoded_), key_offset_, transfer_count_, origin, key,
+                            format_version >= salted_format_version ? SaltSource::random : SaltSource::none);
 }
 
 SharedBatch sign_batch(std::string_view origin, std::string_view member, const SigningKey& key,
                        std::span<const Transfer> transfers, FormatVersion format_version) {
-  BatchBuilder builder(member, 0);
+  Bytes encoded;
+  const size_t key_offset = write_unsigned_header(encoded, member);
   for (const Transfer& transfer : transfers) {
     validate_transfer(transfer);
-    builder.add_transfer(transfer);
+    ByteWriter(encoded).write_fields(transfer);
   }
-  return std::move(builder).sign_batch(origin, key, format_version);
+  // The proof of a single transfer has no hashes that a salt could protect.
+  const bool has_salt = format_version >= salted_format_version && transfers.size() > 1;
+  return sign_encoded_batch(std::move(encoded), key_offset, static_cast<uint32_t>(transfers.size()), origin,
+                            key, has_salt ? SaltSource::content : SaltSource::none);
 }
 
 SharedBatch parse_batch(SharedBytes encoded) {

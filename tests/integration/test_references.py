@@ -10,6 +10,8 @@ from urllib.parse import quote
 import pytest
 
 from lemark import InvalidArgumentError, Transfer, submitter
+from lemark.transfer import encode_transfer, sign_batch
+from lemark.v1 import ledger_pb2
 from support.gateway import Gateway
 from support.governance import run_transfer
 from support.raw_client import RawClient
@@ -210,7 +212,6 @@ def test_python_attempt_that_is_delayed_beyond_the_window_of_another_pays_once(s
     interface = PythonInterface(cluster, None)
     expiry_time = time.time() + WINDOW_SECONDS
     original_ids = []
-    sign_batch = submitter.sign_batch
 
     def sign_after_delay(*arguments):
         if not original_ids:
@@ -222,3 +223,30 @@ def test_python_attempt_that_is_delayed_beyond_the_window_of_another_pays_once(s
     monkeypatch.setattr(submitter, "sign_batch", sign_after_delay)
     assert interface.submit_transfer("late") == (*original_ids, True)
     assert count_payments(cluster) == 1
+
+
+@pytest.mark.parametrize("interface_type", [GatewayInterface, PythonInterface])
+def test_only_one_of_several_identical_concurrent_requests_is_no_replay(
+    shared_cluster, tmp_path, interface_type
+):
+    interfaces = [interface_type(shared_cluster, tmp_path) for _ in range(4)]
+    with ThreadPoolExecutor(len(interfaces)) as pool:
+        for _ in range(20):
+            arguments = (uuid.uuid4().hex, datetime.now(timezone.utc))
+            futures = [pool.submit(interface.submit_transfer, *arguments) for interface in interfaces]
+            answers = sorted(future.result() for future in futures)
+            assert answers == [(answers[0][0], index > 0) for index in range(len(interfaces))]
+
+
+def test_identical_transfers_at_two_followers_have_one_original(cluster):
+    leader = cluster.wait_for_leader()
+    clients = [RawClient(cluster, name, "bank01") for name in cluster.get_replica_names() if name != leader]
+    for index in range(20):
+        transfer = Transfer(f"same-{index}", "bank01", "bank02", 1, "EUR")
+        encoded = encode_transfer("bank01", transfer, datetime.now(timezone.utc))
+        batches = [sign_batch(item.configuration.origin, "bank01", item.key, [encoded]) for item in clients]
+        streams = [
+            client.send_requests([ledger_pb2.SubmitRequest(batch=batch, forward=True)])
+            for client, batch in zip(clients, batches)
+        ]
+        assert sorted(list(stream)[-1].receipts[0].is_replay for stream in streams) == [False, True]

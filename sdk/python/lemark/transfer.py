@@ -151,8 +151,8 @@ def sign_batch(
     format_version: int = SALTED_FORMAT_VERSION,
 ) -> bytes:
     """`format_version` is the latest that the ledger accepts."""
-    # The proof of a single transfer has no hashes that a salt could protect.
-    is_salted = format_version >= SALTED_FORMAT_VERSION and len(transfers) > 1
+    # The seed also distinguishes two callers' batches of the same transfer, so only one is the original.
+    is_salted = format_version >= SALTED_FORMAT_VERSION
     salt_seed = secrets.token_bytes(_SALT_SEED_BYTES) if is_salted else b""
     leaf_hashes = []
     for offset, (_, fields) in enumerate(transfers):

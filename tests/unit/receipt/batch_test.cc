@@ -134,5 +134,14 @@ TEST(AmountTest, RejectsWhatWouldNeedAGuess) {
   EXPECT_ERROR(parse_amount("18446744073709551617", 0), invalid_argument, "exceeds");
 }
 
+TEST(BatchBuilder, GivesEachBatchOfTheSameTransferItsOwnSignature) {
+  const auto sign_transfer = [] {
+    BatchBuilder builder("bank01", 0);
+    builder.add_transfer({Operation::transfer, "rent", 1, "bank01", "bank02", 1, "EUR", {}});
+    return std::move(builder).sign_batch(test_origin, make_test_key("bank01"), salted_format_version);
+  };
+  EXPECT_NE(sign_transfer()->signature_commitment, sign_transfer()->signature_commitment);
+}
+
 }  // namespace
 }  // namespace lemark
