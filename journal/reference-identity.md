@@ -56,3 +56,4 @@ ISO 20022 resend. Looking up the upper case of every UUID would double the reads
 Ed25519 is deterministic, so two callers who sent the same transfer to two replicas signed the same bytes. Each replica found its
 batch in the log, and neither said `is_replay`. The libraries now salt every batch with a random seed, even one of a single transfer.
 That costs 16 bytes and two hashes per such batch, and a replica can no longer join a newly signed retry to the open original.
+The signature commitment in the leaf then also tells a library whether its own lost attempt executed, which a clock had to guess before.

@@ -198,6 +198,7 @@ void Submitter::send_batch(BatchMap::iterator position) {
   if (batch.format_version != stream_.get_format_version() && has_unanswered_transfer(batch.callbacks)) {
     sign_unanswered_transfers(batch);
   }
+  batch.attempt_commitments.push_back(batch.signed_batch->signature_commitment);
   batch.retry_time.reset();
   batch.send_time = Clock::now();
   stream_.send_batch({position->first, batch.signed_batch, batch.condition.lookup_index, batch.deadline});
@@ -206,7 +207,6 @@ void Submitter::send_batch(BatchMap::iterator position) {
 void Submitter::resend_batches() {
   fail_overdue_batches(Clock::now());
   for (auto position = batches_.begin(); position != batches_.end(); ++position) {
-    position->second.has_lost_attempt |= !position->second.retry_time;
     send_batch(position);
   }
   schedule_wakeup({});
@@ -277,7 +277,10 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
     if (check_leaf_fields(leaf, batch.signed_batch->items[batch_offset].fields)) {
       if (batch.callbacks[batch_offset]) stream_.record_receipt();
       // To the caller, the library's own retry is no replay.
-      const bool is_own_entry = batch.has_lost_attempt && leaf.ledger_time >= batch.first_send_time;
+      const bool is_own_entry =
+          batch.attempt_commitments.size() > 1 &&
+          std::ranges::count(batch.attempt_commitments,
+                             std::get<TransferBody>(leaf.body).signature_commitment) > 0;
       run_callback(batch.callbacks[batch_offset],
                    TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt),
                                   run.is_replay && !is_own_entry});
@@ -326,7 +329,6 @@ void Submitter::prepare_retry(Batch& batch, const Error& error, Duration retry_d
   batch.retry_time = Clock::now() + std::min(retry_delay, max_retry_delay) + batch.backoff.take_delay();
   next_check_time_ = std::min(next_check_time_, *batch.retry_time);
   schedule_wakeup(next_check_time_);
-  batch.has_lost_attempt |= error.get_code() == ErrorCode::not_leader;
   if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
   if (error.get_code() == ErrorCode::overloaded) resume_time_ = std::max(resume_time_, *batch.retry_time);
 }

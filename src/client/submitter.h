@@ -38,8 +38,7 @@ class Submitter {
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
     std::string failure_message;
     LookupCondition condition;
-    Timestamp first_send_time = get_current_timestamp();
-    bool has_lost_attempt = false;  // A stream has ended with the batch's outcome unknown.
+    std::vector<Digest> attempt_commitments;  // The signature commitment of each attempt.
   };
   using BatchMap = std::map<uint64_t, Batch>;
 

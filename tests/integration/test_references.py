@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import pytest
 
-from lemark import InvalidArgumentError, Transfer, submitter
+from lemark import InvalidArgumentError, Transfer, UnavailableError, submitter
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
 from support.gateway import Gateway
@@ -250,3 +250,20 @@ def test_identical_transfers_at_two_followers_have_one_original(cluster):
             for client, batch in zip(clients, batches)
         ]
         assert sorted(list(stream)[-1].receipts[0].is_replay for stream in streams) == [False, True]
+
+
+@pytest.mark.parametrize("is_executed_by_other_call", [False, True])
+def test_retry_after_a_lost_answer_knows_which_call_executed(
+    shared_cluster, monkeypatch, is_executed_by_other_call
+):
+    arguments = (uuid.uuid4().hex, datetime.now(timezone.utc))
+
+    def lose_answer(*batch_arguments):
+        monkeypatch.undo()
+        if is_executed_by_other_call:
+            CommandInterface(shared_cluster, None).submit_transfer(*arguments)
+        submitter.Submitter._send_batch(*batch_arguments)
+        raise UnavailableError("the answer is lost")
+
+    monkeypatch.setattr(submitter.Submitter, "_send_batch", lose_answer)
+    assert PythonInterface(shared_cluster, None).submit_transfer(*arguments)[1] == is_executed_by_other_call

@@ -5,13 +5,13 @@ from dataclasses import dataclass
 from hashlib import sha256
 
 from .configuration import Configuration
-from .encoding import DIGEST_SIZE, encode_integer, encode_string
+from .encoding import DIGEST_SIZE
 from .errors import VerificationError
 from .keys import is_signature_valid
 from .leaf import BODY_OFFSET, OUTCOME_OFFSET
 from .merkle import compute_root_from_inclusion
 from .receipt import Receipt
-from .transfer import compute_transfer_digest, encode_batch_statement
+from .transfer import compute_signature_commitment, compute_transfer_digest, encode_batch_statement
 
 
 @dataclass(frozen=True)
@@ -44,10 +44,7 @@ def verify_authorization(
         key, encode_batch_statement(configurations[0].origin, transfer.member, count, root), signature
     ):
         raise VerificationError(f"the signature of {transfer.member} does not verify")
-    commitment = sha256(
-        encode_string("lemark/signature/v1") + key + encode_integer(count, 4) + root + signature
-    )
-    if commitment.digest() != transfer.signature_commitment:
+    if compute_signature_commitment(key, count, root, signature) != transfer.signature_commitment:
         raise VerificationError(f"the signature of {transfer.member} is not the one in the ledger entry")
     digest = compute_transfer_digest(receipt.leaf_bytes[BODY_OFFSET : OUTCOME_OFFSET - DIGEST_SIZE])
     if compute_root_from_inclusion(digest, authorization.offset, count, authorization.proof) != root:

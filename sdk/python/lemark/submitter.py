@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from contextlib import nullcontext
 from dataclasses import dataclass
-from datetime import datetime, timezone
+from datetime import datetime
 from typing import Any
 
 import grpc
@@ -174,8 +174,7 @@ class Submitter:
         schedule = RetrySchedule(deadline, self._connections.is_closed)
         start_time = time.monotonic()
         refusing_replica = None
-        first_send_time = datetime.now(timezone.utc)
-        lost_attempt_time = None  # Set once an attempt has ended with its outcome unknown.
+        commitments: list[bytes] = []  # The signature commitment of each attempt.
         for timeout in schedule:
             self._connections.reload_history_file()
             target, should_forward = self._select_origin(refusing_replica)
@@ -185,11 +184,10 @@ class Submitter:
                 continue
             configuration_number = self._connections.verifier.configuration.number
             try:
-                response = self._send_batch(target, batch, timeout, send_guard, should_forward)
-                self._deliver_answers(target, batch, response, deadline, lost_attempt_time)
+                response = self._send_batch(target, batch, timeout, send_guard, should_forward, commitments)
+                self._deliver_answers(target, batch, response, deadline, commitments)
             except (grpc.RpcError, LemarkError) as error:
                 self._record_failure(target)
-                lost_attempt_time = first_send_time
                 failure = self._connections.review_error(error, configuration_number)
                 try:
                     schedule.record_failure(target, failure)
@@ -204,7 +202,6 @@ class Submitter:
                         raise error_type(response.error.message)
                     refusing_replica = target
                 if response.error.code == ledger_pb2.SubmitError.NOT_LEADER:
-                    lost_attempt_time = first_send_time
                     self._record_failure(target)
                 schedule.last_failure = f"{target.name}: {response.error.message}"
                 self._connections.is_closed.wait(min(response.error.retry_delay_ms / 1000, timeout))
@@ -228,6 +225,7 @@ class Submitter:
         timeout: float,
         send_guard: _SendGuard,
         should_forward: bool,
+        commitments: list[bytes],
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final response."""
         origin = self._connections.verifier.configuration.origin
@@ -239,7 +237,9 @@ class Submitter:
             lookup_index=min(
                 (item.lookup_index for item in batch if item.lookup_index is not None), default=None
             ),
-            batch=sign_batch(origin, self._member, self._key, transfers, self._connections.format_version),
+            batch=sign_batch(
+                origin, self._member, self._key, transfers, self._connections.format_version, commitments
+            ),
         )
         submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
@@ -262,7 +262,7 @@ class Submitter:
         batch: list[Submission],
         response: ledger_pb2.SubmitResponse,
         deadline: float,
-        lost_attempt_time: datetime | None,
+        commitments: list[bytes],
     ) -> None:
         for run in response.receipts:
             for submission, receipt in zip(
@@ -272,8 +272,8 @@ class Submitter:
                     submission.set_result(Answer(Status.UNKNOWN))
                 elif submission.matches_receipt(receipt):
                     # To the caller, the library's own retry is no replay.
-                    is_replay = run.is_replay and not (
-                        lost_attempt_time and receipt.leaf.ledger_time >= lost_attempt_time
+                    is_replay = run.is_replay and (
+                        receipt.transfer.signature_commitment not in commitments[:-1]
                     )
                     submission.set_result(Answer(Status.COMMITTED, receipt, None, is_replay))
                 elif receipt.transfer.reference == submission.reference:

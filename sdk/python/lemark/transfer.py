@@ -143,14 +143,20 @@ def encode_batch_statement(origin: str, member: str, tree_size: int, root: bytes
     )
 
 
+def compute_signature_commitment(public_key: bytes, tree_size: int, root: bytes, signature: bytes) -> bytes:
+    tag = encode_string("lemark/signature/v1")
+    return sha256(tag + public_key + encode_integer(tree_size, 4) + root + signature).digest()
+
+
 def sign_batch(
     origin: str,
     member: str,
     key: Ed25519PrivateKey,
     transfers: Sequence[EncodedTransfer],
     format_version: int = SALTED_FORMAT_VERSION,
+    commitments: list[bytes] | None = None,
 ) -> bytes:
-    """`format_version` is the latest that the ledger accepts."""
+    """`format_version` is the latest that the ledger accepts. `commitments` gets the signature commitment."""
     # The seed also distinguishes two callers' batches of the same transfer, so only one is the original.
     is_salted = format_version >= SALTED_FORMAT_VERSION
     salt_seed = secrets.token_bytes(_SALT_SEED_BYTES) if is_salted else b""
@@ -159,12 +165,15 @@ def sign_batch(
         leaf_hashes.append(compute_transfer_digest(fields))
         if is_salted:
             leaf_hashes.append(sha256(_SALT_TAG + salt_seed + _pack_u32(offset)).digest())
-    signature = key.sign(encode_batch_statement(origin, member, len(leaf_hashes), compute_root(leaf_hashes)))
+    root, public_key = compute_root(leaf_hashes), get_public_key(key)
+    signature = key.sign(encode_batch_statement(origin, member, len(leaf_hashes), root))
+    if commitments is not None:
+        commitments.append(compute_signature_commitment(public_key, len(leaf_hashes), root, signature))
     return b"".join(
         [
             b"\x02" if is_salted else b"\x01",
             encode_string(member),
-            get_public_key(key),
+            public_key,
             signature,
             encode_integer(len(transfers), 4),
             *(record for record, _ in transfers),
