@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/error.h"
+#include "ledger/hashed_leaves.h"
 #include "unit/ledger/test_transfers.h"
 
 namespace lemark {
@@ -44,9 +45,29 @@ class FundedLedger {
     return make_test_batch(member, transfers);
   }
 
-  void execute_batch(const SharedBatch& batch, const BatchLookup* lookup = nullptr) {
-    const FrameOutput output = ledger_.execute_frame({1, test_time, {}, {&batch, 1}, true, {}, lookup});
+  void execute_batch(const SharedBatch& batch) {
+    const FrameOutput output = ledger_.execute_frame({1, test_time, {}, {&batch, 1}, true});
     LEMARK_CHECK(output.results.back().result.outcome == Outcome::settled, "the transfer did not settle");
+    ledger_.commit_through(ledger_.get_tree().get_size() - 1);
+    ledger_.prune_tree_below(ledger_.get_tree().get_size());
+  }
+
+  // Times only the part that the replica thread runs.
+  void measure_frame(benchmark::State& state, std::span<const SharedBatch> batches) {
+    const BatchLookup lookup = look_up_batches(nullptr, batches);
+    const FrameInput input{
+        1,    test_time, {},      batches,
+        true, {},        &lookup, prepare_transfers(ledger_.get_preparation_basis(), batches),
+        true};
+    state.ResumeTiming();
+    const FrameOutput output = ledger_.execute_frame(input);
+    FrameContent content = make_frame_content(input, output);
+    content.results = SharedBytes(encode_results(output.results));
+    state.PauseTiming();
+    LEMARK_CHECK(output.results.back().result.outcome == Outcome::settled, "the transfer did not settle");
+    const SharedHashedLeaves leaves = hash_stated_leaves(content, batches);
+    state.ResumeTiming();
+    ledger_.append_nodes(leaves->nodes);
     ledger_.commit_through(ledger_.get_tree().get_size() - 1);
     ledger_.prune_tree_below(ledger_.get_tree().get_size());
   }
@@ -71,9 +92,7 @@ void measure_execution(benchmark::State& state) {
   for ([[maybe_unused]] auto iteration : state) {
     state.PauseTiming();
     const SharedBatch batch = ledger.draw_batch(state.range(1) != 0);
-    const BatchLookup lookup = look_up_batches(nullptr, {&batch, 1});  // A pool job.
-    state.ResumeTiming();
-    ledger.execute_batch(batch, &lookup);
+    ledger.measure_frame(state, {&batch, 1});
   }
   state.SetItemsProcessed(static_cast<int64_t>(state.iterations() * batch_transfer_count));
 }
