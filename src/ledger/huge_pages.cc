@@ -13,6 +13,8 @@ namespace {
 constexpr size_t huge_page_bytes = size_t{2} << 20;
 // Large enough that its unaligned ends, which get ordinary pages, are a small part.
 constexpr size_t region_bytes = 32 * huge_page_bytes;
+// The shards of an index double at about the same time.
+constexpr size_t prefaulted_bytes = 8 * huge_page_bytes;
 constexpr size_t block_alignment = 64;
 
 class BlockPool {
@@ -33,6 +35,11 @@ class BlockPool {
   void return_block(void* block, size_t byte_count) {
     const std::lock_guard lock(mutex_);
     free_blocks_[byte_count].push_back(block);
+  }
+
+  std::span<std::byte> get_unused_bytes() {
+    const std::lock_guard lock(mutex_);
+    return unused_bytes_;
   }
 
  private:
@@ -64,6 +71,16 @@ bool is_pooled_size(size_t byte_count) {
 void* allocate_huge_page_block(size_t byte_count) {
   if (is_pooled_size(byte_count)) return get_block_pool().take_block(byte_count);
   return operator new (byte_count, std::align_val_t{block_alignment});
+}
+
+void prefault_huge_pages() {
+  const std::span<std::byte> bytes = get_block_pool().get_unused_bytes();
+  const size_t end = std::min(bytes.size(), prefaulted_bytes);
+  // One call per page, because each delays the other threads' mmap calls.
+  for (size_t offset = -reinterpret_cast<uintptr_t>(bytes.data()) % huge_page_bytes; offset < end;
+       offset += huge_page_bytes) {
+    madvise(&bytes[offset], 1, MADV_POPULATE_WRITE);  // Only a hint.
+  }
 }
 
 void free_huge_page_block(void* block, size_t byte_count) {

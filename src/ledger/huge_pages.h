@@ -11,6 +11,8 @@ namespace lemark {
 // so callers must use few sizes. Thread-safe.
 void* allocate_huge_page_block(size_t byte_count);
 void free_huge_page_block(void* block, size_t byte_count);
+// Makes the next unused pages of the pool resident. The first write to one can otherwise take milliseconds.
+void prefault_huge_pages();
 
 template <typename Element>
 struct HugePageAllocator {

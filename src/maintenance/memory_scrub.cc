@@ -1,5 +1,7 @@
 #include "maintenance/memory_scrub.h"
 
+#include "ledger/huge_pages.h"
+
 namespace lemark {
 namespace {
 
@@ -18,10 +20,11 @@ void MemoryScrub::handle_tick() {
       "the Merkle tree");
 
   const SharedStoredReferences& stored = ledger_.get_stored_references();
-  if (stored == nullptr || std::exchange(is_scrubbing_filters_, true)) return;
+  if (std::exchange(is_scrubbing_filters_, true)) return;
   runtime_.environment.submit_job(JobQueue::history,
                                   [this, stored, step_number = filter_step_number_++]() -> Completion {
-                                    stored->scrub_memory(step_number);
+                                    prefault_huge_pages();
+                                    if (stored != nullptr) stored->scrub_memory(step_number);
                                     return [this] { is_scrubbing_filters_ = false; };
                                   });
 }
