@@ -14,8 +14,8 @@ uint64_t compute_account_hash(uint64_t hash_seed, std::string_view name, std::st
   return XXH3_64bits_withSeed(name.data(), name.size(), hash_seed * (2 * currency_code + 1));
 }
 
-AccountId AccountTable::add_account(std::string_view name, std::string_view currency,
-                                    AccountBalance balance) {
+AccountId AccountTable::append_unindexed_account(std::string_view name, std::string_view currency,
+                                                 AccountBalance balance) {
   LEMARK_CHECK(name.size() <= max_account_name_bytes && currency.size() == Account::currency_bytes,
                "account name '{}' or currency '{}' has an invalid size", name, currency);
   Account account{.current = balance, .committed = balance};
@@ -30,8 +30,22 @@ AccountId AccountTable::add_account(std::string_view name, std::string_view curr
   account.checksum = hash + account.sum_fields();
   const auto id = static_cast<AccountId>(accounts_.size());
   accounts_.append_element(account);
-  index_.insert_position(hash, id);
   return id;
+}
+
+AccountId AccountTable::add_account(std::string_view name, std::string_view currency) {
+  const AccountId id = append_unindexed_account(name, currency, {});
+  index_.insert_position(accounts_[id].get_hash(), id);
+  return id;
+}
+
+void AccountTable::index_all_accounts() {
+  constexpr size_t prefetch_distance = 16;
+  for (AccountId id = 0; id < accounts_.size(); ++id) {
+    if (id + prefetch_distance < accounts_.size())
+      index_.prefetch_slot(accounts_[id + prefetch_distance].get_hash());
+    index_.insert_position(accounts_[id].get_hash(), id);
+  }
 }
 
 size_t AccountTable::get_owned_account_count(std::string_view member) const {

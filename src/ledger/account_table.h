@@ -57,6 +57,7 @@ struct alignas(64) Account {
     return sum_words(current.balance_minor, current.sequence, committed.balance_minor, committed.sequence,
                      debit_cap_minor, owner_index);
   }
+  uint64_t get_hash() const { return checksum - sum_fields(); }
   void add_to_current(int64_t amount_minor, int64_t sequence_count) {
     current.add_difference(amount_minor, sequence_count);
     checksum += sum_words(amount_minor, sequence_count);
@@ -110,7 +111,11 @@ class AccountTable {
   }
 
   // Requires that the account does not exist.
-  AccountId add_account(std::string_view name, std::string_view currency, AccountBalance balance = {});
+  AccountId add_account(std::string_view name, std::string_view currency);
+  // add_account in two steps, for filling an empty table. The second overlaps its cache misses.
+  AccountId append_unindexed_account(std::string_view name, std::string_view currency,
+                                     AccountBalance balance);
+  void index_all_accounts();
   // Removes the newest accounts.
   void truncate_to(size_t account_count);
   void apply_movement(const Movement& movement) {

@@ -103,10 +103,11 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
 }
 
 void Ledger::restore_account(std::string_view name, std::string_view currency, AccountBalance balance) {
-  state_->accounts.add_account(name, currency, balance);
+  state_->accounts.append_unindexed_account(name, currency, balance);
 }
 
 void Ledger::finish_restore() {
+  state_->accounts.index_all_accounts();
   state_->accounts.apply_configuration(*get_configuration());
   state_->committed.account_count = state_->accounts.get_account_count();
   state_->committed.configuration_checksum = compute_configuration_checksum(*get_configuration_state());
