@@ -52,6 +52,10 @@ def is_sparse(variable: syntax.Variable) -> bool:
     return syntax.get_scalar_type(variable).maximum > MAX_DENSE_INDEX
 
 
+def is_sparse_array(value_type: syntax.Type) -> bool:
+    return isinstance(value_type, syntax.ArrayType) and value_type.index_type.maximum > MAX_DENSE_INDEX
+
+
 def emit_loop_head(variable: syntax.Variable) -> str:
     maximum, name = syntax.get_scalar_type(variable).maximum, emit_name(variable)
     if is_sparse(variable):
@@ -216,12 +220,10 @@ class Emitter:
 
     def emit_statement(self, statement: syntax.Statement, function: syntax.Function | None) -> list[str]:
         match statement:
-            case syntax.Assignment(syntax.Element(array=array, index=index), None) if (
-                isinstance(array.type, syntax.ArrayType) and array.type.index_type.maximum > MAX_DENSE_INDEX
-            ):
-                table = self.emit_designator(array, is_written=True)
-                return [f"{table}.erase_element({self.emit_expression(index)});"]
             case syntax.Assignment(target, value):
+                if value is None and isinstance(target, syntax.Element) and is_sparse_array(target.array.type):
+                    table = self.emit_designator(target.array, is_written=True)
+                    return [f"{table}.erase_element({self.emit_expression(target.index)});"]
                 code = (
                     "{}"
                     if value is None

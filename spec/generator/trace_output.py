@@ -11,7 +11,8 @@ from generator.emitter import Emitter, emit_argument_bindings, emit_block
 
 STEP_PARAMETERS = "Step step, Value self, const Value* arguments"
 FIELD_VERSIONS = load_toml("configurations.toml")["field_versions"]
-STATE_VERSION = max(max(versions.values()) for versions in FIELD_VERSIONS.values())
+RELEASED_LAYOUT_DIGESTS = load_toml("configurations.toml")["released_layout_digests"]
+STATE_VERSION = len(RELEASED_LAYOUT_DIGESTS) + 1
 
 
 def get_assumption(call: syntax.Call) -> syntax.Call:
@@ -37,17 +38,14 @@ class TraceOutput:
             if function.return_type is None and function.name not in called_names
         ]
 
-    def emit_state_types(self, emitter: Emitter, version: int) -> list[str]:
+    def emit_state_types(self, emitter: Emitter) -> list[str]:
         lines = [
             "#pragma once",
             '#include "model/runtime.h"',
             '#include "model/table.h"',
             "namespace lemark::model {",
         ]
-        for record in self.model.records:
-            versions = FIELD_VERSIONS.get(record.name, {})
-            members = [member for member in record.members if versions.get(member.name, 1) <= version]
-            lines += emitter.emit_record(record.name, members) if members else []
+        lines += emitter.emit_records()
         local_type = next(
             variable.type for variable in self.model.variables if variable.name == LOCAL_VARIABLE
         )
@@ -58,13 +56,14 @@ class TraceOutput:
         history_variables = [variable for variable in self.model.variables if variable.name != LOCAL_VARIABLE]
         return lines + emitter.emit_record("HistoryState", history_variables, "CheckContext")
 
-    def compute_layout_digest(self, version: int) -> str:
+    def compute_layout_digest(self) -> str:
         """A validator checkpoint names its state version by this digest."""
-        return hashlib.sha256("".join(self.emit_state_types(self.emitter, version)).encode()).hexdigest()[:16]
+        return hashlib.sha256("".join(self.emit_state_types(self.emitter)).encode()).hexdigest()[:16]
 
     def emit_header(self) -> list[str]:
-        lines = self.emit_state_types(replace(self.emitter, field_versions=FIELD_VERSIONS), STATE_VERSION)
-        digests = ", ".join(f'"{self.compute_layout_digest(index + 1)}"' for index in range(STATE_VERSION))
+        lines = self.emit_state_types(replace(self.emitter, field_versions=FIELD_VERSIONS))
+        layout_digests = (*RELEASED_LAYOUT_DIGESTS, self.compute_layout_digest())
+        digests = ", ".join(f'"{digest}"' for digest in layout_digests)
         lines.append(f"constexpr uint32_t state_version = {STATE_VERSION};")
         lines.append(f"constexpr auto state_layout_digests = std::to_array<std::string_view>({{{digests}}});")
         lines += [self.emitter.emit_signature(function) + ";" for function in self.exported_functions]
