@@ -251,6 +251,7 @@ class Emitter:
                 return [f"return {self.emit_checked(value, function.return_type, function.name)};"]
             case syntax.Assertion(condition, message):
                 return [self.emit_check(condition, message, "check_assertion")]
+        assert isinstance(statement, syntax.Call)
         return [self.emit_call(statement) + ";"]
 
     def emit_statements(

@@ -7,7 +7,7 @@ import pytest
 from lemark import Transfer
 from support.client_proxy import start_client_proxies
 from support.gateway import Gateway
-from support.programs import find_free_ports, wait_until
+from support.programs import wait_until
 
 
 @pytest.mark.parametrize("interface", ["gateway", "python"])

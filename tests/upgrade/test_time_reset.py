@@ -15,9 +15,8 @@ REPLICA_NAMES = ("r0", "r1", "r2")
 
 
 def pay(cluster, reference, created_at, *options):
-    return run_transfer(
-        cluster, "bank01", "bank02", "--reference", reference, "--created-at", created_at.isoformat(), *options
-    )
+    identity_options = ("--reference", reference, "--created-at", created_at.isoformat())
+    return run_transfer(cluster, "bank01", "bank02", *identity_options, *options)
 
 
 def reset_ledger_time(cluster):
@@ -52,7 +51,9 @@ def test_reset_resumes_payments_and_pays_nothing_twice(tmp_path):
         for name in ("validator", *REPLICA_NAMES):
             new.stop_replica(name)
             new.start_replica(name)
-        wait_until(lambda: "new transfers expire" in new.fetch_page("r0", "/healthz")[1], "r0 names the cause")
+        wait_until(
+            lambda: "new transfers expire" in new.fetch_page("r0", "/healthz")[1], "r0 names the cause"
+        )
         wait_until(
             lambda: all(new.get_metric(name, "lemark_format_version") > 1 for name in REPLICA_NAMES),
             "the upgrade is complete",
