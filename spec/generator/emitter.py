@@ -52,7 +52,7 @@ def is_sparse(variable: syntax.Variable) -> bool:
     return syntax.get_scalar_type(variable).maximum > MAX_DENSE_INDEX
 
 
-def is_sparse_array(value_type: syntax.Type) -> bool:
+def is_table_type(value_type: syntax.Type) -> bool:
     return isinstance(value_type, syntax.ArrayType) and value_type.index_type.maximum > MAX_DENSE_INDEX
 
 
@@ -221,7 +221,7 @@ class Emitter:
     def emit_statement(self, statement: syntax.Statement, function: syntax.Function | None) -> list[str]:
         match statement:
             case syntax.Assignment(target, value):
-                if value is None and isinstance(target, syntax.Element) and is_sparse_array(target.array.type):
+                if value is None and isinstance(target, syntax.Element) and is_table_type(target.array.type):
                     table = self.emit_designator(target.array, is_written=True)
                     return [f"{table}.erase_element({self.emit_expression(target.index)});"]
                 code = (
