@@ -71,17 +71,19 @@ class Submission:
         )
 
 
-class _SendGuard:
-    """Holds `lock` from the selection of a batch until the leader orders it, to keep batches in order."""
+class _SendTurn:
+    """Keeps batches in order: each is sent only once the leader has ordered the previous one."""
 
-    def __init__(self, lock: threading.Lock) -> None:
-        lock.acquire()
-        self._lock: threading.Lock | None = lock
+    def __init__(self, previous_end: threading.Event) -> None:
+        self._previous_end = previous_end
+        self.end = threading.Event()
 
-    def release_lock(self) -> None:
-        if self._lock is not None:
-            self._lock.release()
-            self._lock = None
+    def wait_for_turn(self) -> None:
+        self._previous_end.wait()
+
+    def end_turn(self) -> None:
+        self.wait_for_turn()
+        self.end.set()
 
 
 class Submitter:
@@ -100,6 +102,8 @@ class Submitter:
         self._queue_lock = threading.Lock()
         self._queue_changed = threading.Condition(self._queue_lock)
         self._send_lock = threading.Lock()
+        self._last_turn_end = threading.Event()
+        self._last_turn_end.set()
         self._workers = [
             threading.Thread(target=self._run_worker, name="lemark-submitter", daemon=True)
             for _ in range(_MAX_IN_FLIGHT_BATCH_COUNT)
@@ -146,17 +150,22 @@ class Submitter:
 
     def _run_worker(self) -> None:
         while True:
-            send_guard = _SendGuard(self._send_lock)
-            batch = self._take_batch()
+            with self._send_lock:
+                turn = _SendTurn(self._last_turn_end)
+                self._last_turn_end = turn.end
+                # A full batch is signed while the previous one is in flight. A smaller one can still grow.
+                if len(self._queue) < MAX_BATCH_TRANSFER_COUNT:
+                    turn.wait_for_turn()
+                batch = self._take_batch()
             try:
                 if not batch:
                     return
-                self._submit_batch(batch, batch[-1].deadline, send_guard)
+                self._submit_batch(batch, batch[-1].deadline, turn)
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for submission in batch:
                     submission.set_result(error)
             finally:
-                send_guard.release_lock()
+                turn.end_turn()
 
     def _select_origin(self, excluded: Replica | None) -> tuple[Replica | None, bool]:
         """Also returns whether to set `forward`. At format version 1, only the leader is fast."""
@@ -170,11 +179,15 @@ class Submitter:
             return connections.select_replica((), excluded), True
         return origin, connections.format_version > 1
 
-    def _submit_batch(self, batch: list[Submission], deadline: float, send_guard: _SendGuard) -> None:
+    def _submit_batch(self, batch: list[Submission], deadline: float, turn: _SendTurn) -> None:
         schedule = RetrySchedule(deadline, self._connections.is_closed)
+        commitments: list[bytes] = []  # The signature commitment of each attempt.
+        first_version = self._connections.format_version
+        first_encoding = self._sign_batch(batch, first_version, commitments)
+        transfer_count = len(batch)
+        turn.wait_for_turn()
         start_time = time.monotonic()
         refusing_replica = None
-        commitments: list[bytes] = []  # The signature commitment of each attempt.
         for timeout in schedule:
             self._connections.reload_history_file()
             target, should_forward = self._select_origin(refusing_replica)
@@ -183,8 +196,11 @@ class Submitter:
                 start_time = time.monotonic()
                 continue
             configuration_number = self._connections.verifier.configuration.number
+            version = self._connections.format_version
+            is_unchanged = (version, len(batch)) == (first_version, transfer_count)
+            encoded = first_encoding if is_unchanged else self._sign_batch(batch, version, commitments)
             try:
-                response = self._send_batch(target, batch, timeout, send_guard, should_forward, commitments)
+                response = self._send_batch(target, batch, encoded, timeout, turn, should_forward)
                 self._deliver_answers(target, batch, response, deadline, commitments)
             except (grpc.RpcError, LemarkError) as error:
                 self._record_failure(target)
@@ -218,18 +234,21 @@ class Submitter:
         if self._connections.format_version > 1:
             self._connections.tracker.record_failure(replica)
 
+    def _sign_batch(self, batch: list[Submission], format_version: int, commitments: list[bytes]) -> bytes:
+        origin = self._connections.verifier.configuration.origin
+        transfers = [(item.record, item.fields) for item in batch]
+        return sign_batch(origin, self._member, self._key, transfers, format_version, commitments)
+
     def _send_batch(
         self,
         replica: Replica,
         batch: list[Submission],
+        encoded: bytes,
         timeout: float,
-        send_guard: _SendGuard,
+        turn: _SendTurn,
         should_forward: bool,
-        commitments: list[bytes],
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final response."""
-        origin = self._connections.verifier.configuration.origin
-        transfers = [(item.record, item.fields) for item in batch]
         request = ledger_pb2.SubmitRequest(
             request_id=1,
             forward=should_forward,
@@ -237,9 +256,7 @@ class Submitter:
             lookup_index=min(
                 (item.lookup_index for item in batch if item.lookup_index is not None), default=None
             ),
-            batch=sign_batch(
-                origin, self._member, self._key, transfers, self._connections.format_version, commitments
-            ),
+            batch=encoded,
         )
         submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
         final_response: ledger_pb2.SubmitResponse | None = None
@@ -249,7 +266,7 @@ class Submitter:
             for response in call:
                 self._connections.format_version = response.format_version
                 if not response.HasField("error"):
-                    send_guard.release_lock()
+                    turn.end_turn()
                 if response.is_final:
                     final_response = response
         if final_response is None:
