@@ -13,6 +13,19 @@ constexpr Duration first_poll_delay = std::chrono::milliseconds(30);
 // A half-open connection closes within three intervals.
 constexpr Duration keepalive_interval = std::chrono::seconds(1);
 
+constexpr size_t max_shared_stream_count = 64;
+
+// Of the calling thread.
+std::weak_ptr<http2::ClientConnection>& get_shared_slot(const PublicKey& own_key,
+                                                        const PublicKey& replica_key) {
+  thread_local std::map<std::pair<PublicKey, PublicKey>, std::weak_ptr<http2::ClientConnection>> connections;
+  return connections[{own_key, replica_key}];
+}
+
+bool is_shareable(const std::shared_ptr<http2::ClientConnection>& connection) {
+  return connection && !connection->is_closed() && connection->get_stream_count() < max_shared_stream_count;
+}
+
 // The clients of one thread that have the same key share a context.
 http2::TlsContext get_tls_context(const SigningKey& key) {
   thread_local std::map<PublicKey, std::weak_ptr<SSL_CTX>> contexts;
@@ -54,7 +67,18 @@ const std::shared_ptr<http2::ClientConnection>& Connections::get_connection(Repl
                                                          .server_key = record->public_key,
                                                          .tls_context = tls_context_,
                                                          .keepalive_interval = keepalive_interval});
+  if (auto& slot = get_shared_slot(key_.get_public_key(), replica_key); !is_shareable(slot.lock()))
+    slot = connection;
   return connection;
+}
+
+std::shared_ptr<http2::ClientConnection> Connections::find_shared_connection(ReplicaId replica) const {
+  const auto configuration = context_.get_configuration();
+  const ReplicaRecord* record = configuration->find_replica(replica);
+  const auto own = endpoints_.find(replica);
+  if (record == nullptr || (own != endpoints_.end() && !own->second.connection->is_closed())) return nullptr;
+  auto connection = get_shared_slot(key_.get_public_key(), record->public_key).lock();
+  return is_shareable(connection) ? connection : nullptr;
 }
 
 http2::CallHeaders Connections::create_headers(std::string_view method,

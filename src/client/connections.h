@@ -30,6 +30,9 @@ class Connections {
   // Opens a connection if there is none. Throws Error(invalid_argument) unless the configuration has
   // `replica`.
   const std::shared_ptr<http2::ClientConnection>& get_connection(ReplicaId replica);
+  // Unless this client has its own, returns the connection of another client with the same thread and key, or
+  // null. After a failure, one TLS handshake then serves many clients.
+  std::shared_ptr<http2::ClientConnection> find_shared_connection(ReplicaId replica) const;
   // `method` is such as "Ledger/Submit".
   http2::CallHeaders create_headers(std::string_view method, std::optional<TimePoint> deadline = {}) const;
   // Makes one call, and passes its encoded response or its error to `callback`.

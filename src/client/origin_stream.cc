@@ -49,14 +49,16 @@ void OriginStream::open_stream(TimePoint now) {
   }
   if (now < reconnect_time_ && (replica == no_replica || contains_replica(failed_replicas_, replica))) return;
   last_replica_ = replica != no_replica ? replica : tracker_.select_replica(bypassed_replicas, now);
-  stream_ = start_stream(last_replica_);
+  stream_ = start_stream(last_replica_, has_origins() && has_had_answer_);
   unanswered_count_ = 1;
   silence_start_time_ = now;
 }
 
-std::shared_ptr<SubmitStream> OriginStream::start_stream(ReplicaId replica) {
+std::shared_ptr<SubmitStream> OriginStream::start_stream(ReplicaId replica, bool is_failover) {
   configuration_number_ = connections_.get_context().get_configuration()->number;
-  const auto is_candidate = [this, replica] { return candidate_ && candidate_->get_replica() == replica; };
+  const auto is_candidate = [this, number = ++stream_count_] {
+    return candidate_ && number == stream_count_;
+  };
   const auto on_response = [this, is_candidate](const v1::SubmitResponse& response) {
     if (!is_candidate()) return handle_response(response);
     handle_candidate_result(!response.has_error() && response.format_version() > initial_format_version);
@@ -66,7 +68,7 @@ std::shared_ptr<SubmitStream> OriginStream::start_stream(ReplicaId replica) {
   };
   auto stream =
       std::make_shared<SubmitStream>(connections_, replica, SubmitStream::Handlers{on_response, on_failure});
-  stream->start_stream();
+  stream->start_stream(is_failover);
   stream->send_request({.id = probe_request_id, .may_forward = has_origins() || bypass_.is_bypassing()});
   return stream;
 }
@@ -108,7 +110,8 @@ void OriginStream::check_origin(TimePoint now) {
     has_reported_delay_ = tracker_.record_delay(last_replica_, silence_start_time_, now);
   const ReplicaId nearest =
       tracker_.find_nearest_replica(connections_.get_spread_index(), bypass_.get_bypassed_replicas(), now);
-  if (nearest == no_replica || nearest == last_replica_) return close_candidate();
+  if (nearest == no_replica || (nearest == last_replica_ && stream_->has_own_connection()))
+    return close_candidate();
   const bool is_failing = tracker_.is_failing(last_replica_, now);
   if (!is_failing && (is_overdue || !is_ready_)) return close_candidate();
   if (!is_ready_) return close_stream();
@@ -116,7 +119,7 @@ void OriginStream::check_origin(TimePoint now) {
   if (!candidate_ || candidate_->get_replica() != nearest) {
     close_candidate();
     if (!is_failing && !tracker_.reserve_move(now)) return;
-    candidate_ = start_stream(nearest);
+    candidate_ = start_stream(nearest, is_failing);
   }
   is_draining_ = is_failing || is_candidate_ready_;
   if (!is_candidate_ready_ || (!is_failing && unanswered_count_ > 0)) return;
@@ -191,6 +194,7 @@ void OriginStream::handle_response(const v1::SubmitResponse& response) {
                         std::chrono::milliseconds(response.error().retry_delay_ms()));
     if (!error && response.is_final()) {
       reconnect_backoff_.reset_delay();
+      has_had_answer_ = true;
       has_reported_delay_ = has_reconnected_ = false;
       failed_replicas_ = 0;
       failure_message_.clear();

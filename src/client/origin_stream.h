@@ -11,6 +11,7 @@ namespace lemark {
 // A new stream carries only a probe until its replica accepts it, so that a search does not resend batches.
 // A failing origin is left at once. One that is only farther first answers its batches, which keeps their
 // order.
+// A failover may use another client's connection, which the stream later leaves in the same way.
 class OriginStream {
  public:
   struct Handlers {
@@ -46,7 +47,7 @@ class OriginStream {
   void close_stream();
 
  private:
-  std::shared_ptr<SubmitStream> start_stream(ReplicaId replica);
+  std::shared_ptr<SubmitStream> start_stream(ReplicaId replica, bool is_failover);
   void open_stream(TimePoint now);
   void handle_response(const v1::SubmitResponse& response);
   void handle_probe_update(const SubmitUpdate& update, bool had_origins);
@@ -68,6 +69,8 @@ class OriginStream {
   std::shared_ptr<SubmitStream> candidate_;  // To the next origin, while stream_ is ready.
   ReplicaId last_replica_ = no_replica;
   uint64_t configuration_number_ = 0;
+  uint64_t stream_count_ = 0;
+  bool has_had_answer_ = false;
   bool is_ready_ = false;
   bool is_candidate_ready_ = false;
   bool is_draining_ = false;  // New batches wait for the candidate.

@@ -12,6 +12,7 @@ class StreamCall : public http2::Stream {
   // True while the call has a connection, and after any response.
   bool has_started() const { return has_response_ || (connection_ && connection_->is_established()); }
   bool has_ended() const { return !is_open(); }
+  bool has_own_connection() const { return has_own_connection_; }
   // Closes the connection, unless another call uses it.
   void release_connection() {
     if (connection_ && connection_->get_stream_count() == 1)
@@ -26,8 +27,10 @@ class StreamCall : public http2::Stream {
   virtual void handle_end(const Error& error) = 0;
 
   // Throws Error(invalid_argument) unless the configuration has the replica.
-  void start_call(std::string_view method) {
-    connection_ = connections_.get_connection(replica_);
+  void start_call(std::string_view method, bool may_share_connection = false) {
+    if (may_share_connection) connection_ = connections_.find_shared_connection(replica_);
+    has_own_connection_ = !connection_;
+    if (has_own_connection_) connection_ = connections_.get_connection(replica_);
     connections_.get_executor().add_work_count(1);
     connection_->start_call(connections_.create_headers(method), shared_from_this());
   }
@@ -53,6 +56,7 @@ class StreamCall : public http2::Stream {
   }
 
   std::shared_ptr<http2::ClientConnection> connection_;
+  bool has_own_connection_ = true;
   bool has_response_ = false;
 };
 

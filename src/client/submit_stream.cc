@@ -25,8 +25,8 @@ SubmitStream::SubmitStream(Connections& connections, ReplicaId replica, Handlers
     : StreamCall(connections, replica), handlers_(std::move(handlers)) {}
 
 // Another thread can adopt a configuration without the replica, just after its selection.
-void SubmitStream::start_stream() {
-  const std::string failure = describe_failure([this] { start_call("Ledger/Submit"); });
+void SubmitStream::start_stream(bool may_share_connection) {
+  const std::string failure = describe_failure([&] { start_call("Ledger/Submit", may_share_connection); });
   if (failure.empty()) return;
   connections_.get_executor().post_task([self = share_as<SubmitStream>(), failure] {
     self->handle_end({ErrorCode::unavailable, failure});

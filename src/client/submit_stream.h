@@ -23,7 +23,7 @@ class SubmitStream final : public StreamCall<v1::SubmitResponse> {
 
   SubmitStream(Connections& connections, ReplicaId replica, Handlers handlers);
 
-  void start_stream();
+  void start_stream(bool may_share_connection);
   // A null `batch` is a probe.
   void send_request(Request request);
   // No handler runs afterwards.

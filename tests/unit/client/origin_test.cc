@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <deque>
 #include <thread>
 
 #include "client/replica_tracker.h"
@@ -67,6 +68,19 @@ TEST_F(OriginTest, FailoverResendsInOrderAndTheClientReturns) {
 TEST_F(OriginTest, StoppedOriginIsReplaced) {
   cluster_.stop_replica(2);
   EXPECT_TRUE(client_->submit_transfer(make_transfer("a")).receipt);
+}
+
+TEST_F(OriginTest, ClientsThatFailOverTogetherOutliveEachOther) {
+  std::deque<std::unique_ptr<Client>> clients;
+  while (clients.size() < 12) clients.push_back(cluster_.create_client());
+  const auto submit_with_each_client = [&] {
+    for (const auto& client : clients)
+      client->submit_transfer(make_transfer(std::to_string(++transfer_count_)));
+  };
+  submit_with_each_client();
+  cluster_.stop_replica(2);
+  for (; !clients.empty(); clients.pop_front()) submit_with_each_client();
+  EXPECT_EQ(client_->get_balance({"bank01", "EUR"}).sequence, transfer_count_);
 }
 
 TEST_F(OriginTest, OriginThatAnswersOnlyPollsIsBypassed) {
