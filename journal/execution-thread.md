@@ -40,7 +40,7 @@ waiting for tasks 8% and submitting jobs 5%. These overlap where a step sends.
 
 ## Each further change
 
-A share is that of all samples of three replicas, in one profile before and one after.
+A share is that of all samples of three replicas, in one profile before and one after. The shares of unchanged code fell by up to a quarter between the two.
 
 | Change | Its own effect |
 |---|---|
@@ -49,7 +49,7 @@ A share is that of all samples of three replicas, in one profile before and one 
 | One checksum per filter in the scrub | From 2.2% to 0.5% |
 | A block's payloads are hashed together, in 2 lanes unless 16 would be full | For 16 messages of mixed sizes, 16 lanes took 1.5 times as long as none, and 2 lanes 0.70 times. For 512, they took 0.58 and 0.70 times |
 | A segment's extents are hashed in lanes | From 1.5% to 0.9% |
-| Leaf blocks are written without growth checks | From 1.7% to 1.2% |
+| Leaf blocks are written without growth checks | From 1.7% to 1.2%, so no gain is shown |
 | A replay prepares its frames in parallel | A restart with 400,000 entries and 10,000 accounts took 1.1 and 1.3 s against 2.3 and 2.5, side by side |
 | A snapshot's accounts are indexed in one pass | The inserts were a fifth of the 1.0 s of serial CPU in a start with 1,000,000 accounts. Not measured afterwards |
 | An installed snapshot shares the runs of the previous one | In a scale model, a restarted follower installed three snapshots, read its filters once, and was healthy after 13 s |
