@@ -76,9 +76,11 @@ std::shared_ptr<http2::ClientConnection> Connections::find_shared_connection(Rep
   const auto configuration = context_.get_configuration();
   const ReplicaRecord* record = configuration->find_replica(replica);
   const auto own = endpoints_.find(replica);
-  if (record == nullptr || (own != endpoints_.end() && !own->second.connection->is_closed())) return nullptr;
+  if (record == nullptr || (own != endpoints_.end() && own->second.connection->is_established()))
+    return nullptr;
   auto connection = get_shared_slot(key_.get_public_key(), record->public_key).lock();
-  return is_shareable(connection) ? connection : nullptr;
+  const bool is_own = own != endpoints_.end() && own->second.connection == connection;
+  return !is_own && is_shareable(connection) ? connection : nullptr;
 }
 
 http2::CallHeaders Connections::create_headers(std::string_view method,

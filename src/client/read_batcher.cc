@@ -96,7 +96,7 @@ ReadStream& ReadBatcher::open_stream(ReplicaId replica) {
   if (found != streams_.end() && !found->second->has_ended()) return *found->second;
   const auto stream =
       std::make_shared<ReadStream>(connections_, replica, [this, replica] { handle_progress(replica); });
-  stream->start_stream();
+  stream->start_stream(/*may_share_connection=*/!streams_.empty());
   return *(streams_[replica] = stream);
 }
 
@@ -133,6 +133,11 @@ void ReadBatcher::handle_tick() {
                   Error(ErrorCode::overloaded, "the replicas have not answered the earlier reads"));
     send_queued_attempts(route, queue);
   }
+}
+
+void ReadBatcher::close_streams() {
+  for (const auto& [replica, stream] : streams_) stream->cancel_stream();
+  send_all_attempts();
 }
 
 }  // namespace lemark

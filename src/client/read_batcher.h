@@ -13,7 +13,7 @@ class ReadBatcher {
   // With no_replica as `replica`, each request selects the nearest outside `excluded_replicas`.
   void add_attempt(ReplicaId replica, ReplicaSet excluded_replicas, ReadAttempt attempt);
   // Fails every attempt. Requires that the connections are closed.
-  void close_streams() { send_all_attempts(); }
+  void close_streams();
 
  private:
   using Route = std::pair<ReplicaId, ReplicaSet>;  // The two arguments of add_attempt.

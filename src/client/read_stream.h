@@ -24,7 +24,7 @@ class ReadStream final : public StreamCall<v1::ReadResponse> {
   // `handle_progress` runs after each response, and after the stream has ended.
   ReadStream(Connections& connections, ReplicaId replica, std::function<void()> handle_progress);
 
-  void start_stream() { start_call("Ledger/Read"); }
+  void start_stream(bool may_share_connection) { start_call("Ledger/Read", may_share_connection); }
   // Requires 1 to max_read_query_count attempts, and at most get_free_query_count.
   // With `has_other_replica`, a timeout also counts the stream's silence before the attempt.
   void send_attempts(std::vector<ReadAttempt> attempts, bool has_other_replica);
