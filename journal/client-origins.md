@@ -60,7 +60,8 @@ Python waited 173 to 194 ms when its origin was paused.
   Counting the reasons for each new connection showed the reconnects, and also that a fixed probe timeout added handshakes to a backlog.
 - Python's list fell to 16,000/s. It signed a batch only after the previous one was ordered. It now signs a full batch meanwhile.
 - Resetting about 2,900 connections delayed `bank` transfers by up to 9.9 s. Clients of one thread and key now share a connection
-  after a failure, and return to their own at one per answer timeout. The longest wait was then 5.4 and 6.0 s at a higher load average,
-  at which a run without a fault had 2.3 s. That is inconclusive, and needs an idle host.
+  after a failure, and return to their own at one per answer timeout. Streams of reads stay on the shared one.
+  The longest wait was then 4.5 to 6.0 s, and 2.5 to 6.8 s with a site paused, at load averages of 120 to 215. Runs without a fault had
+  0.07, 1.4 and 2.3 s. So failover with 2,000 connections misses its target on this host, and the gain of sharing is unproven.
 - Two thirds of a client's handshake is the key exchange, because this host's OpenSSL configuration prefers P-384. Lemark follows
   the host's preference.
