@@ -72,3 +72,22 @@ In that run, frames were still verified one signature at a time.
 
 Of four faults planted in the verifier, the first unit tests missed one: comparing only 31 bytes of R. Flipping a bit of a finished signature also
 changes h, so the other bytes refuse it. `ComparesEveryBitOfCommitment` alters R before signing.
+
+## Review
+
+A model that had not written the verifier read it line by line, and found no defect. It derived these again by hand:
+
+| Subject | Result |
+|---|---|
+| Limb bounds | The comments' bounds hold for the three multiplications, the negation and both carries. The largest intermediate has the bound 1,603 (IFMA), of 8,191 allowed |
+| Digits | The last row absorbs its carry for both windows, and the 8-byte reads end at offset 38 of 40 |
+| Canonical forms | R is compared as bytes with a canonical encoding, so the small-order test of the sum equals libsodium's test of R. A key must encode to its own bytes, which also refuses x = 0 with the sign bit |
+| Shared inversion | Every term is a curve point, also for a refused S, and the addition law is complete, so no input gives z = 0. If corrupt memory does, the whole group becomes (0, 0), is refused, and goes to libsodium |
+| Table cache | Entries are never erased, and callers hold their tables by reference count. An eviction during a build discards the table, and two builds of one key give equal tables |
+
+Random signatures almost never give a carried limb of 2^51 or more, and the unit tests force that only on the scalar multiplication. A one-off program
+therefore compared 20 million products of extreme limbs on each vector backend with the scalar ones. All agreed, and the largest limbs were 249.5 units for
+AVX2 (bound 251) and 249.0 for IFMA (bound 534).
+
+The four rules were compared with libsodium's from memory, not with its source; the differential tests are the evidence for that. Since libsodium confirms
+each refusal, only a libsodium that becomes stricter could disagree with `check_signatures`.

@@ -37,6 +37,10 @@ bool BlockCache::is_suspended(const Sender& sender) const {
   return sender.memory_bytes >= max_memory_bytes || runtime_.get_time() < sender.resume_time;
 }
 
+bool BlockCache::has_unused_blocks(ReplicaId sender) const {
+  return senders_.at(sender).memory_bytes >= max_memory_bytes / 16;
+}
+
 void BlockCache::expect_reply(ReplicaId source) {
   senders_.at(source).reply_deadline = runtime_.get_time() + runtime_.options.election_timeout;
 }
@@ -45,7 +49,7 @@ void BlockCache::handle_message(const Cause& cause, const BlockDelivery& message
   Sender& sender = senders_.at(cause.sender);
   // A backlogged replica gets whole frames, and would verify every batch twice.
   if (is_suspended(sender) || sender.unverified_bytes >= max_unverified_bytes ||
-      (sender.memory_bytes >= max_memory_bytes / 16 && conditions_.is_backlogged() &&
+      (has_unused_blocks(cause.sender) && conditions_.is_backlogged() &&
        runtime_.get_time() >= sender.reply_deadline)) {
     return runtime_.environment.increment_counter("block_dropped");
   }

@@ -34,6 +34,8 @@ class BlockCache : public Component {
   SharedBlock take_block(const Digest& digest);
   // When the oldest block from `sender` that is not verified yet arrived, or the maximum.
   Duration get_unverified_time(ReplicaId sender) const;
+  // Whether megabytes of verified blocks from `sender` wait for a frame.
+  bool has_unused_blocks(ReplicaId sender) const;
   // When a frame last used a block from `sender`.
   Duration get_last_use_time(ReplicaId sender) const { return senders_.at(sender).last_use_time; }
 

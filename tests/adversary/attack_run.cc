@@ -18,7 +18,8 @@ constexpr ReplicaSet all_replicas = 0b1111111;
 constexpr ReplicaSet correct_replicas = all_replicas & ~to_replica_set(bad_id);
 constexpr Duration refusal_timeout = 30s;
 
-ClusterOptions make_attack_options(uint64_t seed, std::shared_ptr<BadReplica> bad_replica) {
+ClusterOptions make_attack_options(uint64_t seed, bool shares_blocks,
+                                   std::shared_ptr<BadReplica> bad_replica) {
   ClusterOptions options = make_cluster_options(7);
   options.seed = seed;
   options.is_verbose = std::getenv("LEMARK_VERBOSE") != nullptr;
@@ -26,14 +27,15 @@ ClusterOptions make_attack_options(uint64_t seed, std::shared_ptr<BadReplica> ba
   options.replica.snapshots = {.interval_entry_count = 600, .catch_up_entry_count = 20};
   options.replica.history.segment_entry_count = 64;
   options.replica.max_uncommitted_bytes = 256 << 10;
+  if (shares_blocks) options.replica.min_sharing_bytes_per_second = 0;
   return options;
 }
 
 }  // namespace
 
-AttackRun::AttackRun(uint64_t seed)
+AttackRun::AttackRun(uint64_t seed, bool shares_blocks)
     : bad_replica_(std::make_shared<BadReplica>(bad_id, seed)),
-      cluster_(make_attack_options(seed, bad_replica_)) {
+      cluster_(make_attack_options(seed, shares_blocks, bad_replica_)) {
   spdlog::set_level(spdlog::level::warn);
   spdlog::default_logger()->sinks() = {std::make_shared<spdlog::sinks::ostream_sink_st>(log_)};
   cluster_.get_trace_monitor().excuse_replica(bad_id);
@@ -121,7 +123,16 @@ void AttackRun::provoke_refusal(const Attack& attack, AttackRole role, const Exp
 void AttackRun::run_random_roles(const Attack& attack, Duration duration) {
   SimulationContext& context = cluster_.get_context();
   RandomSource& random = context.get_random();
-  bad_replica_->set_attacks({attack});
+  std::vector attacks{attack};
+  // Only a missing block causes a BlockRequest.
+  if (cluster_.get_options().replica.min_sharing_bytes_per_second == 0) {
+    attacks.push_back({"lose_blocks", attack.role, [](Interception& interception) {
+                         return interception.is_withheld =
+                                    std::holds_alternative<BlockDelivery>(interception.message) &&
+                                    interception.random.draw_percent(30);
+                       }});
+  }
+  bad_replica_->set_attacks(attacks);
   for (const Duration deadline = context.get_time() + duration; context.get_time() < deadline;) {
     assign_role(static_cast<AttackRole>(random.draw_in_range(0, 3)));
     context.run_for(random.draw_duration(10ms, 1s));

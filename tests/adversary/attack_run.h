@@ -21,7 +21,8 @@ struct ExpectedRefusal {
 // Seven simulated replicas under load, of which r1 is bad. Methods throw SimulationFailure.
 class AttackRun {
  public:
-  explicit AttackRun(uint64_t seed);
+  // With `shares_blocks`, every origin sends its blocks to all voters.
+  explicit AttackRun(uint64_t seed, bool shares_blocks = false);
   ~AttackRun();
 
   // Puts the bad replica into `role` again and again, until the correct replicas have refused `attack`.

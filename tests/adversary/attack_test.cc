@@ -104,16 +104,24 @@ TEST(ElectionTest, FinishesWhileAReplicaClaimsHigherTerms) {
 
 class RandomRoleTest : public testing::TestWithParam<const char*> {};
 
-TEST_P(RandomRoleTest, NoCorrectReplicaStopsOrIsCharged) {
+void run_random_seeds(const Attack& attack, bool shares_blocks) {
   for (uint64_t seed = 1; seed <= get_seed_count(4); ++seed) {
     try {
-      AttackRun run(seed);
-      run.run_random_roles(get_attack(GetParam()), 5s);
+      AttackRun run(seed, shares_blocks);
+      run.run_random_roles(attack, 5s);
       run.verify_outcome();
     } catch (const simulation::SimulationFailure& failure) {
       ADD_FAILURE() << "seed " << seed << ": " << failure.what();
     }
   }
+}
+
+TEST_P(RandomRoleTest, NoCorrectReplicaStopsOrIsCharged) {
+  run_random_seeds(get_attack(GetParam()), /*shares_blocks=*/false);
+}
+
+TEST_P(RandomRoleTest, NoCorrectReplicaStopsOrIsChargedWithSharedBlocks) {
+  run_random_seeds(get_attack(GetParam()), /*shares_blocks=*/true);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, RandomRoleTest, testing::Values("randomize_fields", "replay_messages"),

@@ -18,6 +18,27 @@ void recover_empty_replica(SimulatedCluster& cluster) {
   wait_until_converged(cluster, cluster.get_replicas());
 }
 
+// The first group and the origin's blocks get lost, so that each message of an origin's stream occurs.
+void submit_with_losses(SimulatedCluster& cluster) {
+  wait_until_converged(cluster, cluster.get_replicas());
+  const ReplicaId origin = (cluster.find_leader() + 1) % 3;
+  cluster.get_network().set_filter([origin, is_first_group = true](const Packet& packet) mutable {
+    const bool is_lost =
+        packet.sender == origin && (is_message<BlockDelivery>(packet) ||
+                                    (is_message<BatchGroup>(packet) && std::exchange(is_first_group, false)));
+    return is_lost ? FilterAction::drop : FilterAction::deliver;
+  });
+  cluster.submit_batch(
+      origin, make_transfer_batch(cluster, "shared"), [](const auto&) {}, /*may_forward=*/true);
+  cluster.get_context().run_for(300ms);
+  cluster.get_network().heal_network();
+  for (const auto matches_packet :
+       {is_message<GroupRequest>, is_message<CompactFrame>, is_message<BlockRequest>}) {
+    LEMARK_CHECK(std::ranges::any_of(cluster.get_network().get_sent_packets(), matches_packet),
+                 "the samples lack a GroupRequest, a CompactFrame or a BlockRequest");
+  }
+}
+
 void change_configuration(SimulatedCluster& cluster) {
   Proposal proposal = start_proposal(cluster.get_history().get_latest());
   proposal.configuration.members.back().is_suspended = true;
@@ -32,6 +53,7 @@ Samples run_simulation() {
   options.replica.log.segment_bytes = 4 << 10;
   options.replica.snapshots = {.interval_entry_count = 300, .catch_up_entry_count = 1, .chunk_bytes = 2048};
   options.replica.history.segment_entry_count = 32;
+  options.replica.min_sharing_bytes_per_second = 0;
   SimulatedCluster cluster(options);
   Samples samples{.genesis = options.replica.genesis};
   cluster.set_event_observer([&](ReplicaId replica, const TraceEvent& event) {
@@ -40,6 +62,7 @@ Samples run_simulation() {
   cluster.get_host(0).crash_process(CrashKind::kill);
   cluster.get_host(0).start_process();
 
+  submit_with_losses(cluster);
   const SimulatedClient client(cluster, 0, {.max_request_interval = 100ms});
   for (size_t count = 1; count < 6; ++count) {
     const SharedBatch batch = make_transfer_batch(cluster, fmt::format("sample{}", count), count);

@@ -4,7 +4,7 @@
 #include "history/manifest.h"
 #include "ledger/frame_check.h"
 #include "receipt/receipt.h"
-#include "wire/messages.h"
+#include "wire/compact_frame.h"
 
 namespace lemark::fuzz {
 namespace {
@@ -21,6 +21,15 @@ std::vector<Bytes> create_message_seeds() {
   return seeds;
 }
 
+void expand_with_zero_blocks(const CompactFrame& message) {
+  static const Bytes zeros(max_frame_bytes);
+  validate_compact_frame(message);
+  std::vector<ByteView> blocks;
+  blocks.reserve(message.blocks.size());
+  for (const BlockReference& block : message.blocks) blocks.push_back(ByteView(zeros).first(block.size));
+  expand_compact_frame(message, blocks);
+}
+
 void parse_message(const SharedBytes& input) {
   const Envelope envelope = decode_envelope(input);
   auto [encoded, tail] = encode_envelope(envelope);
@@ -28,6 +37,12 @@ void parse_message(const SharedBytes& input) {
   LEMARK_CHECK(std::ranges::equal(encoded, input.get_view()), "a message has two encodings");
 
   if (const auto* delivery = std::get_if<FrameDelivery>(&envelope.message)) parse_frame(delivery->tail);
+  if (const auto* group = std::get_if<BatchGroup>(&envelope.message);
+      group != nullptr && !group->tail.empty())
+    decompress_block(group->tail.get_view());
+  if (const auto* block = std::get_if<BlockDelivery>(&envelope.message))
+    decompress_block(block->tail.get_view());
+  if (const auto* compact = std::get_if<CompactFrame>(&envelope.message)) expand_with_zero_blocks(*compact);
   if (const auto* offer = std::get_if<SnapshotOffer>(&envelope.message)) offer->proof.parse_attestation();
   if (const auto* reply = std::get_if<HistoryReply>(&envelope.message)) {
     parse_frames(reply->tail);

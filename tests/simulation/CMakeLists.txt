@@ -4,6 +4,7 @@ lemark_add_library(simulation lemark_replica lemark_validator lemark_testing nlo
 # Only libraries refer to these definitions, so the linker would not take them from an archive.
 add_library(lemark_fast_crypto OBJECT fast_crypto/cached_key_parser.cc fast_crypto/fast_signature.cc)
 target_link_libraries(lemark_fast_crypto PRIVATE lemark_crypto)
+target_include_directories(lemark_fast_crypto PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_sources(lemark_simulation INTERFACE $<TARGET_OBJECTS:lemark_fast_crypto>)
 target_link_options(lemark_simulation INTERFACE LINKER:--wrap=PEM_read_bio_PrivateKey)
 

@@ -108,7 +108,10 @@ void SimulatedCluster::submit_batch(ReplicaId replica, const SharedBatch& batch,
                       replica, batch->items.front().fields.reference, update.pending.size(),
                       update.receipts.size(), update.expired_offsets.size(),
                       update.error ? update.error->what() : "none");
+    // A job can run this, and the checks of the receipts are not its cost.
+    const int64_t replica_check_count = signature_check_count;
     checker_.record_submit_update(batch, update);
+    signature_check_count = replica_check_count;
     callback(std::move(update));
   };
   send_request(replica, [=](Replica& target) {

@@ -25,6 +25,8 @@ struct SimulatedHost::Process {
   JobQueues queues;
   std::list<Completion> scheduled_tasks;
   std::vector<Completion> deferred_tasks;  // Tasks that became due during a pause.
+  SimulatedProcessor replica_thread;
+  std::map<JobQueue, SimulatedProcessor> workers;
   bool is_paused = false;
   bool has_cosigned = false;
 };
@@ -125,7 +127,10 @@ JobQueues& SimulatedHost::get_queues() { return process_->queues; }
 
 void SimulatedHost::post_call(std::function<void(Replica&)> call) {
   if (!is_running()) return;
-  if (process_->is_paused) {
+  if (costs_) {
+    schedule_callback(process_->replica_thread.add_operation(context_.get_time(), costs_->call),
+                      [this, call = std::move(call)] { call(*process_->replica); });
+  } else if (process_->is_paused) {
     process_->deferred_tasks.emplace_back([this, call = std::move(call)] { call(*process_->replica); });
   } else {
     run_task([&] { call(*process_->replica); });
@@ -201,7 +206,21 @@ void SimulatedHost::run_task(const Completion& task) {
   }
 }
 
+Job SimulatedHost::add_job_cost(JobQueue queue, Job job) {
+  return [this, queue, job = std::move(job)] {
+    const int64_t initial_check_count = signature_check_count;
+    Completion completion = job();
+    const Duration cost = costs_->signature_check * (signature_check_count - initial_check_count) +
+                          (queue == JobQueue::history ? costs_->history_job : Duration{});
+    const Duration delay = process_->workers[queue].add_operation(context_.get_time(), cost);
+    if (completion) schedule_callback(delay, std::move(completion));
+    return Completion();
+  };
+}
+
 void SimulatedHost::submit_job(JobQueue queue, Job job) {
+  if (costs_ && (queue == JobQueue::pool || queue == JobQueue::history))
+    job = add_job_cost(queue, std::move(job));
   process_->queues.submit_job(queue, std::move(job));
 }
 

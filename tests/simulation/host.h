@@ -3,6 +3,7 @@
 #include "io/simulated_file_system.h"
 #include "replica/replica.h"
 #include "simulation/job_queues.h"
+#include "simulation/operation_costs.h"
 
 namespace lemark::simulation {
 
@@ -59,6 +60,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   }
   SimulatedFileSystem& get_disk() { return disk_; }
   void limit_available_bytes(uint64_t available_bytes);
+  void set_operation_costs(OperationCosts costs) { costs_ = costs; }
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void advance_monotonic_clock(Duration amount) { monotonic_clock_offset_ += amount; }
   // To this host, `peers` announce only the initial format version.
@@ -106,6 +108,8 @@ class SimulatedHost final : private Environment, private TraceSink {
   void increment_counter(std::string_view name) override { context_.increment_counter(name); }
   void record_event(const TraceEvent& event) override;
 
+  // Returns a job whose completion waits for the cost of `job` and of all earlier ones.
+  Job add_job_cost(JobQueue queue, Job job);
   // Runs `task` in the process, and ends the process if the task fails or a scheduled crash is due.
   void run_task(const Completion& task);
 
@@ -113,6 +117,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   HostObserver& observer_;
   ReplicaOptions options_;
   HostLatencies latencies_;
+  std::optional<OperationCosts> costs_;
   SimulatedFileSystem disk_;
   Duration wall_clock_offset_{};
   Duration monotonic_clock_offset_{};

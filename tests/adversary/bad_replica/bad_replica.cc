@@ -70,7 +70,7 @@ const std::vector<Attack>& get_attacks() {
   static const std::vector<Attack> all_attacks = [] {
     std::vector<Attack> attacks;
     for (const auto& group : {list_equivocation_attacks(), list_frame_attacks(), list_leader_attacks(),
-                              list_liveness_attacks(), list_message_attacks()}) {
+                              list_liveness_attacks(), list_message_attacks(), list_origin_attacks()}) {
       attacks.insert(attacks.end(), group.begin(), group.end());
     }
     return attacks;
@@ -165,7 +165,8 @@ bool BadReplica::intercept_message(ReplicaComponents& components, ReplicaId peer
 bool BadReplica::intercept_batch(ReplicaComponents& components, const SubmitCallback& callback) {
   const auto attack =
       std::ranges::find_if(attacks_, [](const Attack& entry) { return entry.answer_batch != nullptr; });
-  if (components.runtime.get_self() != id_ || !components.consensus.is_leader() || attack == attacks_.end())
+  if (components.runtime.get_self() != id_ || attack == attacks_.end() ||
+      (attack->role == AttackRole::leader && !components.consensus.is_leader()))
     return false;
   components.runtime.environment.increment_counter(fmt::format("attempted_{}", attack->name));
   attack->answer_batch(callback);

@@ -71,8 +71,8 @@ struct Attack {
   AttackRole role;
   // Returns whether it has made an attempt.
   std::function<bool(Interception&)> intercept_message;
-  // If set, it gets the callback of each batch that a client sends while the replica leads, and the batch is
-  // lost.
+  // If set, it gets the callback of each batch that a client sends, and the batch is lost. For the role
+  // `leader`, that applies only while the replica leads.
   std::function<void(const SubmitCallback&)> answer_batch;
 };
 
@@ -81,6 +81,7 @@ std::vector<Attack> list_frame_attacks();
 std::vector<Attack> list_leader_attacks();
 std::vector<Attack> list_liveness_attacks();
 std::vector<Attack> list_message_attacks();
+std::vector<Attack> list_origin_attacks();
 const std::vector<Attack>& get_attacks();
 // Throws Error(invalid_argument).
 const Attack& get_attack(std::string_view name);

@@ -94,46 +94,6 @@ bool complain_about_correct_leader(Interception& interception) {
   return reply != nullptr;
 }
 
-SharedBytes forge_batch(const ReplicaComponents& components) {
-  const Transfer transfer{
-      Operation::transfer, "forged", components.ledger.get_time(), "bank01", "bank02", 1, "EUR"};
-  Bytes encoded = to_bytes(
-      sign_batch(components.runtime.get_origin(), "bank01", components.signer.get_key(), {&transfer, 1})
-          ->encoded.get_view());
-  const PublicKey own_key = components.signer.get_key().get_public_key();
-  const auto key_position = std::search(encoded.begin(), encoded.end(), own_key.begin(), own_key.end());
-  std::ranges::copy(components.configurations.get_latest()->find_member("bank01")->public_key, key_position);
-  return SharedBytes(std::move(encoded));
-}
-
-bool forward_forged_batch(Interception& interception) {
-  if (interception.find_outgoing<HeartbeatReply>() == nullptr) return false;
-  interception.send_message(interception.peer, ForwardedBatch{forge_batch(interception.components)});
-  return true;
-}
-
-void send_group(Interception& interception, ReplicaId leader, const std::vector<SharedBatch>& batches) {
-  interception.send_message(leader, BatchGroup{interception.random.draw_number(), 0,
-                                               std::vector<std::optional<LogIndex>>(batches.size()),
-                                               /*is_shared=*/false, compress_batches(batches)});
-}
-
-bool forge_group(Interception& interception) {
-  if (interception.find_outgoing<HeartbeatReply>() == nullptr) return false;
-  send_group(interception, interception.peer, {parse_batch(forge_batch(interception.components))});
-  return true;
-}
-
-// Sends the batches of each frame back to the leader, whose next frame then holds them again.
-bool replay_groups(Interception& interception) {
-  const auto* delivery = interception.find_incoming<FrameDelivery>();
-  const ReplicaId leader = interception.components.leader_monitor.get_leader();
-  if (delivery == nullptr || leader == no_replica) return false;
-  const std::vector<SharedBatch> batches = decompress_batches(parse_frame(delivery->tail)->batches);
-  if (!batches.empty()) send_group(interception, leader, batches);
-  return !batches.empty();
-}
-
 }  // namespace
 
 std::vector<Attack> list_liveness_attacks() {
@@ -148,10 +108,7 @@ std::vector<Attack> list_liveness_attacks() {
           {"withhold_checkpoints", leader, withhold_checkpoints, ignore_batch},
           {"flood_with_forgeries", leader, flood_with_forgeries},
           {"flood_with_requests", relay, flood_with_requests},
-          {"complain_about_correct_leader", follower, complain_about_correct_leader},
-          {"forward_forged_batch", follower, forward_forged_batch},
-          {"forge_group", follower, forge_group},
-          {"replay_groups", follower, replay_groups}};
+          {"complain_about_correct_leader", follower, complain_about_correct_leader}};
 }
 
 }  // namespace lemark::adversary

@@ -167,10 +167,12 @@ bool replay_messages(Interception& interception) {
   return true;
 }
 
+using IntegerPointer = std::variant<uint32_t*, uint64_t*>;
+
 template <typename Value>
-void collect_integers(Value& value, std::vector<uint64_t*>& integers) {
+void collect_integers(Value& value, std::vector<IntegerPointer>& integers) {
   const auto collect = [&](auto&... fields) { (collect_integers(fields, integers), ...); };
-  if constexpr (std::is_same_v<Value, uint64_t>) {
+  if constexpr (std::is_same_v<Value, uint32_t> || std::is_same_v<Value, uint64_t>) {
     integers.push_back(&value);
   } else if constexpr (RecordField<Value>) {
     std::apply(collect, Value::tie_fields(value));
@@ -178,20 +180,24 @@ void collect_integers(Value& value, std::vector<uint64_t*>& integers) {
     if (value) collect(*value);
   } else if constexpr (requires { value.index(); }) {
     std::visit(collect, value);
-  } else if constexpr (std::is_same_v<Value, std::vector<EntryId>>) {
+  } else if constexpr (std::is_same_v<Value, std::vector<EntryId>> ||
+                       std::is_same_v<Value, std::vector<BlockReference>> ||
+                       std::is_same_v<Value, decltype(BatchGroup::lookup_indexes)>) {
     std::ranges::for_each(value, collect);
   }
 }
 
 template <typename Value>
 void randomize_integer(simulation::RandomSource& random, Value& value) {
-  std::vector<uint64_t*> integers;
+  std::vector<IntegerPointer> integers;
   collect_integers(value, integers);
-  uint64_t& integer = *random.draw_element(integers);
+  const IntegerPointer target = random.draw_element(integers);
+  uint64_t integer = std::visit([](const auto* pointer) -> uint64_t { return *pointer; }, target);
   const uint64_t distance = random.draw_log_uniform(1, 64);
   integer =
       random.draw_element(std::array<uint64_t, 8>{integer + distance, integer - distance, integer + 1,
                                                   integer - 1, 0, UINT64_MAX, uint64_t{1} << 62, INT64_MAX});
+  std::visit([=]<typename Integer>(Integer* pointer) { *pointer = static_cast<Integer>(integer); }, target);
 }
 
 // Changes one integer of a message, of its stamp or of its frame.

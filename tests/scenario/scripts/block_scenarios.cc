@@ -184,12 +184,33 @@ LEMARK_SCENARIO(backlogged_follower_accepts_requested_block, 2) {
 // The origin keeps the follower's pool busy with other blocks, any of which could be the withheld one.
 LEMARK_SCENARIO(unverified_blocks_delay_request_only_briefly, 2) {
   start_sharing_cluster(script);
+  for (const int number : {1, 2}) script.forge_message(1, 2, BlockDelivery{make_compressible_block(number)});
+  script.run_for(5ms);
   script.get_host(2).get_queues().set_stalled(JobQueue::pool, true);
   script.forge_message(1, 2, BlockDelivery{make_compressible_block(0)});
   script.drop_messages<BlockDelivery>(make_set({1}), make_set({2}));
   commit_through_origin(script, script.make_batch());
   script.run_for(110ms);
   LEMARK_REQUIRE(count_sent_bytes<BlockRequest>(script, 2) > 0);
+}
+
+LEMARK_SCENARIO(origin_shares_blocks_only_above_its_rate_threshold, 2) {
+  script.get_options().replica.min_sharing_bytes_per_second = 100'000;
+  script.start_cluster(3);
+  for (int count = 0; count < 50; ++count) commit_through_origin(script, script.make_batch());
+  LEMARK_REQUIRE(count_sent_bytes<BlockDelivery>(script, 1) == 0);
+  for (int count = 0; count < 50; ++count) commit_through_origin(script, script.make_batch(100));
+  LEMARK_REQUIRE(count_sent_bytes<BlockDelivery>(script, 1) > 0);
+}
+
+LEMARK_SCENARIO(restarted_follower_catches_up_without_blocks, 2) {
+  start_sharing_cluster(script);
+  script.crash_replicas(make_set({6}));
+  for (int count = 0; count < 5; ++count) commit_through_origin(script, script.make_batch());
+  script.run_for(1s);
+  script.start_processes(make_set({6}));
+  require_undisturbed_convergence(script);
+  LEMARK_REQUIRE(script.get_counter("block_requested") == 0 && script.read_settled_count(6) == 6);
 }
 
 }  // namespace lemark::simulation

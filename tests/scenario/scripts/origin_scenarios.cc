@@ -175,4 +175,80 @@ LEMARK_SCENARIO(leader_uses_relays_only_while_its_uplink_is_full, 2) {
   LEMARK_REQUIRE(script.get_counter("subscribed_to_leader") == direct_count + 3);
 }
 
+// r2 has never saved its signer state, and only co-signatures tell it that the ledger has a commit.
+LEMARK_SCENARIO(self_formed_certificate_exposes_unused_signer, 3) {
+  script.start_replicas(3);
+  for (const JobQueue queue : {JobQueue::log, JobQueue::signer})
+    script.get_host(2).get_queues().set_stalled(queue, true);
+  script.drop_messages<PreVoteRequest, VoteRequest, CertificateNotice>(all_replicas, make_set({2}));
+  script.hold_messages<CoSignature>(all_replicas);
+  script.elect_leader(0);
+  script.run_for(100ms);
+  LEMARK_REQUIRE(script.get_counter("signer_unused") == 0);
+  script.drop_messages<Heartbeat, FrameDelivery>(all_replicas);
+  for (const Packet& packet : script.wait_for_held_packets()) script.get_network().inject_packet(packet);
+  script.run_for(1ms);
+  LEMARK_REQUIRE(script.get_counter("signer_unused") == 1);
+}
+
+// An expired transfer creates no entry.
+LEMARK_SCENARIO(frame_without_leaves_is_answered_promptly, 2) {
+  script.start_cluster(3);
+  const auto record = submit_to_origin(script, 1, make_test_batch("bank01", {{.created_at = 1}}));
+  script.run_for(50ms);
+  LEMARK_REQUIRE(record->final_update && record->final_update->expired_offsets.size() == 1);
+}
+
+// The small member uses the large member's origin with seed 1, and another one with seed 2.
+LEMARK_SCENARIO(backlog_of_large_member_does_not_delay_small_member, 2) {
+  script.start_cluster(3);
+  std::vector<SharedRecord> records;
+  for (int number = 0; number < 200; ++number) {
+    const TestTransfer transfer{.reference = std::to_string(number),
+                                .payload = std::string(max_payload_bytes, 'x')};
+    records.push_back(submit_to_origin(script, 1, make_test_batch("bank01", {transfer})));
+  }
+  script.run_for(2ms);
+  wait_for_receipt(script, submit_to_origin(script, script.get_options().seed,
+                                            make_test_batch("bank03", {{.debtor_account = "bank03"}})));
+  LEMARK_REQUIRE(std::ranges::count_if(records, &SubmitRecord::has_receipts) < 100);
+}
+
+// The origin and the leader have both accepted the batch under the old key.
+LEMARK_SCENARIO(key_rotation_after_verification_refuses_batch, 3) {
+  script.get_options().replica.min_sharing_bytes_per_second = 0;
+  script.start_cluster(3);
+  script.get_host(0).get_queues().set_completions_held(JobQueue::pool, true);
+  const auto record = submit_to_origin(script, 1, make_test_batch("bank03", {{.debtor_account = "bank03"}}));
+  script.run_for(5ms);
+  Proposal proposal = start_proposal(script.get_cluster().get_history().get_latest());
+  proposal.configuration.members.back().public_key = make_test_key("rotated").get_public_key();
+  script.get_cluster().submit_proposal(0, proposal, [](const Result<std::string>& /*result*/) {});
+  script.run_for(15ms);
+  script.get_host(0).clear_faults();
+  script.run_for(200ms);
+  LEMARK_REQUIRE(record->final_update && record->final_update->error &&
+                 record->final_update->error->get_code() == ErrorCode::permission_denied);
+  LEMARK_REQUIRE(script.read_settled_count(1) == 1);
+}
+
+LEMARK_SCENARIO(follower_redirects_request_without_forward_flag, 1) {
+  script.start_cluster(3);
+  const auto record = script.submit_batch(1, script.make_batch());
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(!record->has_receipts() && record->final_update->leader_hint == 0 &&
+                 record->final_update->error->get_code() == ErrorCode::not_leader);
+}
+
+LEMARK_SCENARIO(origin_sends_no_group_or_block_before_upgrade, 2) {
+  script.get_options().replica.min_sharing_bytes_per_second = 0;
+  script.start_replicas(3);
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_outdated_peers(all_replicas);
+  script.elect_leader(0);
+  script.wait_until_converged();
+  wait_for_receipt(script, submit_to_origin(script, 1, script.make_batch()));
+  LEMARK_REQUIRE(std::ranges::none_of(script.get_network().get_sent_packets(),
+                                      is_message<BatchGroup, GroupRequest, BlockDelivery, CompactFrame>));
+}
+
 }  // namespace lemark::simulation

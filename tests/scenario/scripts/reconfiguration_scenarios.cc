@@ -88,6 +88,25 @@ LEMARK_SCENARIO(joint_checkpoint_needs_both_majorities, 6) {
   script.commit_transfer(new_voters);
 }
 
+// The learners sign a checkpoint for which each voter has only its own co-signature.
+LEMARK_SCENARIO(cosignatures_of_learners_form_no_certificate, 2) {
+  start_with_learners(script);
+  script.drop_messages<CoSignature>(all_replicas);
+  const EntryId id = script.append_batch(0, script.make_batch());
+  script.run_for(20ms);
+  Checkpoint checkpoint;
+  for (const Packet& packet : script.get_network().get_sent_packets()) {
+    const SharedFrame frame = find_delivered_frame(packet);
+    if (frame && frame->proposal) checkpoint = frame->proposal->checkpoint;
+  }
+  for (const auto& [learner, signature] : make_test_certificate(checkpoint, new_voters).signatures) {
+    for (const ReplicaId voter : {0, 1})
+      script.forge_message(learner, voter, CoSignature{checkpoint.id, signature});
+  }
+  for (const ReplicaId voter : {0, 1})
+    LEMARK_REQUIRE(checkpoint.id > id && script.get_status(voter).commit_index < id.index);
+}
+
 // The seed selects how many trace events after the governance entry the leader loses power.
 LEMARK_SCENARIO(leader_crashes_during_change, 24) {
   start_with_learners(script);

@@ -8,6 +8,7 @@
 
 #include "crypto/hash.h"
 #include "crypto/signature.h"
+#include "simulation/operation_costs.h"
 
 namespace {
 
@@ -37,6 +38,7 @@ int crypto_sign_detached(unsigned char* sig, unsigned long long* siglen_p, const
 
 int crypto_sign_verify_detached(const unsigned char* sig, const unsigned char* m, unsigned long long mlen,
                                 const unsigned char* pk) {
+  ++lemark::simulation::signature_check_count;
   return std::ranges::equal(compute_test_signature(pk, {m, mlen}), std::span(sig, crypto_sign_BYTES)) ? 0
                                                                                                       : -1;
 }

@@ -1,0 +1,98 @@
+// Operations cost time, and clients resubmit and poll. A backlog must drain although it multiplies their
+// requests. With even seeds, resubmissions go to random replicas.
+
+#include "scenario/scripts/script.h"
+#include "simulation/resubmitting_client.h"
+
+namespace lemark::simulation {
+namespace {
+
+// The costs are far above the real ones, so that few transfers overload a replica. The payload then makes an
+// origin's window about as many milliseconds of work as it really is.
+constexpr OperationCosts costs{.call = 50us, .signature_check = 2ms, .history_job = 1ms};
+constexpr size_t payload_bytes = size_t{32} << 10;
+constexpr int64_t peak_rate = 1s / costs.signature_check;
+constexpr int64_t base_rate = peak_rate / 4;
+constexpr int64_t member_count = 3;
+// The transfers of 200 ms.
+constexpr int64_t max_steady_backlog = base_rate / 5;
+
+class Workload {
+ public:
+  explicit Workload(Script& script) : script_(script) {
+    script.start_cluster(5);
+    for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas()))
+      script.get_host(replica).set_operation_costs(costs);
+    const ResubmissionOptions options{.payload_bytes = payload_bytes, .changes_origin = changes_origin()};
+    for (size_t index = 0; index < member_count; ++index)
+      clients_.push_back(std::make_shared<ResubmittingClient>(script.get_cluster(), index, options));
+    offer_load(base_rate, 500ms);
+    LEMARK_REQUIRE(count_backlog() <= max_steady_backlog);
+  }
+  ~Workload() { set_rate(0); }
+
+  void offer_load(int64_t rate, Duration duration) {
+    set_rate(rate);
+    script_.run_for(duration);
+  }
+
+  // Offers base_rate. After `grace_period`, receipts must come at min_rate until no backlog remains.
+  void require_drain(Duration grace_period = {}) {
+    // A batch that several origins send at once is verified and stored once for each.
+    const int64_t min_rate = peak_rate * 4 / 5 / (changes_origin() ? 2 : 1);
+    const int64_t backlog = count_backlog();
+    LEMARK_REQUIRE(backlog > 4 * max_steady_backlog && script_.get_counter("client.poll") > 0 &&
+                   script_.get_counter("client.resubmission") > 0);
+    set_rate(base_rate);
+    SimulationContext& context = script_.get_cluster().get_context();
+    const Duration start_time = context.get_time();
+    script_.wait_until([this] { return count_backlog() <= max_steady_backlog; });
+    const Duration duration = context.get_time() - start_time;
+    require_condition(duration <= grace_period + backlog * Duration(1s) / (min_rate - base_rate),
+                      "a backlog of {} transfers took {} ms to drain", backlog, duration / 1ms);
+  }
+
+ private:
+  bool changes_origin() const { return script_.get_options().seed % 2 == 0; }
+
+  void set_rate(int64_t rate) {
+    for (const auto& client : clients_) client->set_transfers_per_second(rate / member_count);
+  }
+
+  int64_t count_backlog() const {
+    size_t backlog = 0;
+    for (const auto& client : clients_) backlog += client->get_unresolved_count();
+    return static_cast<int64_t>(backlog);
+  }
+
+  Script& script_;
+  std::vector<std::shared_ptr<ResubmittingClient>> clients_;
+};
+
+}  // namespace
+
+LEMARK_SCENARIO(backlog_drains_after_every_burst, 2) {
+  Workload workload(script);
+  for (const Duration duration : {2s, 1s}) {
+    workload.offer_load(10 * base_rate, duration);
+    workload.require_drain();
+  }
+}
+
+LEMARK_SCENARIO(backlog_drains_after_leader_kill, 2) {
+  Workload workload(script);
+  workload.offer_load(peak_rate, 500ms);
+  script.crash_replicas(make_set({script.get_cluster().find_leader()}), CrashKind::kill);
+  workload.offer_load(2 * peak_rate, 1s);
+  workload.require_drain();
+}
+
+LEMARK_SCENARIO(backlog_drains_after_outage, 2) {
+  Workload workload(script);
+  script.crash_replicas(make_set({0, 3, 4}));
+  workload.offer_load(base_rate, 7s);
+  script.start_processes(all_replicas);
+  workload.require_drain(/*grace_period=*/1s);
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,67 @@
+#include "simulation/resubmitting_client.h"
+
+#include "testing/test_batch.h"
+#include "testing/test_genesis.h"
+
+namespace lemark::simulation {
+
+ResubmittingClient::ResubmittingClient(SimulatedCluster& cluster, size_t member_index,
+                                       ResubmissionOptions options)
+    : cluster_(cluster),
+      context_(cluster.get_context()),
+      member_(format_member_name(member_index)),
+      options_(options),
+      origin_(list_replica_ids(cluster.get_replicas()).at(member_index)) {}
+
+void ResubmittingClient::set_transfers_per_second(int64_t rate) {
+  transfers_per_second_ = rate;
+  if (!std::exchange(is_creating_, true)) create_transfer();
+}
+
+void ResubmittingClient::create_transfer() {
+  is_creating_ = transfers_per_second_ > 0;
+  if (!is_creating_) return;
+  const size_t number = transfer_count_++;
+  unresolved_batches_[number] =
+      make_test_batch(member_, {{.reference = fmt::format("resubmitted-{}", number),
+                                 .created_at = context_.get_wall_time(),
+                                 .debtor_account = member_,
+                                 .payload = std::string(options_.payload_bytes, 'x')}});
+  submit_transfer(number, /*is_resubmission=*/false);
+  schedule_poll(number);
+  context_.schedule_event(context_.get_random().draw_duration(0us, Duration(2s) / transfers_per_second_),
+                          [self = shared_from_this()] { self->create_transfer(); });
+}
+
+ReplicaId ResubmittingClient::select_origin(bool is_resubmission) {
+  const ReplicaId other = context_.get_random().draw_replica(cluster_.get_replicas());
+  if (!cluster_.get_host(origin_).is_running()) origin_ = other;
+  return is_resubmission && options_.changes_origin ? other : origin_;
+}
+
+void ResubmittingClient::submit_transfer(size_t number, bool is_resubmission) {
+  const auto entry = unresolved_batches_.find(number);
+  if (entry == unresolved_batches_.end()) return;
+  if (is_resubmission) context_.increment_counter("client.resubmission");
+  const auto self = shared_from_this();
+  const SubmitCallback callback = [self, number](const SubmitUpdate& update) {
+    if (!update.receipts.empty()) self->unresolved_batches_.erase(number);
+  };
+  cluster_.submit_batch(select_origin(is_resubmission), entry->second, callback, /*may_forward=*/true);
+  context_.schedule_event(options_.resubmission_interval,
+                          [self, number] { self->submit_transfer(number, /*is_resubmission=*/true); });
+}
+
+void ResubmittingClient::schedule_poll(size_t number) {
+  context_.schedule_event(options_.poll_interval, [this, self = shared_from_this(), number] {
+    const auto entry = unresolved_batches_.find(number);
+    if (entry == unresolved_batches_.end()) return;
+    context_.increment_counter("client.poll");
+    const TransferFields& fields = entry->second->items.front().fields;
+    cluster_.read_status(origin_, {ReferenceKey{member_, std::string(fields.reference), fields.created_at}},
+                         [](const Result<StatusAnswer>& /*result*/) {});
+    schedule_poll(number);
+  });
+}
+
+}  // namespace lemark::simulation

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "simulation/cluster.h"
+
+namespace lemark::simulation {
+
+struct ResubmissionOptions {
+  Duration resubmission_interval = 300ms;
+  Duration poll_interval = 500ms;
+  size_t payload_bytes = 0;
+  bool changes_origin = false;  // Each resubmission goes to a random replica.
+};
+
+// A member that ignores back pressure. It creates transfers at a set rate, resubmits each on a timer without
+// cancelling the earlier attempt, and polls its status, until it has the receipt.
+// Its scheduled events keep it alive.
+class ResubmittingClient : public std::enable_shared_from_this<ResubmittingClient> {
+ public:
+  ResubmittingClient(SimulatedCluster& cluster, size_t member_index, ResubmissionOptions options);
+
+  // With 0, the client only finishes its transfers.
+  void set_transfers_per_second(int64_t rate);
+  size_t get_unresolved_count() const { return unresolved_batches_.size(); }
+
+ private:
+  void create_transfer();
+  ReplicaId select_origin(bool is_resubmission);
+  void submit_transfer(size_t number, bool is_resubmission);
+  void schedule_poll(size_t number);
+
+  SimulatedCluster& cluster_;
+  SimulationContext& context_;
+  std::string member_;
+  ResubmissionOptions options_;
+  ReplicaId origin_;
+  int64_t transfers_per_second_ = 0;
+  bool is_creating_ = false;
+  size_t transfer_count_ = 0;
+  std::map<size_t, SharedBatch> unresolved_batches_;  // By the number of their only transfer.
+};
+
+}  // namespace lemark::simulation
