@@ -37,3 +37,4 @@ twice, and the burst drained at 356 a second.
 - Skipped bytes are charged to the origin, not the member. One member's expired or repeated batches slow that origin to 8 MiB of them a second.
 - An origin that delivers one block every 150 ms and withholds the others never counts as silent, and adds a round trip to their frames.
 - A follower counts a frame whose blocks wait for its own pool as a stall of its source.
+- The complaint timer restarts with each ordered batch. A leader that looks busy and orders each origin's oldest batch every 19 s stays.

@@ -202,6 +202,8 @@ LEMARK_SCENARIO(frame_without_leaves_is_answered_promptly, 2) {
 // The small member uses the large member's origin with seed 1, and another one with seed 2.
 LEMARK_SCENARIO(backlog_of_large_member_does_not_delay_small_member, 2) {
   script.start_cluster(3);
+  for (const ReplicaId replica : {0, 1, 2})
+    script.get_host(replica).set_operation_costs({.signature_check = 1ms});
   std::vector<SharedRecord> records;
   for (int number = 0; number < 200; ++number) {
     const TestTransfer transfer{.reference = std::to_string(number),
@@ -212,6 +214,7 @@ LEMARK_SCENARIO(backlog_of_large_member_does_not_delay_small_member, 2) {
   wait_for_receipt(script, submit_to_origin(script, script.get_options().seed,
                                             make_test_batch("bank03", {{.debtor_account = "bank03"}})));
   LEMARK_REQUIRE(std::ranges::count_if(records, &SubmitRecord::has_receipts) < 100);
+  for (const SharedRecord& record : records) wait_for_receipt(script, record);
 }
 
 // The origin and the leader have both accepted the batch under the old key.
