@@ -68,6 +68,26 @@ TEST_P(AttackTest, IsRefused) {
 
 INSTANTIATE_TEST_SUITE_P(All, AttackTest, testing::ValuesIn(load_refusals(false)), format_test_name);
 
+// Replicas that receive each other's co-signatures may not need the attack's refusal, but must stay correct.
+TEST(SharedCoSignaturesTest, AttacksThatHideCommitsDoNoHarm) {
+  for (const ExpectedRefusal& refusal : load_refusals(false)) {
+    if (!refusal.controls_cosignatures) continue;
+    const Attack& attack = get_attack(refusal.attack_name);
+    for (uint64_t seed = 1; seed <= get_seed_count(2); ++seed) {
+      try {
+        AttackRun run(seed);
+        // These two count an attempt only for a CertificateNotice, which is rare here.
+        if (attack.name != "withhold_certificates" && attack.name != "flood_uncommitted_frames")
+          run.provoke_refusal(attack, attack.role, {.counter = "attempted_" + refusal.attack_name});
+        run.run_random_roles(attack, 5s);
+        run.verify_outcome();
+      } catch (const simulation::SimulationFailure& failure) {
+        ADD_FAILURE() << attack.name << ", seed " << seed << ": " << failure.what();
+      }
+    }
+  }
+}
+
 class RemovedCheckTest : public testing::TestWithParam<ExpectedRefusal> {};
 
 TEST_P(RemovedCheckTest, FailsTheAttackTest) {
