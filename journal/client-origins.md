@@ -63,5 +63,7 @@ Python waited 173 to 194 ms when its origin was paused.
   after a failure, and return to their own at one per answer timeout. Streams of reads stay on the shared one.
   The longest wait was then 4.5 to 6.0 s, and 2.5 to 6.8 s with a site paused, at load averages of 120 to 215. Runs without a fault had
   0.07, 1.4 and 2.3 s. So failover with 2,000 connections misses its target on this host, and the gain of sharing is unproven.
+- Those returns competed with the handshakes that restore service. Postponing them for 3 s after a lost connection lowered the longest
+  wait after a reset to 0.95 and 2.6 s.
 - Two thirds of a client's handshake is the key exchange, because this host's OpenSSL configuration prefers P-384. Lemark follows
   the host's preference.

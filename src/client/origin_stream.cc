@@ -239,6 +239,7 @@ bool OriginStream::retry_refusal(const Error& error) {
 // The reset of a working connection says nothing about its replica, so the client connects again at once.
 void OriginStream::handle_stream_end(const Error& error) {
   if (retry_refusal(error)) return;
+  tracker_.postpone_moves(Clock::now());
   if (!has_origins() || std::exchange(has_reconnected_, true)) return handle_failure(error);
   failure_message_ = error.what();
   close_stream();

@@ -16,6 +16,7 @@ constexpr Duration min_answer_timeout = 70ms;
 constexpr int answer_timeout_factor = 3;
 // Bounds the timeout that a replica gains by answering slowly.
 constexpr Duration max_latency_sample = 500ms;
+constexpr Duration move_postponement = 3s;
 constexpr Duration latency_lifetime = 2s;
 // A site is near if its round trip is within a quarter and this much of the least. It stays so within twice
 // as much.
@@ -184,6 +185,11 @@ bool ReplicaTracker::reserve_move(TimePoint now) {
   if (now < next_move_time_) return false;
   next_move_time_ = now + compute_answer_timeout(now);
   return true;
+}
+
+void ReplicaTracker::postpone_moves(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  next_move_time_ = now + move_postponement;
 }
 
 void ReplicaTracker::record_refusal(ReplicaId replica, TimePoint now) {

@@ -60,6 +60,8 @@ class ReplicaTracker {
   Duration get_answer_timeout(TimePoint now) const;
   // Whether a client may leave a healthy origin now. Moves are spaced, since each costs a TLS handshake.
   bool reserve_move(TimePoint now);
+  // A connection is lost. The handshakes that restore service go first.
+  void postpone_moves(TimePoint now);
   // As in ReplicaHealth.
   void record_refusal(ReplicaId replica, TimePoint now);
   bool record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
