@@ -89,6 +89,8 @@ struct StatusQuery {
   std::variant<EntryId, ReferenceKey> key;
   bool include_receipt = false;
   LogIndex min_commit_index = 0;
+  // An unused reference may be reported without a barrier, as of the answer's commit_index.
+  bool allow_stale_absence = false;
 };
 
 struct StatusAnswer {

@@ -52,8 +52,11 @@ void ReferenceResolver::read_status(StatusQuery query, Reader::StatusOptions opt
       });
 }
 
-void ReferenceResolver::find_original(std::string reference, Callback<TransferAnswer> callback) {
-  read_status({.key = ReferenceKey{connections_.get_name(), std::move(reference)}, .include_receipt = true},
+void ReferenceResolver::find_original(std::string reference, Callback<TransferAnswer> callback,
+                                      bool allow_stale_absence) {
+  read_status({.key = ReferenceKey{connections_.get_name(), std::move(reference)},
+               .include_receipt = true,
+               .allow_stale_absence = allow_stale_absence},
               {.wait_while_pending = true}, std::move(callback));
 }
 
@@ -92,7 +95,11 @@ void ReferenceResolver::look_up_ordered_call(const SharedOrderedCall& call) {
   };
   const std::string& spelling = call->transfer.reference;
   const std::string reference = normalize_reference(spelling);
-  if (is_uuid(reference)) return find_original(spelling, std::move(handle_lookup));
+  // The ledger refuses the transfer if the reference was used after the lookup's commit_index. That check
+  // covers no other spelling.
+  if (is_uuid(reference))
+    return find_original(spelling, std::move(handle_lookup),
+                         std::exchange(call->is_first_lookup, false) && reference == spelling);
   if (reference == spelling || !is_storable(spelling)) return handle_lookup(TransferAnswer{});
   reader_.read_status({.key = ReferenceKey{connections_.get_name(), spelling}, .include_receipt = true},
                       {.wait_while_pending = true}, std::move(handle_lookup));

@@ -17,7 +17,8 @@ class ReferenceResolver {
 
   void read_status(StatusQuery query, Reader::StatusOptions options, Callback<TransferAnswer> callback);
   // Reads this member's latest use of `reference` with its receipt, and waits while it is pending.
-  void find_original(std::string reference, Callback<TransferAnswer> callback);
+  void find_original(std::string reference, Callback<TransferAnswer> callback,
+                     bool allow_stale_absence = false);
   void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   // Ignores the created_at of `transfer`.
   void submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback);
@@ -39,6 +40,7 @@ class ReferenceResolver {
     TimePoint deadline;
     size_t byte_count = 0;
     SendOrder::Slot slot = nullptr;
+    bool is_first_lookup = true;
   };
   using SharedOrderedCall = std::shared_ptr<OrderedCall>;
 

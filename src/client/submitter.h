@@ -6,6 +6,7 @@
 #include "client/reader.h"
 #include "client/transfer_merger.h"
 #include "common/clock.h"
+#include "client/send_window.h"
 
 namespace lemark {
 
@@ -34,6 +35,7 @@ class Submitter {
     size_t byte_count = 0;
     TimePoint deadline;
     TimePoint send_time;
+    size_t in_flight_batch_count = 0;  // At send_time.
     std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
     std::string failure_message;
@@ -48,6 +50,7 @@ class Submitter {
   void schedule_wakeup(TimePoint time);
   void cancel_wakeup();
   void fail_overdue_batches(TimePoint now);
+  void drop_late_batches(TimePoint now);
   void check_deadlines(TimePoint now);
   void send_waiting_transfers(TimePoint now);
   TimePoint get_next_partial_time() const;
@@ -73,6 +76,7 @@ class Submitter {
   TransferQueue queue_;
   TransferMerger merger_;
   OriginStream stream_;
+  SendWindow window_;
   BatchMap batches_;  // By request ID.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;

@@ -147,7 +147,7 @@ struct ReplicaComponents final : LocalConditions {
 
   ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
                                log,     read_barrier, frame_log, history_queries};
-  Queries queries{runtime,      ledger,    consensus,       answer_steps,
+  Queries queries{runtime,      *this,     ledger,          consensus,     answer_steps,
                   read_barrier, frame_log, history_queries, receipt_lookup};
   MemberReads member_reads{runtime, consensus, answer_steps, read_barrier, history_queries, receipt_lookup};
   BatchAnswers batch_answers{runtime, ledger, consensus, receipt_lookup};

@@ -245,13 +245,15 @@ v1::GetStatusRequest to_proto(const StatusQuery& query) {
     *message.mutable_transaction_id() = to_proto(std::get<EntryId>(query.key));
   }
   message.set_include_receipt(query.include_receipt);
+  message.set_allow_stale_absence(query.allow_stale_absence);
   message.set_min_commit_index(query.min_commit_index);
   return message;
 }
 
 StatusQuery from_proto(const v1::GetStatusRequest& message) {
   StatusQuery query{.include_receipt = message.include_receipt(),
-                    .min_commit_index = message.min_commit_index()};
+                    .min_commit_index = message.min_commit_index(),
+                    .allow_stale_absence = message.allow_stale_absence()};
   if (message.has_reference()) {
     const auto& reference = message.reference();
     validate_party_name("member", reference.member());

@@ -52,7 +52,7 @@ struct ReplicaOptions {
 
   // An origin above this rate sends its blocks to every voter itself. Below it, blocks would be too small to
   // compress well.
-  uint64_t min_sharing_bytes_per_second = 5'000'000;
+  uint64_t min_sharing_bytes_per_second = 2'000'000;
 
   // For test programs only. A random order shows that no component depends on running before another.
   bool shuffles_components = false;

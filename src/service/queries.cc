@@ -180,11 +180,24 @@ Result<std::optional<EntryId>> Queries::find_retained_entry(const ReferenceRead&
 // A time or a date names its first match, so only the absence of one needs a barrier.
 void Queries::resolve_reference(const SharedRead& read) {
   if (needs_lookup(*read)) return look_up_stored_reference(read);
-  if (!has_time(read->get_key()) || !can_answer_final_status(read->query)) return resolve_after_barrier(read);
+  if (!can_answer_final_status(read->query)) return resolve_after_barrier(read);
+  if (!has_time(read->get_key())) return resolve_latest_use(read);
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
   read->capture_state(consensus_, ledger_);
   find_committed_match(read, std::get<0>(entry), [this, read] { resolve_after_barrier(read); });
+}
+
+// A leader of the initial format version ignores the lookup_index that makes a stale absence safe to act on.
+void Queries::resolve_latest_use(const SharedRead& read) {
+  if (!read->query.allow_stale_absence || conditions_.get_format_version() == initial_format_version)
+    return resolve_after_barrier(read);
+  const auto entry = find_retained_entry(*read);
+  if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
+  if (std::get<0>(entry)) return resolve_after_barrier(read);
+  read->capture_state(consensus_, ledger_);
+  find_committed_match(read, std::nullopt,
+                       [read] { read->callback(StatusAnswer{.commit_index = read->commit_index}); });
 }
 
 void Queries::resolve_after_barrier(const SharedRead& read) {
@@ -226,21 +239,26 @@ void Queries::resolve_current_reference(const SharedRead& read) {
     });
   };
   if (!key.created_at) return find_match(std::nullopt);
-  const auto search_conflicts = [this, read, find_match] { find_conflicting_use(read, 1, find_match); };
+  const bool has_committed_use = id && id->index <= answer.commit_index;
+  TimeRange range{1, all_times.max_time};
+  // A committed use from the horizon on would be retained. So a poll of an open transfer reads no recent segment.
+  if (!has_committed_use && !precedes_window(key)) range.max_time = ledger_.get_retention_horizon();
+  const auto search_conflicts = [this, read, range, find_match] { find_conflicting_use(read, range, find_match); };
   // A transfer that has committed during the barrier needs no search.
-  if (id && id->index <= answer.commit_index) return find_committed_match(read, id, search_conflicts);
+  if (has_committed_use) return find_committed_match(read, id, search_conflicts);
   search_conflicts();
 }
 
-void Queries::find_conflicting_use(const SharedRead& read, Timestamp min_created_at,
+void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
                                    std::function<void(std::optional<ReceiptRange>)> handle_result) {
   const ReferenceKey& key = read->get_key();
   const Timestamp created_at = std::min(key.created_at.value_or(0), max_timestamp);
   const Timestamp length = get_window_length(runtime_.options.genesis);
-  const TimeRange range{std::max(min_created_at + length, created_at) - length,
-                        created_at + length + max_clock_skew.count()};
+  range.min_time = std::max(range.min_time + length, created_at) - length;
+  range.max_time = std::min<Timestamp>(range.max_time, created_at + length + max_clock_skew.count());
+  if (range.min_time > range.max_time) return handle_result(std::nullopt);
   receipt_lookup_.find_reference(
-      {key.member, key.reference, range}, [this, read, created_at, handle_result = std::move(handle_result)](
+      {key.member, key.reference, range}, [this, read, created_at, range, handle_result = std::move(handle_result)](
                                               Result<std::optional<ReceiptRange>> result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
         auto& receipt = std::get<std::optional<ReceiptRange>>(result);
@@ -253,7 +271,7 @@ void Queries::find_conflicting_use(const SharedRead& read, Timestamp min_created
         });
         if (const auto* error = std::get_if<Error>(&is_conflict)) return read->callback(*error);
         if (std::get<bool>(is_conflict)) return handle_result(std::move(receipt));
-        find_conflicting_use(read, transfer.fields.created_at + 1, handle_result);
+        find_conflicting_use(read, {transfer.fields.created_at + 1, range.max_time}, handle_result);
       });
 }
 
@@ -285,6 +303,7 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
         auto& receipt = std::get<std::optional<ReceiptRange>>(result);
         if (!receipt) return handle_absence();
+        if (!has_time(read->get_key()) && !read->has_passed_barrier) return resolve_after_barrier(read);
         const ExecutionResult execution =
             std::get<TransferBody>(parse_leaf(receipt->leaves.get_leaf(0)).body).result;
         if (execution.outcome != Outcome::duplicate) return read->answer_with_receipt(std::move(*receipt));

@@ -6,6 +6,7 @@
 #include "maintenance/history_queries.h"
 #include "pipeline/frame_log.h"
 #include "protocol/answer_steps.h"
+#include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
 #include "service/receipt_lookup.h"
@@ -16,10 +17,11 @@ namespace lemark {
 // its latest use, which does change.
 class Queries {
  public:
-  Queries(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
-          ReadBarrier& read_barrier, FrameLog& frame_log, HistoryQueries& history_queries,
-          ReceiptLookup& receipt_lookup)
+  Queries(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+          const Consensus& consensus, AnswerSteps& answer_steps, ReadBarrier& read_barrier,
+          FrameLog& frame_log, HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
       : runtime_(runtime),
+        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         answer_steps_(answer_steps),
@@ -48,12 +50,13 @@ class Queries {
   // Reads the disk on another thread, and then starts again at resolve_reference.
   void look_up_stored_reference(const SharedRead& read);
   void resolve_reference(const SharedRead& read);
+  void resolve_latest_use(const SharedRead& read);
   void resolve_after_barrier(const SharedRead& read);
   void resolve_current_reference(const SharedRead& read);
   // Returns the ID of the use that the duplicate window retains, which may be uncommitted.
   Result<std::optional<EntryId>> find_retained_entry(const ReferenceRead& read) const;
-  // Passes on the first use from `min_created_at` on with which a transfer of the key's created_at conflicts.
-  void find_conflicting_use(const SharedRead& read, Timestamp min_created_at,
+  // Passes on the first use in `range` with which a transfer of the key's created_at conflicts.
+  void find_conflicting_use(const SharedRead& read, TimeRange range,
                             std::function<void(std::optional<ReceiptRange>)> handle_result);
   // These two answer `read` with a committed match, or call `handle_absence`.
   void find_committed_match(const SharedRead& read, std::optional<EntryId> retained_id,
@@ -64,6 +67,7 @@ class Queries {
                            const Callback<StatusAnswer>& callback);
 
   Runtime& runtime_;
+  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   AnswerSteps& answer_steps_;

@@ -134,12 +134,14 @@ void SimulatedCluster::read_balance(ReplicaId replica, const BalanceQuery& query
 void SimulatedCluster::read_status(ReplicaId replica, const StatusQuery& query,
                                    Callback<StatusAnswer> callback) {
   send_request(replica, [=, this, callback = std::move(callback)](Replica& target) {
-    target.read_status(query,
-                       [=, this, index = checker_.get_known_commit_index()](Result<StatusAnswer> result) {
-                         if (const auto* answer = std::get_if<StatusAnswer>(&result))
-                           checker_.record_status(query, index, *answer);
-                         callback(std::move(result));
-                       });
+    target.read_status(
+        query, [=, this, index = checker_.get_known_commit_index()](Result<StatusAnswer> result) {
+          if (const auto* answer = std::get_if<StatusAnswer>(&result)) {
+            const bool may_be_stale = query.allow_stale_absence && answer->status == TransferStatus::unknown;
+            checker_.record_status(query, may_be_stale ? 0 : index, *answer);
+          }
+          callback(std::move(result));
+        });
   });
 }
 

@@ -29,6 +29,7 @@ struct BenchOptions {
   size_t thread_count = 0;      // 0 derives it from the rate.
   std::vector<std::string> member_names;
   bool has_independent_members = false;
+  bool has_uuid_references = false;
   bool is_ledger_wide = false;
   double burst_factor = 1;
   double resubmit_seconds = 0;  // 0 leaves retries to the client library.

@@ -60,15 +60,6 @@ void append_identifier(std::string& message, size_t length, RandomGenerator& gen
 }
 
 // A version 4 UUID.
-void append_uetr(std::string& message, RandomGenerator& generator) {
-  const uint64_t high = generator();
-  const uint64_t low = generator();
-  std::array<char, 36> text{};
-  fmt::format_to(text.data(), FMT_COMPILE("{:08x}-{:04x}-4{:03x}-{:04x}-{:012x}"), high >> 32,
-                 (high >> 16) & 0xffff, high & 0xfff, 0x8000 | (low >> 50), low & 0xffff'ffff'ffff);
-  message.append(text.data(), text.size());
-}
-
 // Formatting a time costs more than the rest of a message, so the text of the last second is kept.
 std::string_view format_creation_time(Timestamp time) {
   thread_local Timestamp cached_second = 0;
@@ -127,7 +118,8 @@ std::string PayloadGenerator::generate_payload(const TransferRequest& transfer, 
   // clang-format off
   append_parts(message, {
       R"(<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>)"
-      "<GrpHdr><MsgId>", transfer.reference, "</MsgId><CreDtTm>", creation_time, "Z</CreDtTm>"
+      "<GrpHdr><MsgId>", std::string_view(transfer.reference).substr(0, max_identifier_length),
+      "</MsgId><CreDtTm>", creation_time, "Z</CreDtTm>"
       "<NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>"
       "<CdtTrfTxInf><PmtId><EndToEndId>"});
   append_identifier(message, max_identifier_length, generator);
@@ -175,6 +167,15 @@ void PayloadGenerator::append_remittance(std::string& message, size_t end_size, 
     message += end_tag;
   }
   message.resize(std::max(message.size(), end_size), ' ');
+}
+
+void append_uetr(std::string& message, RandomGenerator& generator) {
+  const uint64_t high = generator();
+  const uint64_t low = generator();
+  std::array<char, 36> text{};
+  fmt::format_to(text.data(), FMT_COMPILE("{:08x}-{:04x}-4{:03x}-{:04x}-{:012x}"), high >> 32,
+                 (high >> 16) & 0xffff, high & 0xfff, 0x8000 | (low >> 50), low & 0xffff'ffff'ffff);
+  message.append(text.data(), text.size());
 }
 
 }  // namespace lemark

@@ -41,7 +41,7 @@ class PayloadGenerator {
   // Throws Error(invalid_argument) if `byte_count` is below the minimum of `kind`.
   PayloadGenerator(PayloadKind kind, size_t byte_count, uint64_t seed);
 
-  // `transfer` has a reference of at most 35 characters. `amount` is its decimal amount.
+  // `amount` is the decimal amount of `transfer`.
   std::string generate_payload(const TransferRequest& transfer, std::string_view amount,
                                std::string_view debtor_bic, std::string_view creditor_bic,
                                RandomGenerator& generator) const;
@@ -60,5 +60,8 @@ class PayloadGenerator {
   size_t byte_count_;
   std::vector<Customer> customers_;
 };
+
+// Appends a random version 4 UUID.
+void append_uetr(std::string& message, RandomGenerator& generator);
 
 }  // namespace lemark

@@ -111,9 +111,8 @@ class SyntheticWorkload final : public Workload {
     std::optional<double> next_seconds = schedule.take_arrival(generator);
     for (uint64_t number = thread_index; next_seconds; number += sender_count) {
       const double seconds = *next_seconds;
-      runner.send_transfer(
-          to_duration(seconds),
-          generate_transfer(fmt::format(FMT_COMPILE("{}-{}"), run_id_, number), select_member, generator));
+      runner.send_transfer(to_duration(seconds), generate_transfer(generate_reference(number, generator),
+                                                                   select_member, generator));
       next_seconds = schedule.take_arrival(generator);
       due_read_count += reads_per_transfer;
       // The reads that are due are spread over the time until this thread's next transfer.
@@ -203,6 +202,13 @@ class SyntheticWorkload final : public Workload {
 
   TrackedAccount& select_account(size_t member_index, RandomGenerator& generator) {
     return accounts_[rank_distribution_(generator) * members_.get_member_count() + member_index];
+  }
+
+  std::string generate_reference(uint64_t number, RandomGenerator& generator) const {
+    if (!options_.has_uuid_references) return fmt::format(FMT_COMPILE("{}-{}"), run_id_, number);
+    std::string reference;
+    append_uetr(reference, generator);
+    return reference;
   }
 
   template <typename SelectMember>

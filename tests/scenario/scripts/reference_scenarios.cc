@@ -87,6 +87,31 @@ LEMARK_SCENARIO(late_attempt_is_refused_after_snapshot_dropped_the_reference, 3)
   });
 }
 
+LEMARK_SCENARIO(stale_absence_needs_no_barrier_and_pays_once, 3) {
+  start_cluster(script);
+  script.commit_batch(make_batch(script, "old"));
+  pass_duplicate_window(script);
+  script.commit_batch(make_batch(script, "retained"));
+  script.run_for(100ms);
+  script.get_network().isolate_group(make_set({2}));
+  script.commit_batch(make_batch(script, "invoice"));
+  const auto look_up_at_isolated_replica = [&](std::string reference, bool allow_stale_absence) {
+    return query_status(
+        script.get_cluster(), 2,
+        {.key = ReferenceKey{"bank01", std::move(reference)}, .allow_stale_absence = allow_stale_absence});
+  };
+  const auto absence = std::get<StatusAnswer>(look_up_at_isolated_replica("invoice", true));
+  LEMARK_REQUIRE(absence.status == TransferStatus::unknown);
+  LEMARK_REQUIRE(std::holds_alternative<Error>(look_up_at_isolated_replica("invoice", false)));
+  for (const char* reference : {"old", "retained"})
+    LEMARK_REQUIRE(std::holds_alternative<Error>(look_up_at_isolated_replica(reference, true)));
+
+  pass_duplicate_window(script);
+  const SubmitUpdate update =
+      submit_after_lookup(script, 1, make_batch(script, "invoice"), absence.commit_index);
+  LEMARK_REQUIRE(update.is_lookup_stale && update.receipts.empty());
+}
+
 LEMARK_SCENARIO(only_repeated_transfers_are_flagged_as_replays, 2) {
   start_cluster(script);
   const TestTransfer transfer{.created_at = script.get_cluster().get_context().get_wall_time(),

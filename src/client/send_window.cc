@@ -1,0 +1,59 @@
+#include "client/send_window.h"
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+constexpr size_t min_window_batch_count = 2;
+constexpr size_t max_window_batch_count = 4096;
+constexpr Duration min_target_latency = std::chrono::milliseconds(120);
+constexpr int target_latency_factor = 3;
+constexpr int base_latency_smoothing = 32;
+
+}  // namespace
+
+Duration SendWindow::get_target_latency() const {
+  return std::max(min_target_latency, target_latency_factor * base_latency_.value_or(Duration()));
+}
+
+void SendWindow::record_answer(size_t batch_count, TimePoint send_time, TimePoint now) {
+  const auto latency = std::chrono::ceil<Duration>(now - send_time);
+  Duration base_latency = std::min(base_latency_.value_or(latency), latency);
+  // If the least window does not help, the ledger has become slower.
+  if (max_batch_count_ == min_window_batch_count && latency > get_target_latency())
+    base_latency += (latency - base_latency) / base_latency_smoothing;
+  base_latency_ = base_latency;
+  if (now - std::exchange(answer_time_, now) > get_max_gap()) overload_start_time_ = now;
+  record_latency(batch_count, send_time, now);
+}
+
+void SendWindow::record_timeout(size_t batch_count, TimePoint send_time, TimePoint now) {
+  if (now - send_time > get_target_latency()) record_latency(batch_count, send_time, now);
+}
+
+// By Little's law. One stall delays only batches that were sent before its end, so it shrinks nothing.
+void SendWindow::record_latency(size_t batch_count, TimePoint send_time, TimePoint now) {
+  const Duration latency = std::max(std::chrono::ceil<Duration>(now - send_time), Duration(1));
+  const size_t target_batch_count = batch_count * get_target_latency() / latency;
+  if (latency <= get_target_latency()) {
+    congestion_start_time_.reset();
+    max_batch_count_ = std::clamp(target_batch_count, max_batch_count_, max_window_batch_count);
+  } else if (!congestion_start_time_) {
+    congestion_start_time_ = now;
+  } else if (send_time >= *congestion_start_time_) {
+    max_batch_count_ = std::clamp(target_batch_count, min_window_batch_count, max_batch_count_);
+  }
+}
+
+Duration SendWindow::get_drop_margin(Duration timeout, TimePoint now) const {
+  if (now - answer_time_ > get_max_gap()) return {};
+  const bool is_overloaded = now - drop_time_ <= get_max_gap() && now - overload_start_time_ > 2 * get_max_gap();
+  return is_overloaded ? timeout - timeout / 10 : std::min(2 * get_target_latency(), timeout / 4);
+}
+
+void SendWindow::record_drop(TimePoint now) {
+  if (now - std::exchange(drop_time_, now) > get_max_gap()) overload_start_time_ = now;
+}
+
+}  // namespace lemark
