@@ -241,9 +241,12 @@ void Queries::resolve_current_reference(const SharedRead& read) {
   if (!key.created_at) return find_match(std::nullopt);
   const bool has_committed_use = id && id->index <= answer.commit_index;
   TimeRange range{1, all_times.max_time};
-  // A committed use from the horizon on would be retained. So a poll of an open transfer reads no recent segment.
+  // A committed use from the horizon on would be retained. So a poll of an open transfer reads no recent
+  // segment.
   if (!has_committed_use && !precedes_window(key)) range.max_time = ledger_.get_retention_horizon();
-  const auto search_conflicts = [this, read, range, find_match] { find_conflicting_use(read, range, find_match); };
+  const auto search_conflicts = [this, read, range, find_match] {
+    find_conflicting_use(read, range, find_match);
+  };
   // A transfer that has committed during the barrier needs no search.
   if (has_committed_use) return find_committed_match(read, id, search_conflicts);
   search_conflicts();
@@ -258,8 +261,9 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
   range.max_time = std::min<Timestamp>(range.max_time, created_at + length + max_clock_skew.count());
   if (range.min_time > range.max_time) return handle_result(std::nullopt);
   receipt_lookup_.find_reference(
-      {key.member, key.reference, range}, [this, read, created_at, range, handle_result = std::move(handle_result)](
-                                              Result<std::optional<ReceiptRange>> result) {
+      {key.member, key.reference, range},
+      [this, read, created_at, range,
+       handle_result = std::move(handle_result)](Result<std::optional<ReceiptRange>> result) {
         if (const auto* error = std::get_if<Error>(&result)) return read->callback(*error);
         auto& receipt = std::get<std::optional<ReceiptRange>>(result);
         if (!receipt) return handle_result(std::nullopt);
