@@ -25,9 +25,9 @@ class ServerCall : public http2::Stream {
 
   // Runs `task` once the party's call rate permits `call_count` more, unless the call has ended by then.
   // A refusal would cost as much as an answer, and would let a polling loop run faster.
-  void run_when_permitted(size_t call_count, const auto& task) {
+  void run_when_permitted(size_t call_count, const auto& task, Duration min_delay = {}) {
     const http2::TimePoint now = http2::Clock::now();
-    const Duration delay = usage_.rate_limiter.reserve_events(call_count, now);
+    const Duration delay = std::max(min_delay, usage_.rate_limiter.reserve_events(call_count, now));
     if (delay == Duration::zero()) return task();
     context_.metrics.count_event("call_throttled");
     get_loop().schedule_task(now + delay, [self = shared_from_this(), task] {

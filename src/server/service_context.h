@@ -20,6 +20,8 @@ struct ServiceContext {
   std::atomic<size_t> active_request_count = 0;
   // The replica's, as of its latest request.
   std::atomic<FormatVersion> format_version = initial_format_version;
+  // How long the latest requests waited for the replica thread.
+  std::atomic<Duration> handoff_delay{};
 
   // Throws Error(unavailable) while the replica is draining.
   void require_serving() const {

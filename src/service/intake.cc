@@ -170,7 +170,8 @@ void Intake::send_batch(OpenBatch& open) {
       &open == window_.front().get() && wait_time_ > Duration::zero() && conditions_.has_space_for_writes();
   if (!is_timed && !open.submissions.empty() && std::ranges::all_of(open.submissions, is_cancelled)) {
     runtime_.environment.increment_counter("cancelled_batch_dropped");
-    return open_batches_.refuse_batch(open, create_redirection());
+    return open_batches_.refuse_batch(
+        open, create_refusal({ErrorCode::unavailable, "the batch was cancelled before it was ordered"}));
   }
   open.send_time = runtime_.get_time();
   open.send_wall_time = runtime_.environment.get_wall_time();
