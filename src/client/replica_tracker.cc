@@ -183,7 +183,7 @@ Duration ReplicaTracker::compute_answer_timeout(TimePoint now) const {
 bool ReplicaTracker::reserve_move(TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (now < next_move_time_) return false;
-  next_move_time_ = now + compute_answer_timeout(now);
+  next_move_time_ = now + min_answer_timeout;
   return true;
 }
 

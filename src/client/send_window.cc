@@ -1,6 +1,7 @@
 #include "client/send_window.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace lemark {
 namespace {
@@ -17,26 +18,26 @@ Duration SendWindow::get_target_latency() const {
   return std::max(min_target_latency, target_latency_factor * base_latency_.value_or(Duration()));
 }
 
-void SendWindow::record_answer(size_t batch_count, TimePoint send_time, TimePoint now) {
-  const auto latency = std::chrono::ceil<Duration>(now - send_time);
+void SendWindow::update_base_latency(Duration latency) {
   Duration base_latency = std::min(base_latency_.value_or(latency), latency);
-  // If the least window does not help, the ledger has become slower.
-  if (max_batch_count_ == min_window_batch_count && latency > get_target_latency())
+  // If the least window cannot grow, the ledger has become slower.
+  if (max_batch_count_ == min_window_batch_count && 3 * latency > 2 * get_target_latency())
     base_latency += (latency - base_latency) / base_latency_smoothing;
   base_latency_ = base_latency;
-  if (now - std::exchange(answer_time_, now) > get_max_gap()) overload_start_time_ = now;
-  record_latency(batch_count, send_time, now);
-}
-
-void SendWindow::record_timeout(size_t batch_count, TimePoint send_time, TimePoint now) {
-  if (now - send_time > get_target_latency()) record_latency(batch_count, send_time, now);
 }
 
 // By Little's law. One stall delays only batches that were sent before its end, so it shrinks nothing.
-void SendWindow::record_latency(size_t batch_count, TimePoint send_time, TimePoint now) {
+void SendWindow::record_response(uint64_t request_id, bool has_committed, TimePoint now) {
+  const auto request = requests_.extract(request_id);
+  if (!request) return;
+  const auto [batch_count, send_time] = request.mapped();
   const Duration latency = std::max(std::chrono::ceil<Duration>(now - send_time), Duration(1));
+  if (has_committed) update_base_latency(latency);
+  if (now - std::exchange(answer_time_, now) > get_max_gap()) overload_start_time_ = now;
+
   const size_t target_batch_count = batch_count * get_target_latency() / latency;
   if (latency <= get_target_latency()) {
+    if (!has_committed) return;
     congestion_start_time_.reset();
     max_batch_count_ = std::clamp(target_batch_count, max_batch_count_, max_window_batch_count);
   } else if (!congestion_start_time_) {
@@ -48,7 +49,8 @@ void SendWindow::record_latency(size_t batch_count, TimePoint send_time, TimePoi
 
 Duration SendWindow::get_drop_margin(Duration timeout, TimePoint now) const {
   if (now - answer_time_ > get_max_gap()) return {};
-  const bool is_overloaded = now - drop_time_ <= get_max_gap() && now - overload_start_time_ > 2 * get_max_gap();
+  const bool is_overloaded =
+      now - drop_time_ <= get_max_gap() && now - overload_start_time_ > 2 * get_max_gap();
   return is_overloaded ? timeout - timeout / 10 : std::min(2 * get_target_latency(), timeout / 4);
 }
 

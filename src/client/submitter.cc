@@ -145,7 +145,6 @@ void Submitter::fail_overdue_batches(TimePoint now) {
   for (auto next = batches_.begin(); next != batches_.end();) {
     const auto position = next++;
     if (now < position->second.deadline) continue;
-    window_.record_timeout(position->second.in_flight_batch_count, position->second.send_time, now);
     const std::string& message = position->second.failure_message;
     fail_batch(position, create_timeout_error(options_.timeout,
                                               message.empty() ? stream_.describe_failure() : message));
@@ -156,7 +155,9 @@ void Submitter::fail_overdue_batches(TimePoint now) {
 }
 
 void Submitter::drop_late_batches(TimePoint now) {
-  static const Error error(ErrorCode::overloaded, "the transfer was not sent, because the ledger is too busy to answer it within the timeout");
+  static const Error error(
+      ErrorCode::overloaded,
+      "the transfer was not sent, because the ledger is too busy to answer it within the timeout");
   const Duration margin = window_.get_drop_margin(options_.timeout, now);
   if (margin == Duration::zero()) return;
   while (auto batch = queue_.take_overdue_batch(now + margin)) {
@@ -181,7 +182,8 @@ TimePoint Submitter::get_next_partial_time() const {
 }
 
 void Submitter::send_waiting_transfers(TimePoint now) {
-  while (in_flight_bytes_ < options_.max_in_flight_bytes && batches_.size() < window_.get_max_batch_count()) {
+  drop_late_batches(now);
+  while (in_flight_bytes_ < options_.max_in_flight_bytes && window_.has_capacity(batches_.size())) {
     std::optional<QueuedBatch> queued = queue_.take_batch(now >= get_next_partial_time());
     if (!queued) return;
     const auto position = batches_.try_emplace(batches_.end(), ++last_request_id_);
@@ -211,11 +213,12 @@ void Submitter::send_batch(BatchMap::iterator position) {
   batch.attempt_commitments.push_back(batch.signed_batch->signature_commitment);
   batch.retry_time.reset();
   batch.send_time = Clock::now();
-  batch.in_flight_batch_count = batches_.size();
+  window_.record_request(position->first, batch.send_time);
   stream_.send_batch({position->first, batch.signed_batch, batch.condition.lookup_index, batch.deadline});
 }
 
 void Submitter::resend_batches() {
+  window_.clear_requests();
   fail_overdue_batches(Clock::now());
   for (auto position = batches_.begin(); position != batches_.end(); ++position) {
     send_batch(position);
@@ -236,6 +239,12 @@ void Submitter::handle_stream_failure(const Error& error) {
 }
 
 void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay) {
+  if (update.is_final) {
+    window_.record_response(request_id,
+                            !update.error && !std::ranges::all_of(update.receipts, &ReceiptRun::is_replay),
+                            Clock::now());
+    if (!queue_.is_empty()) schedule_wakeup({});
+  }
   const auto position = batches_.find(request_id);
   if (position == batches_.end()) return;  // It has timed out.
   Batch& batch = position->second;
@@ -249,15 +258,12 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
   }
 
   if (!has_unanswered_transfer(batch.callbacks)) {
-    const TimePoint now = Clock::now();
-    const auto latency = std::chrono::duration_cast<Duration>(now - batch.send_time);
+    const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
     // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
     const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
     smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
     stream_.record_latency(latency);
-    window_.record_answer(batch.in_flight_batch_count, batch.send_time, now);
     erase_batch(position);
-    drop_late_batches(now);
   } else if (!update.error) {
     throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
   } else if (is_retryable(*update.error)) {

@@ -4,9 +4,9 @@
 
 #include "client/origin_stream.h"
 #include "client/reader.h"
+#include "client/send_window.h"
 #include "client/transfer_merger.h"
 #include "common/clock.h"
-#include "client/send_window.h"
 
 namespace lemark {
 
@@ -35,7 +35,6 @@ class Submitter {
     size_t byte_count = 0;
     TimePoint deadline;
     TimePoint send_time;
-    size_t in_flight_batch_count = 0;  // At send_time.
     std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
     std::string failure_message;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 namespace lemark {
 namespace {
 
@@ -10,21 +12,36 @@ using namespace std::chrono_literals;
 class SendWindowTest : public testing::Test {
  protected:
   // A full window is sent, and answered after `latency`.
-  void run_round_trip(Duration latency) {
-    const size_t batch_count = window_.get_max_batch_count();
-    const TimePoint send_time = std::exchange(now_, now_ + latency);
-    for (size_t index = 0; index < batch_count; ++index) window_.record_answer(batch_count, send_time, now_);
+  void run_round_trip(Duration latency, bool has_committed = true) {
+    uint64_t request_count = 0;
+    while (window_.has_capacity(0)) window_.record_request(request_count++, now_);
+    now_ += latency;
+    for (uint64_t request_id = 0; request_id < request_count; ++request_id)
+      window_.record_response(request_id, has_committed, now_);
   }
 
   SendWindow window_;
   TimePoint now_ = TimePoint() + 1h;
 };
 
-TEST_F(SendWindowTest, ConvergesToWhatTheLedgerAnswersWithinTheTarget) {
+// The ledger serves one batch per `service_time`, and a round trip takes another 20 ms.
+TEST_F(SendWindowTest, KeepsTheLedgerBusyWithinTheTargetLatency) {
+  std::deque<TimePoint> response_times;
+  uint64_t request_count = 0;
   for (const Duration service_time : {1ms, 10ms, 2ms}) {
-    for (int count = 0; count < 6; ++count)
-      run_round_trip(std::max<Duration>(20ms, service_time * static_cast<int>(window_.get_max_batch_count())));
-    EXPECT_EQ(window_.get_max_batch_count(), window_.get_target_latency() / service_time);
+    for (const TimePoint end_time = now_ + 10s; now_ < end_time;) {
+      while (window_.has_capacity(0)) {
+        window_.record_request(request_count++, now_);
+        response_times.push_back(
+            std::max(now_ + 20ms, response_times.empty() ? now_ : response_times.back()) + service_time);
+      }
+      now_ = response_times.front();
+      window_.record_response(request_count - response_times.size(), true, now_);
+      response_times.pop_front();
+    }
+    const size_t target_batch_count = window_.get_target_latency() / service_time;
+    EXPECT_GE(window_.get_max_batch_count(), target_batch_count);
+    EXPECT_LE(window_.get_max_batch_count(), target_batch_count + 1);
   }
 }
 
@@ -35,9 +52,12 @@ TEST_F(SendWindowTest, OneStallShrinksNothing) {
   EXPECT_EQ(window_.get_max_batch_count(), batch_count);
 }
 
-TEST_F(SendWindowTest, TimeoutsShrinkTheWindow) {
-  for (int count = 0; count < 2; ++count, now_ += 1200ms) window_.record_timeout(60, now_, now_ + 1200ms);
-  EXPECT_EQ(window_.get_max_batch_count(), 6);
+TEST_F(SendWindowTest, ReplaysAndRefusalsOnlyShrinkTheWindow) {
+  const size_t batch_count = window_.get_max_batch_count();
+  run_round_trip(1ms, /*has_committed=*/false);
+  EXPECT_EQ(window_.get_max_batch_count(), batch_count);
+  for (int count = 0; count < 2; ++count) run_round_trip(1200ms, /*has_committed=*/false);
+  EXPECT_LE(window_.get_max_batch_count(), batch_count / 10);
 }
 
 TEST_F(SendWindowTest, ReopensOnALedgerThatHasBecomeSlow) {
