@@ -38,7 +38,7 @@ def _check_deadline(deadline: float) -> None:
 
 
 class Client:
-    """Finds the leader, batches, signs, retries and verifies every receipt. Thread-safe.
+    """Uses the nearest healthy replica, batches, signs, retries and verifies every receipt. Thread-safe.
 
     Each request is retried for `timeout` seconds, and then raises UnavailableError. The client adopts a
     disaster recovery as soon as the file at `history_path` has it.
