@@ -21,7 +21,7 @@ from fault.proxy import Network
 from fault.recording_client import Recorder, load_verifier
 from fault.workload import MEMBERS, Workload
 from support.cluster import Cluster
-from support.history import format_archives_option
+from support.history import format_directories_option
 from support.programs import find_free_ports, run_lemark
 
 
@@ -52,7 +52,7 @@ def start_cluster(cluster, rate, peer_timeout_ms):
     }
     if peer_timeout_ms:
         settings["peer_timeout_ms"] = peer_timeout_ms
-    archives_option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+    archives_option = format_directories_option(archives)
     layout = ["--replicas", 7, "--members", len(MEMBER_NAMES), "--base-port", find_free_ports(3 * 7 + 2)[0]]
     cluster.start_all(*layout, archives_option, settings=settings)
     for archive in archives:

@@ -15,7 +15,7 @@ from lemark.leaf import BODY_OFFSET, OUTCOME_OFFSET, Outcome
 from lemark.merkle import hash_leaf, hash_node
 from lemark.transfer import compute_transfer_digest, encode_transfer, sign_batch
 from support.cluster import Cluster
-from support.history import SMALL_HISTORY, format_archives_option, submit_history, wait_until_evicted
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.programs import wait_until
 from support.raw_client import RawClient
 
@@ -159,9 +159,8 @@ def list_shared_paths(*directories):
     return [path for directory in directories for path in directory.rglob("*") if path.stat().st_mode & 0o077]
 
 
-def test_only_the_owner_can_access_business_data(permissive_umask, start_cluster, tmp_path, tmp_path_factory):
-    archives = [tmp_path_factory.mktemp("archive") for _ in range(2)]
-    archives_option = format_archives_option(*({"directory": str(path)} for path in archives))
+def test_only_the_owner_can_access_business_data(permissive_umask, start_cluster, tmp_path, archives):
+    archives_option = format_directories_option(archives)
     cluster = start_cluster(archives_option, replicas=1, settings=SMALL_HISTORY)
     transfers = create_batch("private")
     submit_file(cluster, transfers, tmp_path)

@@ -8,7 +8,7 @@ from support.governance import apply_change, run_transfer, verify_receipt_file
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
-    format_archives_option,
+    format_directories_option,
     submit_history,
     wait_until_evicted,
 )
@@ -81,9 +81,8 @@ def test_ledger_survives_a_second_recovery_and_restarts(cluster, tmp_path):
     assert get_balance(cluster) == 200
 
 
-def test_recovery_combines_an_archive_with_a_disk(start_cluster, tmp_path_factory):
-    archives = [tmp_path_factory.mktemp("archive") for _ in range(2)]
-    archives_option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+def test_recovery_combines_an_archive_with_a_disk(start_cluster, archives):
+    archives_option = format_directories_option(archives)
     cluster = start_cluster(archives_option, settings=SMALL_HISTORY)
     history = submit_history(cluster.connect_client("bank01"), "old")
     wait_until_evicted(cluster)
@@ -139,7 +138,7 @@ def test_archive_with_discarded_segments_serves_the_audit_and_the_next_recovery(
     archives = [tmp_path / name for name in ("first", "second")]
     for archive in archives:
         archive.mkdir()
-    archives_option = format_archives_option(*({"directory": str(archive)} for archive in archives))
+    archives_option = format_directories_option(archives)
     cluster = start_cluster(archives_option, settings=SMALL_HISTORY)
     data = cluster.directory / "data"
     pay_once(cluster, "kept", tmp_path)

@@ -11,20 +11,12 @@ from support.history import (
     SMALL_HISTORY,
     check_receipts,
     format_archives_option,
+    format_directories_option,
     get_history_metric,
     submit_history,
     wait_until_evicted,
 )
 from support.programs import run_lemark, run_lemark_json, wait_until
-
-
-@pytest.fixture
-def archives(tmp_path_factory):
-    return [tmp_path_factory.mktemp("archive") for _ in range(2)]
-
-
-def format_directories_option(directories):
-    return format_archives_option(*({"directory": str(directory)} for directory in directories))
 
 
 def invert_bytes(path):

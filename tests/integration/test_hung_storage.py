@@ -6,7 +6,7 @@ from lemark import Transfer
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
-    format_archives_option,
+    format_directories_option,
     get_history_metric,
     submit_history,
     wait_until_evicted,
@@ -44,11 +44,8 @@ def run_default_transfer(cluster, reference):
     )
 
 
-def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, tmp_path_factory):
-    archives = [tmp_path_factory.mktemp("archive") for _ in range(2)]
-    option = format_archives_option(
-        *({"directory": str(archive), "timeout_seconds": 3} for archive in archives)
-    )
+def test_hung_archive_stops_neither_payments_nor_feeds(start_cluster, archives):
+    option = format_directories_option(archives, timeout_seconds=3)
     cluster = start_cluster(option, "--duplicate-window", 4, settings=SMALL_HISTORY)
     restart_with_hung_read_library(cluster)
     client = cluster.connect_client("bank01")

@@ -6,7 +6,7 @@ from itertools import islice
 
 import pytest
 
-from support.history import check_receipts, format_archives_option
+from support.history import check_receipts, format_directories_option
 from support.payments import create_transfers
 from support.programs import SOURCE_DIRECTORY, run_program
 
@@ -46,7 +46,7 @@ def ranges(shared_cluster):
 
 @pytest.mark.parametrize("end", ["min", "max"])
 @pytest.mark.parametrize("group", NAME_GROUPS)
-def test_cluster_works_at_end_of_range(start_cluster, ranges, tmp_path_factory, group, end):
+def test_cluster_works_at_end_of_range(start_cluster, ranges, archives, group, end):
     settings = {name: int(ranges[name][end]) for name in NAME_GROUPS[group]}
     if end == "max":
         settings.pop("min_available_disk_bytes", None)  # Its purpose is to refuse writes.
@@ -54,8 +54,7 @@ def test_cluster_works_at_end_of_range(start_cluster, ranges, tmp_path_factory, 
         settings["election_timeout_ms"] = 3 * settings[group]
     if group == "election_timeout_ms" and end == "min":
         settings["heartbeat_interval_ms"] = settings[group] // 3
-    archives = [{"directory": str(tmp_path_factory.mktemp("archive"))} for _ in range(2)]
-    cluster = start_cluster(format_archives_option(*archives), settings=settings)
+    cluster = start_cluster(format_directories_option(archives), settings=settings)
     client, history = cluster.connect_client("bank01"), []
 
     def submit_batch(transfer_count, payload_bytes=0):

@@ -8,7 +8,7 @@ import pytest
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
-    format_archives_option,
+    format_directories_option,
     get_history_metric,
     submit_history,
     wait_until_evicted,
@@ -16,15 +16,8 @@ from support.history import (
 from support.programs import SOURCE_DIRECTORY, run_program, wait_until
 
 
-@pytest.fixture
-def archives(tmp_path_factory):
-    return [tmp_path_factory.mktemp("archive") for _ in range(2)]
-
-
 def start_archiving_cluster(start_cluster, archives, replicas=1):
-    option = format_archives_option(
-        *({"directory": str(archive)} for archive in archives)
-    )
+    option = format_directories_option(archives)
     return start_cluster(option, replicas=replicas, settings=SMALL_HISTORY)
 
 
@@ -191,7 +184,7 @@ def test_founding_replica_does_not_take_an_empty_mount_point_for_an_archive(
     start_cluster, archives
 ):
     cluster = start_cluster(
-        format_archives_option(*({"directory": str(path)} for path in archives)),
+        format_directories_option(archives),
         replicas=1,
         settings={**SMALL_HISTORY, "history.allow_local_archives": False},
     )

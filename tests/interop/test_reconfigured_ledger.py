@@ -5,14 +5,13 @@ from itertools import islice
 
 import lemark
 from support.governance import apply_change, generate_party_key
-from support.history import SMALL_HISTORY, format_archives_option, submit_history, wait_until_evicted
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.payments import create_transfers
 from support.programs import run_lemark_json
 
 
-def test_feeds_statements_and_evidence_need_only_genesis(start_cluster, tmp_path_factory, tmp_path, page):
-    archives = [{"directory": str(tmp_path_factory.mktemp("archive"))} for _ in range(2)]
-    cluster = start_cluster(format_archives_option(*archives), settings=SMALL_HISTORY)
+def test_feeds_statements_and_evidence_need_only_genesis(start_cluster, archives, tmp_path, page):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
     genesis_path = shutil.copy(cluster.genesis_path, tmp_path)
     creditor = cluster.connect_client("bank02")
     old_history = submit_history(cluster.connect_client("bank01"), "old")

@@ -46,6 +46,12 @@ def shared_cluster(tmp_path_factory):
 
 
 @pytest.fixture
+def archives(tmp_path_factory):
+    """Two empty directories."""
+    return [tmp_path_factory.mktemp("archive") for _ in range(2)]
+
+
+@pytest.fixture
 def public_data_directory():
     directory = os.environ.get("LEMARK_TEST_DATA")
     if not directory or not Path(directory).is_dir():

@@ -25,6 +25,11 @@ def format_archives_option(*archives):
     return "--set=archives=[" + ", ".join("{" + table + "}" for table in tables) + "]"
 
 
+def format_directories_option(directories, **keys):
+    """The option for one directory archive per path, each with the further config `keys`."""
+    return format_archives_option(*({"directory": str(directory), **keys} for directory in directories))
+
+
 def submit_history(client, prefix, batch_count=12):
     """Pays one minor unit 40 times per batch. Returns a list of (transfer, receipt)."""
     history = []

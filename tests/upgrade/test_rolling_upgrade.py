@@ -10,7 +10,7 @@ from client_load import BenchLoad, PythonLoad, start_python_client
 
 from lemark import Verifier, verify_evidence
 from support.cluster import Cluster
-from support.history import SMALL_HISTORY, format_archives_option, get_history_metric
+from support.history import SMALL_HISTORY, format_directories_option, get_history_metric
 from support.previous_release import RELEASE_DIRECTORY, PreviousReleaseCluster, build_previous_release
 from support.programs import (
     BIN_DIRECTORY,
@@ -120,7 +120,7 @@ def upgrade(tmp_path):
         stack.callback(upgrade.new.tear_down)
         upgrade.old.start_all(
             *("--replicas", len(REPLICA_NAMES), "--members", len(MEMBER_NAMES), "--base-port", ports[0]),
-            format_archives_option(*({"directory": str(path)} for path in upgrade.archives)),
+            format_directories_option(upgrade.archives),
             settings=SETTINGS,
         )
         yield upgrade
