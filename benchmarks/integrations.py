@@ -43,18 +43,22 @@ def read_balance(cluster: Cluster) -> Report:
     )
 
 
-def write_csv_file(cluster: Cluster, path: Path, amounts: list[int]) -> None:
+def create_reference(index: int, options: argparse.Namespace) -> str:
+    return f"payment-{index}" if options.numbered_references else str(uuid.uuid4())
+
+
+def write_csv_file(cluster: Cluster, path: Path, amounts: list[int], options: argparse.Namespace) -> None:
     created_at = datetime.now(timezone.utc).isoformat()
     with path.open("w") as file:
         file.write("reference,created_at,debtor_account,creditor_account,amount,currency\n")
         for index, amount in enumerate(amounts):
             file.write(
-                f"{uuid.uuid4()},{created_at},bank01,bank{2 + index % CREDITOR_COUNT:02},"
+                f"{create_reference(index, options)},{created_at},bank01,bank{2 + index % CREDITOR_COUNT:02},"
                 f"{amount // 100}.{amount % 100:02},EUR\n"
             )
 
 
-def write_xml_file(cluster: Cluster, path: Path, amounts: list[int]) -> None:
+def write_xml_file(cluster: Cluster, path: Path, amounts: list[int], options: argparse.Namespace) -> None:
     bics = [
         member["bic"] for member in tomllib.loads((cluster.directory / "genesis.toml").read_text())["members"]
     ]
@@ -110,11 +114,13 @@ def interrupt_submission(cluster: Cluster, command: list[object], transfer_count
 
 
 def measure_submit(
-    write_file: Callable[[Cluster, Path, list[int]], None], cluster: Cluster, options: argparse.Namespace
+    write_file: Callable[[Cluster, Path, list[int], argparse.Namespace], None],
+    cluster: Cluster,
+    options: argparse.Namespace,
 ) -> Report:
     amounts = [random.randint(1, 100_000) for _ in range(options.count)]
     path = cluster.directory / "payments"
-    write_file(cluster, path, amounts)
+    write_file(cluster, path, amounts, options)
     command: list[object] = [
         LEMARK,
         "submit",
@@ -194,7 +200,7 @@ def measure_python(cluster: Cluster, options: argparse.Namespace) -> Report:
     created_at = datetime.now(timezone.utc)
     transfers = [
         lemark.Transfer(
-            str(uuid.uuid4()),
+            create_reference(index, options),
             "bank01",
             f"bank{2 + index % CREDITOR_COUNT:02}",
             1,
@@ -274,6 +280,9 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=1_000_000, help="transfers; `python` sends a quarter")
     parser.add_argument(
         "--interrupt", action="store_true", help="submit: kill the client and the leader first"
+    )
+    parser.add_argument(
+        "--numbered-references", action="store_true", help="submit-csv, python, reads: instead of UUIDs"
     )
     parser.add_argument("--connections", type=int, default=1024, help="gateway: HTTP connections of wrk")
     parser.add_argument("--request-size", type=int, default=1, help="gateway: transfers per request")

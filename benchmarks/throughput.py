@@ -1,6 +1,8 @@
 #!/usr/bin/python3
 """Finds the highest of the given rates that 7 replicas on this host sustain within a p99 limit."""
 
+import statistics
+
 from harness.cluster import Load, start_cluster
 from harness.common import Report, create_parser, print_run, print_summary, summarize_runs
 
@@ -12,15 +14,25 @@ CASES = {
 }
 
 
+def compute_thread_costs(report: Report) -> Report:
+    """Microseconds of CPU per completed transfer on the thread `replica`: leader and median follower."""
+    costs = {name: 1e6 * cores / max(report["transfers_per_second"], 1)
+             for name, cores in report["replica_thread_cores"].items()}
+    leader_cost = costs.pop(report["leader"])
+    return {"leader_thread_us": leader_cost, "follower_thread_us": statistics.median(costs.values())}
+
+
 def measure_rate(load: Load, run_count: int) -> Report:
     runs = []
     for _ in range(run_count):
         with start_cluster() as cluster:
-            runs.append(cluster.measure_load(load))
+            report = cluster.measure_load(load)
+        runs.append(report | compute_thread_costs(report))
         print_run(f"rate {load.rate}", runs[-1])
     return summarize_runs(
         runs, ["transfers_per_second", "transfers_per_signature", "disk_mb_per_second"],
-        ["p50_ms", "p99_ms", "max_ms", "missed_count", "validator_lag_p99_ms", "replica_memory_mb"])
+        ["p50_ms", "p99_ms", "max_ms", "missed_count", "validator_lag_p99_ms", "replica_memory_mb",
+         "leader_thread_us", "follower_thread_us"])
 
 
 def main() -> None:

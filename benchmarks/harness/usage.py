@@ -41,6 +41,8 @@ def measure_usage(pids: dict[str, int], seconds: float) -> Report:
     return {
         "cores": {name: round(sum(load for load, owner, _ in thread_loads if owner == name), 2)
                   for name in pids},
+        "replica_thread_cores": {name: round(load, 4) for load, name, thread_name in sorted(thread_loads)
+                                 if thread_name == "replica"},
         "busiest_threads": [f"{name}/{thread_name} {load:.0%}"
                             for load, name, thread_name in sorted(thread_loads, reverse=True)[:4]],
         "disk_mb_per_second": round(written_bytes / elapsed_seconds / 1e6, 1),
