@@ -132,6 +132,7 @@ ReplicaId Intake::select_leader() const {
 
 void Intake::restart_stream(uint64_t first_group_number) {
   group_sender_.start_stream(stream_.first);
+  open_batches_.reset_min_round_trip();
   for (const auto& open : window_) {
     const bool is_delivered = open->group_number && *open->group_number < first_group_number;
     open_batches_.set_group_number(*open, is_delivered ? std::optional<uint64_t>(0) : std::nullopt);
@@ -158,9 +159,12 @@ bool Intake::has_window_capacity() const {
   const size_t sent_bytes = open_batches_.get_sent_bytes();
   if (!group_sender_.uses_groups())
     return sent_bytes < forwarding_window_bytes && next_send_offset_ < forwarding_window_batch_count;
-  const size_t recent_bytes =
-      execution_rate_.get_bytes_per_second() * runtime_.options.heartbeat_interval / std::chrono::seconds(1);
-  return sent_bytes < std::clamp(recent_bytes, min_window_bytes, origin_window_bytes);
+  const Duration duration = runtime_.options.heartbeat_interval + 2 * open_batches_.get_min_round_trip();
+  const size_t recent_bytes = execution_rate_.get_bytes_per_second() * duration / std::chrono::seconds(1);
+  // The leader executes its own batches at once, and they would fill the uplink that every origin waits for.
+  const size_t unreplicated_bytes =
+      consensus_.is_leader() && open_batches_.has_other_origins() ? open_batches_.get_uncommitted_bytes() : 0;
+  return sent_bytes + unreplicated_bytes < std::clamp(recent_bytes, min_window_bytes, origin_window_bytes);
 }
 
 void Intake::send_batch(OpenBatch& open) {

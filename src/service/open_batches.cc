@@ -46,8 +46,12 @@ size_t OpenBatches::get_waiting_bytes(std::string_view member) const {
 }
 
 void OpenBatches::count_batch(const OpenBatch& open, int sign) {
-  if (!open.is_waiting()) return;
+  if (open.is_finished) return;
   const size_t change = sign * get_charged_bytes(*open.queued.batch);
+  if (open.execution) {
+    uncommitted_bytes_ += change;
+    return;
+  }
   // A peer's replays must not use up the member's share.
   if (open.queued.sender == runtime_.get_self())
     waiting_bytes_by_member_[std::string(open.queued.batch->member)] += change;
@@ -112,11 +116,13 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     const auto results = remaining_results.first(batch->items.size());
     remaining_results = remaining_results.subspan(results.size());
     SharedOpenBatch open = find_batch(*batch);
+    if (!open) other_origin_deadline_ = runtime_.get_time() + runtime_.options.election_timeout;
     if (open && open->is_waiting() &&
         (consensus_.is_leader() || !is_refusal_unfounded(*batch, results, open->send_wall_time))) {
       count_batch(*open, -1);
       executed_bytes_ += get_charged_bytes(*batch);
       open->execution = {{results.begin(), results.end()}, next_index, frame.header.get_last_id().index};
+      count_batch(*open, 1);
       executed_batches_.push_back(std::move(open));
     }
     next_index += std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
@@ -129,6 +135,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
 
 void OpenBatches::handle_rollback(LogIndex last_index) {
   while (!executed_batches_.empty() && executed_batches_.back()->execution->frame_last_index > last_index) {
+    count_batch(*executed_batches_.back(), -1);
     executed_batches_.back()->execution.reset();
     count_batch(*executed_batches_.back(), 1);
     executed_batches_.pop_back();
@@ -160,6 +167,9 @@ void OpenBatches::record_stages(const OpenBatch& open) {
   runtime_.environment.record_stage("origin_queue", open.send_time - open.arrival_time);
   runtime_.environment.record_stage("ordering", *open.execution->sample_time - open.send_time);
   runtime_.record_stage("commit", *open.execution->sample_time);
+  const Duration round_trip =
+      (consensus_.is_leader() ? runtime_.get_time() : *open.execution->sample_time) - open.send_time;
+  min_round_trip_ = std::min(min_round_trip_.value_or(round_trip), round_trip);
 }
 
 void OpenBatches::make_progress() {

@@ -60,6 +60,13 @@ class OpenBatches : public Component, public FrameObserver {
   // Both count the get_charged_bytes of the batches that are not in the log.
   size_t get_waiting_bytes(std::string_view member) const;
   size_t get_sent_bytes() const { return sent_bytes_; }
+  // Of the batches that are in the log, and wait for their commit.
+  size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
+  // The least time from sending a batch until it was in the log or, on the leader, until it committed.
+  Duration get_min_round_trip() const { return min_round_trip_.value_or(Duration()); }
+  void reset_min_round_trip() { min_round_trip_.reset(); }
+  // Whether the log has lately had batches that this replica does not answer.
+  bool has_other_origins() const { return runtime_.get_time() < other_origin_deadline_; }
   // Of all batches that have reached the log since the start.
   uint64_t get_executed_bytes() const { return executed_bytes_; }
   size_t get_batch_count(ReplicaId sender) const { return batch_counts_.at(sender); }
@@ -89,7 +96,10 @@ class OpenBatches : public Component, public FrameObserver {
   size_t reported_batch_count_ = 0;  // The first of those, whose `pending` answers are sent.
   std::unordered_map<std::string, size_t> waiting_bytes_by_member_;
   size_t sent_bytes_ = 0;
+  size_t uncommitted_bytes_ = 0;
   uint64_t executed_bytes_ = 0;
+  std::optional<Duration> min_round_trip_;
+  Duration other_origin_deadline_{};
   std::array<size_t, max_replica_count> batch_counts_{};
 };
 
