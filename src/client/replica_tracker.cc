@@ -228,11 +228,6 @@ ReplicaId ReplicaTracker::select_nearest_replica(uint64_t spread_index, ReplicaS
       near_voters |= site;
   }
   if (excluded_replicas == 0) near_voters_ = near_voters;
-  // The leader's thread and uplink limit the whole ledger, so it gets no clients that two others can share.
-  if (const ReplicaSet followers = near_voters & ~to_excluded_set(confirmed_leader_);
-      std::popcount<ReplicaSet>(followers & candidates) >= 2) {
-    near_voters = followers;
-  }
   const ReplicaId replica = select_member(near_voters, spread_index);
   if (contains_replica(candidates, replica)) return replica;
   return select_member(near_voters & candidates, spread_index / std::popcount(near_voters));
