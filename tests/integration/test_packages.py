@@ -28,7 +28,7 @@ def package_root(tmp_path):
 
 def test_debian_packages_run_the_main_job(package_root, tmp_path):
     (package_path,) = tmp_path.glob("lemark_*.deb")
-    assert "libgrpc++" in run_process("dpkg-deb", "--field", package_path, "Depends")
+    assert "libnghttp2" in run_process("dpkg-deb", "--field", package_path, "Depends")
     for path in run_process("dpkg-deb", "--info", package_path, "conffiles").split():
         assert (package_root / path.lstrip("/")).is_file()
     assert len(list(package_root.glob("lib/systemd/system/lemark*.service"))) == 3
