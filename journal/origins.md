@@ -1,0 +1,63 @@
+# Writes on every replica
+
+## Problem
+
+In release 1.0.0 every bank wrote to the leader. The leader held all 2,000 connections, checked each signature before any follower could,
+and sent every receipt. A leader change moved every connection, and the retries during that move started the collapse in
+[bank-traffic.md](bank-traffic.md). A transfer from site c crossed the sites six times: to the leader, out to a quorum through site relays, back, and home.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How an origin learns a batch's result | It finds the batch in its own log, by the signature's commitment, in every role (cb28462). The leader is an origin like the others | An answer from the leader. The origin would have to check it against its log anyway, and a leader change would lose it |
+| Order and loss between origin and leader | Numbered groups on a stream. After a gap or a new leader, the origin sends again what its log lacks | An acknowledgement per batch: a message per transfer on the leader's thread |
+| Where a backlog waits | At the origin, behind a window. There members take turns, and cancelled batches are dropped | At the leader, which cannot know that a client has gone |
+| Who forms the certificate | Every replica, from co-signatures sent to all (210408b) | The leader alone, which adds the way back to it and out again |
+| How frames travel | Directly, until the leader would send over `max_direct_bytes_per_second`; then through site relays | Always relays. The second replica of a site pays a further hop and a verification |
+
+I did not build the options in the last column, except the last two, which the release has.
+
+## Gain
+
+The three changes above, the RPC server, the client library and the signature tables were first measured on three sites together. So their
+separate gains there are unknown. [rpc-server.md](rpc-server.md), [client-origins.md](client-origins.md), [signature-tables.md](signature-tables.md) and
+[execution-thread.md](execution-thread.md) have their own on one host.
+
+Single runs of 10 to 12 s, `bank`, 100,000 accounts, leader placed in site a:
+
+| Offered/s | p50 in a, b, c (ms) | p99 in a, b, c | Echo's p99 | Busy cores per replica |
+|---|---|---|---|---|
+| 5,000 | 19, 19, 35 | 35, 33, 59 | 29 | 1.5 to 2.7 |
+| 25,000 | 23, 26, 40 | 47, 65, 82 | 31 | 2.9 to 3.8 |
+| 60,000 | 40, 36, 61 | 122, 90, 128 | 107 | 3.7 to 4.8 |
+
+## Where the time goes
+
+At 5,000/s a member in site c had a p50 of 31 or 37 ms, depending on its host.
+
+| Part | ms |
+|---|---|
+| Echo between the member and its origin, p50 | 4 to 8 |
+| `ordering`, mean: to the leader and back in a frame | 18 to 21 |
+| Of that, the echo on the same path | 12.5 to 13.6 |
+| Of that, the leader's wait for a checkpoint, and its execution | 2.4 |
+| `commit`, mean: the log's sync, the signer's sync, and the other co-signatures | 4.7 |
+
+So the network's own round trips are 17 to 21 ms of it, against a nominal 10. These machines carry packets through a tunnel in user space.
+At 25,000/s a replica received about 14,000 packets a second, and the tunnel's one thread used 0.7 to 0.8 cores. At 60,000/s it was 27,000 packets and 0.91 cores.
+No thread of `lemarkd` was over 0.55 cores then. About 5,500 of a replica's outgoing packets a second are for peers at 25,000/s.
+
+## Wrong guesses and failures
+
+- The first runs had a p99 of 230 to 370 ms, with a spike every 3 s. I suspected the building of signature tables. The HTTP/2 layer closed
+  every connection after three keepalive intervals, and replicas spent up to a core on handshakes (a7def04).
+- A `checkpoint_interval_ms` of 6 instead of 3 gave a p50 of 37 ms instead of 40 in site c, in one run each, with that bug present. That is within the noise, so the default stayed.
+- A follower could combine co-signatures of two branches from an equivocating leader. [data-path-review.md](data-path-review.md) has that and the other findings.
+
+## A lookup for each UUID
+
+A UUID names one payment at any age, so clients look it up first. With a read barrier, that costs a round trip to a quorum before every such transfer.
+The submission already carries the lookup's commit index, and the leader refuses it if the reference was used later. So an absence may be stale, and the
+C++ client now asks only its origin (c79061c). Not built: the lookup inside the origin's intake, which would save the remaining round trip and
+serve Python and payment files too.
