@@ -31,4 +31,6 @@ The last two rows differ in nothing that matters, so they show the noise of a p9
 ## The next limit
 
 `batched` saturates near 250,000/s: 400,000/s offered gave 259,000/s. No replica had more than 5.6 busy cores. In four runs at 250,000/s, three had one site with a p99
-over 1.3 s, and it was not the same site each time. My guess is the output of the origin that serves the largest member, who sends 23% of the load on one connection. I did not confirm it.
+over 1.3 s, and it was not the same site each time. The origins' output is uneven, since a large member has one connection and the largest sends 23% of the load. With incompressible
+payloads at 100,000/s offered, the two replicas of site b sent 207 and 22 MB/s, and those of site c 143 and 40. A site's replicas should share the copies of each block.
+`BlockCache` and `FrameAssembler` assume that a block comes from its origin, so both need the relay's name.

@@ -91,3 +91,8 @@ AVX2 (bound 251) and 249.0 for IFMA (bound 534).
 
 The four rules were compared with libsodium's from memory, not with its source; the differential tests are the evidence for that. Since libsodium confirms
 each refusal, only a libsodium that becomes stricter could disagree with `check_signatures`.
+
+## Differential fuzzing
+
+Each backend ran against libsodium for an hour, with no disagreement: 30.8 million verdicts for the scalar one, 31.7 for AVX2 and 33.5 for IFMA.
+Between 20 and 44% were valid signatures. All three ran on one CPU that has IFMA.
