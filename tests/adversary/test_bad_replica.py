@@ -75,12 +75,20 @@ def verify_traces(cluster):
 )
 def test_a_leader_whose_entries_are_refused_loses_its_leadership(start_cluster, attack):
     cluster = start_cluster(replicas=7)
+    event = "peer_throttled" if attack == "flood_with_forgeries" else "leader_distrusted"
+
+    def is_leader_rejected():
+        if count_events(cluster, CORRECT_NAMES, event) > 0:
+            return True
+        # On a loaded machine, an election timeout can end r3's term after the first refusal.
+        transfer_leadership(cluster, "r3")
+        return False
+
     with replace_by_adversary(cluster, [attack]), check_client_history(cluster), Load(cluster) as load:
         trigger_refusals(cluster, [attack], lambda: transfer_leadership(cluster, "r3"))
+        wait_until(is_leader_rejected, f"a replica counts {event}")
         cluster.wait_for_leader()
         load.wait_for_batches()
-        event = "peer_throttled" if attack == "flood_with_forgeries" else "leader_distrusted"
-        assert count_events(cluster, CORRECT_NAMES, event) > 0
     load.verify_ledger(CORRECT_NAMES)
     verify_traces(cluster)
 
