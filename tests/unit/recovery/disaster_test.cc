@@ -45,6 +45,17 @@ void wait_for_step_count(SimulatedCluster& cluster, ReplicaId replica, Step step
       cluster, [&] { return host.get_step_count(step) >= expected_count; }, "a step");
 }
 
+// The slowest replica can receive the certificate first, and then never co-signs.
+ReplicaId wait_for_first_cosigner(SimulatedCluster& cluster) {
+  const std::vector<ReplicaId> ids = list_replica_ids(cluster.get_replicas());
+  const auto has_cosigned = [&](ReplicaId id) {
+    return cluster.get_host(id).get_step_count(Step::cosign_checkpoint) > 0;
+  };
+  wait_until(
+      cluster, [&] { return std::ranges::any_of(ids, has_cosigned); }, "a co-signature");
+  return *std::ranges::find_if(ids, has_cosigned);
+}
+
 TEST(DisasterTest, KeepsAReceiptedEntryWhoseCertificateIsLost) {
   const auto cluster = start_committed_cluster();
   const ReplicaId leader = cluster->find_leader();
@@ -87,8 +98,8 @@ TEST(DisasterTest, RecoversAgainBeforeTheFirstRecoveryHasCommitted) {
     Disaster disaster(*cluster);
     ASSERT_TRUE(disaster.prepare_recovery(0b1, false, 3));
     const auto recovered = disaster.start_cluster(1);
-    if (has_cosigned) wait_for_step_count(*recovered, 3, Step::cosign_checkpoint, 1);
-    EXPECT_EQ(recover_from(*recovered, 3), Counts(1, 1));
+    const ReplicaId survivor = has_cosigned ? wait_for_first_cosigner(*recovered) : 3;
+    EXPECT_EQ(recover_from(*recovered, survivor), Counts(1, 1));
   }
 }
 
