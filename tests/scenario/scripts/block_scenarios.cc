@@ -35,7 +35,7 @@ void require_undisturbed_convergence(Script& script) {
 SharedBytes forge_block(Script& script) {
   const SharedBatch batch = script.make_batch();
   Bytes encoded = to_bytes(batch->encoded.get_view());
-  *std::ranges::search(encoded, batch->signature).begin() ^= 1;
+  *std::search(encoded.begin(), encoded.end(), batch->signature.begin(), batch->signature.end()) ^= 1;
   return compress_batches(std::vector{parse_batch(SharedBytes(std::move(encoded)))});
 }
 

@@ -208,7 +208,7 @@ LEMARK_SCENARIO(cosignatures_of_two_branches_form_no_certificate, 3) {
   script.crash_replicas(make_set({0}), CrashKind::kill);
   script.start_processes(make_set({0}));
   script.elect_leader(1);
-  script.wait_until([&] { return script.get_status(2).last_index > checkpoint.id.index; });
+  script.wait_until([&, index = checkpoint.id.index] { return script.get_status(2).last_index > index; });
   script.get_network().inject_packet(cosignature);
   script.run_for(1ms);
   LEMARK_REQUIRE(script.get_status(2).commit_index < checkpoint.id.index);
