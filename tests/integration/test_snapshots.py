@@ -61,12 +61,20 @@ def restart_r2_with_empty_disk(cluster):
 
 
 def elect_r2(cluster, client):
-    """Leaves r0 and r2 running. r0 has the shorter log, so only r2 can win."""
+    """Leaves r0 and r2 running. r0 has the shorter log, so only r2 can win the first election."""
     cluster.stop_replica("r0")
     wait_until(lambda: client.submit_transfer(make_transfer()).is_settled, "a transfer settles")
     cluster.kill_replicas("r1")
     cluster.start_replica("r0")
-    assert cluster.wait_for_leader() == "r2"
+
+    def is_r2_leader():
+        if cluster.wait_for_leader() == "r2":
+            return True
+        # Once r0 has caught up from r2, it can win a later election.
+        cluster.run_command("replica", "transfer-leadership", "--to", "r2", "--timeout", 3, check=False)
+        return False
+
+    wait_until(is_r2_leader, "r2 leads")
 
 
 def assert_retry_pays_nothing(cluster, client, transfer, receipt):
