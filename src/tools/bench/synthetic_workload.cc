@@ -181,11 +181,10 @@ class SyntheticWorkload final : public Workload {
           TransferRequest request = build_request(index);
           request.created_at = get_current_timestamp();
           request.currency = currency_.code;
-          (members_.*submit)(
-              accounts_[index].member_index, std::move(request),
-              [this, index, complete = std::move(complete)](const Result<TransferAnswer>& result) {
-                complete(find_setup_error(accounts_[index], result));
-              });
+          std::invoke(submit, members_, accounts_[index].member_index, std::move(request),
+                      [this, index, complete = std::move(complete)](const Result<TransferAnswer>& result) {
+                        complete(find_setup_error(accounts_[index], result));
+                      });
         });
   }
 
