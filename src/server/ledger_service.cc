@@ -19,11 +19,15 @@ void handle_get_consistency_proof(
   });
 }
 
-void handle_get_replica_status(ServiceContext& /*context*/,
+void handle_get_replica_status(ServiceContext& context,
                                UnaryCall<v1::GetReplicaStatusRequest, v1::GetReplicaStatusResponse>& call) {
   auto callback =
       call.create_callback<ReplicaStatus>([](const ReplicaStatus& status) { return to_proto(status); });
-  call.post_request([callback = std::move(callback)](Replica& replica) { callback(replica.get_status()); });
+  call.post_request([&context, callback = std::move(callback)](Replica& replica) {
+    ReplicaStatus status = replica.get_status();
+    context.record_status(status);
+    callback(std::move(status));
+  });
 }
 
 void handle_get_history(ServiceContext& /*context*/,

@@ -25,6 +25,7 @@ double to_seconds(timeval time) {
 
 Monitor::Monitor(ServiceContext& context, const PortProbe& port_probe)
     : context_(context), port_probe_(port_probe) {
+  context.record_status = std::bind_front(&Monitor::store_sample, this);
   const auto start_time = std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch());
   context.metrics.set_gauge("start_time_seconds", "Unix time at which the process started.",
                             start_time.count());

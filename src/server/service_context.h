@@ -22,6 +22,8 @@ struct ServiceContext {
   std::atomic<FormatVersion> format_version = initial_format_version;
   // How long the latest requests waited for the replica thread.
   std::atomic<Duration> handoff_delay{};
+  // Gets each status before a client does, so that the monitoring pages never show an older one.
+  std::function<void(const ReplicaStatus&)> record_status;
 
   // Throws Error(unavailable) while the replica is draining.
   void require_serving() const {
