@@ -69,6 +69,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [bank-traffic](bank-traffic.md) | Measuring what banks send, on several sites |
 | [baseline](baseline.md) | The first complete, untuned version |
 | [release-figures](release-figures.md) | Every figure of release 1.0.0, with its hosts and commits |
+| [one-host-comparison](one-host-comparison.md) | The new data path against 1.0.0 on one host, and a misbehaving member |
 | [throughput](throughput.md) | The first tuning of throughput and latency |
 | [write-path-cost](write-path-cost.md) | The write path's CPU cost |
 | [seven-machine-latency](seven-machine-latency.md) | The p99 at 200,000/s on seven machines |

@@ -226,7 +226,7 @@ benchmarks/long_history.py --directory D --archive-directory A --fill-rate 33000
 | Peak transfers/s without payloads | 467,000 (425,000) | 410,000 (407,000) | 355,000 (325,000) |
 | The same on an empty cluster | 568,000 (522,000) | 485,000 (463,000) | 503,000 (496,000) |
 
-![Memory, disk, restart time and throughput by history size](../docs/long-history.svg)
+![Memory, disk, restart time and throughput by history size](long-history.svg)
 
 | Goal | Result |
 |---|---|
