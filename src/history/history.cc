@@ -99,7 +99,7 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
   const uint64_t loss_count = store_.get_catalog().get_loss_count();
   const UnsealedSegments unsealed = get_unsealed_segments();
   // Read before the records, so that a range that is filled meanwhile is either searched or reported.
-  const std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
+  std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
   ReferenceFinder finder(search);
   const auto search_unsealed = [&] {
     return std::ranges::any_of(
@@ -109,8 +109,15 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
         });
   };
   const auto search_sealed = [&] { return finder.search_sealed_segments(store_, reference_tree_); };
-  if (search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed()) {
-    return finder.take_result();
+  const bool is_found =
+      search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed();
+  std::optional<ReceiptRange> result = finder.take_result();
+  if (is_found && result) {
+    if (search.created_at.min_time == search.created_at.max_time) return result;
+    // A range that the search has skipped may hold another use, which would take precedence.
+    std::erase_if(missing_ranges, [&, index = result->first_index](IndexRange range) {
+      return search.is_forward() ? range.first_index > index : range.last_index < index;
+    });
   }
   if (!missing_ranges.empty()) {
     throw_error(ErrorCode::unavailable, "entries {} to {} are not in this replica's history yet",
@@ -119,7 +126,7 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
   if (store_.get_catalog().get_loss_count() != loss_count) {
     throw_error(ErrorCode::unavailable, "the catalog lost a page during the search");
   }
-  return finder.take_result();
+  return result;
 }
 
 std::optional<Timestamp> History::find_latest_created_at(TimeRange range) const {

@@ -54,6 +54,16 @@ class RebuildTest : public testing::Test {
   TestReplica replica_{file_system_, get_chain(), 32, 2};
 };
 
+TEST_F(RebuildTest, MatchBeyondMissingHistoryIsNoAnswer) {
+  const size_t number = get_chain().transfer_indexes.size() - 1;
+  const std::string reference = fmt::format("r{}", number);
+  const Timestamp created_at = test_time + number;
+  const History& history = *replica_.history;
+  EXPECT_TRUE(history.find_reference({"bank01", reference}));
+  EXPECT_TRUE(history.find_reference({"bank01", reference, {created_at, created_at}}));
+  EXPECT_ERROR(history.find_reference({"bank01", reference, {1, created_at}}), unavailable, "entries 1 to");
+}
+
 TEST_F(RebuildTest, MissingHistoryIsUnavailableUntilItIsBackfilledFromAPeer) {
   EXPECT_THAT(replica_.history->get_missing_ranges(), testing::ElementsAre(gap_));
   EXPECT_ERROR(replica_.history->find_reference({"bank01", "absent"}), unavailable, "entries 1 to");
