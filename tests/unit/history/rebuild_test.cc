@@ -55,9 +55,10 @@ class RebuildTest : public testing::Test {
 };
 
 TEST_F(RebuildTest, MatchBeyondMissingHistoryIsNoAnswer) {
-  const size_t number = get_chain().transfer_indexes.size() - 1;
-  const std::string reference = fmt::format("r{}", number);
-  const Timestamp created_at = test_time + number;
+  const Leaf leaf = parse_leaf(get_chain().leaves[get_chain().transfer_indexes.back()]);
+  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
+  const std::string reference(fields.reference);
+  const Timestamp created_at = fields.created_at;
   const History& history = *replica_.history;
   EXPECT_TRUE(history.find_reference({"bank01", reference}));
   EXPECT_TRUE(history.find_reference({"bank01", reference, {created_at, created_at}}));
