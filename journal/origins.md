@@ -61,3 +61,10 @@ A UUID names one payment at any age, so clients look it up first. With a read ba
 The submission already carries the lookup's commit index, and the leader refuses it if the reference was used later. So an absence may be stale, and the
 C++ client now asks only its origin (c79061c). Not built: the lookup inside the origin's intake, which would save the remaining round trip and
 serve Python and payment files too.
+
+## What 100,000 seeds found
+
+- Seed 68908: a replica that had just installed a snapshot answered a status by reference with an earlier use, because the later one lay in a gap of its history.
+  A search now fails if it skipped a gap before its match.
+- Seeds 26026, 39640, 47224 and 58432 still fail with `leader_ignored_clients`. In the two that I read, a correct leader committed nothing for several seconds after faults,
+  until the followers' complaints replaced it. In 47224 it had just staged a change of voters that excludes it. The cause is not isolated.
