@@ -9,7 +9,6 @@ constexpr size_t max_queued_bytes = size_t{256} << 20;
 // About 170 MB of segments that cannot be written.
 constexpr uint64_t max_closed_entry_count = uint64_t{1} << 20;
 constexpr Duration retry_interval = std::chrono::milliseconds(500);
-constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 constexpr Duration max_archive_backoff = std::chrono::seconds(8);
 
 }  // namespace
@@ -173,9 +172,6 @@ HistoryStatus HistoryIndexer::get_status() const {
 }
 
 std::string HistoryIndexer::describe_health_problem() const {
-  if (runtime_.environment.get_read_stall_duration() > max_healthy_read_duration) {
-    return "a read of the local disk has not returned";
-  }
   const HistoryStatus status = get_status();
   if (status.missing_entry_count > 0) {
     return fmt::format("backfilling {} entries of history", status.missing_entry_count);

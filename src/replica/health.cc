@@ -5,11 +5,17 @@ namespace {
 
 // In multiples of max_uncommitted_entry_count.
 constexpr uint64_t max_healthy_lag_factor = 8;
+constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 
 }  // namespace
 
 std::string describe_health_problem(const ReplicaComponents& components) {
   const Consensus& consensus = components.consensus;
+  // This comes first, since a hung read also causes several of the problems below.
+  if (components.history_queries.is_blocked_by_hung_read() ||
+      components.runtime.environment.get_read_stall_duration() > max_healthy_read_duration) {
+    return "a read of the local disk has not returned";
+  }
   if (const LogIndex index = components.snapshot_fetcher.get_target_index(); index != 0) {
     return fmt::format("fetching the snapshot at index {}", index);
   }
@@ -48,8 +54,6 @@ std::string describe_health_problem(const ReplicaComponents& components) {
   if (components.snapshotter.is_repairing()) return "repairing the duplicate window from a peer";
   if (!components.replay_check.is_finished()) return "loading the duplicate window";
   if (!components.log_writer.has_space_for_writes()) return "the data directory's disk is nearly full";
-  if (components.history_queries.is_blocked_by_hung_read())
-    return "a read of the local disk has not returned";
   return components.history_indexer.describe_health_problem();
 }
 
