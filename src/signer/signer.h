@@ -3,26 +3,11 @@
 #include <memory>
 #include <optional>
 
-#include "common/types.h"
-#include "crypto/signature.h"
-#include "io/file_system.h"
+#include "signer/state_file.h"
 
 namespace lemark {
 
-// The promises that a replica has made with its key.
-struct SignerState {
-  Term term = 0;
-  ReplicaId vote = no_replica;
-  EntryId mark;            // The checkpoint that the replica must hold before it votes or answers.
-  EntryId highest_signed;  // Never lowered.
-
-  bool operator==(const SignerState&) const = default;
-  static auto tie_fields(auto& self) {
-    return std::tie(self.term, self.vote, self.mark, self.highest_signed);
-  }
-};
-
-// The signer directory: `key.pem`, and `state` with two checksummed slots that are written alternately.
+// The signer directory: `key.pem` and `state`.
 class Signer {
  public:
   // Writes the key and the initial state. Throws if `directory` already has either file.
@@ -38,10 +23,13 @@ class Signer {
   // The state at construction. Empty if it is lost: missing, corrupt, or restored from a copy.
   const std::optional<SignerState>& get_initial_state() const;
 
+  // Whether the latest save had an attachment, also if an earlier process made it.
+  bool has_attachments() const;
+
   // Both are durable on return. One thread at a time calls them.
-  void save_state(const SignerState& state);
+  void save_state(const SignerState& state, const StateAttachment& attachment = {});
   // Later starts find the state lost, until the next save_state.
-  void discard_state();
+  void discard_state(const StateAttachment& attachment = {});
 
  private:
   struct State;

@@ -96,6 +96,72 @@ struct SaveScenario {
 
 TEST(SignerFaultTest, KeepsEverySavedStateUnderEveryFault) { run_fault_sweep<SaveScenario>(4); }
 
+// The sizes vary between one and three blocks, so that a record overwrites parts of older ones.
+StateAttachment make_attachment(uint64_t number) {
+  return {Bytes(1 + number * 3001 % 10'000, static_cast<uint8_t>(number)), 80 << 10};
+}
+
+std::optional<std::vector<Bytes>> load_attachments(FileSystem& file_system) {
+  return StateFile::load_attachments(file_system, "/signer", make_replica_key(0).get_public_key());
+}
+
+TEST_F(SignerTest, KeepsTheLatestAttachmentsDespiteOneCorruptByte) {
+  EXPECT_EQ(load_attachments(file_system_), std::nullopt);
+  for (uint64_t offset = 0; offset < make_attachment(0).ring_bytes; offset += 1021) {
+    {
+      Signer signer(file_system_, "/signer");
+      for (uint64_t number = 1; number <= 9; ++number)
+        signer.save_state(make_state(Term(number)), make_attachment(number));
+    }
+    file_system_.corrupt_byte("/signer/state", offset);
+    const auto attachments = load_attachments(file_system_).value();
+    ASSERT_THAT(std::vector(attachments.end() - 2, attachments.end()),
+                testing::ElementsAre(make_attachment(8).content, make_attachment(9).content));
+    ASSERT_EQ(load_state(file_system_), make_state(Term(9))) << offset;
+  }
+  EXPECT_TRUE(Signer(file_system_, "/signer").has_attachments());
+  file_system_.restore_directory("/signer", file_system_.copy_directory("/signer"));
+  EXPECT_EQ(load_attachments(file_system_), std::nullopt);
+}
+
+TEST_F(SignerTest, TruncatedFileWithAttachmentsIsLost) {
+  {
+    Signer signer(file_system_, "/signer");
+    for (uint64_t number = 1; number <= 3; ++number)
+      signer.save_state(make_state(Term(number)), make_attachment(number));
+  }
+  file_system_.open_file("/signer/state", OpenMode::read_write)->truncate_to(16384);
+  EXPECT_EQ(load_state(file_system_), std::nullopt);
+}
+
+struct AttachmentScenario {
+  explicit AttachmentScenario(SimulatedFileSystem& disk) : file_system(disk) {
+    Signer::initialize_directory(file_system, "/signer", make_replica_key(0));
+  }
+  void run() {
+    Signer signer(file_system, "/signer");
+    for (; saved_count < 8; ++saved_count)
+      signer.save_state(make_state(Term(saved_count + 1)), make_attachment(saved_count + 1));
+  }
+  void check() {
+    const auto attachments = load_attachments(file_system);
+    if (!attachments) {
+      EXPECT_EQ(saved_count, 0);
+      EXPECT_EQ(load_state(file_system), SignerState{});
+      return;
+    }
+    const uint64_t number = attachments->back()[0];
+    EXPECT_THAT(number, testing::AnyOf(saved_count, saved_count + 1));
+    EXPECT_EQ(attachments->back(), make_attachment(number).content);
+    EXPECT_EQ(load_state(file_system), make_state(Term(number)));
+  }
+
+  SimulatedFileSystem& file_system;
+  uint64_t saved_count = 0;
+};
+
+TEST(SignerFaultTest, KeepsAStateOnlyWithItsAttachment) { run_fault_sweep<AttachmentScenario>(4); }
+
 TEST(PosixSignerTest, LocksTheDirectoryAndDetectsACopy) {
   const TemporaryDirectory directory;
   FileSystem& file_system = get_posix_file_system();
