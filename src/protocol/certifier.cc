@@ -96,6 +96,12 @@ void Certifier::learn_certificate(const CommitCertificate& certificate, const Ca
   apply_certificates();
 }
 
+void Certifier::observe_leader_commit(ReplicaId leader, EntryId commit_id) {
+  if (commit_id >= consensus_.get_commit_id() || !log_.get_certificate()) return;
+  if (std::exchange(stale_leader_commit_id_, commit_id) == commit_id)
+    messenger_.send_message(leader, CertificateNotice{*log_.get_certificate()});
+}
+
 void Certifier::apply_certificates() {
   auto entry = early_certificates_.upper_bound(consensus_.get_last_checkpoint().id);
   while (entry != early_certificates_.begin()) {

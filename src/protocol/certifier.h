@@ -36,6 +36,9 @@ class Certifier : public Component {
   // Verifies `certificate` if it is useful, and commits on it once the log holds its checkpoint.
   // Throws Error(bad_signature).
   void learn_certificate(const CommitCertificate& certificate, const Cause& cause);
+  // Sends the certificate to a leader that keeps announcing `commit_id` although this replica has passed it.
+  // If the leader has missed the co-signatures, nobody repeats them, because their signers have committed.
+  void observe_leader_commit(ReplicaId leader, EntryId commit_id);
   // Commits on the highest verified certificate whose checkpoint is in the log.
   void apply_certificates();
 
@@ -86,6 +89,7 @@ class Certifier : public Component {
   std::map<EntryId, VerifiedCertificate> early_certificates_;  // For checkpoints not yet in the log.
   std::map<EntryId, SignatureSet> cosignatures_;
   std::map<ReplicaId, PeerSignatures> peers_;
+  std::optional<EntryId> stale_leader_commit_id_;
   CoSignature last_cosignature_;
   Duration last_send_time_{};
 };

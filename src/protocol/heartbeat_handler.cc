@@ -22,6 +22,8 @@ void HeartbeatHandler::handle_message(const Cause& cause, const Heartbeat& messa
     if (consensus_.get_role() != Role::follower) consensus_.step_down();
     leader_monitor_.record_heartbeat(message);
     election_.acknowledge_leader();
+    certifier_.observe_leader_commit(cause.sender,
+                                     message.certificate ? message.certificate->checkpoint.id : EntryId{});
   }
   messenger_.send_message(cause.sender, build_heartbeat_reply());
 }

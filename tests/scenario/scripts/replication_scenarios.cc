@@ -31,6 +31,21 @@ LEMARK_SCENARIO(replies_without_cosignature_commit_nothing, 3) {
   script.wait_until([&] { return script.get_status(0).commit_index > id.index; });
 }
 
+// The followers commit without the leader, which lacks only their co-signatures and cannot sign itself.
+LEMARK_SCENARIO(leader_that_missed_cosignatures_learns_the_certificate, 3) {
+  script.start_cluster(3);
+  script.get_host(0).get_queues().set_stalled(JobQueue::signer, true);
+  script.drop_messages<CoSignature>(all_replicas, make_set({0}));
+  const EntryId id = script.append_batch(0, script.make_batch());
+  script.wait_until([&] {
+    return script.get_status(1).commit_index > id.index && script.get_status(2).commit_index > id.index;
+  });
+  script.clear_message_rules();
+  script.run_for(4 * script.get_options().replica.heartbeat_interval);
+  LEMARK_REQUIRE(script.get_status(0).commit_index > id.index && script.get_status(0).term == id.term);
+  script.get_host(0).get_queues().set_stalled(JobQueue::signer, false);
+}
+
 // CCF issue 6016. A stale resend must not truncate entries that do not conflict.
 LEMARK_SCENARIO(stale_resend_truncates_nothing, 3) {
   script.start_cluster(5);
