@@ -8,7 +8,7 @@
 #include "receipt/receipt.h"
 #include "simulation/snapshot_forgery.h"
 #include "snapshot/snapshot_store.h"
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 
 namespace lemark::adversary {
 namespace {
@@ -16,29 +16,29 @@ namespace {
 using Json = nlohmann::json;
 using Path = std::filesystem::path;
 
-struct LogSegment {
+struct LogFile {
   LogIndex first_index = 0;
   std::vector<LogRecord> records;
 };
 
 Path get_log_path(const ServerConfig& config, LogIndex first_index) {
-  return config.replica.data_directory / "log" / format_log_segment_name(first_index);
+  return config.replica.data_directory / "log" / format_log_file_name(first_index);
 }
 
-std::vector<LogSegment> read_log(const ServerConfig& config) {
+std::vector<LogFile> read_log(const ServerConfig& config) {
   FileSystem& file_system = get_posix_file_system();
-  std::vector<LogSegment> segments;
-  for (const LogIndex index : list_log_segments(file_system, config.replica.data_directory / "log")) {
-    LogSegment& segment = segments.emplace_back(LogSegment{index});
-    LogSegmentReader reader(file_system.open_file(get_log_path(config, index), OpenMode::read_only), index);
+  std::vector<LogFile> segments;
+  for (const LogIndex index : list_log_files(file_system, config.replica.data_directory / "log")) {
+    LogFile& segment = segments.emplace_back(LogFile{index});
+    LogFileReader reader(file_system.open_file(get_log_path(config, index), OpenMode::read_only), index);
     while (auto record = reader.read_record()) segment.records.push_back(std::move(*record));
   }
   return segments;
 }
 
-void write_log_segment(const ServerConfig& config, const LogSegment& segment) {
+void write_log_file(const ServerConfig& config, const LogFile& segment) {
   Bytes content;
-  encode_segment_header(segment.first_index, content);
+  encode_log_file_header(segment.first_index, content);
   for (const LogRecord& record : segment.records) encode_log_record(record, segment.first_index, 0, content);
   replace_file(get_posix_file_system(), get_log_path(config, segment.first_index), content);
 }
@@ -53,9 +53,9 @@ bool has_transfer(const LogRecord& record) {
 // last.
 DiskAttack make_log_attack(const std::function<void(std::vector<LogRecord>&, ptrdiff_t)>& edit_records) {
   return [edit_records](const ServerConfig& config, RandomSource& random) -> Json {
-    std::vector<LogSegment> segments = read_log(config);
-    std::vector<std::pair<LogSegment*, ptrdiff_t>> candidates;
-    for (LogSegment& segment : segments) {
+    std::vector<LogFile> segments = read_log(config);
+    std::vector<std::pair<LogFile*, ptrdiff_t>> candidates;
+    for (LogFile& segment : segments) {
       for (ptrdiff_t position = 0; position + 3 < std::ssize(segment.records); ++position) {
         if (has_transfer(segment.records[position])) candidates.emplace_back(&segment, position);
       }
@@ -64,7 +64,7 @@ DiskAttack make_log_attack(const std::function<void(std::vector<LogRecord>&, ptr
     const auto [segment, position] = random.draw_element(candidates);
     const FrameHeader header = std::get<SharedFrame>(segment->records[position])->header;
     edit_records(segment->records, position);
-    write_log_segment(config, *segment);
+    write_log_file(config, *segment);
     return {{"first_index", header.first_index}};
   };
 }
@@ -105,7 +105,7 @@ void swap_frames(std::vector<LogRecord>& records, ptrdiff_t position) {
 Json truncate_log(const ServerConfig& config, RandomSource& random) {
   const Json edit =
       make_log_attack([](auto& records, ptrdiff_t position) { records.resize(position); })(config, random);
-  for (const LogSegment& segment : read_log(config)) {
+  for (const LogFile& segment : read_log(config)) {
     if (segment.first_index > edit["first_index"])
       std::filesystem::remove(get_log_path(config, segment.first_index));
   }
@@ -113,12 +113,12 @@ Json truncate_log(const ServerConfig& config, RandomSource& random) {
 }
 
 Json swap_log_segments(const ServerConfig& config, RandomSource& random) {
-  std::vector<LogSegment> segments = read_log(config);
+  std::vector<LogFile> segments = read_log(config);
   if (segments.size() < 3) throw_error(ErrorCode::not_found, "the log has fewer than 3 segments");
   const size_t position = random.draw_in_range(0, segments.size() - 3);
   std::swap(segments[position].records, segments[position + 1].records);
-  write_log_segment(config, segments[position]);
-  write_log_segment(config, segments[position + 1]);
+  write_log_file(config, segments[position]);
+  write_log_file(config, segments[position + 1]);
   return {{"first_index", segments[position].first_index}};
 }
 
@@ -235,7 +235,7 @@ Json assemble_receipts(const ServerConfig& config, RandomSource& /*random*/) {
   tree.append_leaf_hash(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis))));
   SharedFrame last_frame;
   CommitCertificate last_certificate;
-  for (const LogSegment& segment : read_log(config)) {
+  for (const LogFile& segment : read_log(config)) {
     for (const LogRecord& record : segment.records) {
       if (const auto* certificate = std::get_if<CommitCertificate>(&record)) {
         last_certificate = *certificate;

@@ -76,7 +76,7 @@ StatusQuery make_query(const Sample& sample, std::string_view key_kind) {
 }
 
 bool run_benchmark(const Options& options) {
-  const auto context = std::make_shared<ClientContext>(load_history(options.connection), client_count);
+  const auto context = std::make_shared<ClientContext>(load_configurations(options.connection), client_count);
   const Identity identity = load_identity(options.connection, "auditor");
   Clients clients;
   while (clients.size() < client_count) {

@@ -1,4 +1,4 @@
-"""Splits each rule into its local and its history part, and checks the conventions that permit it."""
+"""Splits each rule into its local and its global part, and checks the conventions that permit it."""
 
 from dataclasses import dataclass
 
@@ -23,8 +23,8 @@ class SplitRule:
     rule: syntax.Rule
     local_conjuncts: tuple[Expression, ...]
     local_statements: tuple[Statement, ...]
-    history_conjuncts: tuple[Call, ...]
-    history_statements: tuple[Call, ...]
+    global_conjuncts: tuple[Call, ...]
+    global_statements: tuple[Call, ...]
 
 
 class EffectAnalysis:
@@ -99,7 +99,7 @@ def check_local_part(analysis: EffectAnalysis, code: object, location: str) -> N
     check_self_only(analysis, code, location)
 
 
-def check_history_call(analysis: EffectAnalysis, call: Call, location: str) -> None:
+def check_global_call(analysis: EffectAnalysis, call: Call, location: str) -> None:
     require(
         not analysis.find_effects(call.arguments).used_variables,
         location,
@@ -152,8 +152,8 @@ def split_rule(analysis: EffectAnalysis, rule: syntax.Rule) -> SplitRule:
         location,
         "a rule must not return early",
     )
-    history_conjuncts = select_calls(rule.conjuncts, "was_")
-    history_statements = select_calls(rule.body, "record_")
+    global_conjuncts = select_calls(rule.conjuncts, "was_")
+    global_statements = select_calls(rule.body, "record_")
     search_bounds = select_calls(rule.conjuncts, "is_explored_")
     for bound in search_bounds:
         require(
@@ -161,10 +161,10 @@ def split_rule(analysis: EffectAnalysis, rule: syntax.Rule) -> SplitRule:
             location,
             f"no ENABLE_* constant lifts {syntax.format_expression(bound)}, so traces must meet it too",
         )
-    skipped_conjuncts = history_conjuncts + search_bounds
+    skipped_conjuncts = global_conjuncts + search_bounds
     local_conjuncts = tuple(conjunct for conjunct in rule.conjuncts if conjunct not in skipped_conjuncts)
-    local_statements = tuple(statement for statement in rule.body if statement not in history_statements)
+    local_statements = tuple(statement for statement in rule.body if statement not in global_statements)
     check_local_part(analysis, local_conjuncts + local_statements, location)
-    for call in history_conjuncts + history_statements:
-        check_history_call(analysis, call, location)
-    return SplitRule(rule, local_conjuncts, local_statements, history_conjuncts, history_statements)
+    for call in global_conjuncts + global_statements:
+        check_global_call(analysis, call, location)
+    return SplitRule(rule, local_conjuncts, local_statements, global_conjuncts, global_statements)

@@ -269,7 +269,7 @@ class Emitter:
         if self.is_explaining:
             parameters.insert(0, "Observations& observations")
         if effects.used_variables:
-            part = "Local" if LOCAL_VARIABLE in effects.used_variables else "History"
+            part = "Local" if LOCAL_VARIABLE in effects.used_variables else "Global"
             qualifier = "" if effects.is_writing else "const "
             parameters.insert(0, f"{qualifier}{part if self.is_for_traces else ''}State& state")
         return_type = {None: "void", syntax.BOOLEAN: "bool"}.get(function.return_type, "Value")

@@ -26,7 +26,7 @@ class TraceOutput:
         self.analysis = EffectAnalysis(model)
         self.emitter = Emitter(self.analysis, is_for_traces=True)
         self.rules = [split_rule(self.analysis, rule) for rule in model.rules]
-        self.assumptions = [get_assumption(call) for rule in self.rules for call in rule.history_conjuncts]
+        self.assumptions = [get_assumption(call) for rule in self.rules for call in rule.global_conjuncts]
         for call in self.assumptions:
             require(call.name in model.functions, "spec/gaps.m", f"the function {call.name} is missing")
         all_code = [model.rules, model.start_state, list(model.functions.values())]
@@ -53,8 +53,8 @@ class TraceOutput:
         lines += emitter.emit_record(
             "LocalState", [syntax.Variable("replica", local_type.element_type)], "CheckContext"
         )
-        history_variables = [variable for variable in self.model.variables if variable.name != LOCAL_VARIABLE]
-        return lines + emitter.emit_record("HistoryState", history_variables, "CheckContext")
+        global_variables = [variable for variable in self.model.variables if variable.name != LOCAL_VARIABLE]
+        return lines + emitter.emit_record("GlobalState", global_variables, "CheckContext")
 
     def compute_layout_digest(self) -> str:
         """A validator checkpoint names its state version by this digest."""
@@ -80,17 +80,17 @@ class TraceOutput:
         for signature, emit_case in [
             ("void check_local_guard(const LocalState& state", self.emit_local_guard),
             ("void apply_local_effect(LocalState& state", self.emit_local_effect),
-            ("bool evaluate_history_guard(const HistoryState& state", self.emit_history_test),
-            ("void check_history_guard(const HistoryState& state", self.emit_history_guard),
-            ("bool assume_history_guard(HistoryState& state", self.emit_assumptions),
-            ("void apply_history_effect(HistoryState& state", self.emit_history_effect),
+            ("bool evaluate_global_guard(const GlobalState& state", self.emit_global_test),
+            ("void check_global_guard(const GlobalState& state", self.emit_global_guard),
+            ("bool assume_global_guard(GlobalState& state", self.emit_assumptions),
+            ("void apply_global_effect(GlobalState& state", self.emit_global_effect),
         ]:
             lines += self.emit_dispatcher(signature, emit_case)
         return [*lines, "}"]
 
     def emit_functions(self) -> list[str]:
         parts = [
-            (split.local_conjuncts, split.local_statements, split.history_conjuncts, split.history_statements)
+            (split.local_conjuncts, split.local_statements, split.global_conjuncts, split.global_statements)
             for split in self.rules
         ]
         roots = [parts, self.assumptions, [function.body for function in self.exported_functions]]
@@ -123,23 +123,23 @@ class TraceOutput:
     def emit_local_effect(self, split: SplitRule) -> list[str]:
         return self.emitter.emit_statements(split.local_statements)
 
-    def emit_history_condition(self, call: syntax.Call) -> str:
+    def emit_global_condition(self, call: syntax.Call) -> str:
         return f"is_true_or_pruned(state, [&] {{ return {self.emitter.emit_call(call)}; }})"
 
-    def emit_history_test(self, split: SplitRule) -> list[str]:
+    def emit_global_test(self, split: SplitRule) -> list[str]:
         return [
-            f"if (!{self.emit_history_condition(call)}) return false;" for call in split.history_conjuncts
+            f"if (!{self.emit_global_condition(call)}) return false;" for call in split.global_conjuncts
         ]
 
-    def emit_history_guard(self, split: SplitRule) -> list[str]:
-        return [self.emitter.emit_check(call, "", "check_assertion") for call in split.history_conjuncts]
+    def emit_global_guard(self, split: SplitRule) -> list[str]:
+        return [self.emitter.emit_check(call, "", "check_assertion") for call in split.global_conjuncts]
 
     def emit_assumptions(self, split: SplitRule) -> list[str]:
         return [
-            f"if (!{self.emit_history_condition(call)} && !{self.emitter.emit_call(get_assumption(call))}) "
+            f"if (!{self.emit_global_condition(call)} && !{self.emitter.emit_call(get_assumption(call))}) "
             "return false;"
-            for call in split.history_conjuncts
+            for call in split.global_conjuncts
         ]
 
-    def emit_history_effect(self, split: SplitRule) -> list[str]:
-        return self.emitter.emit_statements(split.history_statements)
+    def emit_global_effect(self, split: SplitRule) -> list[str]:
+        return self.emitter.emit_statements(split.global_statements)

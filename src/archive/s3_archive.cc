@@ -34,7 +34,7 @@ struct HttpRequest {
 };
 
 struct HttpResponse {
-  CURLcode transfer_code = CURLE_OK;
+  CURLcode curl_code = CURLE_OK;
   long status = 0;
   Bytes body;
   size_t max_body_bytes = 0;
@@ -61,7 +61,7 @@ bool is_transient_failure(const HttpResponse& response) {
   constexpr std::array transient_codes{CURLE_SEND_ERROR, CURLE_RECV_ERROR, CURLE_GOT_NOTHING,
                                        CURLE_PARTIAL_FILE, CURLE_SEND_FAIL_REWIND};
   constexpr std::array<long, 6> transient_statuses{409, 429, 500, 502, 503, 504};
-  return std::ranges::count(transient_codes, response.transfer_code) > 0 ||
+  return std::ranges::count(transient_codes, response.curl_code) > 0 ||
          std::ranges::count(transient_statuses, response.status) > 0;
 }
 
@@ -183,7 +183,7 @@ class S3Archive final : public Archive {
     return handle;
   }
 
-  void set_common_options(CURL* handle, size_t transfer_bytes) const {
+  void set_common_options(CURL* handle, size_t body_bytes) const {
     const auto timeout_seconds = static_cast<long>(options_.timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options_.region).c_str());
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
@@ -191,7 +191,7 @@ class S3Archive final : public Archive {
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, min_bytes_per_second);
     curl_easy_setopt(handle, CURLOPT_TIMEOUT,
-                     timeout_seconds + static_cast<long>(transfer_bytes / min_archive_bytes_per_second));
+                     timeout_seconds + static_cast<long>(body_bytes / min_archive_bytes_per_second));
     curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response_bytes);
     curl_easy_setopt(handle, CURLOPT_READFUNCTION, copy_request_bytes);
   }
@@ -202,9 +202,9 @@ class S3Archive final : public Archive {
       std::this_thread::sleep_for(Duration(std::random_device()() % (base_retry_delay.count() << retry)));
       response = send_attempt(request);
     }
-    if (response.transfer_code != CURLE_OK) {
+    if (response.curl_code != CURLE_OK) {
       throw_error(ErrorCode::unavailable, "request to {} failed: {}", request.url,
-                  curl_easy_strerror(response.transfer_code));
+                  curl_easy_strerror(response.curl_code));
     }
     return response;
   }
@@ -228,8 +228,8 @@ class S3Archive final : public Archive {
       curl_easy_setopt(handle.get(), CURLOPT_INFILESIZE_LARGE,
                        static_cast<curl_off_t>(request.content.size()));
     }
-    response.transfer_code = curl_easy_perform(handle.get());
-    if (response.transfer_code != CURLE_OK) return response;
+    response.curl_code = curl_easy_perform(handle.get());
+    if (response.curl_code != CURLE_OK) return response;
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
     curl_easy_reset(handle.get());
     const std::lock_guard lock(mutex_);

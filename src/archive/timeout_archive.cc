@@ -186,8 +186,8 @@ class TimeoutArchive final : public Archive {
   }
 
   template <typename Call, typename Value = std::invoke_result_t<Call, Archive&>>
-  Value run_call(size_t transfer_bytes, Call call) {
-    const Duration timeout = timeout_ + std::chrono::seconds(transfer_bytes / min_archive_bytes_per_second);
+  Value run_call(size_t body_bytes, Call call) {
+    const Duration timeout = timeout_ + std::chrono::seconds(body_bytes / min_archive_bytes_per_second);
     if (auto value = try_call(timeout, std::move(call))) return std::move(*value);
     tracker_->postpone_probe(timeout_);
     throw_error(ErrorCode::unavailable, "no response within the timeout of {} ms",

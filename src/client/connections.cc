@@ -5,7 +5,7 @@
 namespace lemark {
 namespace {
 
-constexpr Duration history_refresh_interval = std::chrono::milliseconds(100);
+constexpr Duration configuration_refresh_interval = std::chrono::milliseconds(100);
 constexpr Duration poll_timeout = std::chrono::seconds(1);
 constexpr Duration poll_check_interval = std::chrono::milliseconds(10);
 // A program that ends sooner makes one TLS handshake, and not one per voter.
@@ -134,33 +134,32 @@ void Connections::poll_replicas() {
       if (status == nullptr) {
         was_poll_denied_ |= std::get<Error>(result).get_code() == ErrorCode::permission_denied;
       } else if (status->configuration_number > context_.get_configuration()->number) {
-        refresh_history(replica);
+        refresh_configurations(replica);
       }
     });
   }
   executor_.schedule_task(now + poll_check_interval, [this] { poll_replicas(); });
 }
 
-void Connections::refresh_history(ReplicaId replica) {
+void Connections::refresh_configurations(ReplicaId replica) {
   const TimePoint now = Clock::now();
   if (replica >= max_replica_count || now < next_refresh_times_[replica]) return;
   next_refresh_times_[replica] = TimePoint::max();
   v1::GetHistoryRequest request;
   request.set_first_number(context_.get_configuration()->number + 1);
-  auto adopt_page = [this, replica,
-                     first_number = request.first_number()](const Result<HistoryPage>& result) {
-    next_refresh_times_[replica] = Clock::now() + history_refresh_interval;
-    const auto* page = std::get_if<HistoryPage>(&result);
+  auto adopt_page = [this, replica, first_number = request.first_number()](const Result<LinkPage>& result) {
+    next_refresh_times_[replica] = Clock::now() + configuration_refresh_interval;
+    const auto* page = std::get_if<LinkPage>(&result);
     if (page == nullptr || page->links.empty()) return;
     try {
-      context_.extend_history(first_number, *page);
+      context_.extend_configurations(first_number, *page);
       next_refresh_times_[replica] = {};
     } catch (const Error&) {
       context_.get_tracker().record_failure(replica, Clock::now());
     }
   };
-  start_call<HistoryPage, v1::GetHistoryResponse>(replica, "Ledger/GetHistory", request, now + poll_timeout,
-                                                  std::move(adopt_page));
+  start_call<LinkPage, v1::GetHistoryResponse>(replica, "Ledger/GetHistory", request, now + poll_timeout,
+                                               std::move(adopt_page));
 }
 
 void Connections::confirm_refusal(uint64_t configuration_number, std::function<void(bool)> callback) {
@@ -182,7 +181,7 @@ void Connections::advance_refusal_check(ReplicaId replica, const Result<ReplicaS
   if (status != nullptr) {
     uint64_t& max_number = refusal_check_.max_configuration_number;
     max_number = std::max(max_number, status->configuration_number);
-    if (status->configuration_number > context_.get_configuration()->number) refresh_history(replica);
+    if (status->configuration_number > context_.get_configuration()->number) refresh_configurations(replica);
   }
   if ((refusal_check_.finished_replicas |= to_replica_set(replica)) != refusal_check_.voters) return;
   const RefusalCheck check = std::exchange(refusal_check_, {});

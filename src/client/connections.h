@@ -48,7 +48,7 @@ class Connections {
   bool is_polling() const { return is_polling_; }
   // Asks `replica` for configurations that the context lacks, unless a request to it is in progress or
   // recent.
-  void refresh_history(ReplicaId replica);
+  void refresh_configurations(ReplicaId replica);
   // A lagging replica refuses a new key unless the request names a later configuration. The refusal of a
   // request with `configuration_number` is final if a majority answers, and no replica reports a later one.
   void confirm_refusal(uint64_t configuration_number, std::function<void(bool is_final)> callback);

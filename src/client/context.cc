@@ -8,7 +8,7 @@
 namespace lemark {
 namespace {
 
-constexpr Duration history_reload_interval = std::chrono::milliseconds(10);
+constexpr Duration configuration_reload_interval = std::chrono::milliseconds(10);
 constexpr Duration history_retry_interval = std::chrono::seconds(1);
 constexpr Duration max_poll_interval = std::chrono::microseconds(250);
 
@@ -47,25 +47,25 @@ ClientContext::ClientContext(ConfigurationHistory history, size_t thread_count, 
 
 ClientContext::~ClientContext() = default;
 
-std::shared_ptr<const ConfigurationHistory> ClientContext::get_history() const {
-  const std::lock_guard lock(history_mutex_);
+std::shared_ptr<const ConfigurationHistory> ClientContext::get_configurations() const {
+  const std::lock_guard lock(configurations_mutex_);
   return view_.history;
 }
 
 std::shared_ptr<const Configuration> ClientContext::get_configuration() const {
-  const auto history = get_history();
+  const auto history = get_configurations();
   return {history, &history->get_latest()};
 }
 
-void ClientContext::extend_history(uint64_t first_number, const HistoryPage& page) {
-  const std::lock_guard lock(history_mutex_);
+void ClientContext::extend_configurations(uint64_t first_number, const LinkPage& page) {
+  const std::lock_guard lock(configurations_mutex_);
   if (first_number + page.links.size() <= view_.history->get_latest().number + 1) return;
   ConfigurationHistory history = *view_.history;
   history.append_page(first_number, page);
-  adopt_history(std::move(history));
+  adopt_configurations(std::move(history));
 }
 
-void ClientContext::adopt_history(ConfigurationHistory history) {
+void ClientContext::adopt_configurations(ConfigurationHistory history) {
   if (has_new_recovery(history, *view_.history)) {
     view_.commit_index = create_index_ ? create_index_(history) : std::make_shared<std::atomic<LogIndex>>(0);
     view_.certificates = std::make_shared<CertificateCache>();
@@ -75,17 +75,17 @@ void ClientContext::adopt_history(ConfigurationHistory history) {
 }
 
 void ClientContext::follow_history_file(std::filesystem::path path, IndexFactory create_index) {
-  const std::lock_guard lock(history_mutex_);
+  const std::lock_guard lock(configurations_mutex_);
   history_path_ = std::move(path);
   create_index_ = std::move(create_index);
   next_reload_time_ = TimePoint();
 }
 
-void ClientContext::reload_history_file() {
+void ClientContext::reload_configurations() {
   const TimePoint now = Clock::now();
   if (now < next_reload_time_.load()) return;
-  next_reload_time_ = now + history_reload_interval;
-  const std::lock_guard lock(history_mutex_);
+  next_reload_time_ = now + configuration_reload_interval;
+  const std::lock_guard lock(configurations_mutex_);
   std::error_code error;
   const std::pair version{std::filesystem::last_write_time(history_path_, error),
                           std::filesystem::file_size(history_path_, error)};
@@ -97,11 +97,11 @@ void ClientContext::reload_history_file() {
     return;
   }
   history_file_version_ = version;
-  if (has_new_recovery(*history, *view_.history)) adopt_history(std::move(*history));
+  if (has_new_recovery(*history, *view_.history)) adopt_configurations(std::move(*history));
 }
 
 ClientContext::LedgerView ClientContext::get_view() const {
-  const std::lock_guard lock(history_mutex_);
+  const std::lock_guard lock(configurations_mutex_);
   return view_;
 }
 
@@ -116,7 +116,7 @@ std::shared_ptr<const CommitCertificate> ClientContext::verify_certificate(
 }
 
 LogIndex ClientContext::get_commit_index() const {
-  const std::lock_guard lock(history_mutex_);
+  const std::lock_guard lock(configurations_mutex_);
   return *view_.commit_index;
 }
 

@@ -34,9 +34,9 @@ class ClientContext {
   // The latest known configuration.
   std::shared_ptr<const Configuration> get_configuration() const;
   // Genesis and the later configurations that the clients have verified.
-  std::shared_ptr<const ConfigurationHistory> get_history() const;
+  std::shared_ptr<const ConfigurationHistory> get_configurations() const;
   // Verifies and adopts the new links of `page`. Throws an Error if one does not verify.
-  void extend_history(uint64_t first_number, const HistoryPage& page);
+  void extend_configurations(uint64_t first_number, const LinkPage& page);
   // From now on, adopts a disaster recovery as soon as the history file at `path` has it. No replica can
   // report one, since all get new keys. `create_index` replaces the constructor's `commit_index` then.
   void follow_history_file(std::filesystem::path path, IndexFactory create_index = {});
@@ -53,7 +53,7 @@ class ClientContext {
   // For the library's own use.
   http2::EventLoop& assign_event_loop();
   // Reads the followed file if it has changed. Most calls return at once.
-  void reload_history_file();
+  void reload_configurations();
   ReplicaTracker& get_tracker() { return *tracker_; }
 
  private:
@@ -66,11 +66,11 @@ class ClientContext {
 
   LedgerView get_view() const;
   // Requires the lock.
-  void adopt_history(ConfigurationHistory history);
+  void adopt_configurations(ConfigurationHistory history);
 
   std::atomic<std::chrono::steady_clock::time_point> next_reload_time_ =
       std::chrono::steady_clock::time_point::max();
-  mutable std::mutex history_mutex_;  // Guards the next four.
+  mutable std::mutex configurations_mutex_;  // Guards the next four.
   LedgerView view_;
   std::filesystem::path history_path_;
   std::pair<std::filesystem::file_time_type, uintmax_t> history_file_version_;  // Its time and size.

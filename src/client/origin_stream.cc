@@ -203,7 +203,7 @@ void OriginStream::handle_response(const v1::SubmitResponse& response) {
       handle_failure(*error);
     }
   } catch (const Error& error) {
-    connections_.refresh_history(replica);  // The certificate may name a new configuration.
+    connections_.refresh_configurations(replica);  // The certificate may name a new configuration.
     tracker_.record_redirect(replica, no_replica);
     if (has_origins()) bypass_.bypass_replica(replica, Clock::now());
     handle_failure(create_bad_answer_error(replica, error));

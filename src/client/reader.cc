@@ -66,7 +66,7 @@ TransferAnswer verify_status_answer(ClientContext& context, const StatusQuery& q
   // A resume checkpoint can have the ID of the first entry that its recovery discarded.
   if (const auto* id = std::get_if<EntryId>(&query.key);
       id != nullptr &&
-      std::ranges::count(list_recoveries(*context.get_history()), *id, &Recovery::resume_id) > 0) {
+      std::ranges::count(list_recoveries(*context.get_configurations()), *id, &Recovery::resume_id) > 0) {
     return {TransferStatus::invalid, *id};
   }
   if (answer.status != TransferStatus::committed || !query.include_receipt)
@@ -129,7 +129,7 @@ void Reader::admit_read(std::shared_ptr<ReadType> read) {
                                     fmt::format("the client has {} unanswered reads", max_read_count)));
   }
   read->deadline = Clock::now() + connections_.get_options().timeout;
-  connections_.get_context().reload_history_file();
+  connections_.get_context().reload_configurations();
   read->requested_commit_index = read->query.min_commit_index;
   read->query.min_commit_index =
       std::max(read->query.min_commit_index, connections_.get_context().get_commit_index());
@@ -159,7 +159,7 @@ void Reader::start_call(std::shared_ptr<ReadType> read) {
   auto query = read->query;
   if constexpr (std::is_same_v<ReadType, FeedRead>) {
     // The history can gain a disaster recovery between two attempts.
-    read->cursor_codec.emplace(*connections_.get_context().get_history());
+    read->cursor_codec.emplace(*connections_.get_context().get_configurations());
     try {
       if (query.cursor) query.cursor = read->cursor_codec->decode_cursor(*query.cursor);
     } catch (const Error& error) {
@@ -209,8 +209,8 @@ void Reader::handle_result(const std::shared_ptr<ReadType>& read, ReplicaId repl
   if (error.get_code() == ErrorCode::unavailable && replica != no_replica) {
     tracker.record_failure(replica, Clock::now());
     // The answer may name a new configuration, or a new configuration may have removed the replica.
-    connections_.refresh_history(replica);
-    connections_.refresh_history(tracker.select_replica(to_replica_set(replica), Clock::now()));
+    connections_.refresh_configurations(replica);
+    connections_.refresh_configurations(tracker.select_replica(to_replica_set(replica), Clock::now()));
   }
   if (Clock::now() >= attempt_deadline) {
     read->attempt_timeout = std::min(2 * read->attempt_timeout, max_attempt_timeout);
@@ -230,7 +230,7 @@ void Reader::retry_read(std::shared_ptr<ReadType> read, const Error& error) {
   }
   // A disaster recovery lowers the context's commit index.
   ClientContext& context = connections_.get_context();
-  context.reload_history_file();
+  context.reload_configurations();
   LogIndex& min_commit_index = read->query.min_commit_index;
   min_commit_index =
       std::max(read->requested_commit_index, std::min(min_commit_index, context.get_commit_index()));

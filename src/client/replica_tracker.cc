@@ -129,7 +129,7 @@ void ReplicaTracker::cancel_poll(ReplicaId replica) {
 void ReplicaTracker::update_leader(TimePoint now) {
   struct Support {
     ReplicaSet reporters = 0;
-    Term min_term = UINT64_MAX;
+    Term min_term = Term(UINT64_MAX);
   };
   std::array<Support, max_replica_count> supports;
   for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {

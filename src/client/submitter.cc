@@ -111,7 +111,7 @@ void Submitter::advance_state() {
   if (connections_.is_closed()) return fail_transfers(Connections::create_closed_error());
   if (batches_.empty() && queue_.is_empty()) return;
   const TimePoint now = Clock::now();
-  connections_.get_context().reload_history_file();
+  connections_.get_context().reload_configurations();
   stream_.maintain_stream(now);
   if (now >= next_check_time_) {
     check_deadlines(now);

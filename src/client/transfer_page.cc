@@ -4,7 +4,7 @@ namespace lemark {
 
 TransferPage verify_watch_answer(ClientContext& context, const WatchQuery& query, WatchAnswer answer,
                                  const CursorCodec& cursor_codec) {
-  if (cursor_codec != CursorCodec(*context.get_history()))
+  if (cursor_codec != CursorCodec(*context.get_configurations()))
     throw_error(ErrorCode::unavailable, "the query was sent before a disaster recovery");
   TransferPage page{.next_cursor = cursor_codec.encode_index(answer.next_cursor),
                     .is_at_end = answer.next_cursor == answer.commit_index,
@@ -34,7 +34,8 @@ SignedTransfer verify_signed_transfer(ClientContext& context, LogIndex index, Si
   if (receipt.get_index() != index || receipt.get_leaf().kind != EntryKind::transfer) {
     throw_error(ErrorCode::bad_signature, "the receipt is not that of a transfer at index {}", index);
   }
-  verify_authorization(*context.get_history(), receipt.get_transfer(), answer.payload, answer.authorization);
+  verify_authorization(*context.get_configurations(), receipt.get_transfer(), answer.payload,
+                       answer.authorization);
   return {receipt, std::move(answer.payload), std::move(answer.authorization)};
 }
 

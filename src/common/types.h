@@ -6,11 +6,14 @@
 #include <cstdint>
 #include <tuple>
 
+#include "common/term.h"
+
 namespace lemark {
 
-using Term = uint64_t;
 // Entry i is leaf i. Entry 0 is the genesis entry: term 0, committed by definition.
 using LogIndex = uint64_t;
+static_assert(!std::convertible_to<LogIndex, Term> && !std::convertible_to<Term, LogIndex> &&
+              !std::equality_comparable_with<Term, LogIndex>);
 
 // The N of the replica name "rN". An ID is below max_replica_count and is never reused.
 using ReplicaId = uint8_t;

@@ -20,7 +20,7 @@ void Consensus::observe_stamp(const Stamp& stamp) {
   observed_lamport_time_ = std::max(observed_lamport_time_, stamp.lamport_time);
 }
 
-void Consensus::record_step(Step step, std::initializer_list<uint64_t> arguments, const Cause& cause) {
+void Consensus::record_step(Step step, std::initializer_list<StepArgument> arguments, const Cause& cause) {
   ++stamp_.sequence;
   stamp_.lamport_time = std::max(stamp_.lamport_time, observed_lamport_time_) + 1;
   TraceEvent event{.step = step,
@@ -29,7 +29,7 @@ void Consensus::record_step(Step step, std::initializer_list<uint64_t> arguments
                              get_commit_id().index},
                    .stamp = stamp_,
                    .cause = cause};
-  std::copy(arguments.begin(), arguments.end(), event.arguments.begin());
+  std::ranges::transform(arguments, event.arguments.begin(), &StepArgument::value);
   trace_sink_.record_event(event);
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "consensus/quorum.h"
-#include "consensus/term_history.h"
+#include "consensus/term_runs.h"
 #include "receipt/checkpoint.h"
 #include "signer/signer.h"
 #include "trace/event.h"
@@ -43,7 +43,7 @@ class Consensus {
   // The checkpoint from which the latest disaster recovery resumed, or 0.
   LogIndex get_resume_index() const { return resume_index_; }
 
-  const TermHistory& get_terms() const { return terms_; }
+  const TermRuns& get_terms() const { return terms_; }
   EntryId get_last_id() const { return terms_.get_last_id(); }
   EntryId get_durable_id() const { return durable_id_; }
   EntryId get_commit_id() const { return checkpoints_.front().id; }
@@ -114,7 +114,7 @@ class Consensus {
   bool can_truncate_log(EntryId checkpoint, EntryId certified) const;
   void truncate_log(EntryId checkpoint, EntryId certified, const Cause& cause);
   // `terms` ends at `checkpoint`, which is committed and durable.
-  void install_snapshot(const Checkpoint& checkpoint, TermHistory terms, const Cause& cause);
+  void install_snapshot(const Checkpoint& checkpoint, TermRuns terms, const Cause& cause);
 
   // Co-signatures and commit.
   bool can_raise_mark(EntryId checkpoint) const;
@@ -149,12 +149,19 @@ class Consensus {
   void reject_message(const Cause& cause);
 
  private:
+  // An integer or a Term.
+  struct StepArgument {
+    // NOLINTNEXTLINE(google-explicit-constructor)
+    StepArgument(auto argument) : value(static_cast<uint64_t>(argument)) {}
+    uint64_t value;
+  };
+
   bool is_durable_checkpoint_of_term(EntryId checkpoint) const;
   void set_mark(EntryId checkpoint);
   void extend_log(EntryId last_id, const Checkpoint* checkpoint);
   void cut_log(EntryId checkpoint);
   void adopt_staged_quorum(LogIndex index);
-  void record_step(Step step, std::initializer_list<uint64_t> arguments, const Cause& cause = {});
+  void record_step(Step step, std::initializer_list<StepArgument> arguments, const Cause& cause = {});
 
   ReplicaId self_;
   TraceSink& trace_sink_;
@@ -170,7 +177,7 @@ class Consensus {
   uint64_t nonce_ = 0;
   EntryId nonce_id_;
 
-  TermHistory terms_;
+  TermRuns terms_;
   std::deque<Checkpoint> checkpoints_;
   EntryId durable_id_;
   LogIndex resume_index_ = 0;

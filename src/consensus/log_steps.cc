@@ -121,7 +121,7 @@ void Consensus::truncate_log(EntryId checkpoint, EntryId certified, const Cause&
               cause);
 }
 
-void Consensus::install_snapshot(const Checkpoint& checkpoint, TermHistory terms, const Cause& cause) {
+void Consensus::install_snapshot(const Checkpoint& checkpoint, TermRuns terms, const Cause& cause) {
   terms_ = std::move(terms);
   nonce_id_ = {};  // The spec keeps no entry below a snapshot, so a lost signer needs a new nonce entry.
   checkpoints_ = {checkpoint};

@@ -25,7 +25,10 @@ struct UncheckedOutput {
 };
 
 // Each write_difference appends nothing and returns false if the values are equal.
-template <ScalarField Value>
+template <typename Value>
+concept IntegerField = ScalarField<Value> || std::same_as<Value, Term>;
+
+template <IntegerField Value>
 bool write_difference(Value& previous, Value value, UncheckedOutput& output) {
   if (value == previous) return false;
   const uint64_t difference =
@@ -50,7 +53,7 @@ bool write_difference(std::string& previous, std::string_view value, UncheckedOu
   return true;
 }
 
-template <ScalarField Value>
+template <IntegerField Value>
 void read_difference(ByteReader& reader, Value& value) {
   value = static_cast<Value>(static_cast<uint64_t>(value) + decode_zigzag(read_varint(reader)));
 }

@@ -3,7 +3,7 @@
 // Decides from stored content which ledger a directory or an archive belongs to.
 
 #include "history/manifest.h"
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 

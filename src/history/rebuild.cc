@@ -80,14 +80,14 @@ class LogSource final : public HistorySource {
     std::map<LogIndex, MerkleFrontier> starts;
     while (true) {
       starts[tree.get_size()] = build_frontier(tree.get_node_reader(), tree.get_size());
-      const std::vector<SharedFrame> frames = read_segment_frames(tree.get_size(), candidates.last_index);
+      const std::vector<SharedFrame> frames = read_log_file_frames(tree.get_size(), candidates.last_index);
       if (frames.back()->header.get_last_id().index >= candidates.last_index) break;
       for (const SharedFrame& frame : frames) append_frame_to_tree(frame, tree);
     }
     starts_.merge(starts);
   }
 
-  std::vector<SharedFrame> read_segment_frames(LogIndex index, LogIndex last_index) {
+  std::vector<SharedFrame> read_log_file_frames(LogIndex index, LogIndex last_index) {
     std::vector<SharedFrame> frames;
     for (uint64_t frame_bytes = 0;;) {
       for (const SharedFrame& frame : read_frames(index)) {

@@ -35,9 +35,8 @@ class File {
   virtual void acquire_lock() = 0;
 };
 
-// create_private is create_or_truncate, with a new file readable only by its owner.
 // read_random is read_only without readahead, which can otherwise read megabytes for one block.
-enum class OpenMode { read_only, read_random, read_write, create_or_truncate, create_private };
+enum class OpenMode { read_only, read_random, read_write, create_or_truncate };
 
 class FileSystem {
  public:

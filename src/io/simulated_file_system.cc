@@ -217,7 +217,7 @@ SimulatedFileSystem::~SimulatedFileSystem() = default;
 std::shared_ptr<File> SimulatedFileSystem::open_file(const path& target, OpenMode mode) {
   const std::lock_guard lock(state_->mutex);
   const path name = normalize_path(target);
-  if (mode == OpenMode::create_or_truncate || mode == OpenMode::create_private) {
+  if (mode == OpenMode::create_or_truncate) {
     state_->require_directory(name.parent_path());
     state_->start_mutation("create", name);
     if (state_->files.contains(name)) {

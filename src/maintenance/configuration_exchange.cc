@@ -14,16 +14,16 @@ constexpr int removal_notice_duration = 3;
 
 void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationRequest& message) {
   if (message.first_number == 0 || message.first_number > configurations_.get_latest()->number) return;
-  messenger_.send_message(cause.sender,
-                          ConfigurationReply{message.first_number,
-                                             configurations_.get_history()->get_page(message.first_number)});
+  messenger_.send_message(
+      cause.sender, ConfigurationReply{message.first_number,
+                                       configurations_.get_configurations()->get_page(message.first_number)});
 }
 
 void ConfigurationExchange::handle_message(const Cause& /*cause*/, const ConfigurationReply& message) {
   if (message.first_number + message.page.links.size() <= configurations_.get_latest()->number + 1) return;
-  auto history = std::make_shared<ConfigurationHistory>(*configurations_.get_history());
+  auto history = std::make_shared<ConfigurationHistory>(*configurations_.get_configurations());
   history->append_page(message.first_number, message.page);
-  configurations_.adopt_history(std::move(history));
+  configurations_.adopt_configurations(std::move(history));
   runtime_.environment.increment_counter("configuration_received_from_peer");
 }
 
@@ -48,12 +48,13 @@ void ConfigurationExchange::notify_removed_replicas() {
   const uint64_t first_number = std::max<uint64_t>(configurations_.get_latest()->number - 1, 1);
   for (const ReplicaRecord& replica : removed_replicas_) {
     messenger_.send_message(
-        replica.id, ConfigurationReply{first_number, configurations_.get_history()->get_page(first_number)});
+        replica.id,
+        ConfigurationReply{first_number, configurations_.get_configurations()->get_page(first_number)});
   }
 }
 
 void ConfigurationExchange::announce_configuration() {
-  auto configuration = std::make_shared<Configuration>(configurations_.get_history()->get_latest());
+  auto configuration = std::make_shared<Configuration>(configurations_.get_configurations()->get_latest());
   for (const ReplicaRecord& replica : removed_replicas_) configuration->replicas.push_back(replica);
   runtime_.environment.apply_configuration(std::move(configuration));
 }
@@ -64,7 +65,7 @@ void ConfigurationExchange::make_progress() {
   removed_replicas_.clear();
   if (announced_number_ && consensus_.is_leader()) {
     for (const ReplicaRecord& replica :
-         configurations_.get_history()->find_configuration(*announced_number_)->replicas) {
+         configurations_.get_configurations()->find_configuration(*announced_number_)->replicas) {
       if (!configurations_.has_replica(replica.id)) removed_replicas_.push_back(replica);
     }
     notice_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * removal_notice_duration;
@@ -76,10 +77,11 @@ void ConfigurationExchange::make_progress() {
   // Replacing a file can take seconds on a busy disk. On the signer queue it would delay every co-signature.
   runtime_.submit_job(
       JobQueue::maintenance,
-      [this, &file_system = runtime_.environment.get_file_system(), history = configurations_.get_history(),
+      [this, &file_system = runtime_.environment.get_file_system(),
+       history = configurations_.get_configurations(),
        is_removed = !configurations_.has_replica(runtime_.get_self()),
-       path = get_saved_history_path(runtime_.options.signer_directory)]() -> Completion {
-        replace_file(file_system, path, to_byte_view(format_history(*history)));
+       path = get_saved_configurations_path(runtime_.options.signer_directory)]() -> Completion {
+        replace_file(file_system, path, to_byte_view(format_configuration_history(*history)));
         return [this, is_removed] {
           if (is_removed) signer_.erase_key();
         };

@@ -28,8 +28,8 @@ HistoryIndexer::HistoryIndexer(Runtime& runtime, const Ledger& ledger, const Con
       snapshotter_(snapshotter),
       random_seed_(runtime_.environment.draw_random_number()),
       archive_registry_(runtime_.environment.get_file_system(), runtime_.options.signer_directory,
-                        configurations_.get_history(), runtime_.get_self(), runtime_.options.history.archives,
-                        random_seed_),
+                        configurations_.get_configurations(), runtime_.get_self(),
+                        runtime_.options.history.archives, random_seed_),
       maintenance_(history_, archive_registry_, runtime_.options.history.local_retention_bytes, random_seed_),
       indexed_index_(history_.get_last_index()),
       last_close_time_(runtime_.get_time()),
@@ -124,7 +124,7 @@ void HistoryIndexer::run_archiver() {
         file_system.get_available_bytes(options.data_directory) / 2 < options.min_available_disk_bytes;
     ArchiverStep step = is_scrub ? maintenance_.scrub_segment() : maintenance_.run_step(is_disk_low);
     const std::string removal_error = describe_failure(
-        [&] { log.remove_segments_below(std::min(limit, maintenance_.get_first_resident_index())); });
+        [&] { log.remove_files_below(std::min(limit, maintenance_.get_first_resident_index())); });
     if (!removal_error.empty()) step.error = removal_error;
     return [=, this] {
       is_disk_low_ = is_disk_low;

@@ -6,17 +6,18 @@
 
 namespace lemark {
 
-std::filesystem::path get_saved_history_path(const std::filesystem::path& signer_directory) {
+std::filesystem::path get_saved_configurations_path(const std::filesystem::path& signer_directory) {
   return signer_directory / "history.txt";
 }
 
-ConfigurationHistory load_known_history(FileSystem& file_system, const ReplicaOptions& options) {
+ConfigurationHistory load_known_configurations(FileSystem& file_system, const ReplicaOptions& options) {
   ConfigurationHistory history =
       options.configuration_history.value_or(ConfigurationHistory(options.genesis));
-  const std::filesystem::path path = get_saved_history_path(options.signer_directory);
+  const std::filesystem::path path = get_saved_configurations_path(options.signer_directory);
   if (!file_system.has_path(path)) return history;
   try {
-    ConfigurationHistory saved = parse_history(options.genesis, to_string_view(read_file(file_system, path)));
+    ConfigurationHistory saved =
+        parse_configuration_history(options.genesis, to_string_view(read_file(file_system, path)));
     if (saved.get_latest().number > history.get_latest().number) return saved;
   } catch (const Error& error) {
     spdlog::warn("ignored {}: {}", path.string(), error.what());

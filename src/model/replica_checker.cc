@@ -85,7 +85,7 @@ void ReplicaChecker::check_stamp(const TraceEvent& event) const {
 
 void ReplicaChecker::check_summary(const StateSummary& summary) const {
   const model::ReplicaState& replica = state_.replica;
-  check_field("term", summary.term, replica.signer.term);
+  check_field("term", summary.term.get_number(), replica.signer.term);
   check_field("role", static_cast<uint64_t>(summary.role), replica.role);
   check_field("vote", summary.vote, replica.signer.vote);
   check_field("last_index", summary.last_index, replica.last_index);

@@ -186,7 +186,7 @@ void FrameSender::hand_over_for_corruption() {
   next_handover_time_ =
       runtime_.get_time() + runtime_.options.election_timeout * corruption_handover_interval;
   runtime_.environment.increment_counter("handover_for_corrupt_log");
-  leadership_.transfer_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
+  leadership_.hand_over_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
 }
 
 void FrameSender::send_stored_frames(ReplicaId peer, Subscription& subscription,

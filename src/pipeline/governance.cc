@@ -84,7 +84,7 @@ void Governance::answer_request() {
 void Governance::hand_over_if_demoted() {
   if (consensus_.is_eligible_to_lead() || leadership_.get_successor() != no_replica) return;
   // Without a responsive successor, this is tried again after the next event.
-  leadership_.transfer_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
+  leadership_.hand_over_leadership(no_replica, [](const Result<ReplicaId>& /*result*/) {});
 }
 
 void Governance::make_progress() {

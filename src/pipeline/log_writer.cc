@@ -9,7 +9,7 @@ constexpr size_t min_unsynced_job_bytes = size_t{1} << 20;
 
 // Starting a segment holds up the log for several syncs. With equal sizes, every replica would start one at
 // the same frame, and no majority could commit meanwhile.
-LogStoreOptions stagger_segment_size(LogStoreOptions options, ReplicaId id) {
+LogStoreOptions stagger_file_size(LogStoreOptions options, ReplicaId id) {
   options.segment_bytes -= options.segment_bytes / 64 * (id % 16);
   return options;
 }
@@ -21,7 +21,7 @@ LogWriter::LogWriter(Runtime& runtime, const Consensus& consensus, ProtocolLog& 
       consensus_(consensus),
       log_(log),
       store_(runtime_.environment.get_file_system(), runtime_.options.data_directory / "log",
-             stagger_segment_size(runtime_.options.log, runtime_.options.id)),
+             stagger_file_size(runtime_.options.log, runtime_.options.id)),
       available_bytes_(read_available_bytes()) {}
 
 uint64_t LogWriter::read_available_bytes() const {

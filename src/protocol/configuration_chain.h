@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 
@@ -16,12 +16,12 @@ class ConfigurationChain {
       : history_(std::make_shared<const ConfigurationHistory>(std::move(history))),
         replicas_(history_->get_latest().get_replica_set()) {}
 
-  const std::shared_ptr<const ConfigurationHistory>& get_history() const { return history_; }
+  const std::shared_ptr<const ConfigurationHistory>& get_configurations() const { return history_; }
   std::shared_ptr<const Configuration> get_latest() const { return {history_, &history_->get_latest()}; }
   bool has_replica(ReplicaId replica) const { return contains_replica(replicas_, replica); }
 
   // Has no effect unless the verified `history` is longer.
-  void adopt_history(std::shared_ptr<const ConfigurationHistory> history) {
+  void adopt_configurations(std::shared_ptr<const ConfigurationHistory> history) {
     if (history->get_latest().number <= history_->get_latest().number) return;
     history_ = std::move(history);
     replicas_ = history_->get_latest().get_replica_set();

@@ -6,10 +6,12 @@
 
 namespace lemark {
 
-const ConfigurationHistory& DisasterRecovery::get_history() const { return *configurations_.get_history(); }
+const ConfigurationHistory& DisasterRecovery::get_configurations() const {
+  return *configurations_.get_configurations();
+}
 
 void DisasterRecovery::load_latest_recovery() {
-  const std::vector<Recovery> recoveries = list_recoveries(get_history());
+  const std::vector<Recovery> recoveries = list_recoveries(get_configurations());
   if (!recoveries.empty()) consensus_.load_recovery(recoveries.back().resume_id);
 }
 
@@ -17,13 +19,14 @@ void DisasterRecovery::skip_discarded_terms() {
   if (consensus_.get_commit_id().index >= consensus_.get_resume_index() || consensus_.is_recovering()) return;
   // A later checkpoint shows that the new replicas have had a leader.
   if (consensus_.get_last_checkpoint().id.index != consensus_.get_resume_index()) return;
-  const Term base_term = list_recoveries(get_history()).back().get_base_term();
+  const Term base_term = list_recoveries(get_configurations()).back().get_base_term();
   if (consensus_.get_term() < base_term) consensus_.observe_term(base_term, {});
 }
 
 void DisasterRecovery::reject_discarded_frame(const Frame& frame) const {
   const Checkpoint& last_checkpoint = consensus_.get_last_checkpoint();
-  const Checkpoint* resume = get_history().find_resume_checkpoint(last_checkpoint.configuration_number);
+  const Checkpoint* resume =
+      get_configurations().find_resume_checkpoint(last_checkpoint.configuration_number);
   if (resume == nullptr || frame.header.get_last_id().index < resume->id.index) return;
   if (frame.proposal && frame.proposal->checkpoint == *resume) return;
   if (last_checkpoint == *resume && frame.control_entries.size() == 2 &&
@@ -38,7 +41,7 @@ void DisasterRecovery::reject_discarded_frame(const Frame& frame) const {
 std::optional<Error> DisasterRecovery::find_revoked_index_error(LogIndex min_commit_index) const {
   const LogIndex commit_index = consensus_.get_commit_id().index;
   if (min_commit_index <= commit_index || consensus_.get_resume_index() == 0) return std::nullopt;
-  const LogIndex certified_index = list_recoveries(get_history()).back().certified_index;
+  const LogIndex certified_index = list_recoveries(get_configurations()).back().certified_index;
   return Error(ErrorCode::invalid_argument,
                fmt::format("min_commit_index {0} is above the commit index {1}. If it predates the disaster "
                            "recovery, entries {2} to {0} are revoked: continue with index {3}",
@@ -46,15 +49,15 @@ std::optional<Error> DisasterRecovery::find_revoked_index_error(LogIndex min_com
 }
 
 Quorum DisasterRecovery::get_checkpoint_quorum(const Checkpoint& checkpoint) const {
-  if (!get_history().is_resume_checkpoint(checkpoint)) return get_ledger_quorum(ledger_);
-  const ReplicaSet voters = get_history().get_electing_configuration(checkpoint).get_voters();
+  if (!get_configurations().is_resume_checkpoint(checkpoint)) return get_ledger_quorum(ledger_);
+  const ReplicaSet voters = get_configurations().get_electing_configuration(checkpoint).get_voters();
   return {voters, voters};
 }
 
 std::optional<ControlEntry> DisasterRecovery::find_recovery_entry() const {
   const Checkpoint& checkpoint = consensus_.get_last_checkpoint();
-  if (!get_history().is_resume_checkpoint(checkpoint)) return std::nullopt;
-  const std::string_view link = get_history().get_link(checkpoint.configuration_number + 1);
+  if (!get_configurations().is_resume_checkpoint(checkpoint)) return std::nullopt;
+  const std::string_view link = get_configurations().get_link(checkpoint.configuration_number + 1);
   return ControlEntry{EntryKind::governance, encode_fields(parse_recovery_link(link))};
 }
 

@@ -35,7 +35,7 @@ class DisasterRecovery {
   std::optional<ControlEntry> find_recovery_entry() const;
 
  private:
-  const ConfigurationHistory& get_history() const;
+  const ConfigurationHistory& get_configurations() const;
 
   const Ledger& ledger_;
   Consensus& consensus_;

@@ -6,7 +6,7 @@ namespace lemark {
 namespace {
 
 // Correct replicas are rarely further apart. Each larger step doubles the delay before the peer's next one.
-constexpr Term max_usual_term_step = 16;
+constexpr unsigned max_usual_term_step = 16;
 constexpr int max_large_step_count = 6;
 // Slow disks or processors can make an election outlast the timeout, so the timeout grows.
 constexpr int max_timeout_factor = 8;
@@ -52,7 +52,7 @@ bool Election::is_election_young() const {
   return consensus_.get_role() == Role::candidate && runtime_.get_time() < claim_resume_time_;
 }
 
-void Election::observe_claimed_term(Term term, const Cause& cause, Term max_step) {
+void Election::observe_claimed_term(Term term, const Cause& cause, unsigned max_step) {
   Duration& next_claim_time = next_term_claim_times_.at(cause.sender);
   if (term <= consensus_.get_term() || runtime_.get_time() < next_claim_time || is_election_young()) return;
   int& large_step_count = large_step_counts_.at(cause.sender);

@@ -18,9 +18,9 @@ namespace lemark {
 
 // How far one unproven claim moves the term. A replica that stands next moves less far than its voters, so
 // that they reach its term in one step.
-constexpr Term max_voter_term_step = 1024;
-constexpr Term max_leader_term_step = max_voter_term_step - 1;
-constexpr Term max_candidate_term_step = 256;
+constexpr unsigned max_voter_term_step = 1024;
+constexpr unsigned max_leader_term_step = max_voter_term_step - 1;
+constexpr unsigned max_candidate_term_step = 256;
 
 // Pre-votes and votes, as a candidate and as a voter.
 class Election : public Component {
@@ -59,7 +59,7 @@ class Election : public Component {
   void start_election();
   // Moves toward a higher term that a peer claims without proof. The step and the rate are limited,
   // so that a bad replica can neither exhaust the terms nor prevent every election.
-  void observe_claimed_term(Term term, const Cause& cause, Term max_step = max_candidate_term_step);
+  void observe_claimed_term(Term term, const Cause& cause, unsigned max_step = max_candidate_term_step);
 
   // Handles the vote request of `successor`, if it overtook the leader's announcement of the handover.
   void handle_early_request(ReplicaId successor);

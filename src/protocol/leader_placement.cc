@@ -13,8 +13,8 @@ constexpr int uncorroborated_handover_interval = 12'000;
 
 }  // namespace
 
-void LeaderPlacement::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {
-  leadership_.transfer_leadership(target, std::move(callback));
+void LeaderPlacement::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback) {
+  leadership_.hand_over_leadership(target, std::move(callback));
   const ReplicaId successor = target == runtime_.get_self() ? target : leadership_.get_successor();
   const bool is_accepted = successor != no_replica && (target == no_replica || target == successor);
   if (consensus_.is_leader() && is_accepted && !link_monitor_.is_draining())

@@ -21,7 +21,7 @@ class LeaderPlacement : public Component {
         leadership_(leadership) {}
 
   // An operator's request. Unless this replica drains, the new leader then stays for a while, wherever it is.
-  void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+  void hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback);
   void handle_message(const Cause& cause, const HandoverNotice& message);
   void handle_tick() override;
 

@@ -55,7 +55,7 @@ class Leadership : public Component {
   bool has_disk_space() const;
   // The target of a handover in progress, or no_replica. The leader appends no transfer meanwhile.
   ReplicaId get_successor() const { return successor_; }
-  void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+  void hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback);
   // The first of CandidateRanking's candidates that has caught up, or no_replica. Requires leadership.
   ReplicaId find_best_candidate() const;
   void start_handover(ReplicaId successor);

@@ -39,7 +39,7 @@ ReplicaId Leadership::select_successor() const {
   return successor;
 }
 
-void Leadership::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {
+void Leadership::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback) {
   if (!consensus_.is_leader() || target == runtime_.get_self()) {
     return callback(leader_monitor_.get_leader());
   }

@@ -32,7 +32,7 @@ void ProtocolLog::add_proposal(ProposedCheckpoint proposal) {
   proposals_[index] = std::move(proposal);
   // Even an uncommitted configuration entry holds a valid link, so a truncation never shortens the chain.
   const SharedConfigurationState& state = ledger_.get_configuration_state();
-  configurations_.adopt_history({state, &state->history});
+  configurations_.adopt_configurations({state, &state->history});
 }
 
 void ProtocolLog::start_term(ElectionCertificate election, Timestamp ledger_time, const Cause& cause) {
@@ -135,7 +135,7 @@ void ProtocolLog::discard_entries_after(LogIndex last_index) {
   for (LogObserver* observer : observers_) observer->handle_truncation(last_index);
 }
 
-void ProtocolLog::install_snapshot(ProposedCheckpoint proposal, TermHistory terms, const Cause& cause) {
+void ProtocolLog::install_snapshot(ProposedCheckpoint proposal, TermRuns terms, const Cause& cause) {
   const Checkpoint& checkpoint = proposal.proposal.checkpoint;
   if (checkpoint.id.term > consensus_.get_term()) consensus_.observe_term(checkpoint.id.term, cause);
   if (consensus_.get_role() != Role::follower) consensus_.step_down();

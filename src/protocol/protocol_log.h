@@ -71,7 +71,7 @@ class ProtocolLog {
   void abandon_branch(EntryId checkpoint);
   uint64_t get_abandoned_branch_count() const { return abandoned_branch_count_; }
   // The ledger has just been replaced by the snapshot at `proposal`, at which `terms` ends.
-  void install_snapshot(ProposedCheckpoint proposal, TermHistory terms, const Cause& cause);
+  void install_snapshot(ProposedCheckpoint proposal, TermRuns terms, const Cause& cause);
   // Requires Consensus::can_advance_commit.
   void commit_checkpoint(SharedCertificate certificate, ReplicaSet signers, const Cause& cause);
   void record_certified_id(EntryId id) { highest_certified_id_ = std::max(highest_certified_id_, id); }

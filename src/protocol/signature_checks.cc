@@ -6,7 +6,7 @@ namespace lemark {
 
 // Throws Error(not_found) if the replica does not know the configuration yet.
 const Configuration& SignatureChecks::get_signing_configuration(const Checkpoint& checkpoint) const {
-  return configurations_.get_history()->get_electing_configuration(checkpoint);
+  return configurations_.get_configurations()->get_electing_configuration(checkpoint);
 }
 
 // The voters of an earlier configuration have no say about what follows the commit.
@@ -45,7 +45,7 @@ void SignatureChecks::verify_proposal(const ElectionCertificate& election,
     throw_error(ErrorCode::bad_signature, "the proposal has term {}, but the election has term {}",
                 proposal.checkpoint.id.term, election.ballot.term);
   }
-  if (configurations_.get_history()->is_resume_checkpoint(proposal.checkpoint)) return;
+  if (configurations_.get_configurations()->is_resume_checkpoint(proposal.checkpoint)) return;
   verify_replica_signature(election.ballot.checkpoint, election.ballot.candidate,
                            encode_proposal_statement(runtime_.get_origin(), proposal.checkpoint),
                            proposal.signature);

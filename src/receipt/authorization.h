@@ -1,6 +1,6 @@
 #pragma once
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 #include "receipt/leaf.h"
 #include "receipt/merkle.h"
 

@@ -27,7 +27,7 @@ Checkpoint read_checkpoint(std::string_view origin, LineReader& reader) {
   Checkpoint checkpoint;
   checkpoint.id.index = tree_size - 1;
   checkpoint.root = to_byte_array<Digest>("root", parse_base64(reader.read_line("root")));
-  checkpoint.id.term = parse_decimal("term", reader.read_line("term", "term "));
+  checkpoint.id.term = Term(parse_decimal("term", reader.read_line("term", "term ")));
   checkpoint.configuration_number = parse_decimal("config", reader.read_line("config", "config "));
   reader.expect_line("separator", "");
   if (note_origin != origin) {

@@ -92,7 +92,7 @@ EntryId parse_transaction_id(std::string_view text) {
     throw_error(ErrorCode::invalid_argument, "transaction ID {} is not term.index, such as 2.1045",
                 quote_text(text));
   }
-  return {parse_decimal("transaction ID term", text.substr(0, point_offset)),
+  return {Term(parse_decimal("transaction ID term", text.substr(0, point_offset))),
           parse_decimal("transaction ID index", text.substr(point_offset + 1))};
 }
 

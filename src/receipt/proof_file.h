@@ -6,7 +6,7 @@
 #include <istream>
 #include <optional>
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "receipt/checkpoint.h"
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 #include "receipt/leaf.h"
 #include "receipt/merkle.h"
 

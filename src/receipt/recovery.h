@@ -3,7 +3,7 @@
 // The disaster recoveries of a history. A recovered ledger reuses the indexes of the entries that it
 // discarded, so its terms and feed cursors are offset by values that only this recovery has.
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 
@@ -23,7 +23,7 @@ struct Recovery {
   uint64_t salt = 0;
 
   // The new replicas hold their first election above this term.
-  Term get_base_term() const { return resume_id.term + (Term{1} << 20) + salt % (Term{1} << 26); }
+  Term get_base_term() const { return Term(resume_id.term.get_number() + (1U << 20) + salt % (1U << 26)); }
 };
 
 uint64_t compute_recovery_salt(const Configuration& configuration);

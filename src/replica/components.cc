@@ -11,7 +11,8 @@ Checkpoint get_genesis_checkpoint(const Ledger& ledger) {
 
 // Throws unless the replica is in the latest configuration.
 ConfigurationHistory load_configurations(const Runtime& runtime) {
-  ConfigurationHistory history = load_known_history(runtime.environment.get_file_system(), runtime.options);
+  ConfigurationHistory history =
+      load_known_configurations(runtime.environment.get_file_system(), runtime.options);
   get_current_replica(history, runtime.get_self());
   return history;
 }

@@ -111,8 +111,8 @@ void Replica::submit_proposal(const SignedProposal& signed_proposal, const Callb
   components_->runtime.make_progress();
 }
 
-std::shared_ptr<const ConfigurationHistory> Replica::get_history() const {
-  return components_->configurations.get_history();
+std::shared_ptr<const ConfigurationHistory> Replica::get_configurations() const {
+  return components_->configurations.get_configurations();
 }
 
 void Replica::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {
@@ -120,8 +120,8 @@ void Replica::read_consistency(const ConsistencyQuery& query, Callback<Consisten
   components_->runtime.make_progress();
 }
 
-void Replica::transfer_leadership(ReplicaId target, Callback<ReplicaId> callback) {
-  components_->placement.transfer_leadership(target, std::move(callback));
+void Replica::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback) {
+  components_->placement.hand_over_leadership(target, std::move(callback));
   components_->runtime.make_progress();
 }
 

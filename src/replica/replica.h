@@ -44,11 +44,11 @@ class Replica {
 
   // The callback gets the link to the new configuration, once that is committed.
   void submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback);
-  std::shared_ptr<const ConfigurationHistory> get_history() const;
+  std::shared_ptr<const ConfigurationHistory> get_configurations() const;
 
   // Hands leadership to `target`, or to the most advanced follower if it is no_replica. The callback
   // gets the new leader, at once if this replica does not lead.
-  void transfer_leadership(ReplicaId target, Callback<ReplicaId> callback);
+  void hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback);
   // No leader selects a draining replica as its successor while another is healthy.
   void set_draining(bool is_draining);
   ReplicaStatus get_status() const;

@@ -64,7 +64,7 @@ ReceiptRange parse_range_without_leaves(const v1::ReceiptRange& message) {
 
 v1::SubmitResponse::CompactLeaves encode_compact_leaves(const CompactLeaves& leaves) {
   v1::SubmitResponse::CompactLeaves message;
-  message.set_term(leaves.term);
+  message.set_term(leaves.term.get_number());
   message.set_ledger_time(leaves.ledger_time);
   for (const ExecutionResult& result : leaves.results) {
     message.add_outcomes(static_cast<uint32_t>(result.outcome));
@@ -81,7 +81,7 @@ CompactLeaves parse_compact_leaves(const v1::SubmitResponse::CompactLeaves& mess
       message.details_size() != count) {
     throw_error(ErrorCode::invalid_argument, "the lists of compact_leaves are empty or differ in length");
   }
-  CompactLeaves leaves{message.term(), message.ledger_time()};
+  CompactLeaves leaves{Term(message.term()), message.ledger_time()};
   leaves.results.reserve(count);
   for (int offset = 0; offset < count; ++offset) {
     leaves.results.push_back({static_cast<Outcome>(message.outcomes(offset)),
@@ -95,17 +95,17 @@ CompactLeaves parse_compact_leaves(const v1::SubmitResponse::CompactLeaves& mess
 
 v1::TransactionId to_proto(EntryId id) {
   v1::TransactionId message;
-  message.set_term(id.term);
+  message.set_term(id.term.get_number());
   message.set_index(id.index);
   return message;
 }
 
-EntryId from_proto(const v1::TransactionId& message) { return {message.term(), message.index()}; }
+EntryId from_proto(const v1::TransactionId& message) { return {Term(message.term()), message.index()}; }
 
 v1::Certificate to_proto(const CommitCertificate& certificate) {
   const Checkpoint& checkpoint = certificate.checkpoint;
   v1::Certificate message;
-  message.set_term(checkpoint.id.term);
+  message.set_term(checkpoint.id.term.get_number());
   message.set_tree_size(checkpoint.get_tree_size());
   message.set_root(checkpoint.root.data(), checkpoint.root.size());
   message.set_configuration_number(checkpoint.configuration_number);
@@ -120,7 +120,7 @@ v1::Certificate to_proto(const CommitCertificate& certificate) {
 CommitCertificate from_proto(const v1::Certificate& message) {
   if (message.tree_size() == 0) throw_error(ErrorCode::invalid_argument, "certificate has tree_size 0");
   CommitCertificate certificate;
-  certificate.checkpoint = {.id = {message.term(), message.tree_size() - 1},
+  certificate.checkpoint = {.id = {Term(message.term()), message.tree_size() - 1},
                             .root = parse_fixed_bytes<Digest>("root", message.root()),
                             .configuration_number = message.configuration_number()};
   for (const v1::CoSignature& co_signature : message.signatures()) {
@@ -368,7 +368,7 @@ v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {
   v1::GetReplicaStatusResponse message;
   message.set_replica_id(status.id);
   message.set_role(status.role);
-  message.set_term(status.term);
+  message.set_term(status.term.get_number());
   if (status.leader != no_replica) message.set_leader_id(status.leader);
   message.set_last_index(status.last_index);
   message.set_last_checkpoint_index(status.last_checkpoint_index);
@@ -385,7 +385,7 @@ v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status) {
 ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message) {
   return {.id = parse_replica_id(message.replica_id()),
           .role = message.role(),
-          .term = message.term(),
+          .term = Term(message.term()),
           .leader = message.has_leader_id() ? parse_replica_id(message.leader_id()) : no_replica,
           .last_index = message.last_index(),
           .last_checkpoint_index = message.last_checkpoint_index(),
@@ -398,15 +398,15 @@ ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message) {
           .health_detail = message.health_detail()};
 }
 
-v1::GetHistoryResponse to_proto(const HistoryPage& page) {
+v1::GetHistoryResponse to_proto(const LinkPage& page) {
   v1::GetHistoryResponse message;
   for (const Bytes& link : page.links) message.add_links(std::string(to_string_view(link)));
   message.set_latest_number(page.latest_number);
   return message;
 }
 
-HistoryPage from_proto(const v1::GetHistoryResponse& message) {
-  HistoryPage page{{}, message.latest_number()};
+LinkPage from_proto(const v1::GetHistoryResponse& message) {
+  LinkPage page{{}, message.latest_number()};
   for (const std::string& link : message.links()) page.links.push_back(to_bytes(to_byte_view(link)));
   return page;
 }

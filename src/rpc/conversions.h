@@ -47,7 +47,7 @@ ReadAnswer from_proto(const v1::ReadResponse::Answer& message);
 v1::GetReplicaStatusResponse to_proto(const ReplicaStatus& status);
 ReplicaStatus from_proto(const v1::GetReplicaStatusResponse& message);
 
-v1::GetHistoryResponse to_proto(const HistoryPage& page);
-HistoryPage from_proto(const v1::GetHistoryResponse& message);
+v1::GetHistoryResponse to_proto(const LinkPage& page);
+LinkPage from_proto(const v1::GetHistoryResponse& message);
 
 }  // namespace lemark

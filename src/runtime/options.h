@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "history/options.h"
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 #include "replication/relay_plan.h"
 #include "runtime/snapshot_options.h"
 #include "storage/log_store.h"

@@ -122,7 +122,7 @@ class Daemon {
     const auto now = SteadyClock::now();
     const bool is_repeated = now < std::exchange(last_handover_time_, now) + repeated_handover_interval;
     host_.post_request([this, target = is_repeated ? draw_connected_voter() : no_replica](Replica& replica) {
-      replica.transfer_leadership(target, [this](const Result<ReplicaId>& result) {
+      replica.hand_over_leadership(target, [this](const Result<ReplicaId>& result) {
         if (const auto* error = std::get_if<Error>(&result)) spdlog::info("no handover: {}", error->what());
         is_handing_over_ = false;
       });

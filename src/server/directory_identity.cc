@@ -5,7 +5,7 @@
 #include "history/ledger_match.h"
 #include "io/checksum.h"
 #include "snapshot/snapshot_store.h"
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 #include "trace/trace_reader.h"
 
 namespace lemark {
@@ -62,9 +62,9 @@ LedgerMatch match_first_frame(const Configuration& genesis, const Frame& frame) 
 
 LedgerMatch match_log(const ConfigurationHistory& history, const std::filesystem::path& directory) {
   FileSystem& file_system = get_posix_file_system();
-  for (const LogIndex segment : list_log_segments(file_system, directory)) {
-    LogSegmentReader reader(
-        file_system.open_file(directory / format_log_segment_name(segment), OpenMode::read_only), segment);
+  for (const LogIndex segment : list_log_files(file_system, directory)) {
+    LogFileReader reader(
+        file_system.open_file(directory / format_log_file_name(segment), OpenMode::read_only), segment);
     for (size_t count = 0; count < max_inspected_record_count; ++count) {
       const std::optional<LogRecord> record = reader.read_record();
       if (!record) break;
@@ -91,11 +91,11 @@ LedgerMatch match_data_content(const ConfigurationHistory& history, const std::f
 }
 
 // Returns the header of the newest trace segment in `directory` that has an intact one.
-std::optional<SegmentHeader> find_trace_header(const std::filesystem::path& directory) {
-  const std::vector<uint64_t> numbers = read_unless_damaged([&] { return list_segments(directory); });
+std::optional<TraceFileHeader> find_trace_header(const std::filesystem::path& directory) {
+  const std::vector<uint64_t> numbers = read_unless_damaged([&] { return list_trace_files(directory); });
   for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
-    const auto header = read_unless_damaged([&]() -> std::optional<SegmentHeader> {
-      if (!is_segment_started(directory, *number)) return std::nullopt;
+    const auto header = read_unless_damaged([&]() -> std::optional<TraceFileHeader> {
+      if (!is_trace_file_started(directory, *number)) return std::nullopt;
       TraceDecoder decoder;
       TraceConsumer consumer;
       decoder.decode_chunk(TraceReader(directory, {*number, 0}).read_chunk(2 * max_trace_record_bytes),

@@ -39,7 +39,8 @@ void handle_get_history(ServiceContext& /*context*/,
         return to_proto(history->get_page(first_number));
       },
       ResponseThread::worker);
-  call.post_request([callback = std::move(callback)](Replica& replica) { callback(replica.get_history()); });
+  call.post_request(
+      [callback = std::move(callback)](Replica& replica) { callback(replica.get_configurations()); });
 }
 
 void handle_submit_proposal(ServiceContext& /*context*/,

@@ -10,7 +10,7 @@ namespace {
 // version 1, its clients get the same answer from every replica.
 std::optional<Error> find_unchecked_cursor_error(const Replica& replica, LogIndex cursor) {
   if (replica.get_format_version() == initial_format_version) return std::nullopt;
-  for (const Recovery& recovery : list_recoveries(*replica.get_history())) {
+  for (const Recovery& recovery : list_recoveries(*replica.get_configurations())) {
     if (cursor <= recovery.certified_index) continue;
     return Error(
         ErrorCode::invalid_argument,

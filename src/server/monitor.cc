@@ -102,7 +102,7 @@ void Monitor::update_status_metrics() {
   set_flag("is_healthy", "1 if /healthz succeeds.", get_unhealthy_reason().empty());
   set_flag("is_ready", "1 if /readyz succeeds.", get_unready_reason().empty());
   set_flag("is_draining", "1 if the replica is draining.", context_.is_draining);
-  set_gauge("term", "The current term.", status.term);
+  set_gauge("term", "The current term.", status.term.get_number());
   set_gauge("last_index", "The index of the last entry.", status.last_index);
   set_gauge("durable_index", "The index of the last synced entry.", status.durable_index);
   set_gauge("commit_index", "The index of the last committed entry.", status.commit_index);

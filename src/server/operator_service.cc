@@ -25,7 +25,7 @@ void handle_transfer_leadership(
     return response;
   });
   call.post_request([target, callback = std::move(callback)](Replica& replica) {
-    replica.transfer_leadership(target, callback);
+    replica.hand_over_leadership(target, callback);
   });
 }
 

@@ -63,7 +63,7 @@ void read_configuration_history(TomlReader& file, const std::filesystem::path& b
                 "configuration_history",
                 [&](const std::string& path) { return load_history_file(options.genesis, base / path); })
           : load_optional_history(options.genesis, get_default_history_path(config.genesis_path));
-  options.configuration_history = load_known_history(get_posix_file_system(), options);
+  options.configuration_history = load_known_configurations(get_posix_file_system(), options);
 }
 
 void read_addresses(TomlReader& file, ServerConfig& config) {

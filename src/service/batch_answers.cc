@@ -27,7 +27,7 @@ void extend_runs(std::vector<PendingRun>& runs, uint32_t offset, EntryId id, boo
 }  // namespace
 
 std::vector<PendingRun> BatchAnswers::list_runs(const BatchExecution& execution) const {
-  const TermHistory& terms = consensus_.get_terms();
+  const TermRuns& terms = consensus_.get_terms();
   std::vector<PendingRun> runs;
   LogIndex next_index = execution.first_index;
   for (uint32_t offset = 0; offset < execution.results.size(); ++offset) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "consensus/term_history.h"
+#include "consensus/term_runs.h"
 #include "snapshot/account_image.h"
 #include "snapshot/run_tree.h"
 #include "wire/election.h"
@@ -13,7 +13,7 @@ constexpr size_t max_manifest_bytes = size_t{64} << 20;
 struct LogSummary {
   Checkpoint checkpoint;
   ElectionCertificate election;  // Of the checkpoint's term.
-  TermHistory terms;
+  TermRuns terms;
 
   static auto tie_fields(auto& self) { return std::tie(self.checkpoint, self.election, self.terms); }
 };

@@ -8,7 +8,7 @@
 #include <set>
 
 #include "common/error.h"
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 
 namespace lemark {
 namespace {
@@ -28,11 +28,11 @@ bool is_frame_at(const std::optional<LogRecord>& record, LogIndex index) {
 
 }  // namespace
 
-// A segment is identified by its first index. Only the last one, the active segment, is written.
-// Every other segment is fully synced before its successor is created.
+// A file is identified by its first index. Only the last one, the active file, is written.
+// Every other file is fully synced before its successor is created.
 struct LogStore::State {
-  std::filesystem::path get_segment_path(LogIndex segment) const {
-    return directory / format_log_segment_name(segment);
+  std::filesystem::path get_file_path(LogIndex log_file) const {
+    return directory / format_log_file_name(log_file);
   }
 
   void run_mutation(const std::function<void()>& mutation) {
@@ -49,7 +49,7 @@ struct LogStore::State {
     buffer.clear();
   }
 
-  void sync_active_segment() {
+  void sync_active_file() {
     flush_buffer();
     active_file->sync_data();
     synced_end_index = next_index;
@@ -57,12 +57,12 @@ struct LogStore::State {
     synced_offset = written_offset;
   }
 
-  // Makes `file` the active segment, with zeros from `offset` on, durably. Repeats the highest
-  // certificate, so that the active segment always holds it.
-  void activate_segment(LogIndex segment, std::shared_ptr<File> file, uint64_t offset) {
+  // Makes `file` the active file, with zeros from `offset` on, durably. Repeats the highest
+  // certificate, so that the active file always holds it.
+  void activate_log_file(LogIndex log_file, std::shared_ptr<File> file, uint64_t offset) {
     buffer.clear();
-    if (offset == 0) encode_segment_header(segment, buffer);
-    if (highest_certificate) encode_log_record(*highest_certificate, segment, offset, buffer);
+    if (offset == 0) encode_log_file_header(log_file, buffer);
+    if (highest_certificate) encode_log_record(*highest_certificate, log_file, offset, buffer);
     if (file->get_size() > offset) {
       // Without this sync, a crash could keep a new record and the stale records that followed it.
       file->truncate_to(offset);
@@ -74,60 +74,60 @@ struct LogStore::State {
     file_system.sync_directory(directory);
 
     const std::lock_guard lock(mutex);
-    if (segment != active_segment) active_table = {};
+    if (log_file != active_log_file) active_table = {};
     active_table.truncate_at(offset);
-    segments.insert(segment);
-    active_segment = segment;
+    log_files.insert(log_file);
+    active_log_file = log_file;
     active_file = std::move(file);
     synced_offset = written_offset = offset + buffer.size();
     buffer.clear();
   }
 
-  void start_segment(LogIndex segment) {
+  void start_file(LogIndex log_file) {
     if (active_file) {
       flush_buffer();
       active_file->truncate_to(written_offset);
-      sync_active_segment();
+      sync_active_file();
     }
-    // Followers rarely lag by a whole segment, and reusing cached pages is cheaper than growing the cache.
+    // Followers rarely lag by a whole file, and reusing cached pages is cheaper than growing the cache.
     if (previous_file) previous_file->evict_cached_pages();
     previous_file = active_file;
-    activate_segment(segment, file_system.open_file(get_segment_path(segment), OpenMode::create_or_truncate),
-                     0);
-    next_index = segment;
+    activate_log_file(log_file, file_system.open_file(get_file_path(log_file), OpenMode::create_or_truncate),
+                      0);
+    next_index = log_file;
   }
 
-  std::filesystem::path make_damaged_path(LogIndex segment, uint64_t offset) {
+  std::filesystem::path make_damaged_path(LogIndex log_file, uint64_t offset) {
     file_system.create_directories(directory / "damaged");
     for (unsigned number = 1;; ++number) {
       auto path = directory / "damaged" /
-                  fmt::format("{}.from-{}.{}", format_log_segment_name(segment), offset, number);
+                  fmt::format("{}.from-{}.{}", format_log_file_name(log_file), offset, number);
       if (!file_system.has_path(path)) return path;
     }
   }
 
   // Highest first, with a sync after each, so that a crash leaves a prefix of the log.
-  void drop_segments_from(LogIndex first_segment, bool should_quarantine) {
-    while (!segments.empty() && *segments.rbegin() >= first_segment) {
-      const LogIndex segment = *segments.rbegin();
+  void drop_log_files_from(LogIndex first_file, bool should_quarantine) {
+    while (!log_files.empty() && *log_files.rbegin() >= first_file) {
+      const LogIndex log_file = *log_files.rbegin();
       if (should_quarantine) {
-        const auto target = make_damaged_path(segment, 0);
-        spdlog::warn("{} does not continue the log; moving it to {}", get_segment_path(segment).string(),
+        const auto target = make_damaged_path(log_file, 0);
+        spdlog::warn("{} does not continue the log; moving it to {}", get_file_path(log_file).string(),
                      target.string());
-        publish_file(file_system, get_segment_path(segment), target);
+        publish_file(file_system, get_file_path(log_file), target);
       } else {
-        file_system.remove_file(get_segment_path(segment));
+        file_system.remove_file(get_file_path(log_file));
       }
       file_system.sync_directory(directory);
-      segments.erase(segment);
+      log_files.erase(log_file);
     }
   }
 
-  void quarantine_tail(LogIndex segment, File& file, uint64_t offset, uint64_t data_end) {
+  void quarantine_tail(LogIndex log_file, File& file, uint64_t offset, uint64_t data_end) {
     file.truncate_to(data_end);  // Frees the preallocated space for the copy.
-    const auto target = make_damaged_path(segment, offset);
+    const auto target = make_damaged_path(log_file, offset);
     spdlog::warn("{} has a torn, damaged or rejected record at offset {}; moving {} bytes to {}",
-                 get_segment_path(segment).string(), offset, data_end - offset, target.string());
+                 get_file_path(log_file).string(), offset, data_end - offset, target.string());
     replace_file(file_system, target, read_file_range(file, offset, data_end - offset));
   }
 
@@ -153,7 +153,7 @@ struct LogStore::State {
 
   // Replays the next records of `reader`, and moves `offset` past each accepted one. Returns false at the end
   // of the records, or at a rejected one.
-  bool replay_group(LogSegmentReader& reader, uint64_t& offset, LogIndex first_index,
+  bool replay_group(LogFileReader& reader, uint64_t& offset, LogIndex first_index,
                     const RecordFilter& accept_record, const FramePreview& preview_frames) {
     std::vector<std::pair<LogRecord, uint64_t>> records;
     std::vector<SharedFrame> frames;
@@ -174,27 +174,27 @@ struct LogStore::State {
     return !records.empty();
   }
 
-  // Returns true if the next segment continues this one. Otherwise this one becomes the active segment.
-  bool replay_segment(LogIndex segment, LogIndex first_index, const RecordFilter& accept_record,
-                      const FramePreview& preview_frames) {
-    auto file = file_system.open_file(get_segment_path(segment), OpenMode::read_write);
-    if (segment == *segments.rbegin()) {
+  // Returns true if the next file continues this one. Otherwise this one becomes the active file.
+  bool replay_log_file(LogIndex log_file, LogIndex first_index, const RecordFilter& accept_record,
+                       const FramePreview& preview_frames) {
+    auto file = file_system.open_file(get_file_path(log_file), OpenMode::read_write);
+    if (log_file == *log_files.rbegin()) {
       // After a failed sync, Linux keeps pages in the cache that never reached the disk.
       file->sync_data();
       file->evict_cached_pages();
     }
-    LogSegmentReader reader(file, segment);
-    active_segment = next_index = segment;
+    LogFileReader reader(file, log_file);
+    active_log_file = next_index = log_file;
     active_table = {};
     uint64_t offset = reader.get_offset();
     while (replay_group(reader, offset, first_index, accept_record, preview_frames)) {
     }
     const uint64_t data_end = reader.find_data_end();
-    const auto successor = segments.upper_bound(segment);
-    if (data_end == offset && successor != segments.end() && *successor == next_index) return true;
-    drop_segments_from(segment + 1, true);
-    if (data_end > offset) quarantine_tail(segment, *file, offset, data_end);
-    activate_segment(segment, std::move(file), offset);
+    const auto successor = log_files.upper_bound(log_file);
+    if (data_end == offset && successor != log_files.end() && *successor == next_index) return true;
+    drop_log_files_from(log_file + 1, true);
+    if (data_end > offset) quarantine_tail(log_file, *file, offset, data_end);
+    activate_log_file(log_file, std::move(file), offset);
     return false;
   }
 
@@ -202,13 +202,13 @@ struct LogStore::State {
                   const FramePreview& preview_frames = {}) {
     active_file.reset();
     highest_certificate.reset();
-    auto segment = segments.upper_bound(first_index);
-    if (segment == segments.begin()) {
-      drop_segments_from(0, true);
+    auto log_file = log_files.upper_bound(first_index);
+    if (log_file == log_files.begin()) {
+      drop_log_files_from(0, true);
     } else {
-      for (--segment; replay_segment(*segment, first_index, accept_record, preview_frames);) ++segment;
+      for (--log_file; replay_log_file(*log_file, first_index, accept_record, preview_frames);) ++log_file;
     }
-    if (!active_file || next_index < first_index) start_segment(first_index);
+    if (!active_file || next_index < first_index) start_file(first_index);
     synced_end_index = next_index;
   }
 
@@ -220,55 +220,55 @@ struct LogStore::State {
     const std::lock_guard lock(mutex);
     ++truncation_count;
     cached_tables.clear();
-    drop_segments_from(index + 1, false);
+    drop_log_files_from(index + 1, false);
     if (highest_certificate && highest_certificate->checkpoint.id.index >= index) highest_certificate.reset();
-    if (segments.empty()) {
+    if (log_files.empty()) {
       active_file.reset();
-      return start_segment(index);
+      return start_file(index);
     }
-    const LogIndex segment = *segments.rbegin();
-    auto file = file_system.open_file(get_segment_path(segment), OpenMode::read_write);
-    if (segment != active_segment) active_table = {};
-    active_segment = segment;
-    LogSegmentReader reader(file, segment, active_table.find_offset(index));
+    const LogIndex log_file = *log_files.rbegin();
+    auto file = file_system.open_file(get_file_path(log_file), OpenMode::read_write);
+    if (log_file != active_log_file) active_table = {};
+    active_log_file = log_file;
+    LogFileReader reader(file, log_file, active_table.find_offset(index));
     reader.skip_to_frame(index, &active_table);
     const uint64_t offset = reader.get_offset();
     if (!reader.is_at_end() && !is_frame_at(reader.read_record(), index)) {
       throw_error(ErrorCode::corrupt_data, "cannot truncate {}: no valid frame starts at index {}",
-                  get_segment_path(segment).string(), index);
+                  get_file_path(log_file).string(), index);
     }
-    activate_segment(segment, std::move(file), offset);
+    activate_log_file(log_file, std::move(file), offset);
     next_index = index;
   }
 
   // Returns a reader at or shortly before the frame that holds `index`.
-  LogSegmentReader open_reader(LogIndex index) {
+  LogFileReader open_reader(LogIndex index) {
     std::unique_lock lock(mutex);
-    const auto successor = segments.upper_bound(index);
-    if (successor == segments.begin())
+    const auto successor = log_files.upper_bound(index);
+    if (successor == log_files.begin())
       throw_error(ErrorCode::not_found, "the log starts after index {}", index);
-    const LogIndex segment = *std::prev(successor);
-    if (segment == active_segment) {
-      return {active_file, segment, active_table.find_offset(index), synced_offset};
+    const LogIndex log_file = *std::prev(successor);
+    if (log_file == active_log_file) {
+      return {active_file, log_file, active_table.find_offset(index), synced_offset};
     }
-    const auto cached = std::ranges::find(cached_tables, segment, &CachedTable::segment);
-    if (cached != cached_tables.end()) return {cached->file, segment, cached->table.find_offset(index)};
+    const auto cached = std::ranges::find(cached_tables, log_file, &CachedTable::log_file);
+    if (cached != cached_tables.end()) return {cached->file, log_file, cached->table.find_offset(index)};
     const uint64_t initial_truncation_count = truncation_count;
     lock.unlock();
 
-    CachedTable entry{segment, file_system.open_file(get_segment_path(segment), OpenMode::read_only)};
-    LogSegmentReader(entry.file, segment).skip_to_frame(UINT64_MAX, &entry.table);
-    LogSegmentReader reader(entry.file, segment, entry.table.find_offset(index));
+    CachedTable entry{log_file, file_system.open_file(get_file_path(log_file), OpenMode::read_only)};
+    LogFileReader(entry.file, log_file).skip_to_frame(UINT64_MAX, &entry.table);
+    LogFileReader reader(entry.file, log_file, entry.table.find_offset(index));
     lock.lock();
-    if (truncation_count == initial_truncation_count && segments.contains(segment)) {
+    if (truncation_count == initial_truncation_count && log_files.contains(log_file)) {
       if (cached_tables.size() == max_cached_table_count) cached_tables.pop_front();
       cached_tables.push_back(std::move(entry));
     }
     return reader;
   }
 
-  std::vector<SharedFrame> read_segment_frames(LogIndex index, size_t max_bytes) {
-    LogSegmentReader reader = open_reader(index);
+  std::vector<SharedFrame> read_log_file_frames(LogIndex index, size_t max_bytes) {
+    LogFileReader reader = open_reader(index);
     reader.skip_to_frame(index);
     std::vector<SharedFrame> frames;
     for (size_t total_bytes = 0; frames.empty() || total_bytes < max_bytes;) {
@@ -306,13 +306,13 @@ struct LogStore::State {
 
   // `mutex` guards these. An append or a sync never holds it during I/O; a truncation does.
   struct CachedTable {
-    LogIndex segment = 0;
+    LogIndex log_file = 0;
     std::shared_ptr<File> file;
     FrameOffsetTable table;
   };
   std::recursive_mutex mutex;
-  std::set<LogIndex> segments;
-  LogIndex active_segment = 0;
+  std::set<LogIndex> log_files;
+  LogIndex active_log_file = 0;
   std::shared_ptr<File> active_file;
   FrameOffsetTable active_table;
   uint64_t synced_offset = 0;
@@ -323,7 +323,7 @@ struct LogStore::State {
 LogStore::LogStore(FileSystem& file_system, const std::filesystem::path& directory, LogStoreOptions options)
     : state_(new State{file_system, directory, options}) {
   file_system.create_directories(directory);
-  for (const LogIndex segment : list_log_segments(file_system, directory)) state_->segments.insert(segment);
+  for (const LogIndex log_file : list_log_files(file_system, directory)) state_->log_files.insert(log_file);
 }
 
 LogStore::~LogStore() = default;
@@ -341,8 +341,8 @@ void LogStore::append_record(const LogRecord& record) {
       LEMARK_CHECK(header.first_index == state.next_index, "frame starts at index {}, expected {}",
                    header.first_index, state.next_index);
       const uint64_t end_offset = state.written_offset + state.buffer.size() + (*frame)->encoded.size();
-      if (end_offset > state.options.segment_bytes && state.next_index != state.active_segment) {
-        state.start_segment(header.first_index);
+      if (end_offset > state.options.segment_bytes && state.next_index != state.active_log_file) {
+        state.start_file(header.first_index);
       }
       state.next_index += header.entry_count;
       const std::lock_guard lock(state.mutex);
@@ -350,7 +350,7 @@ void LogStore::append_record(const LogRecord& record) {
     } else if (state.is_highest(std::get<CommitCertificate>(record))) {
       state.highest_certificate = std::get<CommitCertificate>(record);
     }
-    encode_log_record(record, state.active_segment, state.written_offset, state.buffer);
+    encode_log_record(record, state.active_log_file, state.written_offset, state.buffer);
     if (state.buffer.size() >= max_buffered_bytes) state.flush_buffer();
   });
 }
@@ -360,7 +360,7 @@ void LogStore::truncate_after(LogIndex last_index) {
 }
 
 void LogStore::sync_records() {
-  state_->run_mutation([&] { state_->sync_active_segment(); });
+  state_->run_mutation([&] { state_->sync_active_file(); });
 }
 
 LogIndex LogStore::get_synced_index() const { return std::max<LogIndex>(state_->synced_end_index, 1) - 1; }
@@ -369,27 +369,27 @@ void LogStore::restart_at(LogIndex next_index) {
   State& state = *state_;
   state.run_mutation([&] {
     if (!state.active_file) {
-      state.replay_log(state.segments.empty() ? next_index : *state.segments.rbegin(),
+      state.replay_log(state.log_files.empty() ? next_index : *state.log_files.rbegin(),
                        [](const LogRecord&) { return true; });
     }
-    // Without a certificate, what precedes the active segment may still be committed history.
+    // Without a certificate, what precedes the active file may still be committed history.
     const auto& certificate = state.highest_certificate;
     state.truncate_from(
-        std::min(next_index, certificate ? certificate->checkpoint.get_tree_size() : state.active_segment));
-    if (state.next_index == next_index) return state.sync_active_segment();
-    state.start_segment(next_index);
+        std::min(next_index, certificate ? certificate->checkpoint.get_tree_size() : state.active_log_file));
+    if (state.next_index == next_index) return state.sync_active_file();
+    state.start_file(next_index);
     state.synced_end_index = next_index;
   });
 }
 
-void LogStore::remove_segments_below(LogIndex index) {
+void LogStore::remove_files_below(LogIndex index) {
   State& state = *state_;
   std::unique_lock lock(state.mutex);
-  while (state.segments.size() > 1 && *std::next(state.segments.begin()) <= index) {
-    const LogIndex segment = state.segments.extract(state.segments.begin()).value();
-    std::erase_if(state.cached_tables, [&](const auto& entry) { return entry.segment == segment; });
+  while (state.log_files.size() > 1 && *std::next(state.log_files.begin()) <= index) {
+    const LogIndex log_file = state.log_files.extract(state.log_files.begin()).value();
+    std::erase_if(state.cached_tables, [&](const auto& entry) { return entry.log_file == log_file; });
     lock.unlock();
-    state.file_system.remove_file(state.get_segment_path(segment));
+    state.file_system.remove_file(state.get_file_path(log_file));
     lock.lock();
   }
 }
@@ -397,7 +397,7 @@ void LogStore::remove_segments_below(LogIndex index) {
 std::vector<SharedFrame> LogStore::read_frames(LogIndex index, size_t max_bytes) const {
   while (true) {
     const uint64_t truncation_count = state_->get_truncation_count();
-    auto result = capture_error([&] { return state_->read_segment_frames(index, max_bytes); });
+    auto result = capture_error([&] { return state_->read_log_file_frames(index, max_bytes); });
     // A read that overlaps a truncation could mix removed frames with their replacements.
     if (truncation_count != state_->get_truncation_count()) continue;
     if (const auto* error = std::get_if<Error>(&result)) throw *error;
@@ -408,9 +408,9 @@ std::vector<SharedFrame> LogStore::read_frames(LogIndex index, size_t max_bytes)
 std::vector<std::string> scan_log_directory(FileSystem& file_system, const std::filesystem::path& directory,
                                             const std::function<void(const LogRecord&)>& visit_record) {
   std::vector<std::string> descriptions;
-  for (const LogIndex segment : list_log_segments(file_system, directory)) {
-    const auto path = directory / format_log_segment_name(segment);
-    LogSegmentReader reader(file_system.open_file(path, OpenMode::read_only), segment);
+  for (const LogIndex log_file : list_log_files(file_system, directory)) {
+    const auto path = directory / format_log_file_name(log_file);
+    LogFileReader reader(file_system.open_file(path, OpenMode::read_only), log_file);
     while (const auto record = reader.read_record()) visit_record(*record);
     const uint64_t data_end = reader.find_data_end();
     if (data_end == reader.get_offset()) continue;

@@ -16,7 +16,7 @@ struct LogStoreOptions {
 // The log holds frames in index order. A certificate follows the frame of its checkpoint.
 using LogRecord = std::variant<SharedFrame, CommitCertificate>;
 
-// Append-only segment files. One thread at a time calls the mutating methods. Any thread may call
+// Append-only files. One thread at a time calls the mutating methods. Any thread may call
 // read_frames concurrently with them. After Error(io_failure) from a mutating method, every later
 // one fails too. Checksums detect damage only: callers verify content against signed roots.
 class LogStore {
@@ -46,8 +46,8 @@ class LogStore {
   // Durably continues the log at `next_index`, which follows an installed snapshot. Keeps the older
   // frames that a stored certificate covers, and removes all others. Idempotent until the next append.
   void restart_at(LogIndex next_index);
-  // Removes the closed segments whose entries all precede `index`. Any thread may call it.
-  void remove_segments_below(LogIndex index);
+  // Removes the closed files whose entries all precede `index`. Any thread may call it.
+  void remove_files_below(LogIndex index);
 
   // Returns consecutive frames from the one that holds `index`: at least one, and more while their
   // size is under `max_bytes`. Sees every frame through the last sync_records.

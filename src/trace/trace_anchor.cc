@@ -89,8 +89,8 @@ std::optional<TraceAnchor> load_trace_anchor(const std::filesystem::path& path) 
   }
 }
 
-void verify_anchored_segment(const std::filesystem::path& directory, const TraceAnchor& anchor) {
-  AnchoredTraceReader reader(directory, {anchor.written_position.segment_number, 0});
+void verify_anchored_file(const std::filesystem::path& directory, const TraceAnchor& anchor) {
+  AnchoredTraceReader reader(directory, {anchor.written_position.file_number, 0});
   while (!reader.read_chunk(verification_chunk_bytes, anchor).records.empty()) {
   }
 }
@@ -114,7 +114,7 @@ void TraceAnchorWriter::publish_anchor(TracePosition synced_position) {
 
 void TraceAnchorWriter::add_records(TracePosition position, ByteView records) {
   tag_ = extend_tag(position.offset == 0 ? 0 : tag_, records, tag_key_);
-  const uint64_t packed_position = pack_position({position.segment_number, position.offset + records.size()});
+  const uint64_t packed_position = pack_position({position.file_number, position.offset + records.size()});
   slot_index_ ^= 1;
   const size_t offset = slots_offset + slot_index_ * sizeof(Slot);
   file_.store_word(offset + offsetof(Slot, packed_position), packed_position);
@@ -135,30 +135,30 @@ TraceChunk AnchoredTraceReader::read_chunk(size_t max_bytes, const TraceAnchor& 
     throw_error(
         ErrorCode::corrupt_data,
         "the replica wrote its trace through offset {} of segment {}, but the files in {} do not reach it",
-        end.offset, end.segment_number, directory_.string());
+        end.offset, end.file_number, directory_.string());
   }
-  // A seal covers each earlier segment.
-  if (chunk.position.segment_number != end.segment_number) return chunk;
+  // A seal covers each earlier file.
+  if (chunk.position.file_number != end.file_number) return chunk;
   absorb_chunk(chunk, anchor);
   if (tagged_position_ == end && tag_ != anchor.written_tag) {
     throw_error(ErrorCode::corrupt_data,
                 "trace segment {} differs from what the replica wrote, so it was edited before offset {}",
-                end.segment_number, end.offset);
+                end.file_number, end.offset);
   }
   return chunk;
 }
 
 void AnchoredTraceReader::absorb_chunk(const TraceChunk& chunk, const TraceAnchor& anchor) {
-  const auto& [segment_number, offset] = chunk.position;
+  const auto& [file_number, offset] = chunk.position;
   if (tagged_position_ != chunk.position) {
     Bytes prefix = read_file_range(
-        *get_posix_file_system().open_file(get_segment_path(directory_, segment_number), OpenMode::read_only),
+        *get_posix_file_system().open_file(get_trace_file_path(directory_, file_number), OpenMode::read_only),
         0, offset);
     prefix.resize(measure_whole_records(prefix));
     tag_ = extend_tag(0, prefix, anchor.tag_key);
   }
   tag_ = extend_tag(tag_, chunk.records, anchor.tag_key);
-  tagged_position_ = {segment_number, offset + chunk.records.size()};
+  tagged_position_ = {file_number, offset + chunk.records.size()};
 }
 
 }  // namespace lemark

@@ -13,7 +13,7 @@ namespace lemark {
 
 struct TraceAnchor {
   ShortHashKey tag_key{};
-  // The end of the last record, and the tag of its segment up to there. A power loss can leave both
+  // The end of the last record, and the tag of its file up to there. A power loss can leave both
   // ahead of the trace or behind it.
   TracePosition written_position;
   uint64_t written_tag = 0;
@@ -31,7 +31,7 @@ inline std::filesystem::path get_anchor_path(const std::filesystem::path& signer
 std::optional<TraceAnchor> load_trace_anchor(const std::filesystem::path& path);
 
 // Throws Error(corrupt_data) unless `directory` holds the records through anchor.written_position unchanged.
-void verify_anchored_segment(const std::filesystem::path& directory, const TraceAnchor& anchor);
+void verify_anchored_file(const std::filesystem::path& directory, const TraceAnchor& anchor);
 
 // Whether exactly one record follows the position of a current anchor, as after a kill between the two writes
 // of an append. That record is not part of the trace: nothing authenticates it, and its step had no effect.

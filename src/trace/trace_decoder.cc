@@ -19,7 +19,7 @@ inline ByteView get_first_record(ByteView records) {
 }
 
 // Verifies the checksum of `record` and returns its payload.
-inline ByteView open_record(ByteView record, SegmentContext& context) {
+inline ByteView open_record(ByteView record, TraceFileContext& context) {
   const ByteView content = record.first(record.size() - checksum_bytes);
   if (context.advance_checksum(content) != decode_value<uint32_t>(record.last(checksum_bytes))) {
     throw_error(ErrorCode::corrupt_data, "record checksum does not match");
@@ -69,64 +69,63 @@ void TraceDecoder::decode_nonempty_chunk(const TraceChunk& chunk, TraceConsumer&
   try {
     if (chunk.position.offset == 0) {
       const ByteView record = get_first_record(records);
-      start_segment(chunk.position.segment_number, record);
+      start_file(chunk.position.file_number, record);
       records = records.subspan(record.size());
       consumer.consume_header(header_);
     } else if (chunk.position != position_) {
       throw_error(ErrorCode::corrupt_data, "the next chunk starts at offset {} of segment {}",
-                  chunk.position.offset, chunk.position.segment_number);
+                  chunk.position.offset, chunk.position.file_number);
     }
     is_resumed_ = false;
     decode_records(records, consumer);
   } catch (const Error& error) {
-    const bool is_started = position_.segment_number == chunk.position.segment_number;
-    throw_error(ErrorCode::corrupt_data, "trace segment {}, offset {}: {}", chunk.position.segment_number,
+    const bool is_started = position_.file_number == chunk.position.file_number;
+    throw_error(ErrorCode::corrupt_data, "trace segment {}, offset {}: {}", chunk.position.file_number,
                 is_started ? position_.offset : 0, error.what());
   }
 }
 
-void TraceDecoder::start_segment(uint64_t segment_number, ByteView record) {
+void TraceDecoder::start_file(uint64_t file_number, ByteView record) {
   if (record[1] != header_record_type) throw_error(ErrorCode::corrupt_data, "not a Lemark trace segment");
-  SegmentContext context;
+  TraceFileContext context;
   const ByteView payload = open_record(record, context);
   const auto version = ByteReader(payload).read_value<uint32_t>();
   if (version != trace_format_version) {
     throw_error(ErrorCode::corrupt_data, "format version is {}, expected {}", version, trace_format_version);
   }
-  const auto header = decode_value<SegmentHeader>(payload);
-  if (header.segment_number != segment_number || header.replica >= max_replica_count ||
-      header.previous_end > SegmentEnd::unconfirmed) {
+  const auto header = decode_value<TraceFileHeader>(payload);
+  if (header.file_number != file_number || header.replica >= max_replica_count ||
+      header.previous_end > TraceFileEnd::unconfirmed) {
     throw_error(ErrorCode::corrupt_data, "the header describes segment {} of replica {}, with end kind {}",
-                header.segment_number, header.replica, static_cast<int>(header.previous_end));
+                header.file_number, header.replica, static_cast<int>(header.previous_end));
   }
-  if (position_.segment_number != 0) check_continuity(header);
+  if (position_.file_number != 0) check_continuity(header);
   // Such a header does not cover the records before it.
   if (header.previous_position != position_) verify_last_seal();
   context.unsealed_bytes = to_bytes(record);
   context_ = std::move(context);
   header_ = header;
-  position_ = {segment_number, record.size()};
-  end_ = SegmentEnd::none;
+  position_ = {file_number, record.size()};
+  end_ = TraceFileEnd::none;
   has_seal_ = false;
 }
 
-void TraceDecoder::check_continuity(const SegmentHeader& header) const {
-  if (header.segment_number <= position_.segment_number) {
-    throw_error(ErrorCode::corrupt_data, "the segment is replayed after segment {}",
-                position_.segment_number);
+void TraceDecoder::check_continuity(const TraceFileHeader& header) const {
+  if (header.file_number <= position_.file_number) {
+    throw_error(ErrorCode::corrupt_data, "the segment is replayed after segment {}", position_.file_number);
   }
   if (header.replica != header_.replica || header.public_key != header_.public_key) {
     throw_error(ErrorCode::corrupt_data, "the replica or the key differs from that of the previous segment");
   }
   const bool is_after_loss =
-      header.previous_end == SegmentEnd::lost || header.previous_end == SegmentEnd::none;
+      header.previous_end == TraceFileEnd::lost || header.previous_end == TraceFileEnd::none;
   if (is_resumed_ && is_after_loss && header.previous_position < position_) return;
   if (header.previous_position != position_) {
     throw_error(ErrorCode::corrupt_data,
                 "the segment continues offset {} of segment {}, but the trace before it ends at offset {} of "
                 "segment {}",
-                header.previous_position.offset, header.previous_position.segment_number, position_.offset,
-                position_.segment_number);
+                header.previous_position.offset, header.previous_position.file_number, position_.offset,
+                position_.file_number);
   }
   if (header.previous_digest != context_.compute_digest()) {
     throw_error(ErrorCode::corrupt_data, "the digest of the previous segment does not match");
@@ -145,7 +144,8 @@ void TraceDecoder::decode_records(ByteView records, TraceConsumer& consumer) {
     while (offset < records.size()) {
       const ByteView record = get_first_record(records.subspan(offset));
       const ByteView payload = open_record(record, context_);
-      if (end_ != SegmentEnd::none) throw_error(ErrorCode::corrupt_data, "a record follows the closing seal");
+      if (end_ != TraceFileEnd::none)
+        throw_error(ErrorCode::corrupt_data, "a record follows the closing seal");
       if (record[1] == seal_record_type) {
         absorb_records();
         unverified_seal_ = decode_seal(ByteReader(payload));
@@ -175,15 +175,15 @@ void TraceDecoder::decode_records(ByteView records, TraceConsumer& consumer) {
   TraceEvent& event = record.event;
   std::memcpy(event.arguments.data(), arguments, sizeof event.arguments);
   add_differences(take_bits(mask, max_event_argument_count), payload, arguments, event.arguments.data());
-  add_differences(take_bits(mask, SegmentContext::common_value_count), payload, values.data());
-  const uint32_t cause_mask = take_bits(mask, SegmentContext::cause_value_count);
+  add_differences(take_bits(mask, TraceFileContext::common_value_count), payload, values.data());
+  const uint32_t cause_mask = take_bits(mask, TraceFileContext::cause_value_count);
   const uint32_t argument_count = mask;
-  const uint64_t sender = values[SegmentContext::sender_value_index];
+  const uint64_t sender = values[TraceFileContext::sender_value_index];
   if (sender > max_replica_count || argument_count > max_event_argument_count) {
     throw_error(ErrorCode::corrupt_data, "sender {} or argument count {} is out of range", sender,
                 argument_count);
   }
-  uint64_t* cause = &context_.cause_values[sender * SegmentContext::cause_value_count];
+  uint64_t* cause = &context_.cause_values[sender * TraceFileContext::cause_value_count];
   add_differences(cause_mask, payload, cause);
   payload.expect_end();
 
@@ -191,7 +191,7 @@ void TraceDecoder::decode_records(ByteView records, TraceConsumer& consumer) {
                lamport_time, wall_time, unused_sender] = values;
   event.step = static_cast<Step>(type);
   event.argument_count = static_cast<uint8_t>(argument_count);
-  event.state = {term,
+  event.state = {Term(term),
                  static_cast<Role>(role_and_vote >> 8),
                  static_cast<ReplicaId>(role_and_vote),
                  last_index,
@@ -224,7 +224,7 @@ void TraceDecoder::verify_last_seal() {
     throw_error(ErrorCode::corrupt_data,
                 "trace segment {}: the signature of the last seal does not verify, so the trace before "
                 "offset {} was edited",
-                position_.segment_number, position_.offset);
+                position_.file_number, position_.offset);
   }
 }
 

@@ -2,11 +2,11 @@
 
 #include <optional>
 
-#include "trace/segment_format.h"
+#include "trace/trace_file_format.h"
 
 namespace lemark {
 
-// Whole records of one segment, which start at `position`.
+// Whole records of one file, which start at `position`.
 struct TraceChunk {
   TracePosition position;
   Bytes records;
@@ -16,7 +16,7 @@ struct TraceChunk {
 class TraceConsumer {
  public:
   virtual ~TraceConsumer() = default;
-  virtual void consume_header(const SegmentHeader& /*header*/) {}
+  virtual void consume_header(const TraceFileHeader& /*header*/) {}
   virtual void consume_record(const TraceRecord& /*record*/) {}
 };
 
@@ -24,8 +24,8 @@ class TraceConsumer {
 // which may be empty.
 enum class SealCheck : uint8_t { immediate, deferred };
 
-// Decodes one replica's trace, and checks its checksums, its seals and the chain of its segments.
-// The first chunk may start any segment. The consumer decides whether to trust the header's key.
+// Decodes one replica's trace, and checks its checksums, its seals and the chain of its files.
+// The first chunk may start any file. The consumer decides whether to trust the header's key.
 class TraceDecoder {
  public:
   // Throws Error(corrupt_data). The decoder then stands after the last intact record.
@@ -38,10 +38,10 @@ class TraceDecoder {
   bool is_last_seal_valid() const;
 
   TracePosition get_position() const { return position_; }
-  const SegmentHeader& get_header() const { return header_; }
-  // The kind of the last seal of the current segment.
-  SegmentEnd get_end() const { return end_; }
-  const SegmentContext& get_context() const { return context_; }
+  const TraceFileHeader& get_header() const { return header_; }
+  // The kind of the last seal of the current file.
+  TraceFileEnd get_end() const { return end_; }
+  const TraceFileContext& get_context() const { return context_; }
 
   static auto tie_fields(auto& self) {
     return std::tie(self.position_, self.header_, self.end_, self.has_seal_, self.context_);
@@ -54,19 +54,19 @@ class TraceDecoder {
   };
 
   void decode_nonempty_chunk(const TraceChunk& chunk, TraceConsumer& consumer);
-  void start_segment(uint64_t segment_number, ByteView record);
-  void check_continuity(const SegmentHeader& header) const;
+  void start_file(uint64_t file_number, ByteView record);
+  void check_continuity(const TraceFileHeader& header) const;
   void decode_records(ByteView records, TraceConsumer& consumer);
   void decode_event(uint8_t type, ByteReader payload, TraceRecord& record);
   Seal decode_seal(ByteReader payload);
   void verify_last_seal();
 
   TracePosition position_;
-  SegmentHeader header_;
-  SegmentEnd end_ = SegmentEnd::none;
+  TraceFileHeader header_;
+  TraceFileEnd end_ = TraceFileEnd::none;
   bool has_seal_ = false;
   bool is_resumed_ = false;
-  SegmentContext context_;
+  TraceFileContext context_;
   std::optional<Seal> unverified_seal_;
 };
 

@@ -7,8 +7,8 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view segment_extension = ".trace";
-constexpr size_t segment_digit_count = 20;
+constexpr std::string_view file_extension = ".trace";
+constexpr size_t file_digit_count = 20;
 
 uint8_t read_byte(const File& file, uint64_t offset) {
   uint8_t byte = 0;
@@ -18,31 +18,31 @@ uint8_t read_byte(const File& file, uint64_t offset) {
 
 }  // namespace
 
-std::filesystem::path get_segment_path(const std::filesystem::path& directory, uint64_t segment_number) {
-  return directory / fmt::format("{:0{}}{}", segment_number, segment_digit_count, segment_extension);
+std::filesystem::path get_trace_file_path(const std::filesystem::path& directory, uint64_t file_number) {
+  return directory / fmt::format("{:0{}}{}", file_number, file_digit_count, file_extension);
 }
 
-std::vector<uint64_t> list_segments(const std::filesystem::path& directory) {
-  std::vector<uint64_t> segment_numbers;
+std::vector<uint64_t> list_trace_files(const std::filesystem::path& directory) {
+  std::vector<uint64_t> file_numbers;
   for (const std::string& name : get_posix_file_system().list_directory(directory)) {
-    if (!name.ends_with(segment_extension)) continue;
+    if (!name.ends_with(file_extension)) continue;
     const size_t first_digit = name.find_first_not_of('0');
-    if (name.size() != segment_digit_count + segment_extension.size()) {
+    if (name.size() != file_digit_count + file_extension.size()) {
       throw_error(ErrorCode::corrupt_data, "{} is not the name of a trace segment",
                   (directory / name).string());
     }
-    segment_numbers.push_back(parse_decimal(fmt::format("the number of trace segment {}", quote_text(name)),
-                                            name.substr(first_digit, segment_digit_count - first_digit)));
+    file_numbers.push_back(parse_decimal(fmt::format("the number of trace segment {}", quote_text(name)),
+                                         name.substr(first_digit, file_digit_count - first_digit)));
   }
-  return segment_numbers;
+  return file_numbers;
 }
 
-bool is_segment_started(const std::filesystem::path& directory, uint64_t segment_number) {
+bool is_trace_file_started(const std::filesystem::path& directory, uint64_t file_number) {
   try {
-    const auto path = get_segment_path(directory, segment_number);
+    const auto path = get_trace_file_path(directory, file_number);
     return read_byte(*get_posix_file_system().open_file(path, OpenMode::read_only), 0) != 0;
   } catch (const Error& error) {
-    // The replica has removed the segment since the directory was listed.
+    // The replica has removed the file since the directory was listed.
     if (error.get_code() == ErrorCode::not_found) return false;
     throw;
   }
@@ -50,7 +50,7 @@ bool is_segment_started(const std::filesystem::path& directory, uint64_t segment
 
 TraceReader::TraceReader(std::filesystem::path directory, TracePosition position)
     : directory_(std::move(directory)), position_(position) {
-  if (is_segment_started(directory_, position_.segment_number)) {
+  if (is_trace_file_started(directory_, position_.file_number)) {
     file_ = get_posix_file_system().open_file(get_path(), OpenMode::read_only);
   }
 }
@@ -58,8 +58,8 @@ TraceReader::TraceReader(std::filesystem::path directory, TracePosition position
 TraceChunk TraceReader::read_chunk(size_t max_bytes, TracePosition end) {
   Bytes records = read_records(max_bytes);
   if (records.empty()) {
-    const std::optional<uint64_t> next_number = find_next_segment();
-    // The writer may have finished this segment between the two calls above.
+    const std::optional<uint64_t> next_number = find_next_file();
+    // The writer may have finished this file between the two calls above.
     if (next_number) records = read_records(max_bytes);
     if (next_number && records.empty()) {
       position_ = {*next_number, 0};
@@ -69,8 +69,7 @@ TraceChunk TraceReader::read_chunk(size_t max_bytes, TracePosition end) {
   }
   if (position_ >= end) {
     records.clear();
-  } else if (position_.segment_number == end.segment_number &&
-             records.size() > end.offset - position_.offset) {
+  } else if (position_.file_number == end.file_number && records.size() > end.offset - position_.offset) {
     records.resize(measure_whole_records(ByteView(records).first(end.offset - position_.offset)));
   }
   TraceChunk chunk{position_, std::move(records)};
@@ -92,13 +91,13 @@ Bytes TraceReader::read_records(size_t max_bytes) {
   return records;
 }
 
-std::optional<uint64_t> TraceReader::find_next_segment() const {
+std::optional<uint64_t> TraceReader::find_next_file() const {
   std::optional<uint64_t> next_number;
-  const std::vector<uint64_t> numbers = list_segments(directory_);
-  // In descending order, so that a segment that starts during the search cannot be skipped.
-  for (auto number = numbers.rbegin(); number != numbers.rend() && *number > position_.segment_number;
+  const std::vector<uint64_t> numbers = list_trace_files(directory_);
+  // In descending order, so that a file that starts during the search cannot be skipped.
+  for (auto number = numbers.rbegin(); number != numbers.rend() && *number > position_.file_number;
        ++number) {
-    if (is_segment_started(directory_, *number)) next_number = *number;
+    if (is_trace_file_started(directory_, *number)) next_number = *number;
   }
   return next_number;
 }
@@ -106,13 +105,13 @@ std::optional<uint64_t> TraceReader::find_next_segment() const {
 void TraceReader::check_end(const TraceDecoder& decoder) {
   if (!file_) return;
   const uint64_t file_size = file_->get_size();
-  const bool is_open = decoder.get_end() == SegmentEnd::none;
+  const bool is_open = decoder.get_end() == TraceFileEnd::none;
   // A killed writer leaves at most one incomplete record.
   const uint64_t zeros_offset = position_.offset + (is_open ? max_trace_record_bytes : 0);
   Bytes tail(std::min<uint64_t>(file_size - std::min(file_size, zeros_offset), uint64_t{16} << 20));
   tail.resize(file_->read_at(zeros_offset, tail));
   const bool has_data = std::ranges::any_of(tail, [](uint8_t byte) { return byte != 0; });
-  const bool is_writer_active = read_byte(*file_, position_.offset) != 0 || find_next_segment();
+  const bool is_writer_active = read_byte(*file_, position_.offset) != 0 || find_next_file();
   if (is_writer_active) return;
   if (is_open && file_size != decoder.get_header().capacity_bytes) {
     throw_error(ErrorCode::corrupt_data, "{} is truncated or extended: it has {} bytes, expected {}",

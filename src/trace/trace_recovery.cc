@@ -10,20 +10,20 @@ std::filesystem::path get_volatile_path(const std::filesystem::path& directory, 
   return "/dev/shm/lemark-trace-" + to_hex(ByteView(digest).first(16));
 }
 
-struct SegmentScan {
+struct TraceFileScan {
   TraceDecoder decoder;
   TracePosition sealed_position;  // The end of the last seal.
   bool is_damaged = false;
 };
 
-// Decodes the segment's intact records, up to `end`.
-SegmentScan scan_segment(const std::filesystem::path& directory, TracePosition end) {
-  TraceChunk chunk{{end.segment_number, 0},
-                   read_file(get_posix_file_system(), get_segment_path(directory, end.segment_number))};
+// Decodes the file's intact records, up to `end`.
+TraceFileScan scan_file(const std::filesystem::path& directory, TracePosition end) {
+  TraceChunk chunk{{end.file_number, 0},
+                   read_file(get_posix_file_system(), get_trace_file_path(directory, end.file_number))};
   Bytes& records = chunk.records;
   const size_t file_size = records.size();
   records.resize(measure_whole_records(ByteView(records).first(std::min(file_size, end.offset))));
-  SegmentScan scan;
+  TraceFileScan scan;
   try {
     TraceConsumer consumer;
     scan.decoder.decode_chunk(chunk, consumer, SealCheck::deferred);
@@ -34,34 +34,33 @@ SegmentScan scan_segment(const std::filesystem::path& directory, TracePosition e
   }
   for (size_t offset = 0; offset < scan.decoder.get_position().offset; offset += records[offset]) {
     if (records[offset + 1] == seal_record_type) {
-      scan.sealed_position = {end.segment_number, offset + records[offset]};
+      scan.sealed_position = {end.file_number, offset + records[offset]};
     }
   }
   scan.is_damaged |=
       scan.sealed_position.offset == 0 || !scan.decoder.is_last_seal_valid() ||
-      (scan.decoder.get_end() == SegmentEnd::none && file_size != scan.decoder.get_header().capacity_bytes);
+      (scan.decoder.get_end() == TraceFileEnd::none && file_size != scan.decoder.get_header().capacity_bytes);
   return scan;
 }
 
-SegmentScan scan_last_segment(const std::filesystem::path& directory, const std::vector<uint64_t>& numbers) {
-  SegmentScan scan = scan_segment(directory, {numbers.back(), UINT64_MAX});
-  if (numbers.size() == 1 || scan.decoder.get_header().previous_end != SegmentEnd::rotated) return scan;
-  // The segment before the last may not have been synced. All earlier ones were.
-  SegmentScan previous_scan = scan_segment(directory, {numbers[numbers.size() - 2], UINT64_MAX});
-  return !previous_scan.is_damaged && previous_scan.decoder.get_end() == SegmentEnd::none ? previous_scan
-                                                                                          : scan;
+TraceFileScan scan_last_file(const std::filesystem::path& directory, const std::vector<uint64_t>& numbers) {
+  TraceFileScan scan = scan_file(directory, {numbers.back(), UINT64_MAX});
+  if (numbers.size() == 1 || scan.decoder.get_header().previous_end != TraceFileEnd::rotated) return scan;
+  // The file before the last may not have been synced. All earlier ones were.
+  TraceFileScan previous_scan = scan_file(directory, {numbers[numbers.size() - 2], UINT64_MAX});
+  return !previous_scan.is_damaged && previous_scan.decoder.get_end() == TraceFileEnd::none ? previous_scan
+                                                                                            : scan;
 }
 
-// Whether the scanned segment reaches the position that the anchor's tag describes.
-bool holds_written_position(const SegmentScan& scan, const std::optional<TraceAnchor>& anchor) {
+// Whether the scanned file reaches the position that the anchor's tag describes.
+bool holds_written_position(const TraceFileScan& scan, const std::optional<TraceAnchor>& anchor) {
   const TracePosition end = scan.decoder.get_position();
-  return anchor && anchor->written_position.segment_number == end.segment_number &&
-         anchor->written_position <= end;
+  return anchor && anchor->written_position.file_number == end.file_number && anchor->written_position <= end;
 }
 
 bool matches_anchor(const std::filesystem::path& directory, const TraceAnchor& anchor) {
   try {
-    verify_anchored_segment(directory, anchor);
+    verify_anchored_file(directory, anchor);
     return true;
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::corrupt_data) throw;
@@ -69,41 +68,41 @@ bool matches_anchor(const std::filesystem::path& directory, const TraceAnchor& a
   }
 }
 
-SegmentEnd classify_end(const std::filesystem::path& directory, const SegmentScan& scan,
-                        const std::optional<TraceAnchor>& anchor, TracePosition volatile_position) {
+TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFileScan& scan,
+                          const std::optional<TraceAnchor>& anchor, TracePosition volatile_position) {
   const TracePosition end = scan.decoder.get_position();
-  if (scan.is_damaged) return SegmentEnd::damaged;
-  if (anchor && scan.sealed_position < anchor->synced_position) return SegmentEnd::dropped;
-  if (holds_written_position(scan, anchor) && !matches_anchor(directory, *anchor)) return SegmentEnd::damaged;
+  if (scan.is_damaged) return TraceFileEnd::damaged;
+  if (anchor && scan.sealed_position < anchor->synced_position) return TraceFileEnd::dropped;
+  if (holds_written_position(scan, anchor) && !matches_anchor(directory, *anchor))
+    return TraceFileEnd::damaged;
   const bool is_anchor_current = anchor && !anchor->is_copy;
-  if (scan.decoder.get_end() == SegmentEnd::stopped) {
-    return is_anchor_current ? SegmentEnd::stopped : SegmentEnd::unconfirmed;
+  if (scan.decoder.get_end() == TraceFileEnd::stopped) {
+    return is_anchor_current ? TraceFileEnd::stopped : TraceFileEnd::unconfirmed;
   }
-  if (volatile_position.segment_number == 0 || volatile_position > end) return SegmentEnd::lost;
+  if (volatile_position.file_number == 0 || volatile_position > end) return TraceFileEnd::lost;
   // The host keeps the volatile position, so only the anchor can confirm that nothing is missing.
-  if (is_anchor_current && anchor->written_position > end) return SegmentEnd::lost;
+  if (is_anchor_current && anchor->written_position > end) return TraceFileEnd::lost;
   const bool is_confirmed = is_anchor_current && holds_written_position(scan, anchor) &&
                             (anchor->written_position == end || has_interrupted_append(directory, *anchor));
-  return is_confirmed ? SegmentEnd::killed : SegmentEnd::unconfirmed;
+  return is_confirmed ? TraceFileEnd::killed : TraceFileEnd::unconfirmed;
 }
 
 // Ends the trace at `position`, durably.
 void cut_trace(const std::filesystem::path& directory, TracePosition position) {
   FileSystem& file_system = get_posix_file_system();
-  for (const uint64_t number : list_segments(directory)) {
-    if (number < position.segment_number) continue;
-    const auto file = file_system.open_file(get_segment_path(directory, number), OpenMode::read_write);
-    file->write_at(number == position.segment_number ? position.offset : 0, Bytes{0});
+  for (const uint64_t number : list_trace_files(directory)) {
+    if (number < position.file_number) continue;
+    const auto file = file_system.open_file(get_trace_file_path(directory, number), OpenMode::read_write);
+    file->write_at(number == position.file_number ? position.offset : 0, Bytes{0});
     file->sync_data();
   }
 }
 
-uint64_t choose_segment_number(const std::vector<uint64_t>& numbers,
-                               const std::optional<TraceAnchor>& anchor) {
+uint64_t choose_file_number(const std::vector<uint64_t>& numbers, const std::optional<TraceAnchor>& anchor) {
   // The clock keeps the numbers increasing for a live validator when the directory has been replaced.
   const uint64_t number =
       numbers.empty() ? static_cast<uint64_t>(std::time(nullptr)) * 16 : numbers.back() + 1;
-  return anchor ? std::max(number, anchor->written_position.segment_number + 1) : number;
+  return anchor ? std::max(number, anchor->written_position.file_number + 1) : number;
 }
 
 }  // namespace
@@ -121,33 +120,35 @@ void VolatilePosition::store_position(TracePosition position) {
 
 void VolatilePosition::remove_file() { get_posix_file_system().remove_file(file_.get_path()); }
 
-SegmentHeader recover_trace(const std::filesystem::path& directory, const std::optional<TraceAnchor>& anchor,
-                            TracePosition volatile_position) {
-  std::vector<uint64_t> numbers = list_segments(directory);
-  SegmentHeader header{.segment_number = choose_segment_number(numbers, anchor)};
-  std::erase_if(numbers, [&](uint64_t number) { return !is_segment_started(directory, number); });
+TraceFileHeader recover_trace(const std::filesystem::path& directory,
+                              const std::optional<TraceAnchor>& anchor, TracePosition volatile_position) {
+  std::vector<uint64_t> numbers = list_trace_files(directory);
+  TraceFileHeader header{.file_number = choose_file_number(numbers, anchor)};
+  std::erase_if(numbers, [&](uint64_t number) { return !is_trace_file_started(directory, number); });
   if (numbers.empty()) {
-    if (anchor) header.previous_end = SegmentEnd::dropped;
+    if (anchor) header.previous_end = TraceFileEnd::dropped;
     return header;
   }
 
-  SegmentScan scan = scan_last_segment(directory, numbers);
+  TraceFileScan scan = scan_last_file(directory, numbers);
   header.previous_end = classify_end(directory, scan, anchor, volatile_position);
-  const bool has_extra_record = header.previous_end == SegmentEnd::killed && anchor &&
+  const bool has_extra_record = header.previous_end == TraceFileEnd::killed && anchor &&
                                 anchor->written_position < scan.decoder.get_position();
-  if (header.previous_end == SegmentEnd::lost || has_extra_record) {
+  if (header.previous_end == TraceFileEnd::lost || has_extra_record) {
     // The next seal would sign whatever is kept, so only authenticated records may stay.
     const TracePosition end = holds_written_position(scan, anchor)
                                   ? std::max(scan.sealed_position, anchor->written_position)
                                   : scan.sealed_position;
-    scan = scan_segment(directory, end);
+    scan = scan_file(directory, end);
     cut_trace(directory, end);
   }
   header.previous_position = scan.decoder.get_position();
   header.previous_digest = scan.decoder.get_context().compute_digest();
   // A later power loss must not shorten what the new header describes.
   for (const uint64_t number : std::span(numbers).last(std::min<size_t>(numbers.size(), 2))) {
-    get_posix_file_system().open_file(get_segment_path(directory, number), OpenMode::read_write)->sync_data();
+    get_posix_file_system()
+        .open_file(get_trace_file_path(directory, number), OpenMode::read_write)
+        ->sync_data();
   }
   return header;
 }

@@ -12,7 +12,7 @@ class VolatilePosition {
  public:
   VolatilePosition(const std::filesystem::path& directory, const PublicKey& public_key);
 
-  // Segment number 0 means that no position survived.
+  // File number 0 means that no position survived.
   TracePosition load_position() const;
   void store_position(TracePosition position);
   void remove_file();
@@ -21,9 +21,9 @@ class VolatilePosition {
   MappedFile file_;
 };
 
-// Returns a header for the next segment of `directory`, with its number and its previous_* fields set.
+// Returns a header for the next file of `directory`, with its number and its previous_* fields set.
 // After a lost tail, it first removes what follows the last authenticated record.
-SegmentHeader recover_trace(const std::filesystem::path& directory, const std::optional<TraceAnchor>& anchor,
-                            TracePosition volatile_position);
+TraceFileHeader recover_trace(const std::filesystem::path& directory,
+                              const std::optional<TraceAnchor>& anchor, TracePosition volatile_position);
 
 }  // namespace lemark

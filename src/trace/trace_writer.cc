@@ -13,8 +13,8 @@ const std::filesystem::path& ensure_directory(const std::filesystem::path& direc
   return directory;
 }
 
-void truncate_segment(const std::filesystem::path& directory, TracePosition end) {
-  const auto path = get_segment_path(directory, end.segment_number);
+void truncate_file(const std::filesystem::path& directory, TracePosition end) {
+  const auto path = get_trace_file_path(directory, end.file_number);
   get_posix_file_system().open_file(path, OpenMode::read_write)->truncate_to(end.offset);
 }
 
@@ -25,44 +25,44 @@ TraceWriter::TraceWriter(TraceWriterOptions options, const SigningKey& key)
       key_(key),
       volatile_position_(ensure_directory(options_.directory), key.get_public_key()),
       anchor_(options_.anchor_path) {
-  const SegmentHeader header = recover_trace(options_.directory, load_trace_anchor(options_.anchor_path),
-                                             volatile_position_.load_position());
-  start_segment(create_segment(header.segment_number), header);
-  segment_->sync_data();
+  const TraceFileHeader header = recover_trace(options_.directory, load_trace_anchor(options_.anchor_path),
+                                               volatile_position_.load_position());
+  start_file(create_file(header.file_number), header);
+  trace_file_->sync_data();
   // Only now, because the previous anchor is the evidence for the header.
   anchor_.publish_anchor(position_);
   remove_unused_space(header);
-  next_segment_ = std::async(std::launch::async,
-                             [this, number = header.segment_number + 1] { return create_segment(number); });
+  next_file_ =
+      std::async(std::launch::async, [this, number = header.file_number + 1] { return create_file(number); });
 }
 
 TraceWriter::~TraceWriter() {
   try {
-    if (segment_) close_trace();
+    if (trace_file_) close_trace();
   } catch (const Error& error) {
     fmt::print(stderr, "cannot close the trace: {}\n", error.what());
   }
 }
 
 void TraceWriter::close_trace() {
-  append_records(encoder_.encode_seal(SegmentEnd::stopped, key_));
-  const Segment segment = std::exchange(segment_, nullptr);
-  get_posix_file_system().remove_file(next_segment_.get()->get_path());
-  segment->sync_data();
+  append_records(encoder_.encode_seal(TraceFileEnd::stopped, key_));
+  const TraceFile trace_file = std::exchange(trace_file_, nullptr);
+  get_posix_file_system().remove_file(next_file_.get()->get_path());
+  trace_file->sync_data();
   if (background_sync_.valid()) background_sync_.get();
   anchor_.save_synced_position(position_);
-  truncate_segment(options_.directory, position_);
+  truncate_file(options_.directory, position_);
   volatile_position_.remove_file();
 }
 
 void TraceWriter::record_event(const TraceEvent& event) {
   // The space for an event, a periodic seal and a closing seal.
-  if (position_.offset + 3 * max_trace_record_bytes > options_.segment_bytes) rotate_segment();
+  if (position_.offset + 3 * max_trace_record_bytes > options_.segment_bytes) rotate_file();
   const Timestamp now = get_current_timestamp();
   append_records(encoder_.encode_event(event, now));
   const bool is_sync_due = now - last_seal_time_ >= static_cast<uint64_t>(options_.sync_interval.count());
   if (is_sync_due || encoder_.get_context().unsealed_event_count == max_unsealed_event_count) {
-    append_records(encoder_.encode_seal(SegmentEnd::none, key_));
+    append_records(encoder_.encode_seal(TraceFileEnd::none, key_));
   }
   if (is_sync_due) {
     last_seal_time_ = now;
@@ -74,59 +74,59 @@ void TraceWriter::sync_events() {
   if (synced_position_ == position_) return;
   // After a power loss, only sealed events are certain to be kept.
   if (encoder_.get_context().unsealed_event_count > 0)
-    append_records(encoder_.encode_seal(SegmentEnd::none, key_));
+    append_records(encoder_.encode_seal(TraceFileEnd::none, key_));
   synced_position_ = position_;
-  next_segment_.get();
-  segment_->sync_data();
+  next_file_.get();
+  trace_file_->sync_data();
 }
 
-TraceWriter::Segment TraceWriter::create_segment(uint64_t segment_number) const {
-  auto segment = std::make_shared<MappedFile>(get_segment_path(options_.directory, segment_number),
-                                              options_.segment_bytes);
-  segment->sync_data();
+TraceWriter::TraceFile TraceWriter::create_file(uint64_t file_number) const {
+  auto trace_file = std::make_shared<MappedFile>(get_trace_file_path(options_.directory, file_number),
+                                                 options_.segment_bytes);
+  trace_file->sync_data();
   get_posix_file_system().sync_directory(options_.directory);
-  return segment;
+  return trace_file;
 }
 
-void TraceWriter::start_segment(Segment segment, SegmentHeader header) {
+void TraceWriter::start_file(TraceFile trace_file, TraceFileHeader header) {
   header.replica = options_.replica;
   header.public_key = key_.get_public_key();
   header.capacity_bytes = options_.segment_bytes;
-  segment_ = std::move(segment);
-  position_ = {header.segment_number, 0};
+  trace_file_ = std::move(trace_file);
+  position_ = {header.file_number, 0};
   encoder_ = {};
   Bytes records = to_bytes(encoder_.encode_header(header));
-  ByteWriter(records).write_raw(encoder_.encode_seal(SegmentEnd::none, key_));
+  ByteWriter(records).write_raw(encoder_.encode_seal(TraceFileEnd::none, key_));
   append_records(records);
 }
 
-void TraceWriter::rotate_segment() {
-  Segment next_segment = next_segment_.get();
-  append_records(encoder_.encode_seal(SegmentEnd::rotated, key_));
-  Segment previous_segment = segment_;
-  start_segment(std::move(next_segment), {.segment_number = position_.segment_number + 1,
-                                          .previous_end = SegmentEnd::rotated,
-                                          .previous_position = position_,
-                                          .previous_digest = encoder_.get_context().compute_digest()});
-  next_segment_ = std::async(std::launch::async, [this, previous = std::move(previous_segment),
-                                                  number = position_.segment_number + 1]() mutable {
+void TraceWriter::rotate_file() {
+  TraceFile next_file = next_file_.get();
+  append_records(encoder_.encode_seal(TraceFileEnd::rotated, key_));
+  TraceFile previous_file = trace_file_;
+  start_file(std::move(next_file), {.file_number = position_.file_number + 1,
+                                    .previous_end = TraceFileEnd::rotated,
+                                    .previous_position = position_,
+                                    .previous_digest = encoder_.get_context().compute_digest()});
+  next_file_ = std::async(std::launch::async, [this, previous = std::move(previous_file),
+                                               number = position_.file_number + 1]() mutable {
     std::exchange(previous, nullptr)->sync_data();
-    return create_segment(number);
+    return create_file(number);
   });
 }
 
-void TraceWriter::remove_unused_space(const SegmentHeader& header) const {
-  if (header.previous_end == SegmentEnd::damaged || header.previous_end == SegmentEnd::dropped) return;
-  if (header.previous_end != SegmentEnd::none) truncate_segment(options_.directory, header.previous_position);
-  for (const uint64_t number : list_segments(options_.directory)) {
-    if (number > header.previous_position.segment_number && number < header.segment_number) {
-      get_posix_file_system().remove_file(get_segment_path(options_.directory, number));
+void TraceWriter::remove_unused_space(const TraceFileHeader& header) const {
+  if (header.previous_end == TraceFileEnd::damaged || header.previous_end == TraceFileEnd::dropped) return;
+  if (header.previous_end != TraceFileEnd::none) truncate_file(options_.directory, header.previous_position);
+  for (const uint64_t number : list_trace_files(options_.directory)) {
+    if (number > header.previous_position.file_number && number < header.file_number) {
+      get_posix_file_system().remove_file(get_trace_file_path(options_.directory, number));
     }
   }
 }
 
 void TraceWriter::append_records(ByteView records) {
-  uint8_t* output = segment_->get_bytes().data() + position_.offset;
+  uint8_t* output = trace_file_->get_bytes().data() + position_.offset;
   std::memcpy(output + 1, records.data() + 1, records.size() - 1);
   // The first size makes the records visible, so a kill never leaves a partial one.
   std::atomic_ref(*output).store(records[0], std::memory_order_release);
@@ -141,9 +141,9 @@ void TraceWriter::start_background_sync() {
     background_sync_.get();
   }
   background_sync_ = std::async(
-      std::launch::async, [this, segment = segment_, next_segment = next_segment_, position = position_] {
-        next_segment.get();  // The previous segment is then durable.
-        segment->sync_data();
+      std::launch::async, [this, trace_file = trace_file_, next_file = next_file_, position = position_] {
+        next_file.get();  // The previous file is then durable.
+        trace_file->sync_data();
         anchor_.save_synced_position(position);
       });
 }

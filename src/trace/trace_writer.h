@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "trace/segment_encoder.h"
+#include "trace/trace_file_encoder.h"
 #include "trace/trace_recovery.h"
 
 namespace lemark {
@@ -17,7 +17,7 @@ struct TraceWriterOptions {
   Duration sync_interval = std::chrono::seconds(1);
 };
 
-// Appends events to memory-mapped segment files, so that a killed process loses none. One thread uses it.
+// Appends events to memory-mapped files, so that a killed process loses none. One thread uses it.
 // Methods throw Error(io_failure).
 class TraceWriter : public TraceSink {
  public:
@@ -33,12 +33,12 @@ class TraceWriter : public TraceSink {
   void close_trace();
 
  private:
-  using Segment = std::shared_ptr<MappedFile>;
+  using TraceFile = std::shared_ptr<MappedFile>;
 
-  Segment create_segment(uint64_t segment_number) const;
-  void start_segment(Segment segment, SegmentHeader header);
-  void rotate_segment();
-  void remove_unused_space(const SegmentHeader& header) const;
+  TraceFile create_file(uint64_t file_number) const;
+  void start_file(TraceFile trace_file, TraceFileHeader header);
+  void rotate_file();
+  void remove_unused_space(const TraceFileHeader& header) const;
   void append_records(ByteView records);
   void start_background_sync();
 
@@ -46,12 +46,12 @@ class TraceWriter : public TraceSink {
   SigningKey key_;
   VolatilePosition volatile_position_;
   TraceAnchorWriter anchor_;
-  SegmentEncoder encoder_;
-  Segment segment_;
+  TraceFileEncoder encoder_;
+  TraceFile trace_file_;
   TracePosition position_;
   TracePosition synced_position_;
   Timestamp last_seal_time_ = 0;
-  std::shared_future<Segment> next_segment_;  // Ready once the previous segment is durable.
+  std::shared_future<TraceFile> next_file_;  // Ready once the previous file is durable.
   std::future<void> background_sync_;
 };
 

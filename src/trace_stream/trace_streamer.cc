@@ -26,7 +26,7 @@ v1::TraceAnswer read_answer(AnchoredTraceReader& reader, const std::filesystem::
       answer.set_is_complete(chunk.records.empty());
       if (chunk.records.empty()) break;
       v1::TraceAnswer::Chunk& message = *answer.add_chunks();
-      message.set_segment_number(chunk.position.segment_number);
+      message.set_segment_number(chunk.position.file_number);
       message.set_offset(chunk.position.offset);
       message.set_records(chunk.records.data(), chunk.records.size());
     }
@@ -37,17 +37,17 @@ v1::TraceAnswer read_answer(AnchoredTraceReader& reader, const std::filesystem::
   return answer;
 }
 
-void prune_segments(const TraceStreamerOptions& options, uint64_t checkpoint_segment_number) {
-  std::vector<uint64_t> numbers = list_segments(options.directory);
-  std::erase_if(numbers, [&](uint64_t number) { return number >= checkpoint_segment_number; });
+void prune_files(const TraceStreamerOptions& options, uint64_t checkpoint_file_number) {
+  std::vector<uint64_t> numbers = list_trace_files(options.directory);
+  std::erase_if(numbers, [&](uint64_t number) { return number >= checkpoint_file_number; });
   uint64_t retained_bytes = 0;
   while (!numbers.empty()) {
-    retained_bytes += file_size(get_segment_path(options.directory, numbers.back()));
+    retained_bytes += file_size(get_trace_file_path(options.directory, numbers.back()));
     if (retained_bytes > options.retained_bytes) break;
     numbers.pop_back();
   }
   for (const uint64_t number : numbers) {
-    get_posix_file_system().remove_file(get_segment_path(options.directory, number));
+    get_posix_file_system().remove_file(get_trace_file_path(options.directory, number));
   }
 }
 
@@ -116,7 +116,7 @@ class TraceStreamer::State {
         if (!reader) reader.emplace(options_.directory, TracePosition{poll.segment_number(), poll.offset()});
         if (std::exchange(pruned_below_, poll.checkpoint_segment_number()) !=
             poll.checkpoint_segment_number()) {
-          prune_segments(options_, pruned_below_);
+          prune_files(options_, pruned_below_);
         }
         const v1::TraceAnswer answer = read_answer(*reader, options_.anchor_path);
         if (answer.is_complete()) complete_poll = poll_number;

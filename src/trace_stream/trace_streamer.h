@@ -14,12 +14,12 @@ struct TraceStreamerOptions {
   std::string validator_address;
   // Called on the streamer's thread for each connection and poll, because governance can rotate the key.
   std::function<PublicKey()> get_validator_key;
-  // Of the segments that the validator's checkpoint covers, the newest are kept up to this size.
+  // Of the files that the validator's checkpoint covers, the newest are kept up to this size.
   uint64_t retained_bytes = 0;
 };
 
 // Sends a replica's trace files to the live validator from its own thread, reconnects without a limit, and
-// removes validated segments. It reads only the files, so a slow or dead validator delays nothing. It
+// removes validated files. It reads only the files, so a slow or dead validator delays nothing. It
 // compares them with the anchor, so the validator gets exactly what the process recorded.
 class TraceStreamer {
  public:

@@ -157,13 +157,13 @@ bool Connection::send_message(ByteView head, SharedBytes tail) {
     const size_t size = sizeof(uint32_t) + head.size() + tail.size();
     if (is_closed_ || queued_bytes_ + size > options_.max_queue_bytes) return false;
     queued_bytes_ += size;
-    if (queued_segments_.empty() || !queued_segments_.back().tail.empty()) queued_segments_.emplace_back();
-    Segment& segment = queued_segments_.back();
-    append_message_prefix(segment.prefix, head, tail.size());
+    if (queued_buffers_.empty() || !queued_buffers_.back().tail.empty()) queued_buffers_.emplace_back();
+    OutputBuffer& buffer = queued_buffers_.back();
+    append_message_prefix(buffer.prefix, head, tail.size());
     if (tail.size() <= max_copied_tail_bytes) {
-      ByteWriter(segment.prefix).write_raw(tail.get_view());
+      ByteWriter(buffer.prefix).write_raw(tail.get_view());
     } else {
-      segment.tail = std::move(tail);
+      buffer.tail = std::move(tail);
     }
   }
   continue_with([this] { flush_queue(); })(SocketError());
@@ -200,12 +200,12 @@ void Connection::flush_queue() {
   const std::scoped_lock lock(mutex_);
   if (is_closed_ || !writing_bytes_.empty()) return;
   Bytes& output = tls_.get_output();
-  while (is_established() && !queued_segments_.empty() && output.size() < io_block_bytes) {
-    const Segment& segment = queued_segments_.front();
-    tls_.encrypt_bytes(segment.prefix);
-    if (!segment.tail.empty()) tls_.encrypt_bytes(segment.tail.get_view());
-    queued_bytes_ -= segment.prefix.size() + segment.tail.size();
-    queued_segments_.pop_front();
+  while (is_established() && !queued_buffers_.empty() && output.size() < io_block_bytes) {
+    const OutputBuffer& buffer = queued_buffers_.front();
+    tls_.encrypt_bytes(buffer.prefix);
+    if (!buffer.tail.empty()) tls_.encrypt_bytes(buffer.tail.get_view());
+    queued_bytes_ -= buffer.prefix.size() + buffer.tail.size();
+    queued_buffers_.pop_front();
   }
   if (output.empty()) return;
   has_written_since_tick_ = true;

@@ -50,7 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   enum class Phase : uint8_t { connecting, handshaking, awaiting_hello, established };
   // Small messages are copied together into `prefix`, so that they share TLS records.
-  struct Segment {
+  struct OutputBuffer {
     Bytes prefix;
     SharedBytes tail;
   };
@@ -90,7 +90,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Phase phase_ = Phase::connecting;
   bool is_closed_ = false;
   TlsSession tls_;
-  std::deque<Segment> queued_segments_;
+  std::deque<OutputBuffer> queued_buffers_;
   size_t queued_bytes_ = 0;
   Bytes writing_bytes_;  // The ciphertext of the running write.
 };

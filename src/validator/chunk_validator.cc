@@ -48,9 +48,9 @@ class ChunkValidator::Consumer : public TraceConsumer {
   Consumer(ChunkValidator& owner, ReplicaId replica)
       : owner_(owner),
         replica_(replica),
-        is_first_segment_(owner.get_decoder(replica).get_position().segment_number == 0) {}
+        is_first_file_(owner.get_decoder(replica).get_position().file_number == 0) {}
 
-  void consume_header(const SegmentHeader& header) override {
+  void consume_header(const TraceFileHeader& header) override {
     const auto& keys = owner_.keys_.replica_keys;
     if (header.replica != replica_) {
       throw_error(ErrorCode::corrupt_data, "the segment belongs to r{}", header.replica);
@@ -58,24 +58,24 @@ class ChunkValidator::Consumer : public TraceConsumer {
     if (keys.contains(replica_) && keys.at(replica_) != header.public_key) {
       throw_error(ErrorCode::corrupt_data, "the segment's key is not the replica's key in the configuration");
     }
-    if (header.previous_end == SegmentEnd::damaged) {
+    if (header.previous_end == TraceFileEnd::damaged) {
       throw_error(ErrorCode::corrupt_data,
                   "the replica found its previous segment damaged when it restarted");
     }
-    if (header.previous_end == SegmentEnd::dropped) {
+    if (header.previous_end == TraceFileEnd::dropped) {
       throw_error(ErrorCode::corrupt_data,
                   "the replica found at its restart that synced records had been removed from its trace");
     }
-    if (is_first_segment_ && header.previous_end != SegmentEnd::none) {
+    if (is_first_file_ && header.previous_end != TraceFileEnd::none) {
       throw_error(ErrorCode::corrupt_data,
                   "segment {} before it is missing, and no validator checkpoint covers it",
-                  header.previous_position.segment_number);
+                  header.previous_position.file_number);
     }
-    if (header.previous_end == SegmentEnd::lost ||
-        (header.previous_end == SegmentEnd::none && !is_first_segment_)) {
+    if (header.previous_end == TraceFileEnd::lost ||
+        (header.previous_end == TraceFileEnd::none && !is_first_file_)) {
       owner_.validator_.report_lost_tail(replica_);
     }
-    if (header.previous_end == SegmentEnd::unconfirmed) owner_.validator_.report_unconfirmed_tail(replica_);
+    if (header.previous_end == TraceFileEnd::unconfirmed) owner_.validator_.report_unconfirmed_tail(replica_);
   }
 
   void consume_record(const TraceRecord& record) override { owner_.validator_.add_record(replica_, record); }
@@ -83,7 +83,7 @@ class ChunkValidator::Consumer : public TraceConsumer {
  private:
   ChunkValidator& owner_;
   ReplicaId replica_;
-  bool is_first_segment_;
+  bool is_first_file_;
 };
 
 TrustedKeys collect_trusted_keys(const ConfigurationHistory& history) {

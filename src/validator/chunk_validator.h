@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <map>
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 #include "trace/trace_decoder.h"
 #include "validator/validator.h"
 

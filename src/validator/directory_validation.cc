@@ -27,7 +27,7 @@ bool is_pruned(const std::filesystem::path& directory) {
     // The validation reports the damage.
     return false;
   }
-  return decoder.get_header().previous_end != SegmentEnd::none;
+  return decoder.get_header().previous_end != TraceFileEnd::none;
 }
 
 class DirectoryValidator {
@@ -42,7 +42,7 @@ class DirectoryValidator {
       const uint64_t poll = validator_.start_poll();
       if (!read_sources(poll, false)) read_sources(poll, true);
       mark_absent_traces_complete(poll);
-      validator_.replay_history();
+      validator_.replay_global_parts();
       if (options_.report_progress && poll % progress_interval_polls == 0) {
         options_.report_progress(validator_.get_report().event_count);
       }
@@ -156,7 +156,7 @@ class DirectoryValidator {
   void reject_absent_traces() {
     for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
       if (contains_replica(validator_.get_expected_replicas() & ~options_.lost_replicas, replica) &&
-          chunks_.get_decoder(replica).get_position().segment_number == 0) {
+          chunks_.get_decoder(replica).get_position().file_number == 0) {
         validator_.reject_trace(replica,
                                 "the trace is missing; if its machine was lost, name it with --lost");
       }
@@ -170,9 +170,9 @@ class DirectoryValidator {
     if (!anchor || validator_.is_rejected(replica)) return false;
     const TracePosition end = chunks_.get_decoder(replica).get_position();
     // An old copy of the anchor can describe a tail that a power loss has taken since.
-    if (anchor->written_position.segment_number < end.segment_number) return false;
+    if (anchor->written_position.file_number < end.file_number) return false;
     try {
-      verify_anchored_segment(get_trace_directory(replica), *anchor);
+      verify_anchored_file(get_trace_directory(replica), *anchor);
     } catch (const Error& error) {
       validator_.reject_trace(
           replica, fmt::format("{}; if its machine lost power, name it with --lost", error.what()));

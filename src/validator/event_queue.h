@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "trace/segment_format.h"
+#include "trace/trace_file_format.h"
 
 namespace lemark {
 

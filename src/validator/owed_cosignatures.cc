@@ -8,10 +8,11 @@ void Validator::record_owed_cosignatures(const ReplicaTrace& trace) {
   const QueuedEvent& next = trace.queue.get_next_event();
   const TraceEvent& event = next.record.event;
   if (event.step != Step::advance_commit && event.step != Step::restore_signer) return;
-  const EntryId checkpoint{event.arguments[0], event.arguments[1]};
-  const ReplicaSet recorded_signers = history_.history.proposals.read_element(checkpoint.term, history_)
-                                          .read_element(checkpoint.index, history_)
-                                          .signers;
+  const EntryId checkpoint{Term(event.arguments[0]), event.arguments[1]};
+  const ReplicaSet recorded_signers =
+      global_state_.history.proposals.read_element(checkpoint.term.get_number(), global_state_)
+          .read_element(checkpoint.index, global_state_)
+          .signers;
   const ReplicaSet missing_signers = event.arguments[event.argument_count - 1] & ~recorded_signers;
   // As find_sender_to_charge would decide with every trace present.
   ReplicaId charged_replica = event.cause.sender;
@@ -22,9 +23,9 @@ void Validator::record_owed_cosignatures(const ReplicaTrace& trace) {
   }
   for (ReplicaTrace* signer : traces_) {
     if (!signer->is_silent || !contains_replica(missing_signers, signer->id)) continue;
-    const auto& ended_gaps = history_.gaps.ended[signer->id];
-    const bool may_be_lost =
-        !signer->lost_tails.empty() || checkpoint <= EntryId{ended_gaps.signed_term, ended_gaps.signed_index};
+    const auto& ended_gaps = global_state_.gaps.ended[signer->id];
+    const bool may_be_lost = !signer->lost_tails.empty() ||
+                             checkpoint <= EntryId{Term(ended_gaps.signed_term), ended_gaps.signed_index};
     if (may_be_lost) continue;
     signer->owed_cosignatures.add_cosignature({checkpoint, {trace.id, next.record}, charged_replica});
     signer->mark_events_late(next.arrival_poll);

@@ -130,7 +130,7 @@ Json describe_report(const ValidationReport& report) {
             {"awaited_event_count", report.awaited_event_count},
             {"rebuilt_step_count", report.rebuilt_step_count},
             {"late_event_count", report.late_event_count},
-            {"certified_term", report.certified_term},
+            {"certified_term", report.certified_term.get_number()},
             {"certified_index", report.certified_index},
             {"replicas", Json::array()},
             {"lost_windows", Json::array()},

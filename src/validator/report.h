@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "trace/segment_format.h"
+#include "trace/trace_file_format.h"
 
 namespace lemark {
 

@@ -17,13 +17,13 @@ ReplicaId get_sender(const TraceEvent& event) {
                                        : event.cause.sender;
 }
 
-void end_replayed_gaps(model::HistoryState& history, ReplicaTrace& trace) {
+void end_replayed_gaps(model::GlobalState& state, ReplicaTrace& trace) {
   std::erase_if(trace.lost_tails, [&](const LostTail& tail) {
     const auto& signer = tail.next_signer;
     if (!signer || tail.next_event_number > trace.queue.get_replayed_count()) return false;
-    model::end_gap(history, trace.id, signer->term, signer->signed_term, signer->signed_index);
+    model::end_gap(state, trace.id, signer->term, signer->signed_term, signer->signed_index);
     if (tail.was_signer_lost)
-      model::restore_after_gap(history, trace.id, signer->mark_term, signer->mark_index);
+      model::restore_after_gap(state, trace.id, signer->mark_term, signer->mark_index);
     return true;
   });
 }
@@ -46,7 +46,7 @@ bool Validator::resolve_stall() {
     if (trace->queue.get_pending_count() == 0) return false;
     can_reject &= trace->queue.get_pending_count() >= max_pending_event_count;
   }
-  for (ReplicaTrace* trace : traces_) end_replayed_gaps(history_, *trace);
+  for (ReplicaTrace* trace : traces_) end_replayed_gaps(global_state_, *trace);
   std::vector<ReplicaTrace*> stalled_traces = traces_;
   std::erase_if(stalled_traces,
                 [](const ReplicaTrace* trace) { return trace->queue.get_pending_count() == 0; });
@@ -100,9 +100,9 @@ bool Validator::is_citation_false(const ReplicaTrace& trace) {
 
 bool Validator::can_judge_next_event(const ReplicaTrace& trace) {
   if (is_waiting_for_cause(trace)) return false;
-  // In these cases the history guard is charged to nobody.
+  // In these cases the global guard is charged to nobody.
   if (is_citation_false(trace) || has_violation() || trace.is_next_event_late() ||
-      is_history_guard_true(trace, get_next_record(trace).event)) {
+      is_global_guard_true(trace, get_next_record(trace).event)) {
     return true;
   }
   const ReplicaSet predecessors = find_possible_predecessors(trace);
@@ -130,23 +130,23 @@ ReplicaSet Validator::find_possible_predecessors(const ReplicaTrace& trace) {
 }
 
 std::optional<bool> Validator::can_gaps_explain(const ReplicaTrace& trace, ReplicaSet replicas) const {
-  model::HistoryState history = history_;
-  history.is_ignoring_assertions = true;
+  model::GlobalState state = global_state_;
+  state.is_ignoring_assertions = true;
   try {
-    return assume_messages(history, get_open_gaps() | replicas, trace);
+    return assume_messages(state, get_open_gaps() | replicas, trace);
   } catch (const model::ConditionFailure&) {
     return std::nullopt;
   }
 }
 
-bool Validator::assume_messages(model::HistoryState& history, ReplicaSet open_gaps,
+bool Validator::assume_messages(model::GlobalState& state, ReplicaSet open_gaps,
                                 const ReplicaTrace& trace) const {
   const TraceEvent& event = get_next_record(trace).event;
   const ReplicaId sender = event.cause.sender;
   const bool is_cause_lost = sender != no_replica && traces_by_id_[sender] &&
                              traces_by_id_[sender]->match_citation(event.cause.stamp) == CitationStatus::lost;
-  model::set_gaps(history, open_gaps, is_cause_lost ? to_replica_set(sender) : 0);
-  return model::assume_history_guard(history, event.step, trace.id, event.arguments.data());
+  model::set_gaps(state, open_gaps, is_cause_lost ? to_replica_set(sender) : 0);
+  return model::assume_global_guard(state, event.step, trace.id, event.arguments.data());
 }
 
 // A new voter's signature can be in a certificate before its stream connects.
@@ -162,7 +162,7 @@ void Validator::add_silent_voters() {
         trace->queue.get_event(replayed_count - 1).record.event.state.last_index < resume_index) {
       continue;
     }
-    const model::Quorum& quorum = history_.history.staged_quorums[trace->id];
+    const model::Quorum& quorum = global_state_.history.staged_quorums[trace->id];
     voters |= quorum.voters | quorum.next_voters;
   }
   for (voters &= ~get_known_replicas(); voters != 0; voters &= voters - 1) {
@@ -173,11 +173,11 @@ void Validator::add_silent_voters() {
 bool Validator::try_rebuild(ReplicaTrace& trace) {
   if (!try_accept_cause(trace)) return false;
   const TraceRecord& record = get_next_record(trace);
-  if (!is_history_guard_true(trace, record.event)) {
-    history_.is_ignoring_assertions = trace.is_next_event_late() || has_violation();
+  if (!is_global_guard_true(trace, record.event)) {
+    global_state_.is_ignoring_assertions = trace.is_next_event_late() || has_violation();
     record_owed_cosignatures(trace);
     try {
-      if (!assume_messages(history_, get_open_gaps(), trace)) return false;
+      if (!assume_messages(global_state_, get_open_gaps(), trace)) return false;
     } catch (const model::ConditionFailure& failure) {
       add_violation(trace.id, trace.id, record, failure);
     }
@@ -211,9 +211,9 @@ void Validator::reject_next_event(ReplicaTrace& trace) {
   if (is_cause_unread(trace)) {
     get_trace(record.event.cause.sender).add_open_citation(trace.id, trace.queue.get_next_event());
   } else if (!has_violation() && !trace.is_next_event_late()) {
-    history_.is_ignoring_assertions = false;
+    global_state_.is_ignoring_assertions = false;
     try {
-      model::check_history_guard(history_, record.event.step, trace.id, record.event.arguments.data());
+      model::check_global_guard(global_state_, record.event.step, trace.id, record.event.arguments.data());
     } catch (const model::ConditionFailure& failure) {
       add_violation(trace.id, find_sender_to_charge(trace), record, failure);
       if (try_rebuild(trace)) return;

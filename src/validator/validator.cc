@@ -6,7 +6,7 @@ namespace lemark {
 
 void Validator::add_event(ReplicaId replica, const TraceEvent& event) {
   add_record(replica, {event});
-  replay_history();
+  replay_global_parts();
 }
 
 void Validator::report_lost_tail(ReplicaId replica) {
@@ -23,7 +23,7 @@ void Validator::finish_validation() {
     for (complete_count = 0; complete_count < traces_.size(); ++complete_count) {
       mark_complete(traces_[complete_count]->id, poll);
     }
-    replay_history();
+    replay_global_parts();
   }
 }
 
@@ -79,7 +79,7 @@ void Validator::reject_trace(ReplicaId replica, std::string reason) {
   add_violation(replica, replica, std::nullopt, {reason, "", {}});
 }
 
-void Validator::replay_history() {
+void Validator::replay_global_parts() {
   bool has_progress = true;
   while (has_progress) {
     has_progress = false;
@@ -97,7 +97,7 @@ void Validator::replay_history() {
     const TraceEvent& event = trace.queue.get_next_event().record.event;
     const CitationStatus status = match_cause(event);
     if (status != CitationStatus::replayed && status != CitationStatus::lost) break;
-    if (!is_history_guard_true(trace, event)) break;
+    if (!is_global_guard_true(trace, event)) break;
     replay_next_event(trace, status == CitationStatus::replayed);
   }
   return trace.queue.get_replayed_count() != initial_count;
@@ -111,9 +111,9 @@ CitationStatus Validator::match_cause(const TraceEvent& event) {
   return sender.is_charged && status != CitationStatus::pending ? CitationStatus::lost : status;
 }
 
-bool Validator::is_history_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const {
+bool Validator::is_global_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const {
   try {
-    return model::evaluate_history_guard(history_, event.step, trace.id, event.arguments.data());
+    return model::evaluate_global_guard(global_state_, event.step, trace.id, event.arguments.data());
   } catch (const model::ConditionFailure&) {
     return false;
   }
@@ -124,21 +124,21 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
   const TraceEvent& event = record.event;
   const bool is_late = trace.is_next_event_late();
   // After a violation the history is no longer the specification's, so its assertions would blame others.
-  history_.is_ignoring_assertions = is_late || has_violation();
+  global_state_.is_ignoring_assertions = is_late || has_violation();
   try {
-    model::apply_history_effect(history_, event.step, trace.id, event.arguments.data());
+    model::apply_global_effect(global_state_, event.step, trace.id, event.arguments.data());
   } catch (const model::ConditionFailure& failure) {
     add_violation(trace.id, trace.id, record, failure);
   }
-  if (event.step == Step::start_barrier) model::mark_barrier_start(history_, trace.id);
+  if (event.step == Step::start_barrier) model::mark_barrier_start(global_state_, trace.id);
   if (event.step == Step::suspend_barrier)
-    model::mark_barrier_suspension(history_, trace.id, event.arguments[0]);
+    model::mark_barrier_suspension(global_state_, trace.id, event.arguments[0]);
   if (event.step == Step::resume_barrier)
-    model::mark_barrier_resumption(history_, trace.id, event.arguments[0]);
+    model::mark_barrier_resumption(global_state_, trace.id, event.arguments[0]);
   if (event.step == Step::cosign_checkpoint)
-    trace.owed_cosignatures.mark_found({event.arguments[0], event.arguments[1]});
+    trace.owed_cosignatures.mark_found({Term(event.arguments[0]), event.arguments[1]});
   if (is_late) {
-    model::mark_late_step(history_, trace.id);
+    model::mark_late_step(global_state_, trace.id);
     ++late_event_count_;
   }
   if (is_late || !is_cause_checked || trace.is_in_gap()) {
@@ -148,7 +148,7 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
   }
   if (options_.observe_replay) options_.observe_replay(record.wall_time);
   trace.queue.pop_event();
-  pruning_.count_step(history_, history_.history.certified_index, options_.pruning_period_steps);
+  pruning_.count_step(global_state_, global_state_.history.certified_index, options_.pruning_period_steps);
   if (trace.is_rejected && trace.queue.get_pending_count() == 0) {
     // The other traces have now been read up to the illegal step.
     for (Violation& violation : violations_) {
@@ -182,9 +182,9 @@ std::optional<Timestamp> Validator::get_oldest_pending_time() const {
 }
 
 bool Validator::is_replaced(ReplicaId replica) const {
-  const model::History& history = history_.history;
-  const model::Quorum& quorum = history.proposals.read_element(history.certified_term, history_)
-                                    .read_element(history.certified_index, history_)
+  const model::History& history = global_state_.history;
+  const model::Quorum& quorum = history.proposals.read_element(history.certified_term, global_state_)
+                                    .read_element(history.certified_index, global_state_)
                                     .quorum;
   const ReplicaSet voters = quorum.voters | quorum.next_voters;
   // IDs are never reused, so a replica above every voter is a learner.
@@ -194,8 +194,8 @@ bool Validator::is_replaced(ReplicaId replica) const {
 ValidationReport Validator::get_report() const {
   ValidationReport report{.rebuilt_step_count = rebuilt_step_count_,
                           .late_event_count = late_event_count_,
-                          .certified_term = history_.history.certified_term,
-                          .certified_index = history_.history.certified_index,
+                          .certified_term = Term(global_state_.history.certified_term),
+                          .certified_index = global_state_.history.certified_index,
                           .period = period_,
                           .violations = violations_};
   if (std::ranges::any_of(traces_, [this](const ReplicaTrace* trace) {
@@ -240,7 +240,7 @@ ValidationReport Validator::get_report() const {
 Bytes Validator::encode_state() const {
   std::vector<Bytes> violations;
   for (const Violation& violation : violations_) violations.push_back(violation.encode_violation());
-  Bytes state = encode_fields(history_, pruning_, violations, unread_senders_, latest_poll_,
+  Bytes state = encode_fields(global_state_, pruning_, violations, unread_senders_, latest_poll_,
                               rebuilt_step_count_, late_event_count_, period_);
   for (const ReplicaTrace* trace : traces_) ByteWriter(state).write_fields(*trace);
   return state;
@@ -249,7 +249,7 @@ Bytes Validator::encode_state() const {
 void Validator::restore_state(ByteView state, uint32_t version) {
   model::StateReader reader(state, version);
   std::vector<Bytes> violations;
-  reader.read_fields(history_, pruning_, violations, unread_senders_, latest_poll_, rebuilt_step_count_,
+  reader.read_fields(global_state_, pruning_, violations, unread_senders_, latest_poll_, rebuilt_step_count_,
                      late_event_count_);
   if (version >= 2) reader.read_fields(period_);
   for (const Bytes& violation : violations) violations_.push_back(Violation::decode_violation(violation));
@@ -258,7 +258,7 @@ void Validator::restore_state(ByteView state, uint32_t version) {
     reader.read_fields(trace);
     // Version 1 can list the voters from before a disaster recovery, which never stream a trace.
     const bool is_unused = trace.event_count == 0 && trace.open_citations.empty() && !trace.is_charged;
-    if (version == 1 && is_unused && history_.history.resume_term > 0 && is_replaced(trace.id)) continue;
+    if (version == 1 && is_unused && global_state_.history.resume_term > 0 && is_replaced(trace.id)) continue;
     ReplicaTrace& target = get_trace(trace.id);
     target = std::move(trace);
   }

@@ -2,7 +2,7 @@
 
 // Replays the replicas' events on the specification. It uses no files, threads or clocks.
 //
-// An event is checked in two parts. Its local part is checked on arrival. Its history part is replayed once
+// An event is checked in two parts. Its local part is checked on arrival. Its global part is replayed once
 // the event that it cites has been replayed and its was_* guards hold; each such order is a behaviour of the
 // specification. An event that still waits when all its causes must have arrived is either explained by a
 // gap in a trace (spec/gaps.m) or a violation. No clock decides to whom a violation is charged.
@@ -47,7 +47,7 @@ class Validator {
 
   // The parts of add_event and finish_validation, for callers that read traces in chunks.
   void add_record(ReplicaId replica, const TraceRecord& record);
-  void replay_history();
+  void replay_global_parts();
   // Returns the number of a new poll. Call it before reading a trace.
   uint64_t start_poll() { return ++latest_poll_; }
   // Declares that a read which began after start_poll returned `poll` has reached the end of the trace.
@@ -69,7 +69,7 @@ class Validator {
   ReplicaSet get_known_replicas() const;
   // The replicas that must have a trace: the voters of genesis, unless a disaster recovery has replaced them.
   ReplicaSet get_expected_replicas() const {
-    return history_.history.resume_term == 0 ? history_.history.genesis_voters : 0;
+    return global_state_.history.resume_term == 0 ? global_state_.history.genesis_voters : 0;
   }
   // The wall time of the oldest event that awaits replay.
   std::optional<Timestamp> get_oldest_pending_time() const;
@@ -90,7 +90,7 @@ class Validator {
 
   bool replay_ready_events(ReplicaTrace& trace);
   CitationStatus match_cause(const TraceEvent& event);
-  bool is_history_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const;
+  bool is_global_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const;
   // `is_cause_checked` is false if the event consumes a message that its sender's trace does not show.
   void replay_next_event(ReplicaTrace& trace, bool is_cause_checked);
 
@@ -105,11 +105,11 @@ class Validator {
   bool can_judge_next_event(const ReplicaTrace& trace);
   // The stalled replicas whose next event the citations do not order after the next event of `trace`.
   ReplicaSet find_possible_predecessors(const ReplicaTrace& trace);
-  // Whether unknown events of `replicas` could make the next event's history guard true. Empty if a value is
+  // Whether unknown events of `replicas` could make the next event's global guard true. Empty if a value is
   // out of range, which no events explain.
   std::optional<bool> can_gaps_explain(const ReplicaTrace& trace, ReplicaSet replicas) const;
-  // Rebuilds the messages of the next event in `history`, and returns whether the gaps explain them all.
-  bool assume_messages(model::HistoryState& history, ReplicaSet open_gaps, const ReplicaTrace& trace) const;
+  // Rebuilds the messages of the next event in `state`, and returns whether the gaps explain them all.
+  bool assume_messages(model::GlobalState& state, ReplicaSet open_gaps, const ReplicaTrace& trace) const;
   void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
   bool try_accept_cause(ReplicaTrace& trace);
@@ -130,7 +130,7 @@ class Validator {
   ValidatorOptions options_;
   std::array<std::unique_ptr<ReplicaTrace>, max_replica_count> traces_by_id_;
   std::vector<ReplicaTrace*> traces_;
-  model::HistoryState history_;
+  model::GlobalState global_state_;
   model::PruningSchedule pruning_;
   std::vector<Violation> violations_;
   // The replicas whose unread events were cited at an unattributed violation. A charge of one explains it.

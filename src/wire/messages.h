@@ -4,7 +4,7 @@
 
 #include <variant>
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 #include "receipt/merkle.h"
 #include "trace/event.h"
 #include "wire/block.h"
@@ -113,7 +113,7 @@ struct VoteReply {
 struct Subscribe {
   static constexpr std::string_view name = "subscribe";
   uint64_t subscription_id = 0;
-  std::vector<EntryId> run_ends;  // TermHistory::list_run_ends from the subscriber's commit index.
+  std::vector<EntryId> run_ends;  // TermRuns::list_run_ends from the subscriber's commit index.
 
   static auto tie_fields(auto& self) { return std::tie(self.subscription_id, self.run_ends); }
 };
@@ -237,7 +237,7 @@ struct ConfigurationRequest {
 struct ConfigurationReply {
   static constexpr std::string_view name = "configuration_reply";
   uint64_t first_number = 0;
-  HistoryPage page;
+  LinkPage page;
 
   static auto tie_fields(auto& self) { return std::tie(self.first_number, self.page); }
 };

@@ -53,7 +53,7 @@ AttackRun::~AttackRun() { spdlog::default_logger()->sinks().clear(); }
 void AttackRun::reject_forged_commit(ReplicaId replica, const TraceEvent& event) {
   if (event.step != Step::advance_commit) return;
   const auto& certificates = bad_replica_->get_state().forged_certificates;
-  const auto forged = certificates.find({event.arguments[0], event.arguments[1]});
+  const auto forged = certificates.find({Term(event.arguments[0]), event.arguments[1]});
   if (forged != certificates.end() && to_trace_root(forged->second.checkpoint.root) == event.arguments[2]) {
     cluster_.get_context().report_failure("P5: r{} commits the forged checkpoint {}", replica,
                                           format_transaction_id(forged->first));
@@ -64,7 +64,7 @@ void AttackRun::hand_leadership_to(ReplicaId target) {
   const ReplicaId leader = cluster_.find_leader();
   if (leader == no_replica) return;
   cluster_.get_host(leader).post_call(
-      [target](Replica& replica) { replica.transfer_leadership(target, [](const auto&) {}); });
+      [target](Replica& replica) { replica.hand_over_leadership(target, [](const auto&) {}); });
 }
 
 bool AttackRun::is_relay() {

@@ -40,11 +40,11 @@ void submit_with_losses(SimulatedCluster& cluster) {
 }
 
 void change_configuration(SimulatedCluster& cluster) {
-  Proposal proposal = start_proposal(cluster.get_history().get_latest());
+  Proposal proposal = start_proposal(cluster.get_configurations().get_latest());
   proposal.configuration.members.back().is_suspended = true;
   cluster.submit_proposal(wait_for_leader(cluster, cluster.get_replicas()), proposal, [](const auto&) {});
   wait_until(
-      cluster, [&] { return cluster.get_history().get_latest().number == 1; }, "configuration 1");
+      cluster, [&] { return cluster.get_configurations().get_latest().number == 1; }, "configuration 1");
 }
 
 Samples run_simulation() {
@@ -78,7 +78,7 @@ Samples run_simulation() {
     const SharedFrame frame = find_delivered_frame(packet);
     if (frame && packet.receiver != 2) samples.frames.push_back(frame);
   }
-  samples.history_text = format_history(cluster.get_history());
+  samples.history_text = format_configuration_history(cluster.get_configurations());
   samples.data_directory = cluster.get_host(0).get_disk().copy_directory(options.replica.data_directory);
   samples.archive = cluster.get_archive_disk(0).copy_directory(archive_directory);
   return samples;

@@ -4,10 +4,10 @@
 #include "history/rebuild.h"
 #include "simulation/snapshot_forgery.h"
 #include "snapshot/snapshot_store.h"
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 #include "testing/test_genesis.h"
-#include "trace/segment_encoder.h"
 #include "trace/trace_decoder.h"
+#include "trace/trace_file_encoder.h"
 
 namespace lemark::fuzz {
 namespace {
@@ -18,7 +18,7 @@ void parse_log_segment(const SharedBytes& input) {
   SimulatedFileSystem disk(1);
   disk.create_directories("/log");
   const auto write_segment = [&](LogIndex first_index) {
-    replace_file(disk, "/log/" + format_log_segment_name(first_index), input.get_view());
+    replace_file(disk, "/log/" + format_log_file_name(first_index), input.get_view());
   };
   write_segment(1);
   std::optional<LogIndex> first_index;
@@ -27,7 +27,7 @@ void parse_log_segment(const SharedBytes& input) {
     if (frame != nullptr && !first_index) first_index = (*frame)->header.first_index;
   });
   if (!first_index) return;
-  disk.remove_file("/log/" + format_log_segment_name(1));
+  disk.remove_file("/log/" + format_log_file_name(1));
   write_segment(*first_index);
 
   LogStore store(disk, "/log", {.segment_bytes = 4 << 10});
@@ -139,15 +139,15 @@ std::vector<Bytes> create_trace_seeds() {
   const std::vector<TraceEvent>& events = get_samples().events;
   std::vector<Bytes> seeds;
   for (const size_t event_count : {8, 40, 200}) {
-    SegmentEncoder encoder;
+    TraceFileEncoder encoder;
     ByteWriter writer(seeds.emplace_back());
     writer.write_raw(encoder.encode_header(
-        {.public_key = key.get_public_key(), .segment_number = 1, .capacity_bytes = 1 << 20}));
-    writer.write_raw(encoder.encode_seal(SegmentEnd::none, key));
+        {.public_key = key.get_public_key(), .file_number = 1, .capacity_bytes = 1 << 20}));
+    writer.write_raw(encoder.encode_seal(TraceFileEnd::none, key));
     for (size_t index = 0; index < event_count; ++index) {
       writer.write_raw(encoder.encode_event(events.at(index), index));
     }
-    if (event_count == 8) writer.write_raw(encoder.encode_seal(SegmentEnd::stopped, key));
+    if (event_count == 8) writer.write_raw(encoder.encode_seal(TraceFileEnd::stopped, key));
   }
   return seeds;
 }

@@ -117,7 +117,7 @@ void parse_receipt(const SharedBytes& input) {
   if (text.starts_with(receipt_header)) {
     parse_leaf(verify_receipt(history, text).leaf);
   } else {
-    parse_history(history.get_genesis(), text);
+    parse_configuration_history(history.get_genesis(), text);
   }
 }
 

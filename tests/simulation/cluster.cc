@@ -52,7 +52,7 @@ void SimulatedCluster::add_host(ReplicaId id) {
   hosts_[id] = std::make_unique<SimulatedHost>(context_, observer, replica_options, options_.latencies);
 }
 
-void SimulatedCluster::adopt_history(const ConfigurationHistory& history) {
+void SimulatedCluster::adopt_configurations(const ConfigurationHistory& history) {
   for (uint64_t number = history_.get_latest().number + 1; number <= history.get_latest().number; ++number) {
     checker_.record_configuration(*history.find_configuration(number));
   }
@@ -191,7 +191,7 @@ bool SimulatedCluster::is_refetching(ReplicaId replica, LogIndex index) {
 void SimulatedCluster::handle_finished_task(ReplicaId replica) {
   const ReplicaStatus status = get_host(replica).get_status();
   if (status.configuration_number > history_.get_latest().number)
-    adopt_history(*get_host(replica).get_history());
+    adopt_configurations(*get_host(replica).get_configurations());
   if (status.role == "leader" && leaders_.try_emplace(status.term, replica).first->second != replica) {
     context_.report_failure("P2: r{} is the second leader of term {}", replica, status.term);
   }

@@ -49,7 +49,7 @@ class SimulatedCluster final : private HostObserver {
   SimulatedHost& get_host(ReplicaId replica) { return *hosts_.at(replica); }
   SimulatedFileSystem& get_archive_disk(size_t archive_index) { return archive_disks_.at(archive_index); }
   // The longest history that any replica has known. Each replica that it adds gets a running host.
-  const ConfigurationHistory& get_history() const { return history_; }
+  const ConfigurationHistory& get_configurations() const { return history_; }
   // The voters and learners of the latest configuration. A removed replica's host runs on until it crashes.
   ReplicaSet get_replicas() const { return history_.get_latest().get_replica_set(); }
   // The voters that progress may depend on: those of the latest two configurations and of the last proposal.
@@ -89,7 +89,7 @@ class SimulatedCluster final : private HostObserver {
   // Whether `replica` has dropped its log after a refusal, while a correct majority has committed `index`.
   bool is_refetching(ReplicaId replica, LogIndex index);
   void add_host(ReplicaId id);
-  void adopt_history(const ConfigurationHistory& history);
+  void adopt_configurations(const ConfigurationHistory& history);
   void deliver_packet(const Packet& packet);
   void send_request(ReplicaId replica, std::function<void(Replica&)> call);
 

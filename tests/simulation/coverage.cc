@@ -59,7 +59,7 @@ std::string format_step_counter(Step step) { return "step." + format_step_name(s
 Counters collect_counters(SimulatedCluster& cluster) {
   Counters counters = cluster.get_context().get_counters();
   for (const Step step : list_steps()) {
-    for (const ReplicaId replica : list_replica_ids(cluster.get_history().get_used_replicas())) {
+    for (const ReplicaId replica : list_replica_ids(cluster.get_configurations().get_used_replicas())) {
       if (!cluster.has_host(replica)) continue;
       if (const uint64_t count = cluster.get_host(replica).get_step_count(step))
         counters[format_step_counter(step)] += count;

@@ -51,7 +51,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster)
                                      {"fault.archive_outage", &FaultInjector::fail_archive},
                                      {"fault.hung_archive", &FaultInjector::hang_archive},
                                      {"fault.hung_disk_reads", &FaultInjector::hang_disk_reads},
-                                     {"fault.leader_transfer", &FaultInjector::transfer_leadership}};
+                                     {"fault.leader_transfer", &FaultInjector::hand_over_leadership}};
   const uint64_t enabled_percent = random_.draw_in_range(15, 90);
   while (enabled_kinds_.empty()) {
     std::ranges::copy_if(kinds, std::back_inserter(enabled_kinds_),
@@ -287,11 +287,11 @@ void FaultInjector::replay_old_packets(ReplicaId replica) {
   }
 }
 
-void FaultInjector::transfer_leadership(ReplicaId replica) {
+void FaultInjector::hand_over_leadership(ReplicaId replica) {
   const ReplicaId target =
       random_.draw_percent(50) ? no_replica : random_.draw_replica(cluster_.get_replicas());
   cluster_.get_host(replica).post_call(
-      [target](Replica& leader) { leader.transfer_leadership(target, [](const Result<ReplicaId>&) {}); });
+      [target](Replica& leader) { leader.hand_over_leadership(target, [](const Result<ReplicaId>&) {}); });
 }
 
 }  // namespace lemark::simulation

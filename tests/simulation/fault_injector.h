@@ -70,7 +70,7 @@ class FaultInjector {
   void fail_archive(ReplicaId replica);
   void hang_archive(ReplicaId replica);
   void hang_disk_reads(ReplicaId replica);
-  void transfer_leadership(ReplicaId replica);
+  void hand_over_leadership(ReplicaId replica);
 
   SimulatedCluster& cluster_;
   SimulationContext& context_;

@@ -119,8 +119,8 @@ void SimulatedHost::limit_available_bytes(uint64_t available_bytes) {
 
 ReplicaStatus SimulatedHost::get_status() const { return process_->replica->get_status(); }
 
-std::shared_ptr<const ConfigurationHistory> SimulatedHost::get_history() const {
-  return process_->replica->get_history();
+std::shared_ptr<const ConfigurationHistory> SimulatedHost::get_configurations() const {
+  return process_->replica->get_configurations();
 }
 
 JobQueues& SimulatedHost::get_queues() { return process_->queues; }

@@ -47,7 +47,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   // As in the peer transport, only a replica of the announced configuration can connect.
   bool accepts_peer(ReplicaId peer) const { return contains_replica(peers_, peer); }
   // These require is_running().
-  std::shared_ptr<const ConfigurationHistory> get_history() const;
+  std::shared_ptr<const ConfigurationHistory> get_configurations() const;
   ReplicaStatus get_status() const;
   JobQueues& get_queues();
   // Runs `call` on the replica thread, unless the process is down or ends first.

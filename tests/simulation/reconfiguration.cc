@@ -16,7 +16,7 @@ ReconfigurationWorkload::ReconfigurationWorkload(SimulatedCluster& cluster, Faul
 }
 
 bool ReconfigurationWorkload::is_idle() const {
-  return !proposal_ || proposal_->configuration.number <= cluster_.get_history().get_latest().number;
+  return !proposal_ || proposal_->configuration.number <= cluster_.get_configurations().get_latest().number;
 }
 
 void ReconfigurationWorkload::schedule_next_attempt() {
@@ -43,10 +43,11 @@ void ReconfigurationWorkload::submit_current_proposal() {
 
 Proposal ReconfigurationWorkload::draw_proposal() {
   const ReplicaSet replicas = cluster_.get_replicas();
-  const ReplicaSet voters = cluster_.get_history().get_latest().get_voters();
+  const ReplicaSet voters = cluster_.get_configurations().get_latest().get_voters();
   const ReplicaSet learners = replicas & ~voters;
   const int replica_count = std::popcount(replicas);
-  const auto unused_id = static_cast<ReplicaId>(std::bit_width(cluster_.get_history().get_used_replicas()));
+  const auto unused_id =
+      static_cast<ReplicaId>(std::bit_width(cluster_.get_configurations().get_used_replicas()));
   if (replica_count < max_running_replica_count && unused_id + 3 <= max_replica_count &&
       random_.draw_percent(learners == 0 ? 80 : 20)) {
     const auto added_count = random_.draw_in_range(1, std::min(3, max_running_replica_count - replica_count));
@@ -63,7 +64,7 @@ Proposal ReconfigurationWorkload::draw_proposal() {
 }
 
 Proposal make_replica_proposal(const SimulatedCluster& cluster, ReplicaSet voters, ReplicaSet learners) {
-  Proposal proposal = start_proposal(cluster.get_history().get_latest());
+  Proposal proposal = start_proposal(cluster.get_configurations().get_latest());
   proposal.configuration.replicas.clear();
   for (const ReplicaId id : list_replica_ids(voters | learners)) {
     proposal.configuration.replicas.emplace_back(make_test_replica(id)).is_voter =
@@ -83,7 +84,7 @@ ReplicaSet draw_quorum(SimulatedCluster& cluster, ReplicaSet candidates) {
 }
 
 void supply_missing_histories(SimulatedCluster& cluster, ReplicaSet replicas) {
-  const uint64_t latest_number = cluster.get_history().get_latest().number;
+  const uint64_t latest_number = cluster.get_configurations().get_latest().number;
   const std::vector<ReplicaId> ids = list_replica_ids(replicas);
   for (const ReplicaId id : ids) {
     SimulatedHost& host = cluster.get_host(id);
@@ -94,7 +95,7 @@ void supply_missing_histories(SimulatedCluster& cluster, ReplicaSet replicas) {
     };
     if (latest_number == 0 || std::ranges::any_of(ids, is_informed_peer)) continue;
     cluster.get_context().increment_counter("run.history_supplied");
-    host.set_configuration_history(cluster.get_history());
+    host.set_configuration_history(cluster.get_configurations());
     host.crash_process(CrashKind::kill);
     host.start_process();
   }

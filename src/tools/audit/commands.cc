@@ -168,11 +168,11 @@ void print_report(const Json& report) {
 
 void run_audit_command(const AuditOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
-  const ConfigurationHistory history = load_offline_history(options.offline);
+  const ConfigurationHistory history = load_offline_configurations(options.offline);
   std::vector<AuditedLedger> ledgers = audit_directories(options, history);
   const Comparison comparison = compare_ledgers(ledgers, options.receipt_paths, history);
   Json lost_transfers =
-      list_lost_transfers(select_current_history(history, ledgers), ledgers, options.archives);
+      list_lost_transfers(select_current_configurations(history, ledgers), ledgers, options.archives);
   const Json report =
       build_report(ledgers, comparison, std::move(lost_transfers),
                    std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());

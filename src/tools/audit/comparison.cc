@@ -161,9 +161,9 @@ void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Com
 }
 
 void report_discarded_tail(const DiscardedTail& tail, const AuditedLedger& ledger,
-                           const ConfigurationHistory& known_history, Comparison& comparison) {
+                           const ConfigurationHistory& known_configurations, Comparison& comparison) {
   if (tail.has_other_recovery &&
-      known_history.find_resume_checkpoint(tail.recovery.configuration_number - 1) == nullptr) {
+      known_configurations.find_resume_checkpoint(tail.recovery.configuration_number - 1) == nullptr) {
     comparison.problems.push_back(
         {fmt::format(
              "{} follows another disaster recovery than the other directories; pass the current --history",
@@ -201,9 +201,9 @@ Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, si
 
 Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
                            const std::vector<std::filesystem::path>& receipt_paths,
-                           const ConfigurationHistory& known_history) {
+                           const ConfigurationHistory& known_configurations) {
   Comparison comparison;
-  const ConfigurationHistory& current_history = select_current_history(known_history, ledgers);
+  const ConfigurationHistory& current_history = select_current_configurations(known_configurations, ledgers);
   const auto get_progress = [&](const AuditedLedger& ledger) {
     return std::pair(count_common_recoveries(current_history, *ledger.history), ledger.commit_index);
   };
@@ -222,7 +222,7 @@ Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
       compare_pair(*ledger, *other, comparison);
     check_length(*ledger, longest, comparison);
     if (const auto tail = find_discarded_tail(current_history, *ledger))
-      report_discarded_tail(*tail, *ledger, known_history, comparison);
+      report_discarded_tail(*tail, *ledger, known_configurations, comparison);
   }
   return comparison;
 }

@@ -12,10 +12,10 @@ struct Comparison {
 
 // Checks that the committed ledgers are prefixes of one another, that they hold every receipt under
 // `receipt_paths`, and that no directory has lost entries. Adds the receipts' signers to the longest ledger.
-// Entries that a recovery in `known_history` or in a ledger has discarded are a warning.
+// Entries that a recovery in `known_configurations` or in a ledger has discarded are a warning.
 Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
                            const std::vector<std::filesystem::path>& receipt_paths,
-                           const ConfigurationHistory& known_history);
+                           const ConfigurationHistory& known_configurations);
 
 // The replicas whose signatures prove that they caused the two ledgers to differ from checkpoint
 // `fork_position` on. See docs/audit.md for the argument.

@@ -13,9 +13,9 @@ size_t count_common_recoveries(const ConfigurationHistory& first, const Configur
          first_recoveries.begin();
 }
 
-const ConfigurationHistory& select_current_history(const ConfigurationHistory& known_history,
-                                                   const std::vector<AuditedLedger>& ledgers) {
-  const ConfigurationHistory* current = &known_history;
+const ConfigurationHistory& select_current_configurations(const ConfigurationHistory& known_configurations,
+                                                          const std::vector<AuditedLedger>& ledgers) {
+  const ConfigurationHistory* current = &known_configurations;
   for (const AuditedLedger& ledger : ledgers) {
     const size_t recovery_count = list_recoveries(*current).size();
     if (count_common_recoveries(*current, *ledger.history) == recovery_count &&

@@ -17,9 +17,9 @@ struct DiscardedTail {
 // The number of leading recoveries that both histories have.
 size_t count_common_recoveries(const ConfigurationHistory& first, const ConfigurationHistory& second);
 
-// Returns `known_history`, or the history of one of `ledgers` that has further recoveries.
-const ConfigurationHistory& select_current_history(const ConfigurationHistory& known_history,
-                                                   const std::vector<AuditedLedger>& ledgers);
+// Returns `known_configurations`, or the history of one of `ledgers` that has further recoveries.
+const ConfigurationHistory& select_current_configurations(const ConfigurationHistory& known_configurations,
+                                                          const std::vector<AuditedLedger>& ledgers);
 
 std::optional<DiscardedTail> find_discarded_tail(const ConfigurationHistory& history,
                                                  const AuditedLedger& ledger);

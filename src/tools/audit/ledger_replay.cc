@@ -137,7 +137,7 @@ class LedgerReplay {
   const AuditContext& context_;
   AuditedLedger result_;
   Ledger ledger_;
-  TermHistory terms_;
+  TermRuns terms_;
   bool expects_recovery_ = false;
   SnapshotRecomputation snapshots_;
   RecordPipeline records_;

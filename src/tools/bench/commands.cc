@@ -120,7 +120,7 @@ void register_bench_commands(CLI::App& app) {
       "Fails after a miss, a wrong answer, or a violation or lost trace tail that the validator reports.");
   command.callback([options, real_funds, &command] {
     apply_traffic_defaults(command, *options);
-    const std::string origin = load_history(options->connection).get_genesis().origin;
+    const std::string origin = load_configurations(options->connection).get_genesis().origin;
     if (!origin.starts_with(local_origin_prefix) && real_funds->count() == 0) {
       throw_error(ErrorCode::invalid_argument,
                   "bench would move members' funds on {} and open accounts that cannot be closed; "

@@ -45,7 +45,7 @@ std::vector<Identity> load_identities(const BenchOptions& options, const Configu
 }  // namespace
 
 MemberPool::MemberPool(const BenchOptions& options) {
-  const ConfigurationHistory history = load_history(options.connection);
+  const ConfigurationHistory history = load_configurations(options.connection);
   configuration_ = std::make_shared<const Configuration>(history.get_latest());
   raise_file_limit();
   if (!options.record_path.empty()) recorder_.emplace(options.record_path);

@@ -130,7 +130,7 @@ Json LocalCluster::describe_replica(const ReplicaRecord& record) const {
   try {
     const ReplicaStatus status = client_->get_replica_status(record.id, status_timeout);
     report.update({{"role", status.role},
-                   {"term", status.term},
+                   {"term", status.term.get_number()},
                    {"commit_index", status.commit_index},
                    {"last_index", status.last_index},
                    {"is_healthy", status.is_healthy},
@@ -174,7 +174,7 @@ Json LocalCluster::describe_cluster() const {
                  {"leader", nullptr},
                  {"replicas", Json::array()},
                  {"validator", describe_validator()}};
-  Term leader_term = 0;
+  uint64_t leader_term = 0;
   for (auto& future : futures) {
     const Json& replica = report["replicas"].emplace_back(future.get());
     if (replica["role"] != "leader" || replica["term"] < leader_term) continue;

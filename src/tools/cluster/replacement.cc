@@ -49,7 +49,7 @@ ReplicaId replace_replica(const ClusterDirectory& directory, ReplicaId id, Durat
   const std::string name = format_replica_name(id);
   const std::filesystem::path proposal_path =
       directory.get_path() / "run" / fmt::format("replace-{}.toml", name);
-  const ConfigurationHistory history = governance.fetch_history();
+  const ConfigurationHistory history = governance.fetch_configurations();
   if (!std::filesystem::exists(proposal_path)) {
     create_new_file(proposal_path, format_proposal_file(propose_replacement(directory, history, id)));
   }
@@ -63,8 +63,8 @@ ReplicaId replace_replica(const ClusterDirectory& directory, ReplicaId id, Durat
       if (error.get_code() == ErrorCode::invalid_argument) std::filesystem::remove(proposal_path);
       throw;
     }
-    replace_file(get_history_path(connection), format_history(*client->get_context().get_history()),
-                 public_file_mode);
+    replace_file(get_history_path(connection),
+                 format_configuration_history(*client->get_context().get_configurations()), public_file_mode);
     if (!cluster.is_running(format_replica_name(new_id))) cluster.start_replica(new_id);
     // The predecessor's copy of the history is given up only once the successor has its own.
     if (&step == &file.steps.front()) LocalCluster(directory).wait_until_healthy(new_id, timeout);

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 

@@ -21,7 +21,7 @@ std::shared_ptr<std::atomic<LogIndex>> open_commit_index(const ConnectionOptions
 }  // namespace
 
 std::unique_ptr<Client> connect_client(const ConnectionOptions& options, std::string_view default_party) {
-  const ConfigurationHistory history = load_history(options);
+  const ConfigurationHistory history = load_configurations(options);
   const Identity identity = load_identity(options, default_party);
   auto context = std::make_shared<ClientContext>(history, 1, open_commit_index(options, history));
   context->follow_history_file(get_history_path(options), std::bind_front(open_commit_index, options));

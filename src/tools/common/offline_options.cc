@@ -20,7 +20,7 @@ void add_offline_options(CLI::App& command, OfflineOptions& options) {
 }
 
 // Without the history, the receipts that a disaster recovery revoked would verify.
-ConfigurationHistory load_offline_history(const OfflineOptions& options) {
+ConfigurationHistory load_offline_configurations(const OfflineOptions& options) {
   Configuration genesis = load_genesis(options.genesis_path);
   return options.history_path.empty()
              ? load_optional_history(std::move(genesis), get_default_history_path(options.genesis_path))
@@ -37,7 +37,7 @@ void verify_files(const OfflineOptions& options, const std::vector<std::filesyst
   for (const std::filesystem::path& path : paths) {
     Json report = has_one_file ? Json::object() : Json{{"file", path.string()}};
     try {
-      if (!history) history = load_offline_history(options);
+      if (!history) history = load_offline_configurations(options);
       report.update(verify_file(*history, path));
       if (!use_json && !has_one_file) fmt::print("{}: ", path.string());
       if (!use_json) print_text(report);

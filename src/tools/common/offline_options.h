@@ -14,7 +14,7 @@ struct OfflineOptions {
 
 // Adds the required --genesis, and --history.
 void add_offline_options(CLI::App& command, OfflineOptions& options);
-ConfigurationHistory load_offline_history(const OfflineOptions& options);
+ConfigurationHistory load_offline_configurations(const OfflineOptions& options);
 
 // Returns the report on one file, or throws an Error that says why the file does not verify.
 using FileVerifier =

@@ -86,7 +86,7 @@ std::filesystem::path get_state_directory(const ConnectionOptions& options) {
               options.config_path.string());
 }
 
-ConfigurationHistory load_history(const ConnectionOptions& options) {
+ConfigurationHistory load_configurations(const ConnectionOptions& options) {
   return load_optional_history(
       load_genesis(options.config_path.empty() ? options.directory / "genesis.toml"
                                                : load_client_config(options.config_path).genesis_path),

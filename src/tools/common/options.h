@@ -57,7 +57,7 @@ CLI::App& get_command_group(CLI::App& app, const std::string& name, const std::s
 std::filesystem::path get_history_path(const ConnectionOptions& options);
 // D/client-state, the config file's `state_directory`, or else the user's XDG state directory.
 std::filesystem::path get_state_directory(const ConnectionOptions& options);
-ConfigurationHistory load_history(const ConnectionOptions& options);
+ConfigurationHistory load_configurations(const ConnectionOptions& options);
 // Whether the directory of --directory holds the key of `party`.
 bool has_identity(const ConnectionOptions& options, std::string_view party);
 // With --directory, loads the key of `default_party`. With --config, loads the identity that it names.

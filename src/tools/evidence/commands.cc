@@ -26,7 +26,7 @@ struct EvidenceOptions {
 CheckpointLink fetch_checkpoint_link(Client& client, const Checkpoint& receipt_checkpoint,
                                      const std::filesystem::path& path) {
   client.get_consistency_proof({});  // Learns the configuration that the file may name.
-  const auto history = client.get_context().get_history();
+  const auto history = client.get_context().get_configurations();
   const CommitCertificate certificate = load_certificate(*history, path);
   ConsistencyQuery query{certificate.checkpoint, receipt_checkpoint};
   if (certificate.checkpoint.id.index > receipt_checkpoint.id.index)
@@ -80,7 +80,7 @@ void run_export(const EvidenceOptions& options) {
     link = fetch_checkpoint_link(*client, receipt.get_range().receipts.certificate->checkpoint,
                                  options.checkpoint_path);
   }
-  const auto history = client->get_context().get_history();
+  const auto history = client->get_context().get_configurations();
   const std::string text = format_evidence(*history, receipt.format_text(), payload, authorization, link);
   replace_file(options.evidence_path, text);
   std::istringstream input(text);

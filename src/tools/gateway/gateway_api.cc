@@ -22,8 +22,8 @@ struct GatewayApi::Call {
   RequestTarget target;
   HttpResponder respond;
 
-  // The variable segment of a route such as /v1/transfers/{reference}.
-  const std::string& get_identifier() const { return target.segments[2]; }
+  // The variable component of a route such as /v1/transfers/{reference}.
+  const std::string& get_identifier() const { return target.components[2]; }
   std::optional<std::string> find_parameter(const std::string& name) const {
     const auto parameter = target.parameters.find(name);
     return parameter == target.parameters.end() ? std::nullopt : std::optional(parameter->second);
@@ -156,7 +156,7 @@ GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, PaymentFil
 void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respond) const {
   struct Route {
     std::string_view method;
-    std::vector<std::string_view> segments;  // "*" matches any segment.
+    std::vector<std::string_view> components;  // "*" matches any component.
     std::vector<std::string_view> parameter_names;
     CallHandler handle_call;
     bool uses_configuration = false;
@@ -180,9 +180,9 @@ void GatewayApi::handle_request(HttpRequest request, const HttpResponder& respon
   };
   RequestTarget target = parse_request_target(request.target);
   const auto route = std::ranges::find_if(routes, [&target](const Route& candidate) {
-    return std::ranges::equal(candidate.segments, target.segments,
-                              [](std::string_view pattern, std::string_view segment) {
-                                return pattern == "*" || pattern == segment;
+    return std::ranges::equal(candidate.components, target.components,
+                              [](std::string_view pattern, std::string_view component) {
+                                return pattern == "*" || pattern == component;
                               });
   });
   if (route == routes.end())
@@ -385,7 +385,7 @@ void GatewayApi::get_incoming_payments(const Call& call) const {
       query, [&context = client_.get_context(), first_cursor = query.cursor.value_or(0),
               respond = call.respond, format_response](Result<TransferPage> result) {
         if (std::holds_alternative<Error>(result)) {
-          if (auto response = find_revocation_response(*context.get_history(), first_cursor))
+          if (auto response = find_revocation_response(*context.get_configurations(), first_cursor))
             return respond([response] { return *response; });
         }
         make_response_callback<TransferPage>(respond, format_response)(std::move(result));

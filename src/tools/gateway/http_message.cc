@@ -66,8 +66,8 @@ RequestTarget parse_request_target(std::string_view target) {
   const TextPair path_and_query =
       absl::StrSplit(absl::string_view(target.data(), target.size()), absl::MaxSplits('?', 1));
   RequestTarget parsed;
-  for (const absl::string_view segment : absl::StrSplit(path_and_query.first, '/', absl::SkipEmpty())) {
-    parsed.segments.push_back(decode_percent_escapes(segment));
+  for (const absl::string_view component : absl::StrSplit(path_and_query.first, '/', absl::SkipEmpty())) {
+    parsed.components.push_back(decode_percent_escapes(component));
   }
   for (const absl::string_view parameter : absl::StrSplit(path_and_query.second, '&', absl::SkipEmpty())) {
     const TextPair name_and_value = absl::StrSplit(parameter, absl::MaxSplits('=', 1));

@@ -50,7 +50,7 @@ using HttpHandler = std::function<void(HttpRequest, const HttpResponder&)>;
 
 // A request target after percent-decoding.
 struct RequestTarget {
-  std::vector<std::string> segments;
+  std::vector<std::string> components;
   std::map<std::string, std::string> parameters;
 };
 

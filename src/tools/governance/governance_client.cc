@@ -23,16 +23,16 @@ bool GovernanceClient::fetch_page(ReplicaId replica) {
   ClientContext& context = client_.get_context();
   v1::GetHistoryRequest request;
   request.set_first_number(context.get_configuration()->number + 1);
-  const HistoryPage page = from_proto(call_replica<v1::GetHistoryResponse>(
+  const LinkPage page = from_proto(call_replica<v1::GetHistoryResponse>(
       client_, replica, history_call_timeout, "Ledger/GetHistory", request));
-  context.extend_history(request.first_number(), page);
+  context.extend_configurations(request.first_number(), page);
   return page.latest_number <= context.get_configuration()->number;
 }
 
-ConfigurationHistory GovernanceClient::fetch_history() {
+ConfigurationHistory GovernanceClient::fetch_configurations() {
   std::string last_failure = "no majority answered";
   for (const TimePoint deadline = Clock::now() + timeout_; Clock::now() < deadline;) {
-    const auto history = client_.get_context().get_history();
+    const auto history = client_.get_context().get_configurations();
     std::map<ReplicaId, std::future<bool>> calls;
     for (const ReplicaRecord& replica : history->get_latest().replicas) {
       calls[replica.id] = std::async(std::launch::async, &GovernanceClient::fetch_page, this, replica.id);
@@ -48,7 +48,7 @@ ConfigurationHistory GovernanceClient::fetch_history() {
         if (contains_majority(refusers, history->get_latest().get_voters())) throw;
       }
     }
-    if (client_.get_context().get_history() != history) continue;
+    if (client_.get_context().get_configurations() != history) continue;
     if (contains_majority(responders, history->get_latest().get_voters())) return *history;
     std::this_thread::sleep_for(retry_delay);
   }
@@ -60,13 +60,13 @@ void GovernanceClient::call_submit(ReplicaId replica, const SignedProposal& step
   request.set_signed_proposal(std::string(to_string_view(encode_fields(step))));
   const auto response = call_replica<v1::SubmitProposalResponse>(client_, replica, submit_call_timeout,
                                                                  "Ledger/SubmitProposal", request);
-  client_.get_context().extend_history(step.proposal.configuration.number,
-                                       {{to_bytes(to_byte_view(response.link()))}});
+  client_.get_context().extend_configurations(step.proposal.configuration.number,
+                                              {{to_bytes(to_byte_view(response.link()))}});
 }
 
 bool GovernanceClient::is_applied(const SignedProposal& step) const {
   const Configuration& proposed = step.proposal.configuration;
-  const auto history = client_.get_context().get_history();
+  const auto history = client_.get_context().get_configurations();
   const Configuration* existing = history->find_configuration(proposed.number);
   if (existing != nullptr && *existing != proposed) {
     throw_error(ErrorCode::invalid_argument,
@@ -80,7 +80,7 @@ void GovernanceClient::submit_proposal(const SignedProposal& step,
   std::string last_failure = "no leader answered";
   for (const TimePoint deadline = Clock::now() + timeout_; Clock::now() < deadline;
        std::this_thread::sleep_for(retry_delay)) {
-    const ConfigurationHistory history = fetch_history();
+    const ConfigurationHistory history = fetch_configurations();
     if (is_applied(step)) return;
     for (const ReplicaRecord& replica : history.get_latest().replicas) {
       try {

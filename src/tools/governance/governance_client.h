@@ -4,7 +4,7 @@
 
 #include "client/backoff.h"
 #include "client/client.h"
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 
@@ -14,7 +14,7 @@ class GovernanceClient {
   GovernanceClient(Client& client, Duration timeout) : client_(client), timeout_(timeout) {}
 
   // Extends the client's history until a majority of its latest voters have answered with nothing newer.
-  ConfigurationHistory fetch_history();
+  ConfigurationHistory fetch_configurations();
   // Extends it from `replica` alone. Returns true if that knows no later configuration.
   bool fetch_page(ReplicaId replica);
 

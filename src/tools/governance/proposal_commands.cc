@@ -29,13 +29,14 @@ CLI::App& add_command(CLI::App& parent, const std::string& name, const std::stri
   return *command.callback([options, run_command] { run_command(*options); });
 }
 
-ConfigurationHistory fetch_history(const ConnectionOptions& connection) {
-  return GovernanceClient(*connect_client(connection, "operator"), connection.get_timeout()).fetch_history();
+ConfigurationHistory fetch_configurations(const ConnectionOptions& connection) {
+  return GovernanceClient(*connect_client(connection, "operator"), connection.get_timeout())
+      .fetch_configurations();
 }
 
 void save_and_report_history(const ConfigurationHistory& history, const std::filesystem::path& path,
                              bool use_json) {
-  replace_file(path, format_history(history), public_file_mode);
+  replace_file(path, format_configuration_history(history), public_file_mode);
   const Configuration& latest = history.get_latest();
   if (!use_json)
     return fmt::print("The ledger is at configuration {}. Its history is in {}.\n", latest.number,
@@ -47,7 +48,7 @@ void save_and_report_history(const ConfigurationHistory& history, const std::fil
 
 void run_sign_command(const CommandOptions& options) {
   const std::filesystem::path& path = options.proposal_paths.front();
-  ProposalFile file = load_proposal_file(load_history(options.connection).get_genesis(), path);
+  ProposalFile file = load_proposal_file(load_configurations(options.connection).get_genesis(), path);
   if (!options.is_dry_run) {
     if (options.connection.config_path.empty() && options.connection.party.empty()) {
       throw_error(ErrorCode::invalid_argument, "with --directory, name the signing governor with --as");
@@ -61,17 +62,18 @@ void run_sign_command(const CommandOptions& options) {
 
 void run_submit_command(const CommandOptions& options) {
   const auto client = connect_client(options.connection, "operator");
-  const ProposalFile file =
-      load_signed_proposal_files(client->get_context().get_history()->get_genesis(), options.proposal_paths);
+  const ProposalFile file = load_signed_proposal_files(
+      client->get_context().get_configurations()->get_genesis(), options.proposal_paths);
   const std::filesystem::path history_path = get_history_path(options.connection);
   GovernanceClient governance(*client, options.connection.get_timeout());
   for (const SignedProposal& step : file.steps) {
     governance.submit_proposal(step,
                                [](std::string_view reason) { fmt::print(stderr, "Waiting: {}\n", reason); });
     // A new replica needs the link that adds it before the next step can finish.
-    replace_file(history_path, format_history(*client->get_context().get_history()), public_file_mode);
+    replace_file(history_path, format_configuration_history(*client->get_context().get_configurations()),
+                 public_file_mode);
   }
-  save_and_report_history(*client->get_context().get_history(), history_path, options.use_json);
+  save_and_report_history(*client->get_context().get_configurations(), history_path, options.use_json);
 }
 
 void run_freeze_command(const CommandOptions& options) {
@@ -83,7 +85,7 @@ void run_freeze_command(const CommandOptions& options) {
   GovernanceClient governance(*client, options.connection.get_timeout());
   // Another change can take the next configuration number first.
   for (int attempt_count = 1;; ++attempt_count) {
-    const ConfigurationHistory history = governance.fetch_history();
+    const ConfigurationHistory history = governance.fetch_configurations();
     SignedProposal freeze{make_freeze_proposal(history.get_latest(), member.name), {}};
     if (history.get_latest().find_member(member.name)->is_suspended) {
       return save_and_report_history(history, get_history_path(options.connection), options.use_json);
@@ -98,11 +100,11 @@ void run_freeze_command(const CommandOptions& options) {
 }
 
 void run_show_command(const CommandOptions& options) {
-  print_configuration(fetch_history(options.connection).get_latest(), options.use_json);
+  print_configuration(fetch_configurations(options.connection).get_latest(), options.use_json);
 }
 
 void run_export_command(const CommandOptions& options) {
-  save_and_report_history(fetch_history(options.connection), options.output_path, options.use_json);
+  save_and_report_history(fetch_configurations(options.connection), options.output_path, options.use_json);
 }
 
 }  // namespace

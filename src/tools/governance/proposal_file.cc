@@ -50,8 +50,8 @@ ProposalFile load_proposal_file(const Configuration& genesis, const std::filesys
   TomlReader document = TomlReader::parse_text(read_text_file(path, max_proposal_file_bytes), path.string());
   document.get_integer("version", proposal_file_version, proposal_file_version);
   ProposalFile file;
-  file.history =
-      document.parse_string("history", [&](std::string_view text) { return parse_history(genesis, text); });
+  file.history = document.parse_string(
+      "history", [&](std::string_view text) { return parse_configuration_history(genesis, text); });
   const std::vector<std::string> encoded_steps = document.get_strings("steps");
   document.reject_unknown_keys();
   try {
@@ -85,7 +85,8 @@ std::string format_proposal_file(const ProposalFile& file) {
   std::string text = fmt::format("version = {}\nsteps = [\n", proposal_file_version);
   for (const SignedProposal& step : file.steps)
     text += fmt::format("  \"{}\",\n", to_base64(encode_fields(step)));
-  return text + fmt::format("]\nhistory = {}\n", quote_toml_string(format_history(file.history)));
+  return text +
+         fmt::format("]\nhistory = {}\n", quote_toml_string(format_configuration_history(file.history)));
 }
 
 void sign_proposal_file(ProposalFile& file, std::string_view name, const SigningKey& key) {

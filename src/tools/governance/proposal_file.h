@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 namespace lemark {
 

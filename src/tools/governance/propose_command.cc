@@ -65,7 +65,7 @@ Proposal plan_time_reset(const Configuration& base, const Configuration& target,
 void run_propose_command(const ProposeOptions& options) {
   const auto client = connect_client(options.connection, "operator");
   const ConfigurationHistory history =
-      GovernanceClient(*client, options.connection.get_timeout()).fetch_history();
+      GovernanceClient(*client, options.connection.get_timeout()).fetch_configurations();
   const Configuration& base = history.get_latest();
   const Configuration target = apply_actions(options, base);
   if (target == base && !options.reset_time)

@@ -1,5 +1,5 @@
 #include "common/file.h"
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 #include "server/server_config.h"
 #include "tools/cluster/cluster_directory.h"
 #include "tools/common/formats.h"

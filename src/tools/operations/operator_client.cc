@@ -96,7 +96,7 @@ std::vector<ReplicaReport> OperatorClient::fetch_known_replicas() const {
   return reports;
 }
 
-ReplicaId OperatorClient::transfer_leadership(ReplicaId replica, ReplicaId target) const {
+ReplicaId OperatorClient::hand_over_leadership(ReplicaId replica, ReplicaId target) const {
   v1::TransferLeadershipRequest request;
   if (target != no_replica) request.set_target_id(target);
   const auto response = call_replica<v1::TransferLeadershipResponse>(*client_, replica, command_timeout,

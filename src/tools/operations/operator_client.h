@@ -27,7 +27,7 @@ class OperatorClient {
   // Asks every replica at once. Throws only if the caller is not an operator.
   std::vector<ReplicaReport> fetch_reports() const;
   // Returns the leader that `replica` knows afterwards.
-  ReplicaId transfer_leadership(ReplicaId replica, ReplicaId target) const;
+  ReplicaId hand_over_leadership(ReplicaId replica, ReplicaId target) const;
   void set_draining(ReplicaId replica, bool is_draining) const;
 
  private:

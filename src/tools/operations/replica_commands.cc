@@ -36,7 +36,7 @@ void run_transfer_leadership(const ReplicaCommandOptions& options) {
     const auto reports = client.fetch_reports();
     const ReplicaReport* leader = find_leader(reports);
     if (leader == nullptr) return "no reachable replica leads";
-    new_leader = client.transfer_leadership(leader->record.id, target);
+    new_leader = client.hand_over_leadership(leader->record.id, target);
     const bool is_done = target == no_replica ? new_leader != no_replica : new_leader == target;
     return is_done ? "" : "another replica won the election";
   });

@@ -24,7 +24,7 @@ void run_export(const TlsOptions& options) {
   if (options.connection.config_path.empty() && options.connection.party.empty()) {
     throw_error(ErrorCode::invalid_argument, "--directory requires --as");
   }
-  const ConfigurationHistory history = load_history(options.connection);
+  const ConfigurationHistory history = load_configurations(options.connection);
   const std::vector<ReplicaRecord>& replicas = history.get_latest().replicas;
   write_identity(options.output_directory, create_party_identity(load_identity(options.connection, "").key));
   std::string anchors;

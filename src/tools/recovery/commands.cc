@@ -34,7 +34,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   const std::vector<ReplicaRecord> replicas = load_public_files(options.replica_paths).replicas;
   const Paths sources = expand_directories(options.sources);
   const SalvagedLedger ledger =
-      select_ledger(load_offline_history(options.offline), sources, options.allow_damage);
+      select_ledger(load_offline_configurations(options.offline), sources, options.allow_damage);
   for (const std::string& warning : ledger.warnings) fmt::print(stderr, "Warning: {}\n", warning);
 
   // The new replicas are checked before the copy, which can be long.
@@ -60,7 +60,7 @@ void run_finish_command(const RecoveryOptions& options) {
     throw_error(ErrorCode::invalid_argument,
                 "the proposal is not a recovery; use `lemark governance submit`");
   file.history.append_link(format_recovery_link(file.steps.front()));
-  replace_file(options.output_path, format_history(file.history), public_file_mode);
+  replace_file(options.output_path, format_configuration_history(file.history), public_file_mode);
   const uint64_t number = file.history.get_latest().number;
   if (options.use_json) {
     return print_json({{"configuration_number", number},

@@ -92,13 +92,13 @@ class LogCopy {
 
 }  // namespace
 
-SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
+SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
                              const std::vector<std::filesystem::path>& sources, bool allow_damage) {
   WorkerPool pool(std::thread::hardware_concurrency());
   std::atomic<uint64_t> audited_bytes = 0;
   // The sealed segments of every source fill the gaps of every other.
-  const AuditContext context{known_history.get_genesis(), sources, pool, audited_bytes,
-                             list_recoveries(known_history)};
+  const AuditContext context{known_configurations.get_genesis(), sources, pool, audited_bytes,
+                             list_recoveries(known_configurations)};
   std::vector<AuditedLedger> ledgers;
   std::vector<std::string> warnings;
   for (const std::filesystem::path& source : sources) {
@@ -112,7 +112,7 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
       throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage",
                   warnings.back());
   }
-  const ConfigurationHistory& history = select_current_history(known_history, ledgers);
+  const ConfigurationHistory& history = select_current_configurations(known_configurations, ledgers);
   const auto get_progress = [&](const AuditedLedger& ledger) {
     return std::pair(count_common_recoveries(history, *ledger.history), get_last_id(ledger));
   };

@@ -19,7 +19,7 @@ struct SalvagedLedger {
 // Audits each of `sources`, and selects the one whose last verified entry is highest by (term, index).
 // Entries after its last certificate are kept too, because a lost replica may have issued their receipts.
 // Throws Error(corrupt_data) if a source cannot be read to its end, unless allow_damage.
-SalvagedLedger select_ledger(const ConfigurationHistory& known_history,
+SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
                              const std::vector<std::filesystem::path>& sources, bool allow_damage);
 
 // Writes `ledger` as the log of the new `data_directory`, and closes it with an unsigned checkpoint. Sets

@@ -133,7 +133,7 @@ void run_export(const StatementOptions& options) {
   const auto client = connect_client(options.connection, get_account_owner(options.request.account));
   fetch_minor_digits(*client, options.request.currency);
   export_statement(*client, options.request);
-  print_statement_report(verify_statement_file(*client->get_context().get_history(),
+  print_statement_report(verify_statement_file(*client->get_context().get_configurations(),
                                                options.request.output_path, options, client.get()),
                          options);
 }

@@ -42,7 +42,7 @@ BalanceEntry obtain_closing_balance(Client& client, const StatementRequest& requ
                 request.account, request.currency, describe_outcome(body->result.outcome));
   }
   BalanceEntry closing =
-      verify_balance_entry(*client.get_context().get_history(), answer.receipt->format_text());
+      verify_balance_entry(*client.get_context().get_configurations(), answer.receipt->format_text());
   if (closing.account != request.account || closing.currency != request.currency) {
     throw_error(ErrorCode::invalid_argument, "transaction {} is the balance of {} in {}", request.closing_id,
                 closing.account, closing.currency);
@@ -82,7 +82,7 @@ RecordedBalances find_recorded_balances(Client& client, const StatementRequest& 
 }
 
 BalanceEntry verify_balance(const Client& client, const Receipt& receipt) {
-  return verify_balance_entry(*client.get_context().get_history(), receipt.format_text());
+  return verify_balance_entry(*client.get_context().get_configurations(), receipt.format_text());
 }
 
 // The closing balance of an auditor, who cannot record one.
@@ -106,7 +106,7 @@ BalanceEntry select_latest_balance(const Client& client, const StatementRequest&
 
 // Returns the opening and the closing balance.
 std::pair<BalanceEntry, BalanceEntry> select_balances(Client& client, const StatementRequest& request) {
-  const auto history = client.get_context().get_history();
+  const auto history = client.get_context().get_configurations();
   BalanceEntry opening = load_opening_balance(*history, request);
   const bool has_closing_source =
       !request.closing_id.empty() || get_account_owner(request.account) == client.get_name();
@@ -125,10 +125,10 @@ std::pair<BalanceEntry, BalanceEntry> select_balances(Client& client, const Stat
 void export_statement(Client& client, const StatementRequest& request) {
   const ClientContext& context = client.get_context();
   AtomicOutputFile output(request.output_path);
-  const CursorCodec cursor_codec(*context.get_history());
+  const CursorCodec cursor_codec(*context.get_configurations());
   const auto [opening, closing] = select_balances(client, request);
   StatementFormatter formatter;
-  output.write_text(formatter.format_header(*context.get_history(), opening, closing));
+  output.write_text(formatter.format_header(*context.get_configurations(), opening, closing));
 
   FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
                            .cursor = cursor_codec.encode_index(opening.id.index),
@@ -144,7 +144,7 @@ void export_statement(Client& client, const StatementRequest& request) {
       // No range spans the closing entry, since that is not a transfer.
       const ReceiptRange& range = receipt.get_range().receipts;
       if (receipt.get_index() != range.first_index || range.first_index > closing.id.index) continue;
-      output.write_text(formatter.format_entries(*context.get_history(), range));
+      output.write_text(formatter.format_entries(*context.get_configurations(), range));
       entry_count += range.leaves.size();
     }
     scanned_index = page.cursor_codec.decode_cursor(page.next_cursor);
@@ -153,7 +153,7 @@ void export_statement(Client& client, const StatementRequest& request) {
   }
   output.flush_buffer();
   // A replica could have omitted an entry, and the output may replace the previous statement.
-  ConfigurationHistory history = *context.get_history();
+  ConfigurationHistory history = *context.get_configurations();
   std::ifstream input = open_input_file(output.get_temporary_path());
   StatementVerifier(input, history).verify_entries([](const StatementEntry& /*entry*/) {});
   output.publish_file();

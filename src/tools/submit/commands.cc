@@ -181,7 +181,7 @@ void run_submit(SubmitCommandOptions& options) {
 }
 
 void run_extract(const ExtractOptions& options) {
-  ClientContext context(load_history(options.connection));
+  ClientContext context(load_configurations(options.connection));
   ReceiptJournal journal(options.journal_path, ReceiptJournal::Access::read_only, context);
   for (; const Receipt* receipt = journal.peek_receipt(); journal.pop_receipt()) {
     if (receipt->get_transfer().fields.reference != options.reference) continue;

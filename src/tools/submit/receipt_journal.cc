@@ -10,7 +10,7 @@ namespace {
 // If a recovery discarded `certificate`, returns the first index under it that the ledger may not have kept.
 std::optional<LogIndex> find_first_revoked_index(const CommitCertificate& certificate,
                                                  ClientContext& context) {
-  const auto history = context.get_history();
+  const auto history = context.get_configurations();
   if (const auto recovery = find_discarding_recovery(*history, certificate.checkpoint))
     return certificate.checkpoint.id.term > recovery->resume_id.term ? recovery->certified_index + 1
                                                                      : recovery->resume_id.index;
@@ -44,7 +44,7 @@ ReceiptJournal::ReceiptJournal(const std::filesystem::path& path, Access access,
 }
 
 void ReceiptJournal::visit_revoked_entries(const std::function<void(const Leaf&)>& visit_leaf) {
-  if (list_recoveries(*context_.get_history()).empty()) return;
+  if (list_recoveries(*context_.get_configurations()).empty()) return;
   while (const auto record = file_.read_record()) {
     const auto result = capture_error([&] { return decode_journal_record(*record); });
     const auto* run = std::get_if<JournalRecord>(&result);

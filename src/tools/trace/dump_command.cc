@@ -28,7 +28,7 @@ Json describe_record(ReplicaId replica, const TraceRecord& record) {
             {"stamp", describe_stamp(event.stamp)},
             {"state",
              {{"role", format_role(state.role)},
-              {"term", state.term},
+              {"term", state.term.get_number()},
               {"vote", state.vote == no_replica ? Json() : Json(format_replica_name(state.vote))},
               {"last_index", state.last_index},
               {"durable_index", state.durable_index},

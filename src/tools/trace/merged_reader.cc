@@ -45,7 +45,7 @@ class MergedTraceReader::RecordSource : public TraceConsumer {
 };
 
 MergedTraceReader::MergedTraceReader(const std::filesystem::path& directory) {
-  if (!list_segments(directory).empty()) {
+  if (!list_trace_files(directory).empty()) {
     sources_.push_back(std::make_unique<RecordSource>(directory));
     return;
   }

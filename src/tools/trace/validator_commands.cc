@@ -70,7 +70,7 @@ void print_status(const StatusOptions& options) {
   const std::string address = find_validator_address(options.connection, options.validator_address);
   if (address.empty()) throw_error(ErrorCode::invalid_argument, "--validator is required with --config");
   const ValidatorStatus status = fetch_validator_status(
-      address, load_history(options.connection).get_latest(),
+      address, load_configurations(options.connection).get_latest(),
       load_identity(options.connection, "operator").key, options.connection.get_timeout());
   if (options.use_json) {
     print_json(status.report);

@@ -70,14 +70,14 @@ void run_get_command(const CheckpointOptions& options) {
   const auto client = connect_client(options.connection, "auditor");
   const CommitCertificate certificate = client->get_consistency_proof({}).certificate;
   const Checkpoint& checkpoint = certificate.checkpoint;
-  const auto history = client->get_context().get_history();
+  const auto history = client->get_context().get_configurations();
   replace_file(options.output_path,
                format_signed_note(*history->find_configuration(checkpoint.configuration_number), certificate),
                public_file_mode);
   if (options.use_json) {
     return print_json({{"tree_size", checkpoint.get_tree_size()},
                        {"root", to_base64(checkpoint.root)},
-                       {"term", checkpoint.id.term}});
+                       {"term", checkpoint.id.term.get_number()}});
   }
   fmt::print("Saved the checkpoint of {} entries, with root {}, to {}\n", checkpoint.get_tree_size(),
              to_base64(checkpoint.root), options.output_path.string());
@@ -86,7 +86,7 @@ void run_get_command(const CheckpointOptions& options) {
 void run_prove_command(const CheckpointOptions& options) {
   const auto client = connect_client(options.connection, "auditor");
   client->get_consistency_proof({});  // Learns the configurations that the files may name.
-  const CheckpointPair pair = load_checkpoints(*client->get_context().get_history(), options);
+  const CheckpointPair pair = load_checkpoints(*client->get_context().get_configurations(), options);
   const MerkleProof proof = client->get_consistency_proof({pair.older, pair.newer}).proof;
   replace_file(options.output_path, format_proof(proof), public_file_mode);
   print_consistency(pair, options.use_json);
@@ -94,7 +94,7 @@ void run_prove_command(const CheckpointOptions& options) {
 
 void run_verify_command(const CheckpointOptions& options) {
   try {
-    const CheckpointPair pair = load_checkpoints(load_offline_history(options.offline), options);
+    const CheckpointPair pair = load_checkpoints(load_offline_configurations(options.offline), options);
     verify_proof(pair, parse_proof(normalize_text_file(read_text_file(options.proof_path, max_proof_bytes))));
     print_consistency(pair, options.use_json);
   } catch (const Error& error) {

@@ -65,7 +65,7 @@ std::optional<PollRequest> LiveValidator::wait_for_poll(ReplicaId replica, uint6
   // After a violation, the traces are evidence.
   return PollRequest{stream_number, validator_.start_poll(), get_current_timestamp(),
                      chunks_.get_decoder(replica).get_position(),
-                     validator_.has_violation() ? 0 : stream.checkpoint_segment_number};
+                     validator_.has_violation() ? 0 : stream.checkpoint_file_number};
 }
 
 void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, const PollAnswer& answer) {
@@ -84,7 +84,7 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
     stream.complete_time = request.start_time;
     validator_.mark_complete(replica, request.poll);
   }
-  replay_history();
+  replay_global_parts();
 }
 
 void LiveValidator::stop_streams() {
@@ -103,16 +103,16 @@ void LiveValidator::advance_clock() {
     spdlog::warn("r{} is silent; its messages are rebuilt from the other traces", replica);
     validator_.set_silent(replica, true);
   }
-  replay_history();
+  replay_global_parts();
   report_violations();
   lock.unlock();
   time_since_checkpoint_ += options_.poll_interval;
   if (time_since_checkpoint_ >= options_.checkpoint_interval) save_checkpoint();
 }
 
-void LiveValidator::replay_history() {
+void LiveValidator::replay_global_parts() {
   replay_time_ = get_current_timestamp();
-  validator_.replay_history();
+  validator_.replay_global_parts();
   replayed_.notify_all();
 }
 
@@ -132,14 +132,14 @@ void LiveValidator::save_checkpoint() {
   std::unique_lock lock(mutex_);
   if (!std::exchange(has_unsaved_events_, false)) return;
   const Bytes state = chunks_.encode_state();
-  std::map<ReplicaId, uint64_t> segment_numbers;
+  std::map<ReplicaId, uint64_t> file_numbers;
   for (const auto& [replica, stream] : streams_) {
-    segment_numbers[replica] = chunks_.get_decoder(replica).get_position().segment_number;
+    file_numbers[replica] = chunks_.get_decoder(replica).get_position().file_number;
   }
   lock.unlock();
   ChunkValidator::save_checkpoint(get_checkpoint_path(options_.state_directory), state, key_);
   lock.lock();
-  for (const auto& [replica, number] : segment_numbers) streams_[replica].checkpoint_segment_number = number;
+  for (const auto& [replica, number] : file_numbers) streams_[replica].checkpoint_file_number = number;
 }
 
 Timestamp LiveValidator::get_checked_time() const {
@@ -157,7 +157,8 @@ LiveStatus LiveValidator::get_status(Duration catch_up_timeout) {
   const Timestamp checked_time = get_checked_time();
   ValidationReport report = validator_.get_report();
   for (ReplicaVerdict& verdict : report.replicas) {
-    if (!verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == SegmentEnd::stopped) continue;
+    if (!verdict.is_silent || chunks_.get_decoder(verdict.replica).get_end() == TraceFileEnd::stopped)
+      continue;
     // The host may be withholding the stream.
     verdict.is_complete = false;
     verdict.is_in_gap = true;

@@ -20,7 +20,7 @@ struct PollRequest {
   uint64_t poll = 0;
   Timestamp start_time = 0;
   TracePosition position;
-  uint64_t checkpoint_segment_number = 0;
+  uint64_t checkpoint_file_number = 0;
 };
 
 struct PollAnswer {
@@ -63,12 +63,12 @@ class LiveValidator {
     Duration unanswered_time{};
     Timestamp complete_time = 0;
     bool is_behind = true;
-    uint64_t checkpoint_segment_number = 0;
+    uint64_t checkpoint_file_number = 0;
   };
 
   Stream& get_stream(ReplicaId replica);
   bool is_silent(const Stream& stream) const { return stream.unanswered_time >= options_.silence_timeout; }
-  void replay_history();
+  void replay_global_parts();
   void report_violations();
   Timestamp get_checked_time() const;
 

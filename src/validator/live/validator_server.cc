@@ -62,8 +62,8 @@ class ValidatorServer::State {
   State(const ValidatorServerOptions& options, const SigningKey& key)
       : options_(options),
         genesis_(load_genesis(options.genesis_path)),
-        validator_(options.validation, *get_history(), key) {
-    const std::vector<PartyRecord> validators = get_history()->get_latest().validators;
+        validator_(options.validation, *get_configurations(), key) {
+    const std::vector<PartyRecord> validators = get_configurations()->get_latest().validators;
     if (validators.empty() || validators.front().public_key != key.get_public_key()) {
       throw_error(ErrorCode::permission_denied,
                   "the key is not that of the first validator in the latest configuration of {} and {}",
@@ -88,7 +88,7 @@ class ValidatorServer::State {
   using SharedStream = std::shared_ptr<http2::Stream>;
 
   // Reads the file only if it has changed, because any key that connects causes a call.
-  std::shared_ptr<const ConfigurationHistory> get_history() {
+  std::shared_ptr<const ConfigurationHistory> get_configurations() {
     std::error_code ignored_error;
     const std::pair version(last_write_time(options_.history_path, ignored_error),
                             file_size(options_.history_path, ignored_error));
@@ -107,7 +107,7 @@ class ValidatorServer::State {
   }
 
   std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) {
-    const auto result = capture_error([this] { return get_history(); });
+    const auto result = capture_error([this] { return get_configurations(); });
     if (std::holds_alternative<Error>(result)) return nullptr;
     const ConfigurationHistory& history = *std::get<0>(result);
     const bool is_replica = find_replica(history, key).has_value();
@@ -121,13 +121,13 @@ class ValidatorServer::State {
   SharedStream accept_call(const http2::IncomingCall& call) {
     const PublicKey key = call.client_key.value_or(PublicKey{});
     if (call.headers.path == "/lemark.v1.Validator/GetValidatorStatus") {
-      if (!is_party(get_history()->get_latest(), key))
+      if (!is_party(get_configurations()->get_latest(), key))
         throw_error(ErrorCode::permission_denied, "the caller's key is not a party's");
       return start_call_thread(call.loop, key, max_status_request_bytes,
                                [this](http2::BlockingStream& stream) { return report_status(stream); });
     }
     if (call.headers.path != "/lemark.v1.Validator/StreamTrace") return nullptr;
-    const std::optional<ReplicaId> replica = find_replica(*get_history(), key);
+    const std::optional<ReplicaId> replica = find_replica(*get_configurations(), key);
     if (!replica) {
       throw_error(ErrorCode::permission_denied,
                   "the caller's key is not a replica's in the genesis file or in {}",
@@ -158,9 +158,9 @@ class ValidatorServer::State {
     const uint64_t stream_number = validator_.open_stream(replica, key);
     while (const std::optional<PollRequest> request = validator_.wait_for_poll(replica, stream_number)) {
       v1::TracePoll poll;
-      poll.set_segment_number(request->position.segment_number);
+      poll.set_segment_number(request->position.file_number);
       poll.set_offset(request->position.offset);
-      poll.set_checkpoint_segment_number(request->checkpoint_segment_number);
+      poll.set_checkpoint_segment_number(request->checkpoint_file_number);
       stream.post_message(poll.SerializeAsString());
       const std::optional<Bytes> answer = stream.read_message();
       if (!answer) break;

@@ -95,11 +95,11 @@ bool forge_vote(Interception& interception) {
 
 bool claim_absurd_term(Interception& interception) {
   if (auto* reply = interception.find_outgoing<PreVoteReply>())
-    *reply = {reply->requested_term, false, UINT64_MAX};
-  if (auto* reply = interception.find_outgoing<VoteReply>()) *reply = {UINT64_MAX};
+    *reply = {reply->requested_term, false, Term(UINT64_MAX)};
+  if (auto* reply = interception.find_outgoing<VoteReply>()) *reply = {Term(UINT64_MAX)};
   auto* reply = interception.find_outgoing<HeartbeatReply>();
   if (reply == nullptr) return false;
-  reply->term = UINT64_MAX;
+  reply->term = Term(UINT64_MAX);
   reply->has_leader = false;
   return true;
 }
@@ -117,7 +117,7 @@ bool disrupt_elections(Interception& interception) {
 
 bool claim_absurd_index(Interception& interception) {
   if (auto* reply = interception.find_outgoing<BarrierReply>())
-    reply->highest_signed = {UINT64_MAX, UINT64_MAX};
+    reply->highest_signed = {Term(UINT64_MAX), UINT64_MAX};
   auto* reply = interception.find_outgoing<HeartbeatReply>();
   if (reply == nullptr) return false;
   reply->last_id.index = reply->durable_index = reply->wall_time = UINT64_MAX;

@@ -156,7 +156,7 @@ LEMARK_SCENARIO(leadership_transfer_loses_no_pending_transfer, 5) {
   script.start_cluster(5);
   const EntryId id = script.append_batch(0, script.make_batch(100));
   script.get_host(0).post_call(
-      [](Replica& leader) { leader.transfer_leadership(3, [](const Result<ReplicaId>&) {}); });
+      [](Replica& leader) { leader.hand_over_leadership(3, [](const Result<ReplicaId>&) {}); });
   script.run_for(100ms);
   LEMARK_REQUIRE(script.get_status(3).role == "leader");
   LEMARK_REQUIRE(script.read_status(3, id) == TransferStatus::committed);
@@ -169,7 +169,7 @@ LEMARK_SCENARIO(leadership_transfer_to_lagging_follower_is_refused_at_once, 3) {
   script.commit_batch(script.make_batch(500));
   std::optional<Result<ReplicaId>> result;
   script.get_host(0).post_call([&](Replica& leader) {
-    leader.transfer_leadership(3, [&](Result<ReplicaId> answer) { result = std::move(answer); });
+    leader.hand_over_leadership(3, [&](Result<ReplicaId> answer) { result = std::move(answer); });
   });
   script.run_for(5ms);
   LEMARK_REQUIRE(result && std::holds_alternative<Error>(*result));
@@ -197,7 +197,7 @@ LEMARK_SCENARIO(handover_takes_seven_message_delays, 5) {
   const auto last_batch = script.submit_batch(0, script.make_batch());
   script.wait_for_step(0, Step::append_frame);
   const Duration start_time = context.get_time();
-  script.get_host(0).post_call([](Replica& replica) { replica.transfer_leadership(1, [](const auto&) {}); });
+  script.get_host(0).post_call([](Replica& replica) { replica.hand_over_leadership(1, [](const auto&) {}); });
   script.wait_for_step(1, Step::start_election);
   const auto first_batch = script.submit_batch(1, script.make_batch());
   script.wait_until([&] { return first_batch->final_update.has_value(); });
@@ -208,7 +208,7 @@ LEMARK_SCENARIO(handover_takes_seven_message_delays, 5) {
 LEMARK_SCENARIO(vote_request_that_overtakes_handover_is_answered, 3) {
   script.start_cluster(5);
   script.hold_messages<Handover>(make_set({0}), make_set({2, 3, 4}));
-  script.get_host(0).post_call([](Replica& replica) { replica.transfer_leadership(1, [](const auto&) {}); });
+  script.get_host(0).post_call([](Replica& replica) { replica.hand_over_leadership(1, [](const auto&) {}); });
   script.wait_for_step(1, Step::send_vote);
   script.run_for(2ms);
   script.drop_messages<VoteRequest>(all_replicas);

@@ -224,7 +224,7 @@ LEMARK_SCENARIO(key_rotation_after_verification_refuses_batch, 3) {
   script.get_host(0).get_queues().set_completions_held(JobQueue::pool, true);
   const auto record = submit_to_origin(script, 1, make_test_batch("bank03", {{.debtor_account = "bank03"}}));
   script.run_for(5ms);
-  Proposal proposal = start_proposal(script.get_cluster().get_history().get_latest());
+  Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
   proposal.configuration.members.back().public_key = make_test_key("rotated").get_public_key();
   script.get_cluster().submit_proposal(0, proposal, [](const Result<std::string>& /*result*/) {});
   script.run_for(15ms);

@@ -30,9 +30,9 @@ uint64_t count_automatic_handovers(Script& script) {
   return script.get_counter("handover_for_placement") + script.get_counter("handover_for_slow_leader");
 }
 
-void transfer_leadership(Script& script, ReplicaId target) {
+void hand_over_leadership(Script& script, ReplicaId target) {
   script.get_host(script.get_cluster().find_leader()).post_call([target](Replica& replica) {
-    replica.transfer_leadership(target, [](const Result<ReplicaId>& /*result*/) {});
+    replica.hand_over_leadership(target, [](const Result<ReplicaId>& /*result*/) {});
   });
 }
 
@@ -112,7 +112,7 @@ LEMARK_SCENARIO(leadership_avoids_draining_slow_and_lagging_replicas, 3) {
 LEMARK_SCENARIO(leadership_stays_at_target_of_operator, 2) {
   start_three_sites(script, 0);
   script.run_for(200ms);
-  transfer_leadership(script, 6);
+  hand_over_leadership(script, 6);
   script.run_for(30s);
   LEMARK_REQUIRE(is_leader_in(script, make_set({6})));
   script.crash_replicas(make_set({6}));
@@ -157,7 +157,7 @@ LEMARK_SCENARIO(lost_site_delays_writes_briefly, 20) {
 }
 
 LEMARK_SCENARIO(handover_delays_writes_briefly, 10) {
-  check_longest_wait(script, all_sites, 100ms, [&] { transfer_leadership(script, no_replica); });
+  check_longest_wait(script, all_sites, 100ms, [&] { hand_over_leadership(script, no_replica); });
 }
 
 LEMARK_SCENARIO(slow_syncs_of_one_replica_do_not_set_latency, 6) {

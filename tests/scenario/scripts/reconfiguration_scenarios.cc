@@ -115,9 +115,9 @@ LEMARK_SCENARIO(leader_crashes_during_change, 24) {
   script.run_for(100ms);
   script.crash_replicas(make_set({0}));
   script.commit_transfer();
-  if (script.get_cluster().get_history().get_latest().number == 1)
+  if (script.get_cluster().get_configurations().get_latest().number == 1)
     commit_change(script, new_voters, old_voters);
-  LEMARK_REQUIRE(script.get_cluster().get_history().get_latest().get_voters() == new_voters);
+  LEMARK_REQUIRE(script.get_cluster().get_configurations().get_latest().get_voters() == new_voters);
 }
 
 // Only the old voters hold the configuration entry. They refuse the new voters' shorter logs, so one of
@@ -195,7 +195,7 @@ LEMARK_SCENARIO(learner_is_promoted_only_after_backfill, 4) {
   if (leader != 0) {
     script.run_for(1s);
     script.get_host(0).post_call(
-        [=](Replica& replica) { replica.transfer_leadership(leader, [](const auto&) {}); });
+        [=](Replica& replica) { replica.hand_over_leadership(leader, [](const auto&) {}); });
     script.wait_for_step(leader, Step::become_leader);
   }
   commit_change(script, old_voters, new_voters);
@@ -255,7 +255,7 @@ LEMARK_SCENARIO(learner_that_diverges_from_every_voter_does_not_block_election, 
   commit_change(script, old_voters, make_set({3}));
   script.wait_until_converged();
   script.drop_messages<FrameDelivery>(make_set({2}));
-  script.get_host(0).post_call([](Replica& replica) { replica.transfer_leadership(2, [](const auto&) {}); });
+  script.get_host(0).post_call([](Replica& replica) { replica.hand_over_leadership(2, [](const auto&) {}); });
   script.wait_for_step(2, Step::raise_mark);
   script.run_for(20ms);
   script.crash_replicas(make_set({2}));
@@ -287,7 +287,7 @@ LEMARK_SCENARIO(saving_the_configuration_history_delays_no_commit, 2) {
   commit_change(script, old_voters, make_set({3}));
   script.commit_transfer();
   SimulatedHost& leader = script.get_host(0);
-  const auto path = get_saved_history_path(leader.get_options().signer_directory);
+  const auto path = get_saved_configurations_path(leader.get_options().signer_directory);
   LEMARK_REQUIRE(!leader.get_disk().has_path(path));
   leader.clear_faults();
   script.wait_until([&] { return leader.get_disk().has_path(path); });

@@ -194,7 +194,7 @@ LEMARK_SCENARIO(refused_batch_does_not_enter_later_term, 3) {
   script.wait_until_converged();
   const ReplicaId leader = script.get_cluster().find_leader();
   script.get_host(leader).post_call(
-      [](Replica& replica) { replica.transfer_leadership(0, [](const auto&) {}); });
+      [](Replica& replica) { replica.hand_over_leadership(0, [](const auto&) {}); });
   script.wait_until([&] { return script.get_status(0).role == "leader"; });
   script.get_host(0).clear_faults();
   script.commit_transfer();

@@ -26,7 +26,7 @@ SharedBatch step_all_clocks(Script& script, Duration offset) {
 }
 
 Result<std::string> reset_time(Script& script, Duration offset) {
-  Proposal proposal = start_proposal(script.get_cluster().get_history().get_latest());
+  Proposal proposal = start_proposal(script.get_cluster().get_configurations().get_latest());
   proposal.recovery = TimeReset{get_time_after(script, offset)};
   std::optional<Result<std::string>> result;
   script.get_cluster().submit_proposal(0, proposal,

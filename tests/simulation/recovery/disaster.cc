@@ -79,7 +79,8 @@ Paths Disaster::export_archives(SimulatedCluster& cluster) const {
 bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t new_replica_count) {
   Paths sources = export_disks(cluster_, survivors);
   if (uses_archives) std::ranges::copy(export_archives(cluster_), std::back_inserter(sources));
-  const auto result = capture_error([&] { return select_ledger(cluster_.get_history(), sources, true); });
+  const auto result =
+      capture_error([&] { return select_ledger(cluster_.get_configurations(), sources, true); });
   if (const auto* error = std::get_if<Error>(&result)) {
     require_condition(error->get_code() == ErrorCode::not_found, "the salvage failed: {}", error->what());
     return false;
@@ -97,7 +98,7 @@ bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t
   Proposal proposal = start_proposal(ledger.history.get_latest());
   proposal.configuration.replicas.clear();
   const size_t first_id =
-      std::bit_width(cluster_.get_history().get_used_replicas() | ledger.history.get_used_replicas());
+      std::bit_width(cluster_.get_configurations().get_used_replicas() | ledger.history.get_used_replicas());
   for (size_t id = first_id; id < first_id + new_replica_count; ++id)
     proposal.configuration.replicas.push_back(make_test_replica(static_cast<ReplicaId>(id)));
   copy_ledger(ledger, directory_.get_path() / "salvaged", proposal, cluster_.get_options().replica.log);
@@ -127,7 +128,7 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
   const PromiseChecker& before = cluster_.get_checker();
   const PromiseChecker& after = recovered.get_checker();
   const Recovery recovery = get_recovery();
-  const CursorCodec old_codec(cluster_.get_history());
+  const CursorCodec old_codec(cluster_.get_configurations());
   const CursorCodec new_codec(history_);
   for (LogIndex index = 1; index <= before.get_known_commit_index(); ++index) {
     const std::optional<Leaf> leaf = before.find_leaf(index);
@@ -151,8 +152,8 @@ void Disaster::check_lost_entries(SimulatedCluster& recovered) const {
     const Checkpoint& checkpoint = entry.second;
     const auto signers = capture_error([&] { return history_.get_certifying_configuration(checkpoint); });
     const bool is_accepted =
-        signers.index() == 0 &&
-        std::get<0>(signers) == *cluster_.get_history().find_configuration(checkpoint.configuration_number);
+        signers.index() == 0 && std::get<0>(signers) == *cluster_.get_configurations().find_configuration(
+                                                            checkpoint.configuration_number);
     require_condition(is_accepted == (has_entry(after, checkpoint.id) && checkpoint.id != recovery.resume_id),
                       "P2: the history {} the certificate of {}, contrary to the recovered ledger",
                       is_accepted ? "accepts" : "refuses", format_transaction_id(checkpoint.id));

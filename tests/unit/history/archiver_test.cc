@@ -1,4 +1,4 @@
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 #include "testing/error_matchers.h"
 #include "testing/fault_sweep.h"
 #include "unit/history/history_fixture.h"
@@ -38,7 +38,7 @@ class ArchiverTest : public testing::Test {
 
   SimulatedFileSystem file_system_{1};
   TestReplica replica_{file_system_, get_chain(), 32, 2};
-  const std::string first_log_path_ = "/data/log/" + format_log_segment_name(1);
+  const std::string first_log_path_ = "/data/log/" + format_log_file_name(1);
 };
 
 TEST_F(ArchiverTest, KeepsLocalCopiesUpToTheRetentionLimitUnlessTheDiskIsLow) {

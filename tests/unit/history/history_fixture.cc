@@ -104,7 +104,7 @@ std::string TestReplica::archive_segments(uint64_t local_retention_bytes, bool i
   HistoryMaintenance archiver(*history, *registry, local_retention_bytes, 0);
   ArchiverStep step{.has_progressed = true};
   while (step.has_progressed) step = archiver.run_step(is_disk_low);
-  log->remove_segments_below(archiver.get_first_resident_index());
+  log->remove_files_below(archiver.get_first_resident_index());
   return step.error;
 }
 

@@ -19,7 +19,8 @@ LeafList make_random_leaves(std::mt19937_64& random) {
   LeafList leaves;
   for (size_t count = 1 + random() % 64; count > 0; --count) {
     const std::array texts = {draw_text(), draw_text(), draw_text(), draw_text(), draw_text()};
-    Leaf leaf{EntryKind::governance, {draw_number(), draw_number()}, draw_number(), to_byte_view(texts[0])};
+    Leaf leaf{
+        EntryKind::governance, {Term(draw_number()), draw_number()}, draw_number(), to_byte_view(texts[0])};
     if (random() % 4 != 0) {
       leaf.kind = EntryKind::transfer;
       leaf.body =

@@ -1,4 +1,4 @@
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 #include "testing/error_matchers.h"
 #include "testing/fault_sweep.h"
 #include "unit/history/history_fixture.h"
@@ -105,7 +105,7 @@ TEST_F(RebuildTest, RejectsAWrongFrontierOrFrame) {
 
 TEST_F(RebuildTest, ReplacesASegmentThatHasNoGoodCopy) {
   replica_.rebuild_range(*make_history_source(*peer_.history), gap_);
-  file_system_.corrupt_byte("/peer/log/" + format_log_segment_name(1), 200);
+  file_system_.corrupt_byte("/peer/log/" + format_log_file_name(1), 200);
   EXPECT_ERROR(peer_.history->read_frames(1), unavailable, "no copy");
   peer_.archive_segments(0);
   const auto damaged_ranges = peer_.history->get_store().get_damaged_ranges();

@@ -8,7 +8,9 @@
 namespace lemark {
 namespace {
 
-SignerState make_state(Term term) { return {term, 2, {term, 10 * term}, {term, 10 * term + 1}}; }
+SignerState make_state(uint64_t term) {
+  return {Term(term), 2, {Term(term), 10 * term}, {Term(term), 10 * term + 1}};
+}
 
 std::optional<SignerState> load_state(FileSystem& file_system) {
   return Signer(file_system, "/signer").get_initial_state();
@@ -91,7 +93,7 @@ struct SaveScenario {
   }
 
   SimulatedFileSystem& file_system;
-  Term saved_term = 1;
+  uint64_t saved_term = 1;
 };
 
 TEST(SignerFaultTest, KeepsEverySavedStateUnderEveryFault) { run_fault_sweep<SaveScenario>(4); }

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 #include "testing/error_matchers.h"
 #include "testing/fault_sweep.h"
 
@@ -12,11 +12,11 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr LogStoreOptions small_segments{.segment_bytes = 2500};  // Three frames each.
+constexpr LogStoreOptions small_files{.segment_bytes = 2500};  // Three frames each.
 
 // Every frame has two entries, so frames start at odd indexes. All have the same size.
 SharedFrame make_frame(Term term, LogIndex first_index) {
-  const ControlEntry entry{EntryKind::nonce, Bytes(300, static_cast<uint8_t>(term))};
+  const ControlEntry entry{EntryKind::nonce, Bytes(300, static_cast<uint8_t>(term.get_number()))};
   return encode_frame({.header = {term, term, first_index, 2, 1}, .control_entries = {entry, entry}});
 }
 
@@ -50,7 +50,7 @@ class LogStoreTest : public testing::Test {
   }
 
   LogContent reopen_log(LogIndex first_index = 1) {
-    log_.emplace(file_system_, "/log", small_segments);
+    log_.emplace(file_system_, "/log", small_files);
     return replay_content(*log_, first_index);
   }
   void append_frames(Term term, LogIndex first_index, LogIndex last_index) {
@@ -60,7 +60,7 @@ class LogStoreTest : public testing::Test {
     log_->sync_records();
   }
   LogIndex read_first_index(LogIndex index) { return log_->read_frames(index, 1).at(0)->header.first_index; }
-  static std::string get_segment_path(LogIndex segment) { return "/log/" + format_log_segment_name(segment); }
+  static std::string get_file_path(LogIndex log_file) { return "/log/" + format_log_file_name(log_file); }
 
   SimulatedFileSystem file_system_{1};
   std::optional<LogStore> log_;
@@ -68,7 +68,7 @@ class LogStoreTest : public testing::Test {
 
 TEST_F(LogStoreTest, ReadsEveryIndexBeforeAndAfterRestart) {
   append_frames(1, 1, 40);
-  ASSERT_GT(list_log_segments(file_system_, "/log").size(), 5);
+  ASSERT_GT(list_log_files(file_system_, "/log").size(), 5);
   for (int start = 0; start < 2; ++start) {
     for (LogIndex index = 1; index <= 40; ++index) EXPECT_EQ(read_first_index(index), (index - 1) | 1);
     EXPECT_EQ(log_->read_frames(2, 1 << 20).size(), 3);
@@ -91,7 +91,7 @@ TEST_F(LogStoreTest, TruncationKeepsTheHighestCertificate) {
 
 TEST_F(LogStoreTest, RecordAfterATornRecordNeverReappears) {
   append_frames(1, 1, 6);
-  file_system_.corrupt_byte(get_segment_path(1), 1000);
+  file_system_.corrupt_byte(get_file_path(1), 1000);
   EXPECT_EQ(reopen_log().frames.size(), 1);
   append_frames(1, 3, 4);
   EXPECT_EQ(reopen_log().frames.size(), 2);
@@ -100,21 +100,20 @@ TEST_F(LogStoreTest, RecordAfterATornRecordNeverReappears) {
 TEST_F(LogStoreTest, AnyCorruptByteLeavesAPrefixAndSetsTheRestAside) {
   append_frames(1, 1, 14);
   const DirectoryImage image = file_system_.copy_directory("/log");
-  const Bytes second_segment = read_file(file_system_, get_segment_path(7));
-  for (uint64_t offset = 0; offset < image.files.at(format_log_segment_name(1)).size; ++offset) {
+  const Bytes second_file = read_file(file_system_, get_file_path(7));
+  for (uint64_t offset = 0; offset < image.files.at(format_log_file_name(1)).size; ++offset) {
     file_system_.restore_directory("/log", image);
-    file_system_.corrupt_byte(get_segment_path(1), offset);
+    file_system_.corrupt_byte(get_file_path(1), offset);
     ASSERT_EQ(scan_log_directory(file_system_, "/log", [](const LogRecord&) {}).size(), 1) << offset;
     ASSERT_LT(reopen_log().frames.size(), 3) << offset;
     ASSERT_EQ(file_system_.list_directory("/log/damaged").size(), 3) << offset;
-    ASSERT_EQ(read_file(file_system_, "/log/damaged/" + format_log_segment_name(7) + ".from-0.1"),
-              second_segment);
+    ASSERT_EQ(read_file(file_system_, "/log/damaged/" + format_log_file_name(7) + ".from-0.1"), second_file);
   }
 }
 
 TEST_F(LogStoreTest, DamagedOldFrameFailsOnlyItsOwnRead) {
   append_frames(1, 1, 14);
-  file_system_.corrupt_byte(get_segment_path(1), 1000);
+  file_system_.corrupt_byte(get_file_path(1), 1000);
   EXPECT_THAT(reopen_log(13).frames, ElementsAre(EntryId{1, 13}));
   EXPECT_ERROR(read_first_index(3), corrupt_data, "index 3");
   EXPECT_EQ(read_first_index(5), 5);
@@ -122,7 +121,7 @@ TEST_F(LogStoreTest, DamagedOldFrameFailsOnlyItsOwnRead) {
 
 TEST_F(LogStoreTest, RejectedRecordEndsTheLog) {
   append_frames(1, 1, 14);
-  log_.emplace(file_system_, "/log", small_segments);
+  log_.emplace(file_system_, "/log", small_files);
   log_->replay_records(
       1, [](const LogRecord& record) { return std::get<SharedFrame>(record)->header.first_index != 3; });
   EXPECT_THAT(reopen_log().frames, ElementsAre(EntryId{1, 1}));
@@ -135,8 +134,8 @@ TEST_F(LogStoreTest, ContinuesAtAnIndexOutsideTheLog) {
   EXPECT_EQ(read_first_index(3), 3);
   EXPECT_ERROR(read_first_index(50), not_found, "50");
   EXPECT_EQ(reopen_log(103).frames.size(), 6);
-  log_->remove_segments_below(108);
-  EXPECT_THAT(list_log_segments(file_system_, "/log"), ElementsAre(107, 113));
+  log_->remove_files_below(108);
+  EXPECT_THAT(list_log_files(file_system_, "/log"), ElementsAre(107, 113));
   EXPECT_THAT(reopen_log(1).frames, IsEmpty());
   EXPECT_EQ(file_system_.list_directory("/log/damaged").size(), 2);
 }
@@ -168,7 +167,7 @@ struct WriteScenario {
   explicit WriteScenario(SimulatedFileSystem& disk) : file_system(disk) {}
 
   void run() {
-    LogStore log(file_system, "/log", small_segments);
+    LogStore log(file_system, "/log", small_files);
     replay_content(log);
     for (const auto& [term, kept_count] : {std::pair<Term, size_t>{1, 0}, {2, 2}, {3, 6}, {4, 10}}) {
       durable.resize(kept_count);
@@ -186,7 +185,7 @@ struct WriteScenario {
   }
 
   void check() {
-    LogStore log(file_system, "/log", small_segments);
+    LogStore log(file_system, "/log", small_files);
     auto frames = replay_content(log).frames;
     ASSERT_GE(frames.size(), durable.size());
     ASSERT_LE(frames.size(), written.size());
@@ -195,7 +194,7 @@ struct WriteScenario {
     log.append_record(make_frame(9, frames.back().index));
     log.sync_records();
     file_system.lose_power();
-    LogStore reopened_log(file_system, "/log", small_segments);
+    LogStore reopened_log(file_system, "/log", small_files);
     EXPECT_EQ(replay_content(reopened_log).frames, frames);
   }
 
@@ -208,7 +207,7 @@ TEST(LogStoreFaultTest, AppendsAndTruncationsSurviveEveryFault) { run_fault_swee
 
 // Entries 1 to 20, of which 1 to 10 are committed.
 void write_initial_log(FileSystem& file_system) {
-  LogStore log(file_system, "/log", small_segments);
+  LogStore log(file_system, "/log", small_files);
   replay_content(log);
   for (LogIndex index = 1; index < 20; index += 2) {
     log.append_record(make_frame(1, index));
@@ -220,10 +219,10 @@ void write_initial_log(FileSystem& file_system) {
 struct RecoveryScenario {
   explicit RecoveryScenario(SimulatedFileSystem& disk) : file_system(disk) {
     write_initial_log(file_system);
-    file_system.corrupt_byte("/log/" + format_log_segment_name(7), 1000);
+    file_system.corrupt_byte("/log/" + format_log_file_name(7), 1000);
   }
   size_t count_frames() {
-    LogStore log(file_system, "/log", small_segments);
+    LogStore log(file_system, "/log", small_files);
     return replay_content(log).frames.size();
   }
   void run() { count_frames(); }
@@ -239,9 +238,9 @@ TEST(LogStoreFaultTest, RecoveryFromDamageSurvivesEveryFault) { run_fault_sweep<
 
 struct RestartScenario {
   explicit RestartScenario(SimulatedFileSystem& disk) : file_system(disk) { write_initial_log(file_system); }
-  void run() { LogStore(file_system, "/log", small_segments).restart_at(15); }
+  void run() { LogStore(file_system, "/log", small_files).restart_at(15); }
   void check() {
-    LogStore log(file_system, "/log", small_segments);
+    LogStore log(file_system, "/log", small_files);
     log.restart_at(15);
     EXPECT_THAT(replay_content(log, 15).frames, IsEmpty());
     log.append_record(make_frame(2, 15));

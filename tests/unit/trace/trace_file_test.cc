@@ -38,9 +38,9 @@ TEST_F(TraceFileTest, ReadsBackEveryFieldAcrossRotationsAndRestarts) {
   const DecodedTrace trace = read_trace();
   EXPECT_EQ(trace.events.size(), 3010);
   expect_first_events(trace, 3010);
-  EXPECT_EQ(trace.headers.front().previous_end, SegmentEnd::none);
-  EXPECT_EQ(trace.headers[1].previous_end, SegmentEnd::rotated);
-  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::stopped);
+  EXPECT_EQ(trace.headers.front().previous_end, TraceFileEnd::none);
+  EXPECT_EQ(trace.headers[1].previous_end, TraceFileEnd::rotated);
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::stopped);
 }
 
 TEST_F(TraceFileTest, ReadsOnlyWholeRecordsWhileTheWriterRuns) {
@@ -59,7 +59,7 @@ TEST_F(KilledTraceTest, LosesNoEvent) {
   EXPECT_EQ(read_trace().events.size(), 2000);
   const DecodedTrace trace = restart_and_read();
   expect_first_events(trace, 2000);
-  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::killed);
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::killed);
 }
 
 TEST_F(KilledTraceTest, ReportsAPossibleLossAfterAReboot) {
@@ -67,7 +67,7 @@ TEST_F(KilledTraceTest, ReportsAPossibleLossAfterAReboot) {
   drop_volatile_position();
   const DecodedTrace trace = restart_and_read();
   expect_first_events(trace, 100);
-  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::lost);
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::lost);
 }
 
 TEST_F(KilledTraceTest, CutsTheTraceAtALostPage) {
@@ -77,24 +77,24 @@ TEST_F(KilledTraceTest, CutsTheTraceAtALostPage) {
   // A seal follows the first event.
   EXPECT_EQ(trace.events.size(), 1);
   expect_first_events(trace, 1);
-  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::lost);
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::lost);
 }
 
-TEST_F(KilledTraceTest, DropsASegmentThatOutlivedTheEndOfItsPredecessor) {
+TEST_F(KilledTraceTest, DropsAFileThatOutlivedTheEndOfItsPredecessor) {
   record_and_kill(900);
   ASSERT_EQ(read_trace().headers.size(), 2);
   overwrite_bytes(0, 60 << 10, Bytes(4096));
   const DecodedTrace trace = restart_and_read();
   ASSERT_EQ(trace.headers.size(), 2);
-  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::lost);
-  EXPECT_EQ(trace.headers.back().previous_position.segment_number, trace.headers.front().segment_number);
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::lost);
+  EXPECT_EQ(trace.headers.back().previous_position.file_number, trace.headers.front().file_number);
 }
 
 TEST_F(KilledTraceTest, DoesNotTakeATruncatedFileForAPowerLoss) {
   record_and_kill(100);
   std::filesystem::resize_file(get_path(0), TraceReader(directory_, {}).read_chunk(2000).records.size());
   EXPECT_ERROR(read_trace(), corrupt_data, "is truncated or extended");
-  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::damaged);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::damaged);
 }
 
 TEST_F(KilledTraceTest, RejectsDataAfterTheEnd) {
@@ -133,12 +133,12 @@ TEST_F(KilledTraceTest, DetectsAnEditOfAnUnsealedEventWithOrWithoutAFeignedPower
     std::filesystem::remove_all(directory_);
     std::filesystem::remove(anchor_path_);
     record_and_kill(100);
-    verify_anchored_segment(directory_, load_anchor());
+    verify_anchored_file(directory_, load_anchor());
     edit_record(50);
     ASSERT_EQ(read_trace().events.size(), 100);
-    EXPECT_ERROR(verify_anchored_segment(directory_, load_anchor()), corrupt_data, "it was edited");
+    EXPECT_ERROR(verify_anchored_file(directory_, load_anchor()), corrupt_data, "it was edited");
     if (is_power_loss_feigned) drop_volatile_position();
-    EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::damaged);
+    EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::damaged);
   }
 }
 
@@ -148,17 +148,17 @@ TEST_F(KilledTraceTest, DiscardsAnEditedTailThatTheAnchorCannotCheck) {
   overwrite_bytes(0, 4096, Bytes(8192));
   const DecodedTrace trace = restart_and_read();
   EXPECT_EQ(trace.events.size(), 1);
-  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::lost);
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::lost);
 }
 
 TEST_F(KilledTraceTest, DoesNotTakeARewoundVolatilePositionForAKill) {
   record_and_kill(100);
-  const TracePosition end{list_segments(directory_)[0],
+  const TracePosition end{list_trace_files(directory_)[0],
                           TraceReader(directory_, {}).read_chunk(2000).records.size()};
   overwrite_bytes(0, end.offset, Bytes(16384));
   VolatilePosition(directory_, make_replica_key(3).get_public_key()).store_position(end);
-  EXPECT_ERROR(verify_anchored_segment(directory_, load_anchor()), corrupt_data, "do not reach it");
-  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::lost);
+  EXPECT_ERROR(verify_anchored_file(directory_, load_anchor()), corrupt_data, "do not reach it");
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::lost);
 }
 
 TEST_F(KilledTraceTest, DoesNotTakeTheRemovalOfSyncedRecordsForAPowerLoss) {
@@ -166,19 +166,19 @@ TEST_F(KilledTraceTest, DoesNotTakeTheRemovalOfSyncedRecordsForAPowerLoss) {
   record_and_kill(100);
   std::filesystem::remove(get_path(1));
   drop_volatile_position();
-  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::dropped);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::dropped);
   std::filesystem::remove_all(directory_);
-  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::dropped);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::dropped);
 }
 
 TEST_F(KilledTraceTest, KeepsEveryEventButConfirmsNothingWithoutACurrentAnchor) {
   record_and_kill(100);
   std::filesystem::remove(anchor_path_);
-  EXPECT_EQ(restart_and_read().headers.back().previous_end, SegmentEnd::unconfirmed);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::unconfirmed);
   replace_file(get_posix_file_system(), anchor_path_, read_file(get_posix_file_system(), anchor_path_));
   const DecodedTrace trace = restart_and_read();
   expect_first_events(trace, 100);
-  EXPECT_EQ(trace.headers.back().previous_end, SegmentEnd::unconfirmed);
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::unconfirmed);
 }
 
 TEST_F(TraceFileTest, AnchoredReaderFollowsARunningWriterAndResumes) {
@@ -196,15 +196,16 @@ TEST_F(TraceFileTest, AnchoredReaderFollowsARunningWriterAndResumes) {
   expect_first_events(trace, event_count);
 }
 
-TEST_F(TraceFileTest, RejectsADroppedSegment) {
+TEST_F(TraceFileTest, RejectsADroppedFile) {
   record_events(*open_writer(), 0, 3000);
   std::filesystem::remove(get_path(1));
   EXPECT_ERROR(read_trace(), corrupt_data, "but the trace before it ends at");
 }
 
-TEST_F(TraceFileTest, RejectsAReplayedSegment) {
+TEST_F(TraceFileTest, RejectsAReplayedFile) {
   record_events(*open_writer(), 0, 5);
-  std::filesystem::copy_file(get_path(0), get_segment_path(directory_, list_segments(directory_).back() + 1));
+  std::filesystem::copy_file(get_path(0),
+                             get_trace_file_path(directory_, list_trace_files(directory_).back() + 1));
   EXPECT_ERROR(read_trace(), corrupt_data, "the header describes segment");
 }
 

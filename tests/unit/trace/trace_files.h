@@ -20,8 +20,8 @@ inline TraceEvent make_random_event(uint64_t seed) {
   };
   TraceEvent event{.step = static_cast<Step>(random() % step_type_count),
                    .argument_count = static_cast<uint8_t>(random() % (max_event_argument_count + 1)),
-                   .state = {draw_value(), static_cast<Role>(random() % 3), static_cast<ReplicaId>(random()),
-                             draw_value(), draw_value(), draw_value()},
+                   .state = {Term(draw_value()), static_cast<Role>(random() % 3),
+                             static_cast<ReplicaId>(random()), draw_value(), draw_value(), draw_value()},
                    .stamp = {draw_value(), seed, draw_value()}};
   for (size_t index = 0; index < event.argument_count; ++index) event.arguments[index] = draw_value();
   if (random() % 2 == 0) {
@@ -32,10 +32,10 @@ inline TraceEvent make_random_event(uint64_t seed) {
 }
 
 struct DecodedTrace : TraceConsumer {
-  void consume_header(const SegmentHeader& header) override { headers.push_back(header); }
+  void consume_header(const TraceFileHeader& header) override { headers.push_back(header); }
   void consume_record(const TraceRecord& record) override { events.push_back(record.event); }
 
-  std::vector<SegmentHeader> headers;
+  std::vector<TraceFileHeader> headers;
   std::vector<TraceEvent> events;
 };
 
@@ -70,18 +70,18 @@ class TraceFileTest : public ::testing::Test {
     }
   }
 
-  std::filesystem::path get_path(size_t segment_index) const {
-    return get_segment_path(directory_, list_segments(directory_).at(segment_index));
+  std::filesystem::path get_path(size_t file_index) const {
+    return get_trace_file_path(directory_, list_trace_files(directory_).at(file_index));
   }
-  void overwrite_bytes(size_t segment_index, uint64_t offset, const Bytes& bytes) const {
-    get_posix_file_system().open_file(get_path(segment_index), OpenMode::read_write)->write_at(offset, bytes);
+  void overwrite_bytes(size_t file_index, uint64_t offset, const Bytes& bytes) const {
+    get_posix_file_system().open_file(get_path(file_index), OpenMode::read_write)->write_at(offset, bytes);
   }
 
-  // Changes the first value of a record of the first segment, and repairs the checksums.
+  // Changes the first value of a record of the first file, and repairs the checksums.
   void edit_record(size_t record_index) const {
     Bytes content = read_file(get_posix_file_system(), get_path(0));
     content.resize(measure_whole_records(content));
-    SegmentContext context;
+    TraceFileContext context;
     for (size_t offset = 0, index = 0; offset < content.size(); offset += content[offset], ++index) {
       const size_t checksum_offset = offset + content[offset] - sizeof(uint32_t);
       if (index == record_index) content[offset + 6] ^= 2;

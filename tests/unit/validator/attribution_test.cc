@@ -66,7 +66,7 @@ class AttributionTest : public ::testing::Test {
     for (const auto& [replica, event] : last_events_) {
       if (replica != incomplete_replica) validator_.mark_complete(replica, poll);
     }
-    validator_.replay_history();
+    validator_.replay_global_parts();
   }
 
   ValidationReport finish_validation() {

@@ -57,7 +57,7 @@ class StreamSchedule {
       }
     }
     validator_->mark_complete(replica, poll);
-    validator_->replay_history();
+    validator_->replay_global_parts();
   }
 
   void toggle_silence(ReplicaId replica) {

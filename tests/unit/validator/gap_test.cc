@@ -92,7 +92,7 @@ class SilentSignerTest : public GapTest {
         if (recorded.replica == replica) add_recorded_event(target, recorded);
       }
       target.mark_complete(replica, target.start_poll());
-      target.replay_history();
+      target.replay_global_parts();
     };
     validator.set_silent(1, true);
     deliver_trace(validator, 0);
@@ -125,7 +125,7 @@ TEST(LagTest, AReplicasClockCountsOnlyWhereTheValidatorsClockAgrees) {
     for (const RecordedEvent& recorded : run.get_recording()) {
       if (recorded.replica == 0) validator.add_record(0, {*recorded.event, wall_time});
     }
-    validator.replay_history();
+    validator.replay_global_parts();
     EXPECT_EQ(validator.get_oldest_pending_time(), expected_time);
   }
 }

@@ -108,7 +108,7 @@ TEST_F(VerdictTest, IsIncompleteWhileASilentReplicaIsCitedAndInvalidIfItReturnsW
   for (const ReplicaVerdict& verdict : validator.get_report().replicas) {
     if (verdict.replica != leader_) validator.mark_complete(verdict.replica, poll);
   }
-  validator.replay_history();
+  validator.replay_global_parts();
   EXPECT_EQ(validator.get_report().get_verdict(), "incomplete");
   EXPECT_FALSE(validator.get_oldest_pending_time());
   validator.set_silent(leader_, false);

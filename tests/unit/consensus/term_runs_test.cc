@@ -1,4 +1,4 @@
-#include "consensus/term_history.h"
+#include "consensus/term_runs.h"
 
 #include <gtest/gtest.h>
 
@@ -13,8 +13,8 @@ namespace {
 // The naive form of a log: the term of each entry, from genesis on.
 using TermList = std::vector<Term>;
 
-TermHistory to_history(const TermList& terms) {
-  TermHistory history;
+TermRuns to_history(const TermList& terms) {
+  TermRuns history;
   for (LogIndex index = 1; index < terms.size(); ++index) history.extend_to({terms[index], index});
   return history;
 }
@@ -31,7 +31,7 @@ std::vector<TermList> generate_logs(std::mt19937& random) {
   return logs;
 }
 
-TEST(TermHistory, FindsTheCommonEntryOfAnyTwoLogs) {
+TEST(TermRuns, FindsTheCommonEntryOfAnyTwoLogs) {
   for (unsigned seed = 0; seed < 200; ++seed) {
     std::mt19937 random(seed);
     const std::vector<TermList> logs = generate_logs(random);
@@ -48,8 +48,8 @@ TEST(TermHistory, FindsTheCommonEntryOfAnyTwoLogs) {
   }
 }
 
-TEST(TermHistory, TruncationForgetsLaterTerms) {
-  TermHistory history = to_history({0, 1, 1, 3, 3, 4});
+TEST(TermRuns, TruncationForgetsLaterTerms) {
+  TermRuns history = to_history({0, 1, 1, 3, 3, 4});
   history.truncate_after(3);
   EXPECT_EQ(history.get_last_id(), (EntryId{3, 3}));
   EXPECT_TRUE(history.holds_entry({1, 2}));
@@ -59,9 +59,9 @@ TEST(TermHistory, TruncationForgetsLaterTerms) {
   EXPECT_EQ(history.get_entry_id(4), (EntryId{5, 4}));
 }
 
-TEST(TermHistory, RefusesDecodedRunsThatDoNotIncrease) {
+TEST(TermRuns, RefusesDecodedRunsThatDoNotIncrease) {
   const std::vector<EntryId> runs = {{0, 0}, {3, 1}, {2, 5}};
-  const auto history = decode_value<TermHistory>(encode_fields(runs, LogIndex{9}));
+  const auto history = decode_value<TermRuns>(encode_fields(runs, LogIndex{9}));
   EXPECT_ERROR(history.validate_runs(), invalid_argument, "do not increase");
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The format of one log segment file. docs/storage.md defines the bytes.
+// The format of one log file. docs/storage.md defines the bytes.
 
 #include <optional>
 
@@ -8,17 +8,15 @@
 
 namespace lemark {
 
-std::string format_log_segment_name(LogIndex first_index);
-// Returns the first index of each segment in `directory`, in increasing order.
-std::vector<LogIndex> list_log_segments(const FileSystem& file_system,
-                                        const std::filesystem::path& directory);
+std::string format_log_file_name(LogIndex first_index);
+// Returns the first index of each file in `directory`, in increasing order.
+std::vector<LogIndex> list_log_files(const FileSystem& file_system, const std::filesystem::path& directory);
 
-// Both append one record to `output`, whose first byte belongs at `output_offset` in the segment.
-void encode_segment_header(LogIndex segment_index, Bytes& output);
-void encode_log_record(const LogRecord& record, LogIndex segment_index, uint64_t output_offset,
-                       Bytes& output);
+// Both append one record to `output`, whose first byte belongs at `output_offset` in the file.
+void encode_log_file_header(LogIndex file_index, Bytes& output);
+void encode_log_record(const LogRecord& record, LogIndex file_index, uint64_t output_offset, Bytes& output);
 
-// The file offsets of some frames of a segment, so that a read skips only a few records.
+// The file offsets of some frames of a file, so that a read skips only a few records.
 class FrameOffsetTable {
  public:
   // Frames are added in file order.
@@ -35,12 +33,12 @@ class FrameOffsetTable {
   std::vector<Entry> entries_;
 };
 
-// Reads the records of the segment that starts at `segment_index`, from `offset` to `end_offset`.
-class LogSegmentReader {
+// Reads the records of the file that starts at `file_index`, from `offset` to `end_offset`.
+class LogFileReader {
  public:
-  // At offset 0 it passes a valid segment header, and throws Error(corrupt_data) on an unknown version.
-  LogSegmentReader(std::shared_ptr<const File> file, LogIndex segment_index, uint64_t offset = 0,
-                   uint64_t end_offset = UINT64_MAX);
+  // At offset 0 it passes a valid file header, and throws Error(corrupt_data) on an unknown version.
+  LogFileReader(std::shared_ptr<const File> file, LogIndex file_index, uint64_t offset = 0,
+                uint64_t end_offset = UINT64_MAX);
 
   // Returns nothing, and does not advance, unless a valid record is next.
   std::optional<LogRecord> read_record();
@@ -59,7 +57,7 @@ class LogSegmentReader {
   std::optional<Bytes> read_payload(const RecordHeader& header) const;
 
   std::shared_ptr<const File> file_;
-  LogIndex segment_index_;
+  LogIndex file_index_;
   uint64_t offset_;
   uint64_t end_offset_;
 };

@@ -9,7 +9,7 @@
 namespace lemark {
 
 // Consecutive links, as replicas send them to clients and to each other.
-struct HistoryPage {
+struct LinkPage {
   std::vector<Bytes> links;
   uint64_t latest_number = 0;  // Of the sender's history.
 
@@ -48,9 +48,9 @@ class ConfigurationHistory {
   void append_link(std::string_view link);
 
   // The links from configuration `first_number` on, up to about 2 MiB.
-  HistoryPage get_page(uint64_t first_number) const;
+  LinkPage get_page(uint64_t first_number) const;
   // Appends the links of `page`, which starts at `first_number`, that are beyond the latest configuration.
-  void append_page(uint64_t first_number, const HistoryPage& page);
+  void append_page(uint64_t first_number, const LinkPage& page);
 
   static auto tie_fields(auto& self) { return std::tie(self.records_); }
 
@@ -73,8 +73,8 @@ std::string format_recovery_link(const SignedProposal& recovery);
 SignedProposal parse_recovery_link(std::string_view link);
 
 // The history file holds the links, without genesis.
-std::string format_history(const ConfigurationHistory& history);
-ConfigurationHistory parse_history(Configuration genesis, std::string_view text);
+std::string format_configuration_history(const ConfigurationHistory& history);
+ConfigurationHistory parse_configuration_history(Configuration genesis, std::string_view text);
 ConfigurationHistory load_history_file(Configuration genesis, const std::filesystem::path& path);
 // The same, but a missing file means that no later configuration is known.
 ConfigurationHistory load_optional_history(Configuration genesis, const std::filesystem::path& path);

@@ -1,4 +1,4 @@
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 #include "common/codec.h"
 #include "common/file.h"
@@ -119,8 +119,8 @@ void ConfigurationHistory::append_link(std::string_view link) {
                       resume != nullptr ? std::optional(*resume) : std::nullopt});
 }
 
-HistoryPage ConfigurationHistory::get_page(uint64_t first_number) const {
-  HistoryPage page{{}, get_latest().number};
+LinkPage ConfigurationHistory::get_page(uint64_t first_number) const {
+  LinkPage page{{}, get_latest().number};
   size_t byte_count = 0;
   for (uint64_t number = std::max<uint64_t>(first_number, 1);
        number < records_.size() && byte_count < page_target_bytes; ++number) {
@@ -129,7 +129,7 @@ HistoryPage ConfigurationHistory::get_page(uint64_t first_number) const {
   return page;
 }
 
-void ConfigurationHistory::append_page(uint64_t first_number, const HistoryPage& page) {
+void ConfigurationHistory::append_page(uint64_t first_number, const LinkPage& page) {
   for (size_t offset = 0; offset < page.links.size(); ++offset) {
     if (first_number + offset == records_.size()) append_link(to_string_view(page.links[offset]));
   }
@@ -149,13 +149,13 @@ SignedProposal parse_recovery_link(std::string_view link) {
   return recovery;
 }
 
-std::string format_history(const ConfigurationHistory& history) {
+std::string format_configuration_history(const ConfigurationHistory& history) {
   std::string text = fmt::format("{}\n", history_header);
   for (uint64_t number = 1; number <= history.get_latest().number; ++number) text += history.get_link(number);
   return text;
 }
 
-ConfigurationHistory parse_history(Configuration genesis, std::string_view text) {
+ConfigurationHistory parse_configuration_history(Configuration genesis, std::string_view text) {
   const std::string normalized_text = normalize_text_file(text);
   LineReader reader(normalized_text);
   reader.expect_line("history header", history_header);
@@ -175,7 +175,7 @@ ConfigurationHistory parse_history(Configuration genesis, std::string_view text)
 }
 
 ConfigurationHistory load_history_file(Configuration genesis, const std::filesystem::path& path) {
-  return parse_history(std::move(genesis), read_text_file(path, max_history_bytes));
+  return parse_configuration_history(std::move(genesis), read_text_file(path, max_history_bytes));
 }
 
 ConfigurationHistory load_optional_history(Configuration genesis, const std::filesystem::path& path) {

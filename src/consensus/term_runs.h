@@ -7,7 +7,7 @@
 namespace lemark {
 
 // The term of every entry of a log, as the first entry of each term.
-class TermHistory {
+class TermRuns {
  public:
   EntryId get_last_id() const { return {run_starts_.back().term, last_index_}; }
   // Requires index <= get_last_id().index.

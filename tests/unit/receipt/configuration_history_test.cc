@@ -1,4 +1,4 @@
-#include "receipt/history.h"
+#include "receipt/configuration_history.h"
 
 #include "common/codec.h"
 #include "testing/error_matchers.h"
@@ -42,7 +42,8 @@ class HistoryTest : public testing::Test {
 
 TEST_F(HistoryTest, ReceiptsVerifyFromGenesisAfterEveryReplicaIsReplaced) {
   for (ReplicaId id = 3; id < 6; ++id) replace_first_replica(id);
-  const ConfigurationHistory parsed = parse_history(genesis_, format_history(history_));
+  const ConfigurationHistory parsed =
+      parse_configuration_history(genesis_, format_configuration_history(history_));
   EXPECT_EQ(parsed.get_latest().number, 9);
   EXPECT_EQ(parsed.get_latest().get_voters(), 0b111000);
   verify_receipt(parsed, make_receipt(genesis_, 0b011));
@@ -123,7 +124,8 @@ TEST_F(HistoryTest, RecoveryDiscardsLaterCertificatesOfOldReplicas) {
                permission_denied, "1 of the 2");
   history_.append_link(format_recovery_link(sign_test_proposal(recovery)));
 
-  const ConfigurationHistory parsed = parse_history(genesis_, format_history(history_));
+  const ConfigurationHistory parsed =
+      parse_configuration_history(genesis_, format_configuration_history(history_));
   verify_receipt(parsed, make_receipt(genesis_, 0b011, 10));
   verify_receipt(parsed, make_receipt(genesis_, 0b011, 11));
   verify_receipt(parsed, make_receipt(parsed.get_latest(), 0b1000, 12));

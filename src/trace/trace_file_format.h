@@ -1,7 +1,7 @@
 #pragma once
 
-// A trace is a chain of segments. A segment is a header, a seal, and then events and seals, each in a
-// record: u8 record size, u8 type, payload, u32 checksum. A size of zero ends the segment.
+// A trace is a chain of files. A file is a header, a seal, and then events and seals, each in a
+// record: u8 record size, u8 type, payload, u32 checksum. A size of zero ends the file.
 // docs/traces.md describes the format.
 
 #include <string>
@@ -28,53 +28,53 @@ struct TraceRecord {
   static auto tie_fields(auto& self) { return std::tie(self.event, self.wall_time); }
 };
 
-enum class SegmentEnd : uint8_t {
+enum class TraceFileEnd : uint8_t {
   none,         // In a header: the directory was empty. In a seal: more records follow.
-  rotated,      // The same process continues in the next segment.
+  rotated,      // The same process continues in the next file.
   stopped,      // The process closed the trace.
-  killed,       // The process died, and every event that it recorded is in the segment.
+  killed,       // The process died, and every event that it recorded is in the file.
   lost,         // The page cache was lost, so later events may have existed.
-  damaged,      // The next process found the segment altered.
+  damaged,      // The next process found the file altered.
   dropped,      // The next process found less trace than its anchor states to be durable.
   unconfirmed,  // Nothing seems lost, but the next process had no current anchor to confirm that.
 };
 
 struct TracePosition {
-  uint64_t segment_number = 0;  // From 1, increasing but not consecutive.
+  uint64_t file_number = 0;  // From 1, increasing but not consecutive.
   uint64_t offset = 0;
 
   auto operator<=>(const TracePosition&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.segment_number, self.offset); }
+  static auto tie_fields(auto& self) { return std::tie(self.file_number, self.offset); }
 };
 
 // A position as one word, which can be stored atomically.
 constexpr unsigned packed_offset_bit_count = 28;
 inline uint64_t pack_position(TracePosition position) {
-  return position.segment_number << packed_offset_bit_count | position.offset;
+  return position.file_number << packed_offset_bit_count | position.offset;
 }
 inline TracePosition unpack_position(uint64_t word) {
   return {word >> packed_offset_bit_count, word & ((uint64_t{1} << packed_offset_bit_count) - 1)};
 }
 
-struct SegmentHeader {
+struct TraceFileHeader {
   uint32_t version = trace_format_version;
   ReplicaId replica = 0;
   PublicKey public_key{};
-  uint64_t segment_number = 0;
+  uint64_t file_number = 0;
   uint64_t capacity_bytes = 0;  // The size of the file while it is open.
-  SegmentEnd previous_end = SegmentEnd::none;
-  TracePosition previous_position;  // The end of the previous segment's last record.
+  TraceFileEnd previous_end = TraceFileEnd::none;
+  TracePosition previous_position;  // The end of the previous file's last record.
   Digest previous_digest{};
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.version, self.replica, self.public_key, self.segment_number, self.capacity_bytes,
+    return std::tie(self.version, self.replica, self.public_key, self.file_number, self.capacity_bytes,
                     self.previous_end, self.previous_position, self.previous_digest);
   }
 };
 
-// The state that the encoder and the decoder of a segment both keep: the running checksum and digest,
+// The state that the encoder and the decoder of a file both keep: the running checksum and digest,
 // and the previous value of each event field, from which an event stores only the differences.
-struct SegmentContext {
+struct TraceFileContext {
   static constexpr size_t common_value_count = 10;
   static constexpr size_t cause_value_count = 3;
   static constexpr size_t value_count = max_event_argument_count + common_value_count + cause_value_count;
@@ -86,7 +86,7 @@ struct SegmentContext {
   // The digest of all records so far.
   Digest compute_digest() const;
   // Starts the next run of unsealed records, and returns the message that the seal signs.
-  Bytes advance_seal(SegmentEnd end);
+  Bytes advance_seal(TraceFileEnd end);
 
   std::array<uint64_t, step_type_count * max_event_argument_count> arguments{};  // By step.
   std::array<uint64_t, common_value_count> common_values{};

@@ -1,17 +1,17 @@
-#include "trace/segment_format.h"
+#include "trace/trace_file_format.h"
 
 #include "io/checksum.h"
 
 namespace lemark {
 
-uint32_t SegmentContext::advance_checksum(ByteView record) {
+uint32_t TraceFileContext::advance_checksum(ByteView record) {
   checksum = static_cast<uint32_t>(compute_checksum(record, checksum));
   return checksum;
 }
 
-Digest SegmentContext::compute_digest() const { return compute_sha256({sealed_digest, unsealed_bytes}); }
+Digest TraceFileContext::compute_digest() const { return compute_sha256({sealed_digest, unsealed_bytes}); }
 
-Bytes SegmentContext::advance_seal(SegmentEnd end) {
+Bytes TraceFileContext::advance_seal(TraceFileEnd end) {
   sealed_digest = compute_digest();
   unsealed_bytes.clear();
   unsealed_event_count = 0;

@@ -1,4 +1,4 @@
-#include "storage/log_segment.h"
+#include "storage/log_file.h"
 
 #include <algorithm>
 #include <charconv>
@@ -9,15 +9,15 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view segment_magic = "lemark/log";
+constexpr std::string_view file_magic = "lemark/log";
 constexpr uint8_t format_version = 1;
 constexpr size_t record_header_bytes = 25;
 constexpr uint64_t offset_table_stride_bytes = uint64_t{32} << 10;
 
-enum class RecordType : uint8_t { segment_header = 1, frame = 2, certificate = 3 };
+enum class RecordType : uint8_t { file_header = 1, frame = 2, certificate = 3 };
 
 struct RecordFields {
-  RecordType type = RecordType::segment_header;
+  RecordType type = RecordType::file_header;
   uint32_t payload_size = 0;
   LogIndex first_index = 0;  // This and entry_count are 0 unless the record is a frame.
   uint32_t entry_count = 0;
@@ -28,16 +28,16 @@ struct RecordFields {
 };
 
 // The seed binds a record to its position, so that a misdirected write does not pass.
-uint64_t compute_record_checksum(const RecordFields& fields, ByteView payload, LogIndex segment_index,
+uint64_t compute_record_checksum(const RecordFields& fields, ByteView payload, LogIndex file_index,
                                  uint64_t offset) {
-  return compute_checksum(payload, compute_checksum(encode_fields(segment_index, offset, fields)));
+  return compute_checksum(payload, compute_checksum(encode_fields(file_index, offset, fields)));
 }
 
-void encode_record(RecordFields fields, ByteView payload, LogIndex segment_index, uint64_t output_offset,
+void encode_record(RecordFields fields, ByteView payload, LogIndex file_index, uint64_t output_offset,
                    Bytes& output) {
   fields.payload_size = static_cast<uint32_t>(payload.size());
   ByteWriter writer(output);
-  writer.write_fields(compute_record_checksum(fields, payload, segment_index, output_offset + output.size()),
+  writer.write_fields(compute_record_checksum(fields, payload, file_index, output_offset + output.size()),
                       fields);
   writer.write_raw(payload);
 }
@@ -55,32 +55,30 @@ std::optional<LogRecord> decode_record(const RecordFields& fields, Bytes payload
 
 }  // namespace
 
-std::string format_log_segment_name(LogIndex first_index) { return fmt::format("{:020}.log", first_index); }
+std::string format_log_file_name(LogIndex first_index) { return fmt::format("{:020}.log", first_index); }
 
-std::vector<LogIndex> list_log_segments(const FileSystem& file_system,
-                                        const std::filesystem::path& directory) {
+std::vector<LogIndex> list_log_files(const FileSystem& file_system, const std::filesystem::path& directory) {
   std::vector<LogIndex> first_indexes;
   for (const std::string& name : file_system.list_directory(directory)) {
     LogIndex first_index = 0;
     std::from_chars(name.data(), name.data() + name.size(), first_index);
-    if (name == format_log_segment_name(first_index)) first_indexes.push_back(first_index);
+    if (name == format_log_file_name(first_index)) first_indexes.push_back(first_index);
   }
   return first_indexes;
 }
 
-void encode_segment_header(LogIndex segment_index, Bytes& output) {
-  encode_record({}, encode_fields(segment_magic, format_version), segment_index, 0, output);
+void encode_log_file_header(LogIndex file_index, Bytes& output) {
+  encode_record({}, encode_fields(file_magic, format_version), file_index, 0, output);
 }
 
-void encode_log_record(const LogRecord& record, LogIndex segment_index, uint64_t output_offset,
-                       Bytes& output) {
+void encode_log_record(const LogRecord& record, LogIndex file_index, uint64_t output_offset, Bytes& output) {
   if (const auto* frame = std::get_if<SharedFrame>(&record)) {
     const FrameHeader& header = (*frame)->header;
     encode_record({RecordType::frame, 0, header.first_index, header.entry_count},
-                  (*frame)->encoded.get_view(), segment_index, output_offset, output);
+                  (*frame)->encoded.get_view(), file_index, output_offset, output);
   } else {
-    encode_record({RecordType::certificate}, encode_fields(std::get<CommitCertificate>(record)),
-                  segment_index, output_offset, output);
+    encode_record({RecordType::certificate}, encode_fields(std::get<CommitCertificate>(record)), file_index,
+                  output_offset, output);
   }
 }
 
@@ -99,30 +97,30 @@ uint64_t FrameOffsetTable::find_offset(LogIndex index) const {
   return next == entries_.begin() ? 0 : std::prev(next)->offset;
 }
 
-struct LogSegmentReader::RecordHeader {
+struct LogFileReader::RecordHeader {
   uint64_t checksum = 0;
   RecordFields fields;
 
   static auto tie_fields(auto& self) { return std::tie(self.checksum, self.fields); }
 };
 
-LogSegmentReader::LogSegmentReader(std::shared_ptr<const File> file, LogIndex segment_index, uint64_t offset,
-                                   uint64_t end_offset)
+LogFileReader::LogFileReader(std::shared_ptr<const File> file, LogIndex file_index, uint64_t offset,
+                             uint64_t end_offset)
     : file_(std::move(file)),
-      segment_index_(segment_index),
+      file_index_(file_index),
       offset_(offset),
       end_offset_(std::min(end_offset, file_->get_size())) {
   const auto header = offset == 0 ? read_header() : std::nullopt;
   const auto payload = header ? read_payload(*header) : std::nullopt;
   if (!payload) return;
-  if (*payload != encode_fields(segment_magic, format_version)) {
+  if (*payload != encode_fields(file_magic, format_version)) {
     throw_error(ErrorCode::corrupt_data, "log segment {} does not have format version {}",
-                format_log_segment_name(segment_index_), format_version);
+                format_log_file_name(file_index_), format_version);
   }
   offset_ = record_header_bytes + payload->size();
 }
 
-std::optional<LogSegmentReader::RecordHeader> LogSegmentReader::read_header() const {
+std::optional<LogFileReader::RecordHeader> LogFileReader::read_header() const {
   std::array<uint8_t, record_header_bytes> encoded{};
   file_->read_at(offset_, encoded);
   const auto header = decode_value<RecordHeader>(ByteView(encoded));
@@ -132,16 +130,16 @@ std::optional<LogSegmentReader::RecordHeader> LogSegmentReader::read_header() co
   return header;
 }
 
-std::optional<Bytes> LogSegmentReader::read_payload(const RecordHeader& header) const {
+std::optional<Bytes> LogFileReader::read_payload(const RecordHeader& header) const {
   Bytes payload(header.fields.payload_size);
   file_->read_at(offset_ + record_header_bytes, payload);
-  if (header.checksum != compute_record_checksum(header.fields, payload, segment_index_, offset_)) {
+  if (header.checksum != compute_record_checksum(header.fields, payload, file_index_, offset_)) {
     return std::nullopt;
   }
   return payload;
 }
 
-std::optional<LogRecord> LogSegmentReader::read_record() {
+std::optional<LogRecord> LogFileReader::read_record() {
   const auto header = read_header();
   auto payload = header ? read_payload(*header) : std::nullopt;
   auto record = payload ? decode_record(header->fields, std::move(*payload)) : std::nullopt;
@@ -149,7 +147,7 @@ std::optional<LogRecord> LogSegmentReader::read_record() {
   return record;
 }
 
-void LogSegmentReader::skip_to_frame(LogIndex index, FrameOffsetTable* table) {
+void LogFileReader::skip_to_frame(LogIndex index, FrameOffsetTable* table) {
   while (const auto header = read_header()) {
     const RecordFields& fields = header->fields;
     if (fields.type == RecordType::frame) {
@@ -160,7 +158,7 @@ void LogSegmentReader::skip_to_frame(LogIndex index, FrameOffsetTable* table) {
   }
 }
 
-uint64_t LogSegmentReader::find_data_end() const {
+uint64_t LogFileReader::find_data_end() const {
   constexpr uint64_t chunk_bytes = uint64_t{1} << 20;
   if (end_offset_ <= offset_) return offset_;
   const Bytes zeros(std::min(chunk_bytes, end_offset_ - offset_));
