@@ -102,9 +102,10 @@ class Ledger {
   // It reads from disk unless `lookup` is a look_up_reference in the current stored references.
   std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference,
                                          BatchLookup lookup = {}) const;
-  // If every transfer of `batch` has committed, is retained and is in the tables in memory, returns the
-  // results of executing it again.
-  std::optional<std::vector<TransferResult>> find_committed_originals(const SignedBatch& batch) const;
+  // If every transfer of `batch` has an entry through `last_index`, is retained and is in the tables in
+  // memory, returns the results of executing it again.
+  std::optional<std::vector<TransferResult>> find_originals(const SignedBatch& batch,
+                                                            LogIndex last_index) const;
   // True if an entry after `lookup_index` may have used a reference of `batch` with an earlier created_at.
   // That use leaves the duplicate window first, after which the batch's transfer would execute too.
   bool is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index) const;

@@ -18,7 +18,10 @@ static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_
               "the peers' complaints must overlap the origin's");
 // A leader that commits other entries may only be overloaded, so it gets this many times as long.
 constexpr int busy_timeout_factor = 4;
-constexpr size_t min_window_bytes = size_t{1} << 20;
+// An origin's open batches are a burst, and all leave at once, up to this multiple of its congestion window.
+constexpr size_t burst_window_factor = 2;
+// A member's batches wait while it is further behind its allowance of wasted bytes.
+constexpr Duration max_waste_debt = std::chrono::seconds(1);
 
 SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
 
@@ -33,8 +36,10 @@ std::optional<Error> find_member_error(const Configuration& configuration, const
       fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
 }
 
-bool is_cancelled(const Submission& submission) {
-  return submission.is_cancelled && *submission.is_cancelled;
+bool is_cancelled(const OpenBatch& open) {
+  return !open.submissions.empty() && std::ranges::all_of(open.submissions, [](const Submission& submission) {
+    return submission.is_cancelled && *submission.is_cancelled;
+  });
 }
 
 }  // namespace
@@ -81,7 +86,7 @@ void Intake::submit_batch(Submission submission) {
   if (const auto open = open_batches_.find_batch(batch)) {
     return open->submissions.push_back(std::move(submission));
   }
-  if (const auto results = ledger_.find_committed_originals(batch))
+  if (const auto results = ledger_.find_originals(batch, consensus_.get_commit_id().index))
     return batch_answers_.answer_committed_batch(std::move(submission), {*results});
   if (auto error = find_admission_error(batch)) return submission.callback(create_refusal(std::move(*error)));
 
@@ -132,7 +137,6 @@ ReplicaId Intake::select_leader() const {
 
 void Intake::restart_stream(uint64_t first_group_number) {
   group_sender_.start_stream(stream_.first);
-  open_batches_.reset_min_round_trip();
   for (const auto& open : window_) {
     const bool is_delivered = open->group_number && *open->group_number < first_group_number;
     open_batches_.set_group_number(*open, is_delivered ? std::optional<uint64_t>(0) : std::nullopt);
@@ -153,29 +157,45 @@ void Intake::handle_message(const Cause& cause, const GroupRequest& message) {
   }
 }
 
-// The leader takes an origin's batches in order. So the window covers little more than the round trip, and a
-// backlog stays here, where members take turns and cancelled batches are dropped.
-bool Intake::has_window_capacity() const {
-  const size_t sent_bytes = open_batches_.get_sent_bytes();
-  if (!group_sender_.uses_groups())
-    return sent_bytes < forwarding_window_bytes && next_send_offset_ < forwarding_window_batch_count;
-  const Duration duration = runtime_.options.heartbeat_interval + 2 * open_batches_.get_min_round_trip();
-  const size_t recent_bytes = execution_rate_.get_bytes_per_second() * duration / std::chrono::seconds(1);
-  // The leader executes its own batches at once, and they would fill the uplink that every origin waits for.
-  const size_t unreplicated_bytes =
-      consensus_.is_leader() && open_batches_.has_other_origins() ? open_batches_.get_uncommitted_bytes() : 0;
-  return sent_bytes + unreplicated_bytes < std::clamp(recent_bytes, min_window_bytes, origin_window_bytes);
+bool Intake::has_stream_capacity() const {
+  const size_t sent_bytes = open_batches_.get_totals().sent_bytes;
+  if (group_sender_.uses_groups()) return sent_bytes < origin_window_bytes;
+  return sent_bytes < forwarding_window_bytes && next_send_offset_ < forwarding_window_batch_count;
 }
 
-void Intake::send_batch(OpenBatch& open) {
+// The leader takes an origin's batches in order. So a backlog stays here, where members take turns and
+// cancelled batches are dropped.
+OpenBatches::SharedOpenBatch Intake::dequeue_batch() {
+  const OpenBytes& totals = open_batches_.get_totals();
+  // The leader executes its own batches at once. Their replication delays only other origins.
+  const size_t used_bytes = consensus_.is_leader() && !open_batches_.has_other_origins()
+                                ? totals.sent_bytes
+                                : totals.in_flight_bytes;
+  const size_t limit_bytes = open_batches_.get_congestion_window().get_limit_bytes();
+  const bool has_capacity =
+      used_bytes < limit_bytes || used_bytes + queue_.get_byte_count() <= burst_window_factor * limit_bytes;
+  const size_t share_bytes = limit_bytes / (queue_.get_key_count() + 1);
+  const auto is_eligible = [&](const OpenBatches::SharedOpenBatch& open) {
+    return !open->is_waiting() || ((has_capacity || open->usage.in_flight_bytes < share_bytes) &&
+                                   open->usage.repayment_time <= last_tick_time_ + max_waste_debt);
+  };
+  return queue_.pop_eligible_value(is_eligible).value_or(nullptr);
+}
+
+void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
+  OpenBatch& open = *shared_open;
   if (!open.is_waiting() || open.group_number) return;
   // Clients give up before the complaint timeout, so the oldest batch stays while this leader is timed.
   const bool is_timed =
       &open == window_.front().get() && wait_time_ > Duration::zero() && conditions_.has_space_for_writes();
-  if (!is_timed && !open.submissions.empty() && std::ranges::all_of(open.submissions, is_cancelled)) {
+  if (!is_timed && is_cancelled(open)) {
     runtime_.environment.increment_counter("cancelled_batch_dropped");
     return open_batches_.refuse_batch(
         open, create_refusal({ErrorCode::unavailable, "the batch was cancelled before it was ordered"}));
+  }
+  if (open.queued.sender == runtime_.get_self()) {
+    if (auto results = ledger_.find_originals(*open.queued.batch, consensus_.get_last_id().index))
+      return open_batches_.adopt_originals(shared_open, std::move(*results));
   }
   open.send_time = runtime_.get_time();
   open.send_wall_time = runtime_.environment.get_wall_time();
@@ -183,13 +203,16 @@ void Intake::send_batch(OpenBatch& open) {
 }
 
 void Intake::send_waiting_batches() {
-  while ((next_send_offset_ < window_.size() || !queue_.empty()) && has_window_capacity()) {
+  while (has_stream_capacity()) {
     if (next_send_offset_ == window_.size()) {
+      auto open = dequeue_batch();
+      if (!open) return;
       if (window_.empty())
         next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
-      window_.push_back(queue_.pop_value());
+      open->initial_service_time = service_time_;
+      window_.push_back(std::move(open));
     }
-    send_batch(*window_[next_send_offset_++]);
+    send_batch(window_[next_send_offset_++]);
   }
 }
 
@@ -209,6 +232,7 @@ void Intake::refuse_unorderable_batches() {
       SubmitUpdate refusal = create_refusal(
           {ErrorCode::unavailable, "a reference of the batch may have been used after lookup_index"});
       refusal.is_lookup_stale = true;
+      open_batches_.charge_wasted_bytes(open->usage, batch->encoded.size());
       open_batches_.refuse_batch(*open, refusal);
     }
   }
@@ -240,7 +264,7 @@ void Intake::handle_tick() {
       log_.count_uncommitted_entries() > 0) {
     busy_deadline_ = now + options.election_timeout * resend_interval;
   }
-  execution_rate_.record_total(open_batches_.get_executed_bytes(), now);
+  was_log_full_ = was_log_full_ || log_.count_uncommitted_entries() >= options.max_uncommitted_entry_count;
   const ReplicaId leader = leader_monitor_.get_leader();
   if (leader != no_replica) leader_deadline_ = now + options.election_timeout * leader_timeout;
   if (leader == runtime_.get_self() && !leadership_.has_disk_space())
@@ -250,18 +274,44 @@ void Intake::handle_tick() {
   if (now >= next_resend_time_) resend_batches();
   if (leader == runtime_.get_self()) return;
 
-  if (open_batches_.get_sent_bytes() > 0) group_sender_.probe_stream();
+  if (open_batches_.get_totals().sent_bytes > 0) group_sender_.probe_stream();
   // A correct leader refuses writes while a majority lacks space, so one of any majority is silent then. It
   // also orders nothing until the first entry of a configuration change has committed.
   const bool is_changing = ledger_.get_configuration_state() != ledger_.get_committed_configuration_state();
   if (!conditions_.has_space_for_writes() || is_changing) return;
-  wait_time_ += now < busy_deadline_ ? elapsed_time / busy_timeout_factor : elapsed_time;
+  const Duration counted_time = now < busy_deadline_ ? elapsed_time / busy_timeout_factor : elapsed_time;
+  service_time_ += counted_time;
+  wait_time_ += counted_time;
   if (wait_time_ > options.election_timeout * complaint_timeout) leader_monitor_.send_complaint();
   if (wait_time_ > options.election_timeout * abandon_timeout) {
     open_batches_.refuse_batch(
         *window_.front(),
         create_refusal({ErrorCode::unavailable,
                         fmt::format("{} does not commit the forwarded batch", format_replica_name(leader))}));
+  }
+}
+
+// Every batch is timed from its sending, or a leader could order just one per timeout. Only a full log, which
+// stops a correct leader too, restarts the time.
+void Intake::remove_finished_batches() {
+  if (window_.empty() || !window_.front()->is_finished) return;
+  for (; !window_.empty() && window_.front()->is_finished; window_.pop_front()) {
+    if (next_send_offset_ > 0) --next_send_offset_;
+  }
+  if (std::exchange(was_log_full_, false) || window_.empty()) {
+    wait_time_ = {};
+  } else {
+    wait_time_ = std::min(wait_time_, service_time_ - window_.front()->initial_service_time);
+  }
+  next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
+}
+
+// A peer sends its batch to the new leader itself, unless the client has gone.
+void Intake::handle_new_leader() {
+  wait_time_ = {};
+  open_batches_.get_congestion_window().reset_latency();
+  for (const auto& open : window_) {
+    if (open->submissions.empty()) open_batches_.refuse_batch(*open, {});
   }
 }
 
@@ -280,16 +330,10 @@ void Intake::make_progress() {
   if (consensus_.is_recovering() || (!has_leader && runtime_.get_time() >= leader_deadline_))
     return redirect_batches();
 
-  if (!window_.empty() && window_.front()->is_finished) {
-    wait_time_ = {};
-    next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
-  }
-  for (; !window_.empty() && window_.front()->is_finished; window_.pop_front()) {
-    if (next_send_offset_ > 0) --next_send_offset_;
-  }
+  remove_finished_batches();
   const std::pair stream(select_leader(), consensus_.get_term());
   if (stream.first == no_replica) return;
-  if (stream.first != stream_.first) wait_time_ = {};
+  if (stream.first != stream_.first) handle_new_leader();
   if (std::exchange(stream_, stream) != stream) restart_stream(0);
   send_waiting_batches();
 }

@@ -67,11 +67,15 @@ class Intake : public Component {
   ReplicaId select_leader() const;
   // Sends again every batch that the log lacks, from the group `first_group_number` on.
   void restart_stream(uint64_t first_group_number);
-  bool has_window_capacity() const;
-  void send_batch(OpenBatch& open);
+  bool has_stream_capacity() const;
+  // Returns nullptr if no member's next batch may leave now.
+  OpenBatches::SharedOpenBatch dequeue_batch();
+  void send_batch(const OpenBatches::SharedOpenBatch& shared_open);
   void send_waiting_batches();
   void refuse_unorderable_batches();
   void resend_batches();
+  void remove_finished_batches();
+  void handle_new_leader();
 
   const LocalConditions& conditions_;
   const Ledger& ledger_;
@@ -87,7 +91,6 @@ class Intake : public Component {
   OpenBatches& open_batches_;
 
   FairQueue<std::string, OpenBatches::SharedOpenBatch> queue_;  // By member.
-  RateEstimator execution_rate_{std::chrono::milliseconds(10)};
   // The batches that have left the queue, in order. A finished one leaves only after all older ones.
   std::deque<OpenBatches::SharedOpenBatch> window_;
   size_t next_send_offset_ = 0;
@@ -97,7 +100,9 @@ class Intake : public Component {
   Duration full_disk_deadline_{};
   std::array<Duration, max_replica_count> next_forward_times_{};  // Of a follower, per peer.
 
-  Duration wait_time_{};  // Of the oldest batch. It runs slower while the ledger is busy.
+  Duration service_time_{};  // Runs while a leader has batches to order, and slower while the ledger is busy.
+  Duration wait_time_{};     // The part of it in which the current leader has had the oldest batch.
+  bool was_log_full_ = false;  // Since the previous batch has finished.
   Duration last_tick_time_{};
   Duration next_resend_time_{};
   LogIndex observed_commit_index_ = 0;

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
-#include "common/codec.h"
-
 namespace lemark {
 namespace {
+
+// A quarter of the leader's allowance for an origin: 2 MiB a second with the default max_uncommitted_bytes.
+constexpr Duration waste_allowance_interval = std::chrono::seconds(128);
+constexpr Duration queueing_delay = std::chrono::milliseconds(25);
+// A member that is alone delays nobody with a deeper pipeline.
+constexpr int single_member_delay_factor = 4;
 
 // A leader could refuse every transfer as being in the future, by holding ledger time back.
 bool is_refusal_unfounded(const SignedBatch& batch, std::span<const TransferResult> results,
@@ -21,47 +25,43 @@ bool is_refusal_unfounded(const SignedBatch& batch, std::span<const TransferResu
 
 }  // namespace
 
-size_t OpenBatches::DigestHash::operator()(const Digest& digest) const {
-  return ByteReader(digest).read_value<uint64_t>() * odd_multiplier;
-}
-
 OpenBatches::OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log,
                          BatchAnswers& batch_answers)
     : Component(runtime),
       consensus_(consensus),
       frame_log_(frame_log),
       batch_answers_(batch_answers),
-      batches_(0, DigestHash{runtime_.environment.draw_random_number() | 1}) {
+      batches_(0, BatchKeyHash{runtime_.environment.draw_random_number() | 1}) {
   frame_log_.add_frame_observer(*this);
 }
 
 OpenBatches::SharedOpenBatch OpenBatches::find_batch(const SignedBatch& batch) const {
-  const auto entry = batches_.find(batch.signature_commitment);
+  const auto entry = batches_.find(compute_batch_key(batch));
   return entry == batches_.end() ? nullptr : entry->second;
 }
 
 size_t OpenBatches::get_waiting_bytes(std::string_view member) const {
-  const auto entry = waiting_bytes_by_member_.find(std::string(member));
-  return entry == waiting_bytes_by_member_.end() ? 0 : entry->second;
+  const auto entry = usages_.find(std::string(member));
+  return entry == usages_.end() ? 0 : entry->second.waiting_bytes;
 }
 
 void OpenBatches::count_batch(const OpenBatch& open, int sign) {
   if (open.is_finished) return;
   const size_t change = sign * get_charged_bytes(*open.queued.batch);
-  if (open.execution) {
-    uncommitted_bytes_ += change;
-    return;
+  for (OpenBytes* sums : {&totals_, static_cast<OpenBytes*>(&open.usage)}) {
+    if (!open.execution) sums->waiting_bytes += change;
+    if (!open.execution && open.group_number) sums->sent_bytes += change;
+    if (open.execution ? open.execution->was_sent : open.group_number.has_value())
+      sums->in_flight_bytes += change;
   }
-  // A peer's replays must not use up the member's share.
-  if (open.queued.sender == runtime_.get_self())
-    waiting_bytes_by_member_[std::string(open.queued.batch->member)] += change;
-  if (open.group_number) sent_bytes_ += change;
 }
 
 OpenBatches::SharedOpenBatch OpenBatches::add_batch(const QueuedBatch& queued) {
+  // A peer's replays must not use up the member's share.
+  MemberUsage& usage = usages_[std::string(queued.sender == runtime_.get_self() ? queued.batch->member : "")];
   const auto [entry, is_new] =
-      batches_.emplace(queued.batch->signature_commitment,
-                       std::make_shared<OpenBatch>(OpenBatch{queued, runtime_.get_time()}));
+      batches_.emplace(compute_batch_key(*queued.batch),
+                       std::make_shared<OpenBatch>(OpenBatch{queued, runtime_.get_time(), usage}));
   LEMARK_CHECK(is_new, "a batch of {} is already open", queued.batch->member);
   ++batch_counts_.at(queued.sender);
   count_batch(*entry->second, 1);
@@ -69,11 +69,33 @@ OpenBatches::SharedOpenBatch OpenBatches::add_batch(const QueuedBatch& queued) {
 }
 
 void OpenBatches::set_group_number(OpenBatch& open, std::optional<uint64_t> group_number) {
-  if (open.is_waiting()) {
-    const size_t batch_bytes = get_charged_bytes(*open.queued.batch);
-    sent_bytes_ += (group_number ? batch_bytes : 0) - (open.group_number ? batch_bytes : 0);
-  }
+  count_batch(open, -1);
   open.group_number = group_number;
+  count_batch(open, 1);
+}
+
+void OpenBatches::set_execution(const SharedOpenBatch& open, OpenBatch::Execution execution) {
+  count_batch(*open, -1);
+  open->execution = std::move(execution);
+  count_batch(*open, 1);
+  executed_batches_.push_back(open);
+}
+
+void OpenBatches::adopt_originals(const SharedOpenBatch& open, std::vector<TransferResult> results) {
+  LogIndex last_index = executed_batches_.empty() ? 0 : executed_batches_.back()->execution->frame_last_index;
+  for (const TransferResult& retry : results)
+    last_index = std::max(last_index, static_cast<LogIndex>(retry.result.detail));
+  set_execution(open, {.results = std::move(results), .frame_last_index = last_index});
+  runtime_.request_progress();
+}
+
+// The members in debt share the allowance, so that together they cannot get this origin throttled.
+void OpenBatches::charge_wasted_bytes(MemberUsage& usage, size_t byte_count) {
+  const Duration now = runtime_.get_time();
+  if (usage.repayment_time <= now) ++indebted_member_count_;
+  usage.repayment_time = std::max(usage.repayment_time, now) +
+                         Duration(byte_count * indebted_member_count_ * waste_allowance_interval.count() /
+                                  runtime_.options.max_uncommitted_bytes);
 }
 
 // The caller holds a reference count of `open`.
@@ -81,10 +103,10 @@ void OpenBatches::finish_batch(OpenBatch& open) {
   count_batch(open, -1);
   open.is_finished = true;
   --batch_counts_[open.queued.sender];
-  batches_.erase(open.queued.batch->signature_commitment);
+  batches_.erase(compute_batch_key(*open.queued.batch));
   open.queued.batch = nullptr;
-  LEMARK_CHECK(!batches_.empty() || sent_bytes_ == 0, "{} sent bytes remain without an open batch",
-               sent_bytes_);
+  LEMARK_CHECK(!batches_.empty() || totals_.in_flight_bytes == 0,
+               "{} bytes are in flight without an open batch", totals_.in_flight_bytes);
 }
 
 void OpenBatches::refuse_batch(OpenBatch& open, const SubmitUpdate& refusal) {
@@ -112,20 +134,31 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
   std::span<const TransferResult> remaining_results = frame_results;
   LogIndex next_index = frame.header.first_index + frame.control_entries.size();
   const size_t first_offset = executed_batches_.size();
+  const Duration activity_deadline = runtime_.get_time() + runtime_.options.election_timeout;
   for (const SharedBatch& batch : batches) {
     const auto results = remaining_results.first(batch->items.size());
     remaining_results = remaining_results.subspan(results.size());
-    SharedOpenBatch open = find_batch(*batch);
-    if (!open) other_origin_deadline_ = runtime_.get_time() + runtime_.options.election_timeout;
+    const SharedOpenBatch open = find_batch(*batch);
+    if (!open) other_origin_deadline_ = activity_deadline;
+    if (other_member_deadline_ < activity_deadline && batch->member != last_member_) {
+      last_member_ = batch->member;
+      other_member_deadline_ = activity_deadline;
+    }
+    const size_t appended_count =
+        std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
     if (open && open->is_waiting() &&
         (consensus_.is_leader() || !is_refusal_unfounded(*batch, results, open->send_wall_time))) {
-      count_batch(*open, -1);
-      executed_bytes_ += get_charged_bytes(*batch);
-      open->execution = {{results.begin(), results.end()}, next_index, frame.header.get_last_id().index};
-      count_batch(*open, 1);
-      executed_batches_.push_back(std::move(open));
+      const bool is_replay = batch->signature_commitment != open->queued.batch->signature_commitment;
+      set_execution(open, {.results = {results.begin(), results.end()},
+                           .first_index = next_index,
+                           .frame_last_index = frame.header.get_last_id().index,
+                           .was_sent = open->group_number.has_value(),
+                           .is_replay = is_replay});
+      const size_t wasted_count = results.size() - (is_replay ? 0 : appended_count);
+      if (open->group_number && wasted_count > 0)
+        charge_wasted_bytes(open->usage, batch->encoded.size() * wasted_count / results.size());
     }
-    next_index += std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
+    next_index += appended_count;
   }
   if (executed_batches_.size() == first_offset) return;
   const size_t sample_offset =
@@ -167,9 +200,15 @@ void OpenBatches::record_stages(const OpenBatch& open) {
   runtime_.environment.record_stage("origin_queue", open.send_time - open.arrival_time);
   runtime_.environment.record_stage("ordering", *open.execution->sample_time - open.send_time);
   runtime_.record_stage("commit", *open.execution->sample_time);
-  const Duration round_trip =
-      (consensus_.is_leader() ? runtime_.get_time() : *open.execution->sample_time) - open.send_time;
-  min_round_trip_ = std::min(min_round_trip_.value_or(round_trip), round_trip);
+  if (!open.execution->is_replay) congestion_window_.record_latency(runtime_.get_time() - open.send_time);
+}
+
+void OpenBatches::handle_tick() {
+  const Duration now = runtime_.get_time();
+  const int delay_factor = now < other_member_deadline_ ? 1 : single_member_delay_factor;
+  congestion_window_.update_limit(committed_bytes_, queueing_delay * delay_factor, now);
+  indebted_member_count_ =
+      std::ranges::count_if(usages_, [&](const auto& entry) { return entry.second.repayment_time > now; });
 }
 
 void OpenBatches::make_progress() {
@@ -179,8 +218,9 @@ void OpenBatches::make_progress() {
     if (reported_batch_count_ > 0) --reported_batch_count_;
     OpenBatch& open = *executed_batches_.front();
     if (open.is_finished) continue;
+    if (open.execution->was_sent) committed_bytes_ += get_charged_bytes(*open.queued.batch);
     if (open.execution->sample_time && open.group_number) record_stages(open);
-    bool is_replay = false;
+    bool is_replay = open.execution->is_replay;
     for (Submission& submission : std::exchange(open.submissions, {})) {
       batch_answers_.answer_committed_batch(
           std::move(submission),

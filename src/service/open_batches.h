@@ -4,10 +4,12 @@
 #include <unordered_map>
 
 #include "consensus/consensus.h"
+#include "pipeline/batch_key.h"
 #include "pipeline/frame_log.h"
 #include "pipeline/group_sender.h"
 #include "runtime/runtime.h"
 #include "service/batch_answers.h"
+#include "service/congestion_window.h"
 #include "service/submission.h"
 
 namespace lemark {
@@ -16,6 +18,17 @@ namespace lemark {
 // memory.
 inline size_t get_charged_bytes(const SignedBatch& batch) { return batch.encoded.size() + 512; }
 
+// Sums of get_charged_bytes, for one member or for all.
+struct OpenBytes {
+  size_t waiting_bytes = 0;    // Not in the log.
+  size_t sent_bytes = 0;       // The part of those that the leader has.
+  size_t in_flight_bytes = 0;  // Sent by this origin, and not committed.
+};
+
+struct MemberUsage : OpenBytes {
+  Duration repayment_time{};  // When its allowance has covered the bytes that were sent in vain.
+};
+
 // A batch from its admission until its final answer.
 struct OpenBatch {
   struct Execution {
@@ -23,10 +36,13 @@ struct OpenBatch {
     LogIndex first_index = 0;             // Of the batch's first new entry.
     LogIndex frame_last_index = 0;        // The batch is answered once this has committed.
     std::optional<Duration> sample_time;  // Of the execution. One batch per frame is a sample of the stages.
+    bool was_sent = false;                // If not, another origin has caused the execution.
+    bool is_replay = false;               // The log has the transfers under another signature.
   };
 
   QueuedBatch queued;
   Duration arrival_time{};
+  MemberUsage& usage;
   std::vector<Submission> submissions;  // The first, and its retries. None if only a peer has passed it on.
   std::optional<Execution> execution;
   bool is_finished = false;
@@ -36,6 +52,7 @@ struct OpenBatch {
   std::optional<uint64_t> group_number;
   Duration send_time{};
   Timestamp send_wall_time = 0;
+  Duration initial_service_time{};  // Intake's, when the batch left the queue.
 
   bool is_waiting() const { return !execution && !is_finished; }
 };
@@ -48,7 +65,7 @@ class OpenBatches : public Component, public FrameObserver {
 
   OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log, BatchAnswers& batch_answers);
 
-  // Returns nullptr unless a batch with the same transfers and signature is open.
+  // Returns nullptr unless a batch with the same compute_batch_key is open.
   SharedOpenBatch find_batch(const SignedBatch& batch) const;
   SharedOpenBatch add_batch(const QueuedBatch& queued);
   void refuse_batch(OpenBatch& open, const SubmitUpdate& refusal);
@@ -56,33 +73,27 @@ class OpenBatches : public Component, public FrameObserver {
   void refuse_submissions(const std::function<bool(const Submission&)>& is_selected,
                           const SubmitUpdate& refusal);
   void set_group_number(OpenBatch& open, std::optional<uint64_t> group_number);
+  // For an unsent batch whose transfers are all in the log. `results` is from Ledger::find_originals.
+  void adopt_originals(const SharedOpenBatch& open, std::vector<TransferResult> results);
+  // Counts bytes that the leader has received and not appended toward the member's allowance.
+  void charge_wasted_bytes(MemberUsage& usage, size_t byte_count);
 
-  // Both count the get_charged_bytes of the batches that are not in the log.
   size_t get_waiting_bytes(std::string_view member) const;
-  size_t get_sent_bytes() const { return sent_bytes_; }
-  // Of the batches that are in the log, and wait for their commit.
-  size_t get_uncommitted_bytes() const { return uncommitted_bytes_; }
-  // The least time from sending a batch until it was in the log or, on the leader, until it committed.
-  Duration get_min_round_trip() const { return min_round_trip_.value_or(Duration()); }
-  void reset_min_round_trip() { min_round_trip_.reset(); }
+  const OpenBytes& get_totals() const { return totals_; }
+  CongestionWindow& get_congestion_window() { return congestion_window_; }
   // Whether the log has lately had batches that this replica does not answer.
   bool has_other_origins() const { return runtime_.get_time() < other_origin_deadline_; }
-  // Of all batches that have reached the log since the start.
-  uint64_t get_executed_bytes() const { return executed_bytes_; }
   size_t get_batch_count(ReplicaId sender) const { return batch_counts_.at(sender); }
 
   void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
   void handle_rollback(LogIndex last_index) override;
+  void handle_tick() override;
   void make_progress() override;
 
  private:
-  struct DigestHash {
-    uint64_t odd_multiplier = 1;  // Secret, so that no member can fill one bucket.
-    size_t operator()(const Digest& digest) const;
-  };
-
   // Adds the batch to the byte counts if `sign` is 1, and removes it if `sign` is -1.
   void count_batch(const OpenBatch& open, int sign);
+  void set_execution(const SharedOpenBatch& open, OpenBatch::Execution execution);
   void finish_batch(OpenBatch& open);
   void report_pending_batches();
   void record_stages(const OpenBatch& open);
@@ -91,14 +102,16 @@ class OpenBatches : public Component, public FrameObserver {
   FrameLog& frame_log_;
   BatchAnswers& batch_answers_;
 
-  std::unordered_map<Digest, SharedOpenBatch, DigestHash> batches_;  // By signature commitment.
-  std::deque<SharedOpenBatch> executed_batches_;                     // In log order.
-  size_t reported_batch_count_ = 0;  // The first of those, whose `pending` answers are sent.
-  std::unordered_map<std::string, size_t> waiting_bytes_by_member_;
-  size_t sent_bytes_ = 0;
-  size_t uncommitted_bytes_ = 0;
-  uint64_t executed_bytes_ = 0;
-  std::optional<Duration> min_round_trip_;
+  std::unordered_map<Digest, SharedOpenBatch, BatchKeyHash> batches_;
+  std::deque<SharedOpenBatch> executed_batches_;  // In log order.
+  size_t reported_batch_count_ = 0;               // The first of those, whose `pending` answers are sent.
+  std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.
+  OpenBytes totals_;
+  uint64_t committed_bytes_ = 0;  // That this origin has sent.
+  size_t indebted_member_count_ = 0;
+  CongestionWindow congestion_window_;
+  std::string last_member_;  // Of the log.
+  Duration other_member_deadline_{};
   Duration other_origin_deadline_{};
   std::array<size_t, max_replica_count> batch_counts_{};
 };

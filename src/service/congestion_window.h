@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "common/types.h"
+
+namespace lemark {
+
+// An origin's limit on its sent and uncommitted bytes. By Little's law, it keeps the time from sending to
+// commit near the least one plus a queueing delay, so that a backlog stays at the origin.
+class CongestionWindow {
+ public:
+  static constexpr size_t min_bytes = size_t{1} << 20;
+
+  // `committed_bytes` is the total since the start. Call it every few milliseconds.
+  void update_limit(uint64_t committed_bytes, Duration queueing_delay, Duration now);
+  void record_latency(Duration latency);
+  // For a new leader.
+  void reset_latency() { base_latency_ = period_latency_ = std::nullopt; }
+  size_t get_limit_bytes() const { return limit_bytes_; }
+
+ private:
+  size_t limit_bytes_ = min_bytes;
+  double bytes_per_second_ = 0;
+  uint64_t sample_bytes_ = 0;
+  Duration sample_time_{};
+  std::optional<Duration> base_latency_;
+  // The least latency since period_start_time_. The limit has been min_bytes since then.
+  std::optional<Duration> period_latency_;
+  Duration period_start_time_{};
+};
+
+}  // namespace lemark
