@@ -14,6 +14,8 @@ constexpr size_t message_prefix_bytes = 5;
 // The memory of a stream besides its buffers.
 constexpr size_t stream_overhead_bytes = 1024;
 constexpr size_t message_cost_bytes = 512;
+constexpr auto arrival_time_resolution = std::chrono::milliseconds(10);
+constexpr size_t max_paused_range_count = 256;
 
 }  // namespace
 
@@ -80,9 +82,20 @@ void Stream::start_stream() {
 
 void Stream::receive_bytes(ByteView bytes) {
   unacknowledged_bytes_ += bytes.size();
+  received_bytes_ += bytes.size();
   if (input_.empty()) bytes = bytes.subspan(deliver_messages(bytes));
   if (accepts_input()) input_.insert(input_.end(), bytes.begin(), bytes.end());
   deliver_input();
+  if (is_paused_ && accepts_input() && received_bytes_ > delivered_bytes_) record_paused_input();
+}
+
+void Stream::record_paused_input() {
+  const TimePoint now = Clock::now();
+  if (paused_ranges_.empty() || now - paused_ranges_.back().arrival_time >= arrival_time_resolution) {
+    if (paused_ranges_.size() == max_paused_range_count) paused_ranges_.pop_front();
+    paused_ranges_.push_back({.arrival_time = now});
+  }
+  paused_ranges_.back().end_offset = received_bytes_;
 }
 
 size_t Stream::deliver_messages(ByteView bytes) {
@@ -99,6 +112,9 @@ size_t Stream::deliver_messages(ByteView bytes) {
                    fmt::format("the message has {} bytes, and the limit is {}", length, max_message_bytes_)});
     } else if (bytes.size() - offset - message_prefix_bytes >= length) {
       connection_->input_cost_bytes_ += message_cost_bytes;
+      delivered_bytes_ += message_prefix_bytes + length;
+      while (!paused_ranges_.empty() && paused_ranges_.front().end_offset < delivered_bytes_)
+        paused_ranges_.pop_front();
       run_handler([&] { handle_message(bytes.subspan(offset + message_prefix_bytes, length)); });
       offset += message_prefix_bytes + length;
     } else {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <optional>
 
 #include "common/bytes.h"
@@ -60,6 +61,11 @@ class Stream : public std::enable_shared_from_this<Stream> {
   // Runs once, last. A client gets the server's status, or the reason why there is none.
   virtual void handle_close(const Status& /*status*/) {}
 
+  // During handle_message: when the message arrived if it has waited for resume_input, and otherwise `now`.
+  TimePoint get_arrival_time(TimePoint now) const {
+    return paused_ranges_.empty() ? now : paused_ranges_.front().arrival_time;
+  }
+
   template <typename Derived>
   std::shared_ptr<Derived> share_as() {
     return std::static_pointer_cast<Derived>(shared_from_this());
@@ -69,7 +75,14 @@ class Stream : public std::enable_shared_from_this<Stream> {
   friend class Connection;
   friend struct SessionCallbacks;
 
+  // Input that arrived at about the same time, and was not delivered then because of a pause.
+  struct PausedRange {
+    uint64_t end_offset = 0;
+    TimePoint arrival_time;
+  };
+
   bool accepts_input() const;
+  void record_paused_input();
   void run_handler(const auto& handler);
   void start_stream();
   void receive_bytes(ByteView bytes);
@@ -93,6 +106,9 @@ class Stream : public std::enable_shared_from_this<Stream> {
   Bytes input_;
   size_t input_offset_ = 0;
   size_t unacknowledged_bytes_ = 0;  // Received, and not yet returned to the flow-control window.
+  uint64_t received_bytes_ = 0;
+  uint64_t delivered_bytes_ = 0;
+  std::list<PausedRange> paused_ranges_;
   bool is_paused_ = false;
   bool is_input_end_pending_ = false;
 

@@ -22,8 +22,7 @@ constexpr size_t get_call_weight(size_t request_bytes) { return 1 + request_byte
 
 // One party's use of this replica, over all of its connections and keys.
 struct CallerUsage {
-  explicit CallerUsage(uint64_t calls_per_second)
-      : rate_limiter(calls_per_second), congestion_limiter(calls_per_second) {}
+  explicit CallerUsage(uint64_t calls_per_second) : rate_limiter(calls_per_second) {}
 
   http2::Quota quota{http2::QuotaLimits()};
   SubmitCredits::Account submit_account;
@@ -32,8 +31,6 @@ struct CallerUsage {
   std::atomic<size_t> stream_count = 0;
   std::atomic<size_t> active_call_count = 0;
   http2::RateLimiter rate_limiter;
-  // Of read queries, weighted by the backlog of the replica thread.
-  http2::RateLimiter congestion_limiter;
   WorkerPool::FairShare worker_share;
 };
 

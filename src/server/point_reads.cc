@@ -30,9 +30,7 @@ void handle_get_balance(ServiceContext& /*context*/,
   BalanceQuery query = authorize_query(call.get_caller(), from_proto(call.get_request()));
   auto callback =
       call.create_callback<BalanceAnswer>([](const BalanceAnswer& answer) { return to_proto(answer); });
-  call.post_request([query = std::move(query), callback = std::move(callback)](Replica& replica) mutable {
-    replica.read_balance(std::move(query), std::move(callback));
-  });
+  call.post_read(&Replica::read_balance, std::move(query), std::move(callback));
 }
 
 void handle_get_status(ServiceContext& /*context*/,
@@ -44,10 +42,7 @@ void handle_get_status(ServiceContext& /*context*/,
     authorize_answer(caller, query, answer);
     return to_proto(answer);
   });
-  call.post_request(
-      [query = authorize_query(caller, query), callback = std::move(callback)](Replica& replica) mutable {
-        replica.read_status(std::move(query), std::move(callback));
-      });
+  call.post_read(&Replica::read_status, authorize_query(caller, query), std::move(callback));
 }
 
 }  // namespace

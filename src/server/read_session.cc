@@ -9,15 +9,6 @@ namespace {
 constexpr size_t max_read_request_bytes = max_read_query_count * 512;
 constexpr size_t max_unsent_bytes = size_t{256} << 10;
 
-// Members poll most when writes are slow. So their read rates fall as the replica thread falls behind.
-size_t compute_congestion_weight(const ServiceContext& context) {
-  if (!context.submit_credits.has_backlog()) return 0;
-  constexpr Duration delay_per_level = std::chrono::milliseconds(4);
-  constexpr size_t max_level = 6;
-  const size_t level = std::min<size_t>(context.handoff_delay.load() / delay_per_level, max_level);
-  return level * level;
-}
-
 }  // namespace
 
 // It counts as an active call until its last answer is encoded.
@@ -66,25 +57,10 @@ void ReadSession::handle_message(ByteView message) {
     request->queries.push_back(capture_error([&] { return from_proto(query); }));
   open_query_count_ += query_count;
   is_throttled_ = true;
-  const Duration congestion_delay = limit_congesting_queries(*request);
   // Each query counts as a call. The first delays this request, and the others delay later ones.
-  run_when_permitted(
-      request->call_weight, [this, request] { start_request(request); }, congestion_delay);
+  run_when_permitted(request->call_weight, [this, request] { start_request(request); });
   usage_.rate_limiter.reserve_events(query_count - 1, request->arrival_time);
   advance_stream();
-}
-
-Duration ReadSession::limit_congesting_queries(OpenRequest& request) {
-  constexpr size_t min_admitted_count = 8;
-  const size_t weight = compute_congestion_weight(context_);
-  const Duration delay =
-      usage_.congestion_limiter.reserve_events(request.queries.size() * weight, request.arrival_time);
-  if (delay == Duration::zero()) return delay;
-  static const Error error(ErrorCode::overloaded, "too many reads while the replica has a backlog of writes");
-  const size_t admitted_count = std::max(min_admitted_count, max_read_query_count / (1 + weight));
-  for (size_t offset = admitted_count; offset < request.queries.size(); ++offset)
-    request.queries[offset] = error;
-  return delay;
 }
 
 void ReadSession::handle_input_end() {
@@ -120,12 +96,10 @@ void ReadSession::start_query(const std::shared_ptr<OpenRequest>& request, size_
       std::visit([&](auto& value) { self->add_answer(*request, offset, std::move(value)); }, answer);
     });
   };
-  post_request([query = std::get<ReadQuery>(std::move(result)),
-                post_answer = std::move(post_answer)](Replica& replica) mutable {
-    if (auto* balance_query = std::get_if<BalanceQuery>(&query))
-      return replica.read_balance(std::move(*balance_query), std::move(post_answer));
-    replica.read_status(std::get<StatusQuery>(std::move(query)), std::move(post_answer));
-  });
+  auto& query = std::get<ReadQuery>(result);
+  if (auto* balance_query = std::get_if<BalanceQuery>(&query))
+    return post_read(&Replica::read_balance, std::move(*balance_query), std::move(post_answer));
+  post_read(&Replica::read_status, std::get<StatusQuery>(std::move(query)), std::move(post_answer));
 }
 
 void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnswer answer) {

@@ -19,8 +19,6 @@ class ReadSession final : public ServerCall {
   void handle_input_end() override;
   void handle_output_drained() override { advance_stream(); }
 
-  // If the caller exceeds its read rate under congestion, refuses most queries. Returns the request's delay.
-  Duration limit_congesting_queries(OpenRequest& request);
   void start_request(const std::shared_ptr<OpenRequest>& request);
   void start_query(const std::shared_ptr<OpenRequest>& request, size_t offset);
   void add_answer(const OpenRequest& request, size_t offset, ReadAnswer answer);

@@ -29,7 +29,8 @@ class ReplicaHost : private Environment {
   void post_request(Request request);
   std::shared_ptr<const Configuration> get_configuration() const;
   const PeerTransport& get_transport() const { return transport_; }
-  // Only on the replica thread.
+  // Both only on the replica thread.
+  Replica& get_replica() { return *replica_; }
   void schedule_callback(Duration delay, Completion callback) override;
 
  private:

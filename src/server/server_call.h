@@ -18,6 +18,9 @@ class ServerCall : public http2::Stream {
   // As of the start of the call. Thread-safe.
   const Caller& get_caller() const { return *caller_; }
   void post_request(ReplicaHost::Request request) { loop_.post_request(std::move(request)); }
+  void post_read(auto method, auto query, auto callback) {
+    loop_.post_read(*caller_, method, std::move(query), std::move(callback));
+  }
 
  protected:
   // Governance may have rotated the key or suspended the member since the call started.
@@ -25,9 +28,9 @@ class ServerCall : public http2::Stream {
 
   // Runs `task` once the party's call rate permits `call_count` more, unless the call has ended by then.
   // A refusal would cost as much as an answer, and would let a polling loop run faster.
-  void run_when_permitted(size_t call_count, const auto& task, Duration min_delay = {}) {
+  void run_when_permitted(size_t call_count, const auto& task) {
     const http2::TimePoint now = http2::Clock::now();
-    const Duration delay = std::max(min_delay, usage_.rate_limiter.reserve_events(call_count, now));
+    const Duration delay = usage_.rate_limiter.reserve_events(call_count, now);
     if (delay == Duration::zero()) return task();
     context_.metrics.count_event("call_throttled");
     get_loop().schedule_task(now + delay, [self = shared_from_this(), task] {

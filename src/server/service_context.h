@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/read_scheduler.h"
 #include "server/replica_host.h"
 #include "server/signature_cache.h"
 
@@ -20,8 +21,11 @@ struct ServiceContext {
   std::atomic<size_t> active_request_count = 0;
   // The replica's, as of its latest request.
   std::atomic<FormatVersion> format_version = initial_format_version;
-  // How long the latest requests waited for the replica thread.
-  std::atomic<Duration> handoff_delay{};
+  // Only for the replica thread.
+  ReadScheduler read_scheduler{{.get_time = &std::chrono::steady_clock::now,
+                                .schedule_task = std::bind_front(&ReplicaHost::schedule_callback, &host),
+                                .has_write_backlog = [this] { return submit_credits.has_backlog(); }},
+                               config.replica.read_timeout};
   // Gets each status before a client does, so that the monitoring pages never show an older one.
   std::function<void(const ReplicaStatus&)> record_status;
 

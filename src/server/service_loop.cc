@@ -16,16 +16,16 @@ ServiceLoop::Handoff& ServiceLoop::get_handoff() {
   if (handoff_) return *handoff_;
   handoff_ = std::make_shared<Handoff>();
   event_loop_.defer_task([this] {
-    context_.host.post_request([&context = context_, handoff = std::exchange(handoff_, nullptr),
-                                post_time = http2::Clock::now()](Replica& replica) {
-      context.handoff_delay.store(get_elapsed_time(post_time), std::memory_order_relaxed);
-      context.format_version.store(replica.get_format_version(), std::memory_order_relaxed);
-      if (!handoff->submissions.empty()) {
-        context.metrics.record_stage("intake", get_elapsed_time(handoff->arrival_time));
-        replica.submit_batches(handoff->submissions);
-      }
-      for (const ReplicaHost::Request& request : handoff->requests) request(replica);
-    });
+    context_.host.post_request(
+        [&context = context_, handoff = std::exchange(handoff_, nullptr)](Replica& replica) {
+          context.format_version.store(replica.get_format_version(), std::memory_order_relaxed);
+          if (!handoff->submissions.empty()) {
+            context.metrics.record_stage("intake", get_elapsed_time(handoff->arrival_time));
+            replica.submit_batches(handoff->submissions);
+          }
+          for (const ReplicaHost::Request& request : handoff->requests) request(replica);
+          context.read_scheduler.add_reads(handoff->reads);
+        });
   });
   return *handoff_;
 }

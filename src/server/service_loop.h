@@ -17,6 +17,17 @@ class ServiceLoop {
   http2::EventLoop& get_event_loop() const { return event_loop_; }
 
   void post_request(ReplicaHost::Request request);
+  // Calls `method` of the replica once the ReadScheduler gives `caller` a turn.
+  template <typename Query, typename Answer>
+  void post_read(const Caller& caller, void (Replica::*method)(Query, Callback<Answer>), Query query,
+                 std::type_identity_t<Callback<Answer>> callback) {
+    auto start_read = [&host = context_.host, method, query = std::move(query),
+                       callback = std::move(callback)](const Error* error) mutable {
+      if (error != nullptr) return callback(*error);
+      (host.get_replica().*method)(std::move(query), std::move(callback));
+    };
+    get_handoff().reads.push_back({caller.usage.get(), std::move(start_read)});
+  }
   // The first `arrival_time` of each iteration is a sample of the stage `intake`.
   void post_submission(Submission submission, http2::TimePoint arrival_time);
 
@@ -24,6 +35,7 @@ class ServiceLoop {
   struct Handoff {
     std::vector<Submission> submissions;
     std::vector<ReplicaHost::Request> requests;
+    std::vector<ReadScheduler::Read> reads;
     http2::TimePoint arrival_time;
   };
 

@@ -12,6 +12,9 @@ constexpr size_t max_inline_bytes = size_t{24} << 10;
 constexpr size_t max_iteration_bytes = size_t{1} << 20;
 // Of one member. Their transfers are not yet charged.
 constexpr size_t max_worker_job_count = 8;
+// Later batches overtake a refused one. So a member with so few streams, and a large batch, as of a file,
+// only wait.
+constexpr size_t max_ordered_stream_count = 8;
 // Another thread may return a member's credit.
 constexpr auto credit_poll_interval = std::chrono::milliseconds(1);
 
@@ -36,13 +39,30 @@ SharedBatch parse_own_batch(const Caller& caller, v1::SubmitRequest& request) {
 bool SubmitQueue::try_add_job(const SharedSubmitJob& job) {
   CallerUsage& usage = *job->caller->usage;
   if (usage.submit_account.waiting_bytes >= SubmitCredits::max_waiting_bytes) return false;
-  job->waiting_bytes = job->request.batch().size() + signature_credit_bytes;
-  usage.submit_account.waiting_bytes += job->waiting_bytes;
   MemberQueue& queue = queues_[&usage];
+  const size_t waiting_bytes = job->request.batch().size() + signature_credit_bytes;
+  const bool is_refusable = usage.stream_count > max_ordered_stream_count &&
+                            waiting_bytes + get_uncompressed_bytes(job->request) <= max_inline_bytes;
+  if (is_refusable && !queue.backlog_limit.try_admit_batch(queue.open_job_count, job->arrival_time))
+    return false;
+  job->waiting_bytes = waiting_bytes;
+  usage.submit_account.waiting_bytes += waiting_bytes;
+  ++queue.open_job_count;
   if (queue.jobs.empty()) active_queues_.push_back(&queue);
   queue.jobs.push_back(job);
   if (!std::exchange(is_admission_deferred_, true)) loop_.defer_task([this] { admit_jobs(); });
   return true;
+}
+
+void SubmitQueue::finish_job(const SubmitJob& job, const SubmitUpdate& final_update) {
+  CallerUsage& usage = *job.caller->usage;
+  context_.submit_credits.release_credit(usage.submit_account, job.admitted_bytes);
+  MemberQueue& queue = queues_[&usage];
+  --queue.open_job_count;
+  if (final_update.receipts.empty()) return;
+  const http2::TimePoint now = http2::Clock::now();
+  queue.backlog_limit.record_receipt(
+      final_update.receipts.front().is_replay ? std::nullopt : std::optional(now - job.arrival_time), now);
 }
 
 void SubmitQueue::admit_jobs() {
@@ -95,7 +115,7 @@ bool SubmitQueue::try_admit_job(MemberQueue& queue, http2::TimePoint now) {
   if (is_abandoned) {
     context_.metrics.count_event("abandoned_batch_dropped");
     job->owner->handle_checked_job(
-        *job, Error(ErrorCode::unavailable, "timeout_ms passed before the batch was admitted"));
+        *job, Error(ErrorCode::unavailable, "the batch was not admitted in time for its timeout_ms"));
   } else if (credit_bytes <= max_inline_bytes) {
     small_jobs_.push_back(std::move(job));
   } else {

@@ -17,6 +17,8 @@ constexpr size_t receipt_response_bytes = 2048;
 constexpr size_t replayed_transfer_work_bytes = 8192;
 constexpr uint32_t overload_retry_delay_ms = 100;
 constexpr auto min_expiry_interval = std::chrono::milliseconds(10);
+// A batch that leaves a backlog just before its timeout would be executed, but answered too late.
+constexpr Duration max_answer_margin = std::chrono::milliseconds(250);
 constexpr uint32_t updates_per_stage_sample = 61;
 
 size_t count_receipts(const SubmitUpdate& update) {
@@ -138,7 +140,8 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   }
   waiting_bytes_ += job->waiting_bytes;
   if (job->request.timeout_ms() == 0) return;
-  job->deadline = now + std::chrono::milliseconds(job->request.timeout_ms());
+  const Duration timeout = std::chrono::milliseconds(job->request.timeout_ms());
+  job->deadline = get_arrival_time(now) + timeout - std::min(timeout / 4, max_answer_margin);
   schedule_expiry(job->deadline);
 }
 
@@ -253,8 +256,7 @@ void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
   }
   if (update.is_final) {
     if (!job.is_probe) metrics.count_batch_result(classify_result(update));
-    if (job.admitted_bytes > 0)
-      context_.submit_credits.release_credit(job.caller->usage->submit_account, job.admitted_bytes);
+    if (job.waiting_bytes > 0) queue_.finish_job(job, update);
     --context_.active_request_count;
     open_jobs_.erase(job.position);
   }

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "common/error.h"
+#include "common/types.h"
+#include "pipeline/fair_queue.h"
+
+namespace lemark {
+
+// Starts the clients' reads on the replica thread, in short slices between its other tasks. Parties take
+// turns. Members poll most when writes are slow, so reads are paced while writes have a backlog.
+class ReadScheduler {
+ public:
+  using TimePoint = std::chrono::steady_clock::time_point;
+  struct Read {
+    const void* party = nullptr;
+    // With an error, the read must fail instead of starting.
+    std::function<void(const Error* error)> start;
+    TimePoint arrival_time;
+  };
+  struct Dependencies {
+    std::function<TimePoint()> get_time;
+    std::function<void(Duration delay, std::function<void()> task)> schedule_task;
+    std::function<bool()> has_write_backlog;
+  };
+
+  static constexpr size_t slice_read_count = 128;
+  static constexpr size_t paced_read_count = 16;
+  static constexpr Duration pacing_interval = std::chrono::milliseconds(4);
+
+  // A read that has waited for `timeout` fails with `overloaded`.
+  ReadScheduler(Dependencies dependencies, Duration timeout)
+      : dependencies_(std::move(dependencies)), timeout_(timeout) {}
+
+  void add_reads(std::span<Read> reads);
+
+ private:
+  void run_slice();
+
+  const Dependencies dependencies_;
+  const Duration timeout_;
+  FairQueue<const void*, Read> queue_;
+  bool is_slice_scheduled_ = false;
+  TimePoint pacing_end_time_;
+};
+
+}  // namespace lemark
