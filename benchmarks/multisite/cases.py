@@ -18,6 +18,7 @@ class Case:
     lag: int = 0  # A follower misses this many transfers before the load, and returns at fault_start.
     fill_rate: int = 150_000  # The rate of those transfers.
     capacity: int = 0  # If not 0, the fault is a load of OVERLOAD_FACTOR times this rate.
+    burst_factor: int = 0  # If not 0, the fault is this multiple of the load.
     fault: str = ""  # A key of faults.ACTIONS. With none, fault_start can mark a fault from outside.
     target: str = "leader"
     fault_start: int = 0  # Seconds into the load; 0 for a case without a fault.
@@ -42,7 +43,8 @@ CASES = {
     "T3": replace(BATCHED, rates=(25_000, 50_000, 100_000, 150_000), bench_options=(("payload", "random"),)),
     "T4-steady": Case(duration=600),
     "T4-site-lost": Case(duration=600, lost_site="a"),
-    "T4-bulk-files": Case(bench_options=(("bulk-transfers", "50000"),)),
+    "T4-bulk-files": Case(bench_options=(("bulk-transfers", "250000"),)),
+    "T4-old-receipts": Case(bench_options=(("read-kind", "old-receipt"), ("read-fraction", "0.286"))),
     **{f"T5-{target}-{fault}": replace(FAILOVER, target=target, fault=fault)
        for target in ("leader", "follower", "site") for fault in ("killed", "paused")},
     "T5-handover": replace(FAILOVER, fault="handover"),
@@ -50,6 +52,7 @@ CASES = {
        for target in ("leader", "follower") for fault in ("slow-sync", "starved")},
     "T7-all-members": OVERLOAD,
     "T7-one-member": replace(OVERLOAD, bench_options=(("surge-member", "bank01"),)),
+    "T7-burst": Case(duration=30, fault_start=10, fault_duration=2, burst_factor=10),
     "T7-outage": replace(OUTAGE, fault_duration=10),
     "T7-leader-killed": Case(fault="killed", fault_start=10),
     "T8-restart": replace(OUTAGE, duration=30, fault_duration=2),

@@ -22,8 +22,8 @@ def list_local_members(run: Run) -> list[int]:
 def build_load_options(run: Run) -> Report:
     case = run.point.case
     options: Report = {"traffic": case.traffic, "rate": run.point.load, "duration": case.duration}
-    if case.capacity:
-        options |= {"surge-rate": OVERLOAD_FACTOR * case.capacity - run.point.load,
+    if surge_total := OVERLOAD_FACTOR * case.capacity or case.burst_factor * run.point.load:
+        options |= {"surge-rate": surge_total - run.point.load,
                     "surge-start": case.fault_start,
                     "surge-duration": case.get_fault_end() - case.fault_start}
     return options | dict(case.bench_options)

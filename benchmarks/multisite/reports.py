@@ -14,6 +14,7 @@ from multisite.deployment import find_leader
 NORMAL_P99_FACTOR = 2
 MAX_NORMAL_P99_MS = 1000
 FINAL_SECONDS = 5
+BACKLOG_GOODPUT_FACTOR = 1.25
 SUMMED_KEYS = ("offered_count", "receipted_count", "rejected_count", "missed_count", "missed_read_count",
                "resubmission_count", "connection_count", "open_connection_count", "account_count")
 
@@ -56,6 +57,17 @@ def summarize_site(generators: list[Report]) -> Report:
     return transfers | {"read_p99_ms": reads["p99_ms"], "read_max_ms": reads["max_ms"]}
 
 
+def measure_drain(case: Case, timeline: Timeline) -> Report:
+    """The backlog is served in the last second whose goodput is well above that before the fault."""
+    min_goodput = BACKLOG_GOODPUT_FACTOR * timeline.summarize_range(0, case.fault_start)["goodput"]
+    seconds = [second for second in range(case.fault_start, case.duration)
+               if timeline.summarize_range(second, second + 1)["goodput"] > min_goodput]
+    if len(seconds) < 2:
+        return {}
+    return {"drain_goodput": timeline.summarize_range(seconds[0], seconds[-1])["goodput"],
+            "drained_seconds": seconds[-1] + 1 - case.fault_start}
+
+
 def summarize_fault(case: Case, generators: list[Report], site_timelines: list[Timeline]) -> Report:
     """`recovery_seconds` counts from the start of the fault, and is None if the load ends before that."""
     def get_p99_ms(start: int, end: int) -> float:
@@ -73,6 +85,8 @@ def summarize_fault(case: Case, generators: list[Report], site_timelines: list[T
         "fault_goodput": Timeline(generators).summarize_range(*fault_range)["goodput"],
         "recovery_seconds": recovery_second - case.fault_start if recovery_second < case.duration else None,
         "receipt_gap_ms": round(min(generator["receipt_gap_max_ms"] for generator in generators))}
+    if case.target == "all" or case.capacity or case.burst_factor:
+        figures |= measure_drain(case, Timeline(generators))
     if case.target == "all":
         figures["first_receipt_ms"] = figures["receipt_gap_ms"] - 1000 * case.fault_duration
     if surge_member := dict(case.bench_options).get("surge-member"):
@@ -102,7 +116,9 @@ def merge_generator_reports(case: Case, generators: list[Report]) -> Report:
     monitor = next(generator for generator in generators if generator["validator_verdict"] != "none")
     members = {name: merge_latencies([member]) | {"site": generator["site"]}
                for generator in generators for name, member in generator["members"].items()}
+    small_members = sorted(members)[len(members) * 3 // 4:]
     return report | {
+        "small_member_p99_ms": max(members[name]["p99_ms"] for name in small_members),
         "validator_lag_p99_ms": monitor["validator_lag_p99_ms"],
         "generator_cores": round(sum(generator["generator_cores"] for generator in generators), 1),
         "limited_generator_count": sum(bool(generator["generator_limits"]) for generator in generators),

@@ -10,12 +10,12 @@ from harness.common import Report, print_run
 from multisite.run import Point
 
 P99_LIMIT_MS = 50
-MAXIMIZED_KEYS = ("goodput", "fault_goodput", "final_goodput", "tail_length")
+MAXIMIZED_KEYS = ("goodput", "fault_goodput", "drain_goodput", "final_goodput", "tail_length")
 MINIMIZED_KEYS = (
     "p50_ms", "p99_ms", "max_ms", "read_p99_ms", "missed_count", "new_term_count", "initial_p99_ms",
     "fault_p99_ms", "recovery_seconds", "other_members_p99_ms", "first_receipt_ms", "caught_up_seconds",
     "voting_seconds", "first_certificate_ms", "bulk_file_max_ms", "echo_p99_ms", "max_stolen_cores",
-    "limited_generator_count")
+    "drained_seconds", "small_member_p99_ms", "limited_generator_count")
 
 
 def summarize_reports(reports: list[Report]) -> Report:

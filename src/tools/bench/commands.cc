@@ -42,7 +42,7 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
                      "Seconds of the surge");
   command.add_option("--surge-member", options.surge_member,
                      "The member that sends the surge (default: all)");
-  add_bounded_option(command, "--bulk-transfers", options.bulk_transfer_count, 0, 100'000,
+  add_bounded_option(command, "--bulk-transfers", options.bulk_transfer_count, 0, 1'000'000,
                      "Transfers in each bulk file, which one member submits at once in addition to --rate");
   add_bounded_option(command, "--bulk-interval", options.bulk_interval_seconds, 0.01, max_bench_seconds,
                      "Seconds between bulk files");
@@ -88,7 +88,8 @@ void register_bench_commands(CLI::App& app) {
                      "Partial batches per connection and commit latency");
   add_bounded_option(command, "--read-fraction", options->read_fraction, 0.0, 0.9999,
                      "Share of reads among all requests; they are in addition to --rate");
-  add_enum_option(command, "--read-kind", options->read_kind, {"mixed", "balance", "status", "receipt"},
+  add_enum_option(command, "--read-kind", options->read_kind,
+                  {"mixed", "balance", "status", "receipt", "old-receipt"},
                   "What reads ask for; mixed is half balance and half status");
   add_bounded_option(command, "--accounts", options->account_count, 2, 100'000'000,
                      "New accounts to open and fund before the run");

@@ -107,7 +107,8 @@ void MemberPool::create_clients(const BenchOptions& options, const std::vector<I
     ClientOptions client_options{.timeout = timeout,
                                  .max_batch_size = max_batch_size,
                                  .pipeline_depth = options.pipeline_depth,
-                                 .compress_batches = !options.send_uncompressed};
+                                 .compress_batches = !options.send_uncompressed,
+                                 .max_queue_bytes = SIZE_MAX};  // LoadRunner limits the memory.
     if (recorder_) client_options.on_pending = std::bind_front(&Recorder::record_pending, &*recorder_, name);
     return std::make_unique<Client>(members_[index].context, name, key, client_options);
   };

@@ -7,7 +7,7 @@ namespace lemark {
 
 constexpr double max_bench_seconds = 86'400;
 
-enum class ReadKind : uint8_t { mixed, balance, status, receipt };
+enum class ReadKind : uint8_t { mixed, balance, status, receipt, old_receipt };
 
 enum class Traffic : uint8_t { custom, bank, batched };
 

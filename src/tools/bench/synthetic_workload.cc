@@ -86,7 +86,7 @@ class SyntheticWorkload final : public Workload {
           const auto amount_minor =
               static_cast<uint64_t>(10 + 8 * std::sqrt(debit_count)) * max_transfer_amount_minor;
           account.apply_settlement(static_cast<int64_t>(amount_minor), 1);
-          return TransferRequest{.reference = fmt::format("{}-fund-{}", run_id_, index),
+          return TransferRequest{.reference = format_funding_reference(index),
                                  .debtor_account = members_.get_member(account.member_index).name,
                                  .creditor_account = account.name,
                                  .amount_minor = amount_minor};
@@ -203,6 +203,10 @@ class SyntheticWorkload final : public Workload {
     return accounts_[rank_distribution_(generator) * members_.get_member_count() + member_index];
   }
 
+  std::string format_funding_reference(size_t account_index) const {
+    return fmt::format("{}-fund-{}", run_id_, account_index);
+  }
+
   std::string generate_reference(uint64_t number, RandomGenerator& generator) const {
     if (!options_.has_uuid_references) return fmt::format(FMT_COMPILE("{}-{}"), run_id_, number);
     std::string reference;
@@ -239,9 +243,16 @@ class SyntheticWorkload final : public Workload {
     ReadKind kind = options_.read_kind;
     if (kind == ReadKind::mixed) kind = generator() % 2 == 0 ? ReadKind::balance : ReadKind::status;
     if (kind == ReadKind::balance) return runner.send_balance_read(offset, account.member_index, account);
+    if (kind == ReadKind::old_receipt) {
+      const size_t index = generator() % accounts_.size();
+      const size_t member_index = accounts_[index].member_index;
+      ReferenceKey key{members_.get_member(member_index).name, format_funding_reference(index)};
+      return runner.send_status_read(offset, member_index, {.key = std::move(key), .include_receipt = true},
+                                     true);
+    }
     ReferenceKey key{members_.get_member(account.member_index).name,
                      runner.get_receipted_reference(account.member_index)};
-    if (key.reference.empty()) key.reference = fmt::format("{}-fund-{}", run_id_, account.member_index);
+    if (key.reference.empty()) key.reference = format_funding_reference(account.member_index);
     runner.send_status_read(offset, account.member_index,
                             {.key = std::move(key), .include_receipt = kind == ReadKind::receipt}, true);
   }
