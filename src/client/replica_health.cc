@@ -6,6 +6,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration refusal_duration = 500ms;
+// Moving a replica's clients costs handshakes and resends, and doubles the load of its neighbour. A burst or
+// the stall of one link ends sooner than this.
+constexpr Duration min_slowness_duration = 300ms;
 // A suspension doubles if the replica is slow again within its duration.
 constexpr Duration min_suspension_duration = 4s;
 constexpr Duration max_suspension_duration = 32s;
@@ -72,7 +75,10 @@ void ReplicaHealth::finish_poll(ReplicaId replica, const ReplicaStatus* status, 
                                    : std::min(state.leader_mismatch_time, now);
   const bool is_cut_off =
       leader != no_replica && replicas_[leader].answered_poll_time > state.leader_mismatch_time;
-  const bool is_lagging = status->commit_index < std::min(state.required_commit_index, commit_index_);
+  state.lag_start_time = status->commit_index < std::min(state.required_commit_index, commit_index_)
+                             ? std::min(state.lag_start_time, now)
+                             : TimePoint::max();
+  const bool is_lagging = state.lag_start_time <= now - min_slowness_duration;
   if (is_lagging && !state.is_unhealthy) suspend_replica(replica, now);
   state.is_unhealthy = is_lagging || is_cut_off || status->role == "recovering";
 
@@ -91,8 +97,21 @@ void ReplicaHealth::record_refusal(ReplicaId replica, TimePoint now) {
 
 // After a stall, the ledger gets as long again to commit its backlog.
 bool ReplicaHealth::record_delay(ReplicaId replica, TimePoint start_time, TimePoint now) {
-  return progress_time_ - std::max(progress_start_time_, start_time) >= (now - start_time) / 2 &&
-         now - progress_time_ <= max_progress_gap / 2 && suspend_replica(replica, now);
+  if (progress_time_ - std::max(progress_start_time_, start_time) < (now - start_time) / 2 ||
+      now - progress_time_ > max_progress_gap / 2) {
+    return false;
+  }
+  ReplicaState& state = replicas_[replica];
+  if (start_time - std::exchange(state.last_delay_time, now) > min_slowness_duration)
+    state.delay_start_time = start_time;
+  return now - state.delay_start_time >= min_slowness_duration && suspend_replica(replica, now);
+}
+
+bool ReplicaHealth::has_unconfirmed_lag(TimePoint now) const {
+  return std::ranges::any_of(replicas_, [&](const ReplicaState& state) {
+    return state.lag_start_time <= now && now - state.lag_start_time <= 2 * min_slowness_duration &&
+           now >= state.suspension_expiry_time;
+  });
 }
 
 bool ReplicaHealth::suspend_replica(ReplicaId replica, TimePoint now) {

@@ -35,6 +35,8 @@ class ReplicaHealth {
   bool record_delay(ReplicaId replica, TimePoint start_time, TimePoint now);
 
   ReplicaSet get_failing_voters(TimePoint now) const;
+  // Whether further polls must show if a replica's lag lasts.
+  bool has_unconfirmed_lag(TimePoint now) const;
   // The least one among `replicas`, or Duration::max() if none has answered.
   Duration get_round_trip(ReplicaSet replicas) const;
 
@@ -46,6 +48,10 @@ class ReplicaHealth {
     LogIndex commit_index = 0;
     Duration round_trip = Duration::max();
     TimePoint leader_mismatch_time = TimePoint::max();  // Since then it has not named the majority's leader.
+    TimePoint lag_start_time = TimePoint::max();  // Since then each answer has been behind the majority.
+    // A series of unanswered batches.
+    TimePoint delay_start_time;
+    TimePoint last_delay_time;
     bool is_unhealthy = false;
     TimePoint refusal_expiry_time;
     TimePoint suspension_expiry_time;

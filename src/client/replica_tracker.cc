@@ -93,8 +93,8 @@ bool ReplicaTracker::is_idle(TimePoint now) const { return now - activity_time_.
 
 std::vector<ReplicaId> ReplicaTracker::start_polls(TimePoint now) {
   const std::lock_guard lock(mutex_);
-  const bool is_urgent =
-      poll_request_time_.load() >= last_poll_time_ || poll_round_count_ < initial_poll_round_count;
+  const bool is_urgent = poll_request_time_.load() >= last_poll_time_ ||
+                         poll_round_count_ < initial_poll_round_count || health_.has_unconfirmed_lag(now);
   const Duration urgent_interval =
       min_poll_interval * (now - search_start_time_ < poll_slowdown_time ? 1 : 2);
   if (now - last_poll_time_ < (is_urgent ? urgent_interval : max_poll_interval)) return {};

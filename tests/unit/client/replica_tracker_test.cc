@@ -83,12 +83,31 @@ TEST_F(ReplicaTrackerTest, ClientsLeaveASilentSiteAndReturnToIt) {
   EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
 }
 
+bool report_lag_of_r1(ReplicaStatus& status) {
+  if (status.id == 1) status.commit_index -= 10;
+  return true;
+}
+
+TEST_F(ReplicaTrackerTest, BriefLagsAndDelaysMoveNoClient) {
+  for (int count = 0; count < 3; ++count) {
+    run_polls(1s);
+    run_polls(200ms, report_lag_of_r1);
+    EXPECT_FALSE(tracker_.record_delay(1, now_ - 200ms, now_));
+    EXPECT_THAT(list_origins(), ElementsAre(0, 1, 0, 1));
+  }
+}
+
+TEST_F(ReplicaTrackerTest, SeriesOfBriefDelaysSuspendsReplica) {
+  run_polls(1s);
+  for (const bool is_suspended : {false, false, true}) {
+    run_polls(120ms);
+    EXPECT_EQ(tracker_.record_delay(1, now_ - 100ms, now_), is_suspended);
+  }
+}
+
 TEST_F(ReplicaTrackerTest, LaggingReplicaIsAvoidedForLongerEachTime) {
   for (const Duration suspension : {4s, 8s}) {
-    run_polls(200ms, [](ReplicaStatus& status) {
-      if (status.id == 1) status.commit_index -= 10;
-      return true;
-    });
+    run_polls(500ms, report_lag_of_r1);
     run_polls(suspension - 300ms);
     EXPECT_THAT(list_origins(), ElementsAre(0, 0, 0, 0));
     run_polls(400ms);
