@@ -11,6 +11,8 @@ constexpr int silence_expiry_duration = 4;
 // Concurrent barriers start at least this far apart, and further if the oldest is overdue.
 constexpr Duration min_start_interval = std::chrono::milliseconds(1);
 constexpr int starts_per_barrier_age = 12;
+// A barrier costs two messages per peer, so on average one starts per checkpoint interval, with this burst.
+constexpr int max_start_burst_count = 8;
 
 }  // namespace
 
@@ -98,7 +100,8 @@ void ReadBarrier::start_barrier() {
     const Duration age = last_start_time_ - barriers_.front().start_time;
     const Duration interval = std::max(min_start_interval, age / starts_per_barrier_age);
     const Duration start_time =
-        last_start_time_ + std::min(interval, runtime_.options.heartbeat_interval / 2);
+        std::max(last_start_time_ + std::min(interval, runtime_.options.heartbeat_interval / 2),
+                 start_repayment_time_ - runtime_.options.checkpoint_interval * max_start_burst_count);
     if (now < start_time) return start_timer_.schedule_wakeup(runtime_, start_time);
   }
   const LogIndex commit_index = consensus_.get_commit_id().index;
@@ -113,6 +116,8 @@ void ReadBarrier::start_barrier() {
   if (now - std::exchange(last_start_time_, now) >
       runtime_.options.election_timeout * silence_expiry_duration)
     silence_start_times_ = {};
+  if (!barriers_.empty())
+    start_repayment_time_ = std::max(start_repayment_time_, now) + runtime_.options.checkpoint_interval;
   suspend_newest_barrier();
   Barrier& barrier = barriers_.emplace_back(Barrier{++last_nonce_, now});
   for (Read& read : std::exchange(waiting_reads_, {})) {

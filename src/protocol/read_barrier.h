@@ -92,6 +92,7 @@ class ReadBarrier : public Component {
   // A new commit or a tick makes every barrier need a check.
   std::optional<EntryId> checked_commit_id_;
   Duration last_start_time_{};
+  Duration start_repayment_time_{};  // Of the token bucket of concurrent barriers.
   Duration next_request_time_{};
   WakeupTimer start_timer_;
   // The time of each peer's oldest request without a later reply, during a series of barriers.
