@@ -5,7 +5,7 @@
 namespace lemark {
 namespace {
 
-// Per sender. A sender at a limit loses its new blocks, so the limits also bound the rate at which blocks
+// Per route. A route at a limit loses its new blocks, so the limits also bound the rate at which blocks
 // that no frame names are verified.
 constexpr size_t max_memory_bytes = size_t{32} << 20;
 constexpr size_t max_unverified_bytes = size_t{12} << 20;
@@ -33,89 +33,105 @@ SharedBlock make_verified_block(SharedBytes compressed, std::vector<SharedBatch>
       VerifiedBlock{std::move(compressed), digest, std::move(batches), memory_bytes});
 }
 
-bool BlockCache::is_suspended(const Sender& sender) const {
-  return sender.memory_bytes >= max_memory_bytes || runtime_.get_time() < sender.resume_time;
+bool BlockCache::is_suspended(const Route& route) const {
+  return route.memory_bytes >= max_memory_bytes || runtime_.get_time() < route.resume_time;
 }
 
-bool BlockCache::has_unused_blocks(ReplicaId sender) const {
-  return senders_.at(sender).memory_bytes >= max_memory_bytes / 16;
+bool BlockCache::has_unused_blocks(ReplicaId origin) const {
+  return std::ranges::any_of(routes_.at(origin), [](const auto& entry) {
+    return entry.second.memory_bytes >= max_memory_bytes / 16;
+  });
 }
 
 void BlockCache::expect_reply(ReplicaId source) {
-  senders_.at(source).reply_deadline = runtime_.get_time() + runtime_.options.election_timeout;
+  routes_.at(source)[source].reply_deadline = runtime_.get_time() + runtime_.options.election_timeout;
 }
 
-void BlockCache::handle_message(const Cause& cause, const BlockDelivery& message) {
-  Sender& sender = senders_.at(cause.sender);
+bool BlockCache::accept_block(const Cause& cause, ReplicaId origin, const SharedBytes& compressed) {
+  Route& route = routes_.at(origin)[cause.sender];
   // A backlogged replica gets whole frames, and would verify every batch twice.
-  if (is_suspended(sender) || sender.unverified_bytes >= max_unverified_bytes ||
-      (has_unused_blocks(cause.sender) && conditions_.is_backlogged() &&
-       runtime_.get_time() >= sender.reply_deadline)) {
-    return runtime_.environment.increment_counter("block_dropped");
+  if (is_suspended(route) || route.unverified_bytes >= max_unverified_bytes ||
+      (has_unused_blocks(origin) && conditions_.is_backlogged() &&
+       runtime_.get_time() >= route.reply_deadline)) {
+    runtime_.environment.increment_counter("block_dropped");
+    return false;
   }
-  sender.unverified_bytes += overhead_bytes + message.tail.size();
-  sender.unverified_blocks.push_back({cause, message.tail, runtime_.get_time()});
-  start_verifications(sender);
+  route.unverified_bytes += overhead_bytes + compressed.size();
+  route.unverified_blocks.push_back({cause, compressed, runtime_.get_time(), origin != cause.sender});
+  start_verifications(route);
+  return true;
 }
 
-void BlockCache::start_verifications(Sender& sender) {
-  auto& queue = sender.unverified_blocks;
+void BlockCache::start_verifications(Route& route) {
+  auto& queue = route.unverified_blocks;
   for (; !queue.empty() && queue.front().is_finished; queue.pop_front()) {
-    --sender.started_count;
-    sender.unverified_bytes -= overhead_bytes + queue.front().compressed.size();
+    --route.started_count;
+    route.unverified_bytes -= overhead_bytes + queue.front().compressed.size();
   }
-  for (; queue.size() > sender.started_count && is_suspended(sender); queue.pop_back()) {
+  for (; queue.size() > route.started_count && is_suspended(route); queue.pop_back()) {
     runtime_.environment.increment_counter("block_dropped");
-    sender.unverified_bytes -= overhead_bytes + queue.back().compressed.size();
+    route.unverified_bytes -= overhead_bytes + queue.back().compressed.size();
   }
-  while (sender.started_count < std::min(queue.size(), max_started_count)) {
-    ReceivedBlock& received = queue[sender.started_count++];
-    runtime_.submit_job(JobQueue::pool, [this, &sender, &received]() -> Completion {
+  while (route.started_count < std::min(queue.size(), max_started_count)) {
+    ReceivedBlock& received = queue[route.started_count++];
+    runtime_.submit_job(JobQueue::pool, [this, &route, &received]() -> Completion {
       auto result = capture_error([&] { return verify_block(runtime_.get_origin(), received.compressed); });
-      return [this, &sender, &received, result = std::move(result)] {
+      return [this, &route, &received, result = std::move(result)] {
         if (const auto* error = std::get_if<Error>(&result)) {
-          sender.resume_time = runtime_.get_time() + runtime_.options.election_timeout;
-          messenger_.reject_message(received.cause, BlockDelivery::name, *error);
+          route.resume_time = runtime_.get_time() + runtime_.options.election_timeout;
+          // A relay has not verified the block, and the origin may never have sent it.
+          if (!received.is_relayed) messenger_.reject_message(received.cause, BlockDelivery::name, *error);
         } else {
-          add_block(received.cause.sender, std::get<SharedBlock>(result));
+          add_block(route, std::get<SharedBlock>(result));
         }
         received.is_finished = true;
-        start_verifications(sender);
+        start_verifications(route);
       };
     });
   }
 }
 
-void BlockCache::add_block(ReplicaId sender, const SharedBlock& block) {
-  if (!blocks_.try_emplace(block->digest, CachedBlock{sender, block}).second) return;
-  senders_.at(sender).memory_bytes += block->memory_bytes;
-  senders_[sender].expiry_queue.emplace_back(
-      runtime_.get_time() + runtime_.options.election_timeout * block_lifetime, block->digest);
+void BlockCache::add_block(Route& route, const SharedBlock& block) {
+  if (!blocks_.try_emplace(block->digest, CachedBlock{&route, block}).second) return;
+  route.memory_bytes += block->memory_bytes;
+  route.expiry_queue.emplace_back(runtime_.get_time() + runtime_.options.election_timeout * block_lifetime,
+                                  block->digest);
 }
 
 SharedBlock BlockCache::remove_block(const Digest& digest) {
   auto node = blocks_.extract(digest);
   if (!node) return nullptr;
-  senders_[node.mapped().sender].memory_bytes -= node.mapped().block->memory_bytes;
+  node.mapped().route->memory_bytes -= node.mapped().block->memory_bytes;
   return std::move(node.mapped().block);
 }
 
 SharedBlock BlockCache::take_block(const Digest& digest) {
   if (const auto entry = blocks_.find(digest); entry != blocks_.end())
-    senders_[entry->second.sender].last_use_time = runtime_.get_time();
+    entry->second.route->last_use_time = runtime_.get_time();
   return remove_block(digest);
 }
 
-Duration BlockCache::get_unverified_time(ReplicaId sender) const {
-  const auto& queue = senders_.at(sender).unverified_blocks;
-  return queue.empty() ? Duration::max() : queue.front().arrival_time;
+Duration BlockCache::get_unverified_time(ReplicaId origin) const {
+  Duration time = Duration::max();
+  for (const auto& [sender, route] : routes_.at(origin)) {
+    if (!route.unverified_blocks.empty()) time = std::min(time, route.unverified_blocks.front().arrival_time);
+  }
+  return time;
+}
+
+Duration BlockCache::get_last_use_time(ReplicaId origin) const {
+  Duration time{};
+  for (const auto& [sender, route] : routes_.at(origin)) time = std::max(time, route.last_use_time);
+  return time;
 }
 
 void BlockCache::handle_tick() {
   const Duration now = runtime_.get_time();
-  for (Sender& sender : senders_) {
-    for (auto& queue = sender.expiry_queue; !queue.empty() && queue.front().first <= now; queue.pop_front())
-      remove_block(queue.front().second);
+  for (auto& routes : routes_) {
+    for (auto& [sender, route] : routes) {
+      for (auto& queue = route.expiry_queue; !queue.empty() && queue.front().first <= now; queue.pop_front())
+        remove_block(queue.front().second);
+    }
   }
 }
 

@@ -26,18 +26,21 @@ class BlockCache : public Component {
   BlockCache(Runtime& runtime, const LocalConditions& conditions, Messenger& messenger)
       : Component(runtime), conditions_(conditions), messenger_(messenger) {}
 
-  void handle_message(const Cause& cause, const BlockDelivery& message);
+  // Returns false if the block is dropped. `origin` differs from the sender if that is a relay.
+  bool accept_block(const Cause& cause, ReplicaId origin, const SharedBytes& compressed);
   // Notes that a frame waits for a block that `source` is about to send.
   void expect_reply(ReplicaId source);
-  void add_block(ReplicaId sender, const SharedBlock& block);
+  void add_own_block(const SharedBlock& block) {
+    add_block(routes_.at(runtime_.get_self())[runtime_.get_self()], block);
+  }
   // Returns nullptr if the block is not verified yet.
   SharedBlock take_block(const Digest& digest);
-  // When the oldest block from `sender` that is not verified yet arrived, or the maximum.
-  Duration get_unverified_time(ReplicaId sender) const;
-  // Whether megabytes of verified blocks from `sender` wait for a frame.
-  bool has_unused_blocks(ReplicaId sender) const;
-  // When a frame last used a block from `sender`.
-  Duration get_last_use_time(ReplicaId sender) const { return senders_.at(sender).last_use_time; }
+  // When the oldest block from `origin` that is not verified yet arrived, or the maximum.
+  Duration get_unverified_time(ReplicaId origin) const;
+  // Whether megabytes of verified blocks from `origin` wait for a frame.
+  bool has_unused_blocks(ReplicaId origin) const;
+  // When a frame last used a block from `origin`.
+  Duration get_last_use_time(ReplicaId origin) const;
 
   void handle_tick() override;
 
@@ -46,9 +49,11 @@ class BlockCache : public Component {
     Cause cause;
     SharedBytes compressed;
     Duration arrival_time{};
+    bool is_relayed = false;
     bool is_finished = false;
   };
-  struct Sender {
+  // The blocks of one origin from one sender. A bad origin or relay exhausts only its own routes' quotas.
+  struct Route {
     std::deque<ReceivedBlock> unverified_blocks;
     size_t started_count = 0;  // The first ones, which are on the pool or finished.
     size_t unverified_bytes = 0;
@@ -59,17 +64,18 @@ class BlockCache : public Component {
     Duration resume_time{};  // After an invalid block.
   };
   struct CachedBlock {
-    ReplicaId sender = 0;
+    Route* route = nullptr;
     SharedBlock block;
   };
 
-  bool is_suspended(const Sender& sender) const;
-  void start_verifications(Sender& sender);
+  bool is_suspended(const Route& route) const;
+  void start_verifications(Route& route);
+  void add_block(Route& route, const SharedBlock& block);
   SharedBlock remove_block(const Digest& digest);
 
   const LocalConditions& conditions_;
   Messenger& messenger_;
-  std::array<Sender, max_replica_count> senders_;
+  std::array<std::map<ReplicaId, Route>, max_replica_count> routes_;  // By origin and sender.
   std::map<Digest, CachedBlock> blocks_;
 };
 

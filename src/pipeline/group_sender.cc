@@ -3,13 +3,14 @@
 namespace lemark {
 namespace {
 
-constexpr size_t group_target_bytes = size_t{128} << 10;
+constexpr size_t group_target_bytes = size_t{256} << 10;
 static_assert(group_target_bytes + max_batch_bytes <= max_frame_batch_bytes,
               "decompress_batches must accept a group");
-// Each group costs the leader a message and a job, and nothing commits before the next checkpoint.
+// Each group costs the leader a message and a job, and nothing commits before the next checkpoint. A shared
+// group costs that on every voter and is stored as it is, so there is one per checkpoint.
 constexpr int groups_per_checkpoint = 3;
-// A shared block is stored as it is, so a smaller one waits for up to a checkpoint interval.
-constexpr size_t min_early_block_bytes = size_t{32} << 10;
+// A leader's frames carry its own batches sooner than blocks would, so it shares only for the relays.
+constexpr int leader_sharing_divisor = 8;
 
 }  // namespace
 
@@ -53,23 +54,25 @@ void GroupSender::probe_stream() {
 }
 
 bool GroupSender::is_sharing() const {
-  return rate_.get_bytes_per_second() >= runtime_.options.min_sharing_bytes_per_second;
+  if (leader_ != runtime_.get_self())
+    return rate_.get_bytes_per_second() >= runtime_.options.min_sharing_bytes_per_second;
+  return conditions_.get_format_version() > initial_format_version &&
+         rate_.get_bytes_per_second() > runtime_.options.max_direct_bytes_per_second / leader_sharing_divisor;
 }
 
-void GroupSender::send_group(BatchGroup message) {
-  const BlockDelivery block{message.tail};
-  const bool is_shared = message.is_shared;
-  messenger_.send_message(leader_, std::move(message));
-  if (!is_shared) return;
-  for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
-    if (consensus_.is_voter(peer) && peer != leader_ && peer != runtime_.get_self())
-      messenger_.send_message(peer, block);
+void GroupSender::send_group(OutgoingGroup& group) {
+  if (leader_ != runtime_.get_self()) {
+    messenger_.send_message(leader_, std::move(group.message));
+  } else {
+    proposer_.enqueue_group({leader_, group.block->batches, std::move(group.message.lookup_indexes),
+                             group.block->compressed, group.block->digest, group.byte_count});
   }
+  if (group.block) block_router_.share_block(group.block);
 }
 
 void GroupSender::close_group() {
   rate_.record_total(total_bytes_ += byte_count_, runtime_.get_time());
-  if (leader_ == runtime_.get_self()) {
+  if (is_local()) {
     return proposer_.enqueue_group({.sender = leader_,
                                     .batches = std::exchange(batches_, {}),
                                     .lookup_indexes = std::exchange(lookup_indexes_, {}),
@@ -77,14 +80,14 @@ void GroupSender::close_group() {
   }
   const auto group = closed_groups_.emplace_back(std::make_shared<OutgoingGroup>());
   group->message = {stream_id_, next_sequence_++, std::exchange(lookup_indexes_, {}),
-                    is_sharing() && !batches_.empty()};
-  byte_count_ = 0;
+                    (is_sharing() || leader_ == runtime_.get_self()) && !batches_.empty()};
+  group->byte_count = std::exchange(byte_count_, 0);
   last_close_time_ = runtime_.get_time();
-  runtime_.submit_job(JobQueue::pool, [this, group, batches = std::exchange(batches_, {})]() -> Completion {
+  runtime_.submit_job(JobQueue::pool, [group, batches = std::exchange(batches_, {})]() -> Completion {
     const SharedBytes compressed = compress_batches(batches);
-    return [this, group, compressed,
+    return [group, compressed,
             block = group->message.is_shared ? make_verified_block(compressed, batches) : nullptr] {
-      if (block) block_cache_.add_block(runtime_.get_self(), block);
+      group->block = block;
       group->message.tail = compressed;
       group->is_compressed = true;
     };
@@ -93,12 +96,11 @@ void GroupSender::close_group() {
 
 void GroupSender::make_progress() {
   for (; !closed_groups_.empty() && closed_groups_.front()->is_compressed; closed_groups_.pop_front())
-    send_group(std::move(closed_groups_.front()->message));
+    send_group(*closed_groups_.front());
   if (batches_.empty()) return;
-  const bool is_small_block = is_sharing() && byte_count_ < min_early_block_bytes;
   const Duration close_time =
-      last_close_time_ + runtime_.options.checkpoint_interval / (is_small_block ? 1 : groups_per_checkpoint);
-  if (leader_ == runtime_.get_self() || runtime_.get_time() >= close_time) return close_group();
+      last_close_time_ + runtime_.options.checkpoint_interval / (is_sharing() ? 1 : groups_per_checkpoint);
+  if (is_local() || runtime_.get_time() >= close_time) return close_group();
   timer_.schedule_wakeup(runtime_, close_time);
 }
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "pipeline/block_cache.h"
+#include "pipeline/block_router.h"
 #include "pipeline/proposer.h"
 #include "pipeline/rate_estimator.h"
 #include "protocol/local_conditions.h"
@@ -26,13 +26,12 @@ PeerMessage create_forwarding_message(const QueuedBatch& queued);
 // that the leader need not.
 class GroupSender : public Component {
  public:
-  GroupSender(Runtime& runtime, const LocalConditions& conditions, const Consensus& consensus,
-              Messenger& messenger, BlockCache& block_cache, Proposer& proposer)
+  GroupSender(Runtime& runtime, const LocalConditions& conditions, Messenger& messenger,
+              BlockRouter& block_router, Proposer& proposer)
       : Component(runtime),
         conditions_(conditions),
-        consensus_(consensus),
         messenger_(messenger),
-        block_cache_(block_cache),
+        block_router_(block_router),
         proposer_(proposer) {}
 
   // Forgets the groups that are not sent yet.
@@ -50,17 +49,20 @@ class GroupSender : public Component {
  private:
   struct OutgoingGroup {
     BatchGroup message;
+    size_t byte_count = 0;
     bool is_compressed = false;
+    SharedBlock block;  // Null unless the group is shared.
   };
 
   bool is_sharing() const;
+  // Whether the open group can go straight to this replica's own proposer.
+  bool is_local() const { return leader_ == runtime_.get_self() && !is_sharing() && closed_groups_.empty(); }
   void close_group();
-  void send_group(BatchGroup message);
+  void send_group(OutgoingGroup& group);
 
   const LocalConditions& conditions_;
-  const Consensus& consensus_;
   Messenger& messenger_;
-  BlockCache& block_cache_;
+  BlockRouter& block_router_;
   Proposer& proposer_;
 
   ReplicaId leader_ = no_replica;

@@ -121,11 +121,13 @@ struct ReplicaComponents final : LocalConditions {
                                ledger_clock, messenger,  leader_monitor, signer,    log,
                                certifier,    log_writer, frame_log};
   BlockCache block_cache{runtime, *this, messenger};
+  BlockRouter block_router{runtime,        consensus,    configurations, messenger,
+                           leader_monitor, link_monitor, block_cache};
   FrameAssembler frame_assembler{runtime, messenger, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
   Governance governance{runtime, ledger, consensus, log, leadership, proposer};
   GroupInbox group_inbox{runtime, *this, ledger, messenger, leadership, proposer};
-  GroupSender group_sender{runtime, *this, consensus, messenger, block_cache, proposer};
+  GroupSender group_sender{runtime, *this, messenger, block_router, proposer};
 
   ConfigurationExchange configuration_exchange{runtime,   consensus,      configurations,
                                                messenger, leader_monitor, signer};

@@ -51,7 +51,7 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
           dispatch_message(cause, body, components.leader_monitor, components.link_monitor,
                            components.placement, components.certifier, components.election,
                            components.heartbeat_handler, components.branch_resolver, components.read_barrier,
-                           components.frame_sender, components.frame_receiver, components.block_cache,
+                           components.frame_sender, components.frame_receiver, components.block_router,
                            components.frame_assembler, components.proposer, components.group_inbox,
                            components.configuration_exchange, components.snapshotter,
                            components.snapshot_sender, components.snapshot_fetcher,

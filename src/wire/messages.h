@@ -288,12 +288,14 @@ struct GroupRequest {
   }
 };
 
-// A block from its origin, or from a source that answers a BlockRequest.
+// A block from its origin, from a relay in the receiver's site, or from a source that answers a BlockRequest.
 struct BlockDelivery {
   static constexpr std::string_view name = "block";
   SharedBytes tail;
+  bool should_relay = false;              // The receiver passes it to the other voters of its site.
+  ReplicaId relayed_origin = no_replica;  // Set by that relay, and not proved.
 
-  static auto tie_fields(auto& self) { return std::tie(self.tail); }
+  static auto tie_fields(auto& self) { return std::tie(self.should_relay, self.relayed_origin, self.tail); }
 };
 
 // A FrameDelivery without the blocks that the subscriber should have from their origins.
