@@ -3,7 +3,8 @@
 from __future__ import annotations
 
 from collections.abc import Iterator
-from dataclasses import dataclass, field, fields, is_dataclass
+from dataclasses import dataclass, field, fields, is_dataclass, replace
+from typing import Any
 
 
 class SpecificationError(Exception):
@@ -78,9 +79,25 @@ class Call:
 
 @dataclass(frozen=True)
 class Quantified:
+    """Each type is finite, so `operator` and `operands` give the same value as a binary operation."""
+
     quantifier: str  # "forall" or "exists".
     variable: Variable
     condition: Expression
+
+    @property
+    def operator(self) -> str:
+        return "and" if self.quantifier == "forall" else "or"
+
+    @property
+    def operands(self) -> tuple[Expression, Expression]:
+        """The quantifier over all values but the highest, and the condition for the highest."""
+        scalar = get_scalar_type(self.variable)
+        last = substitute_variable(self.condition, self.variable, scalar.maximum)
+        if scalar.maximum == 0:
+            return last, last
+        narrowed = replace(self.variable, type=replace(scalar, maximum=scalar.maximum - 1))
+        return replace(self, variable=narrowed), last
 
 
 Designator = Variable | Field | Element
@@ -166,6 +183,20 @@ def walk_nodes(node: object) -> Iterator[object]:
         yield node
         for member in fields(node):
             yield from walk_nodes(getattr(node, member.name))
+
+
+def substitute_variable(node: Any, variable: Variable, value: int) -> Any:
+    """Returns the expression `node` with `value` for each free occurrence of the local `variable`."""
+    match node:
+        case tuple():
+            return tuple(substitute_variable(child, variable, value) for child in node)
+        case Variable(variable.name, is_global=False):
+            return Constant(str(value), value)
+        case Quantified(_, Variable(variable.name)):
+            return node
+        case Field() | Element() | Operation() | Call() | Quantified():
+            return type(node)(*substitute_variable(tuple(vars(node).values()), variable, value))
+    return node
 
 
 def get_root_variable(designator: Designator) -> Variable:
