@@ -240,12 +240,25 @@ begin
   return true;
 end;
 
+-- A checkpoint that was rebuilt from a certificate alone has no known quorum.
+function assume_quorum_met(term: Term; index: Index; signers: ReplicaSet): boolean;
+begin
+  return history.proposals[term][index].quorum.voters = 0 & has_leader_gap(term);
+end;
+
 -- No missing event can make these guards true.
 function assume_genesis_shared(voters: ReplicaSet): boolean; begin return false; end;
 function assume_recovery_shared(term: Term; index: Index): boolean; begin return false; end;
 function assume_recovery_reached(index: Index): boolean; begin return false; end;
 function assume_nonce_unused(requester: Replica; nonce: Nonce): boolean; begin return false; end;
 function assume_status_in_snapshot(replica: Replica; term: Term; index: Index; status: Status): boolean;
+begin
+  return false;
+end;
+function assume_state_shared(index: Index; digest: Root): boolean; begin return false; end;
+function assume_snapshot_shared(index: Index; digest: Root): boolean; begin return false; end;
+function assume_barrier_finished(reader: Replica; needs_barrier: boolean; arrival_nonce: Nonce;
+                                 barrier_index: Index): boolean;
 begin
   return false;
 end;

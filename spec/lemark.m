@@ -33,6 +33,7 @@ const
   ENABLE_CONCURRENT_READS: false;
   ENABLE_RECOVERY: false;
   ENABLE_DENIALS: false;
+  ENABLE_STATE_DIGESTS: false;
   ENABLE_ALL_QUORUMS: false;    -- Changes to any voters, not only to TARGET_VOTERS.
   ENABLE_ALL_ARGUMENTS: false;  -- Frames of any length, and terms, nonces and answers that nobody requested.
   ENABLE_SYMMETRY_BREAKING: false;
@@ -88,6 +89,12 @@ type
     answers: array [Replica] of record term: Term; index: Index; end;
   end;
 
+  -- A digest of the state at a committed index, and the replicas that have computed it.
+  StateDigest: record
+    reporters: ReplicaSet;
+    digest: Root;
+  end;
+
   ReplicaState: record
     role: Role;
     genesis_voters: ReplicaSet;
@@ -124,6 +131,7 @@ type
     barrier_responders: ReplicaSet;
     is_barrier_suspended: array [Nonce] of boolean;
     absent_reference: Reference;  -- The latest that a search of the committed history did not find.
+    finished_nonce: Nonce;      -- The highest nonce of a barrier that this process has finished.
   end;
 
   History: record
@@ -165,6 +173,11 @@ type
     barriers: array [Replica] of Barrier;
     suspended_barriers: array [Replica] of array [Nonce] of Barrier;
     restart_count: 0 .. MAX_RESTART_COUNT;
+    -- By commit index: the barrier with the highest nonce that each replica's current process finished there.
+    finished_barriers: array [Replica] of array [Index] of record nonce: Nonce; certified_index: Index; end;
+    state_digests: array [Index] of StateDigest;
+    last_state_index: Index;
+    snapshot_digests: array [Index] of StateDigest;
   end;
 
 var
@@ -262,6 +275,12 @@ end;
 function holds_checkpoint(self: Replica; term: Term; index: Index): boolean;
 begin
   return holds_entry(self, term, index) & replicas[self].checkpoints[index].term = term;
+end;
+
+-- The log keeps no term for the entries that its snapshot has replaced.
+function covers_entry(self: Replica; term: Term; index: Index): boolean;
+begin
+  return index < replicas[self].base_index | holds_entry(self, term, index);
 end;
 
 function reaches_mark(self: Replica; term: Term; index: Index): boolean;
@@ -558,6 +577,11 @@ begin
     | contains_quorum(history.proposals[term][index].signers, history.proposals[term][index].quorum);
 end;
 
+function was_quorum_met(term: Term; index: Index; signers: ReplicaSet): boolean;
+begin
+  return precedes_recovery(term) | contains_quorum(signers, history.proposals[term][index].quorum);
+end;
+
 -- Whether the leader of leader_term was elected with a log that lacks the entry (term, index).
 function was_superseded(term: Term; index: Index; leader_term: Term): boolean;
 begin
@@ -599,6 +623,23 @@ begin
     & contains_replica(history.barriers[requester].responders, responder)
     & is_at_least(term, index, history.barriers[requester].answers[responder].term,
                   history.barriers[requester].answers[responder].index);
+end;
+
+function was_barrier_finished(reader: Replica; needs_barrier: boolean; arrival_nonce: Nonce;
+                              barrier_index: Index): boolean;
+begin
+  return !needs_barrier | arrival_nonce < history.finished_barriers[reader][barrier_index].nonce;
+end;
+
+-- Execution is deterministic, so all replicas have the same state at a committed index.
+function was_state_shared(index: Index; digest: Root): boolean;
+begin
+  return history.state_digests[index].reporters = 0 | history.state_digests[index].digest = digest;
+end;
+
+function was_snapshot_shared(index: Index; digest: Root): boolean;
+begin
+  return history.snapshot_digests[index].reporters = 0 | history.snapshot_digests[index].digest = digest;
 end;
 
 ----------------------------------------------------------------------------------------------------
@@ -647,8 +688,11 @@ begin
   history.snapshot_indexes[replica] := index;
 end;
 
-procedure record_restart();
+procedure record_restart(replica: Replica; is_new_process: boolean);
 begin
+  if is_new_process then
+    clear history.finished_barriers[replica];
+  end;
   if history.restart_count < MAX_RESTART_COUNT then
     history.restart_count := history.restart_count + 1;
   end;
@@ -761,6 +805,41 @@ procedure record_read(reader: Replica; commit_index: Index);
 begin
   assert commit_index >= history.barriers[reader].certified_index
     "P3: a read sees every entry that was certified before its barrier started";
+end;
+
+procedure record_finished_barrier(reader: Replica; commit_index: Index);
+begin
+  if history.barriers[reader].nonce > history.finished_barriers[reader][commit_index].nonce then
+    history.finished_barriers[reader][commit_index].nonce := history.barriers[reader].nonce;
+    history.finished_barriers[reader][commit_index].certified_index := history.barriers[reader].certified_index;
+  end;
+end;
+
+-- A read arrived before the start of each barrier with a higher nonce. Without one, it may have arrived just now.
+procedure record_answer(reader: Replica; needs_barrier: boolean; arrival_nonce: Nonce; barrier_index: Index;
+                        state_index: Index);
+begin
+  assert !needs_barrier
+    | state_index >= (arrival_nonce < history.finished_barriers[reader][barrier_index].nonce
+                      ? history.finished_barriers[reader][barrier_index].certified_index : history.certified_index)
+    "P3: an answer reflects every entry that was certified before its read arrived";
+end;
+
+-- Only a new highest index adds an element, which keeps the work per event constant.
+procedure record_state(replica: Replica; index: Index; digest: Root);
+begin
+  if index >= history.last_state_index then
+    history.last_state_index := index;
+    history.state_digests[index].digest := digest;
+    history.state_digests[index].reporters := add_replica(history.state_digests[index].reporters, replica);
+  end;
+end;
+
+procedure record_attestation(replica: Replica; term: Term; index: Index; digest: Root);
+begin
+  assert was_committed(term, index) "P2: an attested snapshot is of the certified history";
+  history.snapshot_digests[index].digest := digest;
+  history.snapshot_digests[index].reporters := add_replica(history.snapshot_digests[index].reporters, replica);
 end;
 
 procedure record_status(term: Term; index: Index; status: Status);
@@ -923,8 +1002,9 @@ ruleset self: Replica; term: Term; vote: OptionalReplica; mark_term: Term; mark_
     replicas[self].signer.mark_index := mark_index;
     replicas[self].signer.signed_term := signed_term;
     replicas[self].signer.signed_index := signed_index;
+    replicas[self].finished_nonce := 0;
     mark_signer_saved(self);
-    record_restart();
+    record_restart(self, true);
   end;
 end;
 
@@ -942,6 +1022,7 @@ ruleset self: Replica; nonce: Nonce; is_restart: boolean do
     if is_restart then
       reset_log(self, 0, 0, 0);
       forget_discarded_signer(self);
+      replicas[self].finished_nonce := 0;
     elsif !replicas[self].is_loss_pending then
       replicas[self].has_discarded_signer := true;
       replicas[self].discarded_signer := replicas[self].signer;
@@ -957,7 +1038,7 @@ ruleset self: Replica; nonce: Nonce; is_restart: boolean do
     replicas[self].nonce := nonce;
     replicas[self].nonce_term := 0;
     replicas[self].nonce_index := 0;
-    record_restart();
+    record_restart(self, is_restart);
   end;
 end;
 
@@ -1371,6 +1452,31 @@ ruleset self: Replica; term: Term; index: Index; root: Root; signers: ReplicaSet
   end;
 end;
 
+-- The ledger has committed through `index`. The digests cover the same sample of its state: executed_digest as
+-- execution left it, and `digest` as reads now see it.
+ruleset self: Replica; index: Index; executed_digest: Root; digest: Root do
+  rule "report_state"
+    is_explored_feature(ENABLE_STATE_DIGESTS)
+    & index = replicas[self].commit_index
+    & digest = executed_digest
+    & was_state_shared(index, digest)
+  ==> begin
+    record_state(self, index, digest);
+  end;
+end;
+
+-- The replica signs the digest of the snapshot that it has built at the committed entry (term, index).
+ruleset self: Replica; term: Term; index: Index; digest: Root do
+  rule "attest_snapshot"
+    is_explored_feature(ENABLE_STATE_DIGESTS)
+    & index <= replicas[self].commit_index
+    & holds_entry(self, term, index)
+    & was_snapshot_shared(index, digest)
+  ==> begin
+    record_attestation(self, term, index, digest);
+  end;
+end;
+
 ----------------------------------------------------------------------------------------------------
 -- Reads and answers to clients
 ----------------------------------------------------------------------------------------------------
@@ -1455,18 +1561,49 @@ ruleset self: Replica; commit_index: Index do
   ==> begin
     replicas[self].barrier_phase := FINISHED;
     replicas[self].barrier_responders := 0;
+    if replicas[self].barrier_nonce > replicas[self].finished_nonce then
+      replicas[self].finished_nonce := replicas[self].barrier_nonce;
+    end;
     record_read(self, commit_index);
+    record_finished_barrier(self, commit_index);
   end;
 end;
 
--- The replica answers a read from its committed state.
-ruleset self: Replica; commit_index: Index do
-  rule "answer_read"
-    replicas[self].barrier_phase = FINISHED
-    & commit_index = replicas[self].commit_index
+-- The answer to a read leaves, and states that it reflects the entries through state_index. The client asked for
+-- min_index at least. When the read arrived, arrival_nonce was the highest nonce of a started barrier. Unless the
+-- answer is final, a later barrier has finished, at the commit index barrier_index.
+ruleset self: Replica; needs_barrier: boolean; arrival_nonce: Nonce; barrier_index: Index; state_index: Index;
+        min_index: Index; matches_ledger: boolean do
+  rule "answer_query"
+    is_explored_feature(ENABLE_READS)
+    & is_explored_argument(needs_barrier)
+    & is_explored_argument(min_index = 0)
     & !is_recovering(self)
+    & (!needs_barrier | arrival_nonce < replicas[self].finished_nonce)
+    & (!needs_barrier | state_index >= barrier_index)
+    & state_index <= replicas[self].commit_index
+    & state_index >= min_index
+    & matches_ledger
+    & was_barrier_finished(self, needs_barrier, arrival_nonce, barrier_index)
   ==> begin
-    record_read(self, commit_index);
+    record_answer(self, needs_barrier, arrival_nonce, barrier_index, state_index);
+  end;
+end;
+
+-- Answers leave that report entries of `term` from first_index to last_index as pending. A relay can forge an
+-- unsigned tail, so a follower reports only what a checkpoint covers.
+ruleset self: Replica; term: Term; first_index: Index; last_index: Index; matches_request: boolean do
+  rule "answer_pending"
+    is_explored_feature(ENABLE_READS)
+    & is_explored_argument(first_index = replicas[self].last_index)
+    & !is_recovering(self)
+    & first_index > 0
+    & covers_entry(self, term, first_index)
+    & last_index >= first_index
+    & covers_entry(self, term, last_index)
+    & (replicas[self].role = LEADER | last_index <= replicas[self].checkpoint_index)
+    & matches_request
+  ==> begin
   end;
 end;
 
@@ -1506,6 +1643,53 @@ ruleset self: Replica; reference: Reference do
   end;
 end;
 
+-- Receipts for entries through last_index leave. Their certificate is that of `signers` for the checkpoint
+-- (term, index, root), and proves_root says that their leaves and proofs hash to that root.
+ruleset self: Replica; term: Term; index: Index; root: Root; signers: ReplicaSet; last_index: Index;
+        proves_root: boolean; matches_request: boolean do
+  rule "send_receipts"
+    is_explored_feature(ENABLE_READS)
+    & is_explored_argument(last_index = index)
+    & !is_recovering(self)
+    & index <= replicas[self].commit_index
+    & covers_entry(self, term, index)
+    & (replicas[self].checkpoints[index].term = 0 | root = replicas[self].checkpoints[index].root)
+    & (replicas[self].checkpoints[index].term = 0 | index <= replicas[self].resume_index
+       | contains_quorum(signers, replicas[self].checkpoints[index].quorum))
+    & last_index <= index
+    & proves_root
+    & matches_request
+    & was_proposed(term, index, root)
+    & was_cosigned(term, index, signers)
+    & was_quorum_met(term, index, signers)
+  ==> begin
+    record_receipt(term, index, root);
+  end;
+end;
+
+-- The replica refuses a peer's message. Nothing changes.
+ruleset self: Replica do
+  rule "reject_message"
+    true
+  ==> begin
+  end;
+end;
+
+----------------------------------------------------------------------------------------------------
+-- Steps that only the traces of release 1.0 hold, in place of answer_query and send_receipts
+----------------------------------------------------------------------------------------------------
+
+-- The replica answers a read from its committed state.
+ruleset self: Replica; commit_index: Index do
+  rule "answer_read"
+    replicas[self].barrier_phase = FINISHED
+    & commit_index = replicas[self].commit_index
+    & !is_recovering(self)
+  ==> begin
+    record_read(self, commit_index);
+  end;
+end;
+
 -- The replica issues receipts for entries through last_index, which its committed checkpoint covers.
 ruleset self: Replica; last_index: Index; term: Term; index: Index; root: Root do
   rule "issue_receipts"
@@ -1517,14 +1701,6 @@ ruleset self: Replica; last_index: Index; term: Term; index: Index; root: Root d
     & root = replicas[self].checkpoints[index].root
   ==> begin
     record_receipt(term, index, root);
-  end;
-end;
-
--- The replica refuses a peer's message. Nothing changes.
-ruleset self: Replica do
-  rule "reject_message"
-    true
-  ==> begin
   end;
 end;
 

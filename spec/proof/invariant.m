@@ -750,6 +750,11 @@ begin
     replicas[self].commit_index >= history.barriers[self].certified_index;
 end;
 
+function invariant_barrier_index(self: Replica; index: Index): boolean;
+begin
+  return history.finished_barriers[self][index].certified_index <= index;
+end;
+
 -- The same holds for each suspended barrier.
 
 function get_start_term(self: Replica; nonce: Nonce): Term;

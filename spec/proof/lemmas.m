@@ -385,3 +385,9 @@ begin
                          replicas[self].checkpoint_index,
                          get_blocking_epoch(replicas[self].checkpoint_term, replicas[self].checkpoint_index));
 end;
+
+function send_receipts_lemma_certified(term: Term; index: Index): boolean;
+begin
+  return precedes_recovery(term)
+    | contains_quorum(history.proposals[term][index].signers, history.proposals[term][index].quorum);
+end;

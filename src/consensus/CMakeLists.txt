@@ -1,1 +1,1 @@
-lemark_add_library(consensus lemark_receipt)
+lemark_add_library(consensus lemark_wire)

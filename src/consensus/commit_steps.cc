@@ -20,9 +20,10 @@ bool Consensus::can_cosign_checkpoint(EntryId checkpoint) const {
   return is_durable_checkpoint_of_term(checkpoint) && checkpoint <= saved_signer_.mark;
 }
 
-void Consensus::cosign_checkpoint(const Checkpoint& checkpoint) {
+CosignatureToken Consensus::cosign_checkpoint(const Checkpoint& checkpoint) {
   record_step(Step::cosign_checkpoint,
               {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root)});
+  return CosignatureToken(checkpoint);
 }
 
 bool Consensus::can_advance_commit(const Checkpoint& checkpoint, ReplicaSet signers) const {
@@ -36,6 +37,16 @@ void Consensus::advance_commit(const Checkpoint& checkpoint, ReplicaSet signers,
     checkpoints_.pop_front();
   record_step(Step::advance_commit,
               {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root), signers}, cause);
+}
+
+void Consensus::report_state(LogIndex index, uint64_t executed_digest, uint64_t digest) {
+  record_step(Step::report_state, {index, executed_digest, digest});
+}
+
+AttestationToken Consensus::attest_snapshot(const SnapshotId& snapshot) {
+  record_step(Step::attest_snapshot,
+              {snapshot.last_id.term, snapshot.last_id.index, to_trace_root(snapshot.manifest.digest)});
+  return AttestationToken(snapshot);
 }
 
 }  // namespace lemark

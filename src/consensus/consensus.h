@@ -5,6 +5,7 @@
 #include <map>
 
 #include "consensus/quorum.h"
+#include "consensus/step_token.h"
 #include "consensus/term_runs.h"
 #include "receipt/checkpoint.h"
 #include "signer/signer.h"
@@ -19,7 +20,8 @@ enum class EntryStatus : uint8_t { unknown, pending, committed, invalid };
 //
 // The can_ methods are the protocol's decisions. Each step method is the rule of spec/lemark.m with
 // the same name: it changes the state and records one trace event. A step does not repeat its rule's
-// guard, because the code generated from the spec checks every event independently.
+// guard, because the code generated from the spec checks every event independently. A signature needs the
+// token that its step returns.
 class Consensus {
  public:
   Consensus(ReplicaId self, const Checkpoint& genesis, uint64_t incarnation, TraceSink& trace_sink);
@@ -90,13 +92,14 @@ class Consensus {
   bool can_grant_vote(ReplicaId candidate, EntryId checkpoint) const;
   void grant_vote(ReplicaId candidate, EntryId checkpoint, const Cause& cause);
   bool can_send_vote(ReplicaId candidate, EntryId checkpoint) const;
-  void send_vote(ReplicaId candidate, EntryId checkpoint);
+  VoteToken send_vote(const Ballot& ballot);
   void become_leader(ReplicaSet voters, const Cause& cause);
 
   // The log. `checkpoint` is nullptr unless the frame ends with one.
   // stage_quorum precedes each step that adds a checkpoint. It records an event only if `quorum` is new.
   void stage_quorum(const Quorum& quorum);
-  void append_frame(LogIndex last_index, const Checkpoint* checkpoint);
+  void append_frame(LogIndex last_index);
+  ProposalToken append_frame(const Checkpoint& checkpoint);
   void accept_frame(EntryId previous_id, EntryId last_id, const Checkpoint* checkpoint, const Cause& cause);
   // `stored_index` is LogStore::get_synced_index.
   void sync_log(EntryId id, LogIndex stored_index);
@@ -120,14 +123,18 @@ class Consensus {
   bool can_raise_mark(EntryId checkpoint) const;
   void raise_mark(EntryId checkpoint);
   bool can_cosign_checkpoint(EntryId checkpoint) const;
-  void cosign_checkpoint(const Checkpoint& checkpoint);
+  CosignatureToken cosign_checkpoint(const Checkpoint& checkpoint);
   bool can_advance_commit(const Checkpoint& checkpoint, ReplicaSet signers) const;
   void advance_commit(const Checkpoint& checkpoint, ReplicaSet signers, const Cause& cause);
+  void report_state(LogIndex index, uint64_t executed_digest, uint64_t digest);
+  AttestationToken attest_snapshot(const SnapshotId& snapshot);
 
   // Reads and answers.
   bool can_answer() const {
     return !is_recovering() && !is_signer_unused() && get_commit_id().index >= resume_index_;
   }
+  // The group of a read that arrives now.
+  SharedReadGroup get_read_group();
   void start_barrier(uint64_t nonce);
   // The current barrier stays in flight, and the steps below apply to it again after resume_barrier.
   void suspend_barrier();
@@ -140,12 +147,13 @@ class Consensus {
   void confirm_barrier(ReplicaId responder, EntryId highest_signed, const Cause& cause);
   bool can_finish_barrier(ReplicaSet responders) const { return has_quorum(responders); }
   void finish_barrier();
-  void answer_read();
-  EntryStatus answer_status(EntryId id);
+  void answer_query(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary);
+  void answer_pending(const PendingSummary& summary);
+  void answer_status(EntryId id, EntryStatus status);
   // `reference` is a non-zero hash that identifies the transfer.
   void confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon);
-  void answer_expired(uint64_t reference);
-  void issue_receipts(LogIndex last_index);
+  ExpiryToken answer_expired(uint64_t reference);
+  ReceiptToken send_receipts(const ReceiptSummary& summary);
   void reject_message(const Cause& cause);
 
  private:
@@ -183,6 +191,8 @@ class Consensus {
   LogIndex resume_index_ = 0;
 
   uint64_t barrier_nonce_ = 0;
+  uint64_t highest_barrier_nonce_ = 0;
+  std::deque<std::shared_ptr<ReadGroup>> waiting_read_groups_;  // Oldest first.
   bool is_barrier_void_ = false;
 };
 

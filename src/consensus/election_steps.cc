@@ -39,8 +39,10 @@ bool Consensus::can_send_vote(ReplicaId candidate, EntryId checkpoint) const {
          can_support_candidate(checkpoint);
 }
 
-void Consensus::send_vote(ReplicaId candidate, EntryId checkpoint) {
-  record_step(Step::send_vote, {signer_.term, candidate, checkpoint.term, checkpoint.index});
+VoteToken Consensus::send_vote(const Ballot& ballot) {
+  record_step(Step::send_vote,
+              {ballot.term, ballot.candidate, ballot.checkpoint.id.term, ballot.checkpoint.id.index});
+  return VoteToken(ballot);
 }
 
 void Consensus::become_leader(ReplicaSet voters, const Cause& cause) {

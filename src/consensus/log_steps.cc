@@ -43,11 +43,18 @@ void Consensus::cut_log(EntryId checkpoint) {
   is_barrier_void_ |= get_quorum() != previous_quorum;
 }
 
-void Consensus::append_frame(LogIndex last_index, const Checkpoint* checkpoint) {
+void Consensus::append_frame(LogIndex last_index) {
   const LogIndex first_index = get_last_id().index + 1;
-  extend_log({signer_.term, last_index}, checkpoint);
+  extend_log({signer_.term, last_index}, nullptr);
+  record_step(Step::append_frame, {signer_.term, first_index, last_index, false, 0});
+}
+
+ProposalToken Consensus::append_frame(const Checkpoint& checkpoint) {
+  const LogIndex first_index = get_last_id().index + 1;
+  extend_log(checkpoint.id, &checkpoint);
   record_step(Step::append_frame,
-              {signer_.term, first_index, last_index, checkpoint != nullptr, get_trace_root(checkpoint)});
+              {checkpoint.id.term, first_index, checkpoint.id.index, true, get_trace_root(&checkpoint)});
+  return ProposalToken(checkpoint);
 }
 
 void Consensus::accept_frame(EntryId previous_id, EntryId last_id, const Checkpoint* checkpoint,

@@ -2,8 +2,18 @@
 
 namespace lemark {
 
+SharedReadGroup Consensus::get_read_group() {
+  auto& groups = waiting_read_groups_;
+  if (groups.empty() || groups.back()->arrival_nonce != highest_barrier_nonce_) {
+    while (!groups.empty() && groups.front().use_count() == 1) groups.pop_front();
+    groups.push_back(std::make_shared<ReadGroup>(ReadGroup{highest_barrier_nonce_}));
+  }
+  return groups.back();
+}
+
 void Consensus::start_barrier(uint64_t nonce) {
   barrier_nonce_ = nonce;
+  highest_barrier_nonce_ = std::max(highest_barrier_nonce_, nonce);
   is_barrier_void_ = false;
   record_step(Step::start_barrier, {nonce});
 }
@@ -30,9 +40,23 @@ void Consensus::confirm_barrier(ReplicaId responder, EntryId highest_signed, con
               cause);
 }
 
-void Consensus::finish_barrier() { record_step(Step::finish_barrier, {get_commit_id().index}); }
+void Consensus::finish_barrier() {
+  for (auto& groups = waiting_read_groups_; !groups.empty() && groups.front()->arrival_nonce < barrier_nonce_;
+       groups.pop_front()) {
+    groups.front()->barrier_index = get_commit_id().index;
+  }
+  record_step(Step::finish_barrier, {get_commit_id().index});
+}
 
-void Consensus::answer_read() { record_step(Step::answer_read, {get_commit_id().index}); }
+void Consensus::answer_query(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary) {
+  record_step(Step::answer_query, {summary.needs_barrier, group.arrival_nonce, group.barrier_index,
+                                   summary.state_index, min_index, summary.matches_ledger});
+}
+
+void Consensus::answer_pending(const PendingSummary& summary) {
+  record_step(Step::answer_pending,
+              {summary.first_id.term, summary.first_id.index, summary.last_index, summary.matches_request});
+}
 
 EntryStatus Consensus::get_entry_status(EntryId id) const {
   const EntryId commit_id = get_commit_id();
@@ -42,22 +66,25 @@ EntryStatus Consensus::get_entry_status(EntryId id) const {
   return terms_.holds_entry(id) ? EntryStatus::pending : EntryStatus::unknown;
 }
 
-EntryStatus Consensus::answer_status(EntryId id) {
-  const EntryStatus status = get_entry_status(id);
+void Consensus::answer_status(EntryId id, EntryStatus status) {
   record_step(Step::answer_status, {id.term, id.index, static_cast<uint64_t>(status)});
-  return status;
 }
 
 void Consensus::confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon) {
   record_step(Step::confirm_absence, {reference, created_at, horizon});
 }
 
-void Consensus::answer_expired(uint64_t reference) { record_step(Step::answer_expired, {reference}); }
+ExpiryToken Consensus::answer_expired(uint64_t reference) {
+  record_step(Step::answer_expired, {reference});
+  return ExpiryToken(reference);
+}
 
-void Consensus::issue_receipts(LogIndex last_index) {
-  const Checkpoint& checkpoint = checkpoints_.front();
-  record_step(Step::issue_receipts,
-              {last_index, checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root)});
+ReceiptToken Consensus::send_receipts(const ReceiptSummary& summary) {
+  const Checkpoint& checkpoint = summary.checkpoint;
+  record_step(Step::send_receipts,
+              {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root), summary.signers,
+               summary.last_index, summary.proves_root, summary.matches_request});
+  return ReceiptToken(summary);
 }
 
 }  // namespace lemark

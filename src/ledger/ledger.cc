@@ -127,7 +127,9 @@ Ledger& Ledger::operator=(Ledger&&) noexcept = default;
 Ledger::~Ledger() = default;
 
 FrameOutput Ledger::execute_frame(const FrameInput& input) {
-  return FrameExecutor(*state_, input).execute_entries();
+  FrameOutput output = FrameExecutor(*state_, input).execute_entries();
+  if (input.ends_with_checkpoint) state_->uncommitted.back().end.sample = sample_executed_state(*state_);
+  return output;
 }
 
 void Ledger::append_nodes(const HashedRange& nodes) { state_->tree.append_range(nodes); }

@@ -6,6 +6,7 @@
 #include "ledger/configuration_state.h"
 #include "ledger/ledger_delta.h"
 #include "ledger/prepared_transfers.h"
+#include "ledger/state_sample.h"
 #include "ledger/stored_references.h"
 #include "receipt/merkle.h"
 #include "wire/frame.h"
@@ -114,6 +115,15 @@ class Ledger {
   // A transfer whose created_at precedes this can never execute.
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;
+
+  // For the trace checks, which must not rely on the methods that answers use.
+  StateReport report_committed_state() const;
+  // `expected` is empty for an account that does not exist.
+  bool has_committed_account(LogIndex commit_index, std::string_view name, std::string_view currency,
+                             const std::optional<AccountState>& expected) const;
+  // An entry at or before `max_index` that has used the reference, if the tables in memory hold one.
+  std::optional<LogIndex> find_use_in_memory(std::string_view member, std::string_view reference,
+                                             LogIndex max_index) const;
 
  private:
   std::unique_ptr<LedgerState> state_;

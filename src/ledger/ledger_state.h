@@ -25,6 +25,7 @@ struct FrameBoundary {
   bool has_snapshot_marker = false;  // Since the last checkpoint entry.
   uint64_t configuration_checksum = 0;
   uint64_t checksum = 0;
+  StateSample sample;
 
   uint64_t sum_fields() const {
     return sum_words(last_id.term, last_id.index, ledger_time, retention_horizon, account_count, record_count,

@@ -139,8 +139,7 @@ void Snapshotter::finish_build(const BuiltSnapshot& built) {
   runtime_.environment.increment_counter("snapshot_built");
   if (const auto candidate = candidates_.find(id.last_id.index); candidate != candidates_.end()) {
     candidate->second.snapshot = built.snapshot;
-    candidate->second.signatures[runtime_.get_self()] = {
-        id, signer_.sign_message(encode_snapshot_statement(runtime_.get_origin(), id))};
+    candidate->second.signatures[runtime_.get_self()] = signer_.attest_snapshot(id);
   }
   ledger_.replace_stored_references(built.references);
 }

@@ -9,13 +9,17 @@ class AnswerSteps {
  public:
   explicit AnswerSteps(Consensus& consensus) : consensus_(consensus) {}
 
-  void answer_read() { consensus_.answer_read(); }
-  EntryStatus answer_status(EntryId id) { return consensus_.answer_status(id); }
+  SharedReadGroup get_read_group() { return consensus_.get_read_group(); }
+  void answer_query(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary) {
+    consensus_.answer_query(group, min_index, summary);
+  }
+  void answer_pending(const PendingSummary& summary) { consensus_.answer_pending(summary); }
+  void answer_status(EntryId id, EntryStatus status) { consensus_.answer_status(id, status); }
   void confirm_absence(uint64_t reference, Timestamp created_at, Timestamp horizon) {
     consensus_.confirm_absence(reference, created_at, horizon);
   }
-  void answer_expired(uint64_t reference) { consensus_.answer_expired(reference); }
-  void issue_receipts(LogIndex last_index) { consensus_.issue_receipts(last_index); }
+  ExpiryToken answer_expired(uint64_t reference) { return consensus_.answer_expired(reference); }
+  ReceiptToken send_receipts(const ReceiptSummary& summary) { return consensus_.send_receipts(summary); }
 
  private:
   Consensus& consensus_;

@@ -136,8 +136,7 @@ void Certifier::cosign_checkpoints() {
     }
   }
   for (const Checkpoint& checkpoint : checkpoints) {
-    consensus_.cosign_checkpoint(checkpoint);
-    last_cosignature_ = {checkpoint.id, signer_.sign_message(encode_checkpoint(checkpoint))};
+    last_cosignature_ = {checkpoint.id, signer_.sign_statement(consensus_.cosign_checkpoint(checkpoint))};
     send_cosignature(last_cosignature_);
     add_cosignature(checkpoint, {runtime_.get_self(), last_cosignature_.signature}, {});
   }

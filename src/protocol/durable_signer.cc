@@ -31,6 +31,26 @@ DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const Confi
   consensus_.lose_signer(runtime_.environment.draw_random_number(), /*is_restart=*/true, {});
 }
 
+Signature DurableSigner::sign_statement(const VoteToken& token) const {
+  return signer_.get_key().sign_message(encode_vote_statement(runtime_.get_origin(), token.get_statement()));
+}
+
+Signature DurableSigner::sign_statement(const ProposalToken& token) const {
+  return signer_.get_key().sign_message(
+      encode_proposal_statement(runtime_.get_origin(), token.get_statement()));
+}
+
+Signature DurableSigner::sign_statement(const CosignatureToken& token) const {
+  return signer_.get_key().sign_message(
+      to_byte_view(format_checkpoint_text(runtime_.get_origin(), token.get_statement())));
+}
+
+SnapshotSignature DurableSigner::attest_snapshot(const SnapshotId& snapshot) {
+  const AttestationToken token = consensus_.attest_snapshot(snapshot);
+  return {snapshot, signer_.get_key().sign_message(
+                        encode_snapshot_statement(runtime_.get_origin(), token.get_statement()))};
+}
+
 void DurableSigner::check_freshness(const CommitCertificate& certificate, ReplicaSet signers,
                                     const Cause& cause) {
   // Every replica is new after a disaster recovery, so an earlier certificate says nothing about its state.

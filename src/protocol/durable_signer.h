@@ -18,8 +18,11 @@ class DurableSigner : public Component {
   DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
                 Messenger& messenger, LeaderMonitor& leader_monitor);
 
-  Signature sign_message(ByteView message) const { return signer_.get_key().sign_message(message); }
-  const SigningKey& get_key() const { return signer_.get_key(); }
+  Signature sign_statement(const VoteToken& token) const;
+  Signature sign_statement(const ProposalToken& token) const;
+  Signature sign_statement(const CosignatureToken& token) const;
+  // Takes the attest_snapshot step first.
+  SnapshotSignature attest_snapshot(const SnapshotId& snapshot);
   bool is_saving() const { return is_saving_; }
   // How long the save in progress has taken so far, or zero.
   Duration get_save_duration() const {

@@ -241,8 +241,7 @@ void Election::send_vote_reply(ReplicaId candidate, std::optional<Signature> vot
 }
 
 Signature Election::sign_vote(const Ballot& ballot) {
-  consensus_.send_vote(ballot.candidate, ballot.checkpoint.id);
-  return signer_.sign_message(encode_vote_statement(runtime_.get_origin(), ballot));
+  return signer_.sign_statement(consensus_.send_vote(ballot));
 }
 
 void Election::make_progress() {

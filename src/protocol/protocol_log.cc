@@ -44,17 +44,14 @@ void ProtocolLog::start_term(ElectionCertificate election, Timestamp ledger_time
                own_election_->ballot.term);
 }
 
-// The step precedes the signature, so an illegal checkpoint is never signed.
 CheckpointProposal ProtocolLog::propose_checkpoint(const Checkpoint& checkpoint) {
   consensus_.stage_quorum(get_ledger_quorum(ledger_));
-  consensus_.append_frame(checkpoint.id.index, &checkpoint);
-  const CheckpointProposal proposal{
-      checkpoint, signer_.sign_message(encode_proposal_statement(runtime_.get_origin(), checkpoint))};
+  const CheckpointProposal proposal{checkpoint, signer_.sign_statement(consensus_.append_frame(checkpoint))};
   add_proposal({proposal, own_election_});
   return proposal;
 }
 
-void ProtocolLog::append_unsigned_frame(LogIndex last_index) { consensus_.append_frame(last_index, nullptr); }
+void ProtocolLog::append_unsigned_frame(LogIndex last_index) { consensus_.append_frame(last_index); }
 
 void ProtocolLog::append_nonce(uint64_t nonce, const Cause& cause) {
   consensus_.append_nonce(cause.sender, nonce, consensus_.get_last_id().index + 1, cause);
@@ -76,7 +73,10 @@ SharedElection ProtocolLog::verify_frame(const Frame& frame) const {
 
 void ProtocolLog::accept_frame(const Frame& frame, SharedElection election, const Cause& cause) {
   const FrameHeader& header = frame.header;
-  const Checkpoint* checkpoint = frame.proposal ? &frame.proposal->checkpoint : nullptr;
+  // The step, and later the co-signature, get the root of this replica's tree and not that of the frame.
+  const Checkpoint own_checkpoint =
+      frame.proposal ? compute_checkpoint(ledger_, header.get_last_id()) : Checkpoint{};
+  const Checkpoint* checkpoint = frame.proposal ? &own_checkpoint : nullptr;
   if (header.term > consensus_.get_term()) consensus_.observe_term(header.term, cause);
   if (checkpoint != nullptr) consensus_.stage_quorum(recovery_.get_checkpoint_quorum(*checkpoint));
   consensus_.accept_frame(header.get_previous_id(), header.get_last_id(), checkpoint, cause);
@@ -155,6 +155,8 @@ void ProtocolLog::commit_checkpoint(SharedCertificate certificate, ReplicaSet si
   certificate_ = std::move(certificate);
   commit_signers_ = signers;
   for (LogObserver* observer : observers_) observer->handle_commit(first_index);
+  const StateReport report = ledger_.report_committed_state();
+  consensus_.report_state(report.index, report.executed_digest, report.digest);
 }
 
 }  // namespace lemark

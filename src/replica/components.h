@@ -44,6 +44,7 @@
 #include "protocol/signature_checks.h"
 #include "protocol/vote_proofs.h"
 #include "runtime/runtime.h"
+#include "service/answer_gate.h"
 #include "service/batch_answers.h"
 #include "service/forwarding_inbox.h"
 #include "service/intake.h"
@@ -112,7 +113,7 @@ struct ReplicaComponents final : LocalConditions {
                   runtime.options.data_directory / "history",
                   runtime.options.history,
                   runtime.options.genesis,
-                  signer.get_key(),
+                  Signer::load_key(runtime.environment.get_file_system(), runtime.options.signer_directory),
                   log_writer.get_store()};
   FrameLog frame_log{runtime, *this, ledger, consensus, configurations, recovery, log, log_writer};
   FrameSender frame_sender{runtime,    ledger,     consensus, messenger, log,
@@ -147,12 +148,13 @@ struct ReplicaComponents final : LocalConditions {
   LogReplay log_replay{runtime,   ledger,     consensus, signatures,   log,
                        certifier, log_writer, frame_log, replay_check, snapshotter};
 
+  AnswerGate answer_gate{runtime, ledger, consensus, answer_steps, log, frame_log};
   ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
                                log,     read_barrier, frame_log, history_queries};
-  Queries queries{runtime,      *this,     ledger,          consensus,     answer_steps,
+  Queries queries{runtime,      *this,     ledger,          consensus,
                   read_barrier, frame_log, history_queries, receipt_lookup};
-  MemberReads member_reads{runtime, consensus, answer_steps, read_barrier, history_queries, receipt_lookup};
-  BatchAnswers batch_answers{runtime, ledger, consensus, receipt_lookup};
+  MemberReads member_reads{runtime, consensus, read_barrier, history_queries};
+  BatchAnswers batch_answers{runtime, ledger, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,

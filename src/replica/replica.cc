@@ -69,7 +69,7 @@ bool Replica::accepts_batches(bool may_forward) const {
 void Replica::submit_batches(std::span<Submission> submissions) {
   const auto& interceptor = components_->runtime.options.interceptor;
   for (Submission& submission : submissions) {
-    if (interceptor && interceptor->intercept_batch(*components_, submission.callback)) continue;
+    if (interceptor && interceptor->intercept_batch(*components_, submission.callback.send_update_)) continue;
     components_->intake.submit_batch(std::move(submission));
   }
   components_->runtime.make_progress();
@@ -87,21 +87,25 @@ void Replica::handle_disconnect(ReplicaId peer) {
 FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }
 
 void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {
+  callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->queries.read_balance(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 
 void Replica::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
+  callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->queries.read_status(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 
 void Replica::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
+  callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->member_reads.read_feed(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 
 void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback) {
+  callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->member_reads.read_signed_transfer(query, std::move(callback));
   components_->runtime.make_progress();
 }
@@ -116,6 +120,7 @@ std::shared_ptr<const ConfigurationHistory> Replica::get_configurations() const 
 }
 
 void Replica::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {
+  callback = components_->answer_gate.guard_callback(query, std::move(callback));
   components_->receipt_lookup.read_consistency(query, std::move(callback));
   components_->runtime.make_progress();
 }

@@ -41,8 +41,12 @@ std::vector<PendingRun> BatchAnswers::list_runs(const BatchExecution& execution)
   return runs;
 }
 
-void BatchAnswers::report_pending(const Submission& submission, const BatchExecution& execution) const {
-  if (auto runs = list_runs(execution); !runs.empty()) submission.callback({.pending = std::move(runs)});
+void BatchAnswers::report_pending(const Submission& submission, const BatchExecution& execution) {
+  pending_updates_.push_back({submission, list_runs(execution)});
+}
+
+void BatchAnswers::send_pending_updates() {
+  if (!pending_updates_.empty()) answer_gate_.send_pending_updates(std::exchange(pending_updates_, {}));
 }
 
 void BatchAnswers::send_receipts() {
@@ -54,26 +58,27 @@ void BatchAnswers::send_receipts() {
       {batches.front().run.first_id.index, last_run.first_id.index + last_run.count - 1});
   if (!receipts) {
     for (auto& [submission, run] : batches) {
-      answer_batch(std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission.callback), {run}}));
+      answer_batch(std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission), {run}}));
     }
     return;
   }
   size_t transfer_count = 0;
   for (const AppendedBatch& batch : batches)
     transfer_count += batch.run.count + batch_overhead_transfer_count;
-  Job job = [batches = std::move(batches), receipts = std::move(*receipts)]() mutable {
+  Job job = [batches = std::move(batches), receipts = std::move(*receipts),
+             group = answer_gate_.open_receipt_group()]() mutable {
     for (const auto& [submission, run] : batches) {
       SubmitUpdate update{.is_final = true};
       update.receipts.push_back({0, receipts.build_range(run.first_id.index, run.count), {}, run.is_replay});
-      submission.callback(std::move(update));
+      group.send_update(submission, std::move(update));
     }
-    return Completion();
+    return group.finish_group();
   };
   if (transfer_count >= runtime_.options.min_job_transfer_count) {
     // The job changes no state, so no make_progress needs to follow it.
     return runtime_.environment.submit_job(JobQueue::pool, std::move(job));
   }
-  job();
+  if (const Completion completion = job()) completion();
 }
 
 void BatchAnswers::answer_committed_batch(Submission submission, const BatchExecution& execution) {
@@ -84,9 +89,9 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
     return appended_batches_.push_back(
         {std::move(submission), {0, transfer_count, first_id, execution.is_replay}});
   }
-  const SharedBatch& batch = submission.batch;
+  const SharedBatch batch = submission.batch;
   const auto tracked =
-      std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission.callback), list_runs(execution)});
+      std::make_shared<TrackedBatch>(TrackedBatch{std::move(submission), list_runs(execution)});
   std::optional<Error>& error = tracked->final_update.error;
   for (uint32_t offset = 0; offset < execution.results.size(); ++offset) {
     const TransferFields& fields = batch->items[offset].fields;
@@ -95,7 +100,6 @@ void BatchAnswers::answer_committed_batch(Submission submission, const BatchExec
       case Disposition::retry:
         break;
       case Disposition::too_old:
-        tracked->batch = batch;
         tracked->old_offsets.push_back(offset);
         break;
       case Disposition::in_future:
@@ -132,7 +136,8 @@ void BatchAnswers::answer_batch(const SharedTrackedBatch& tracked) {
   tracked->is_starting_lookups = false;
   if (tracked->lookup_count > 0) return;
   tracked->final_update.is_final = true;
-  tracked->callback(std::move(tracked->final_update));
+  answer_gate_.send_final_update(std::move(tracked->submission), std::move(tracked->final_update),
+                                 tracked->expiries);
 }
 
 void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingRun& run) {
@@ -155,7 +160,7 @@ void BatchAnswers::resolve_run(const SharedTrackedBatch& tracked, const PendingR
 
 // A transfer from before the duplicate window gets its receipt from history, or `expired`.
 void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, uint32_t offset) {
-  const TransferFields& fields = tracked->batch->items[offset].fields;
+  const TransferFields& fields = tracked->submission.batch->items[offset].fields;
   if (fields.created_at >= ledger_.get_committed_retention_horizon()) {
     tracked->final_update.error =
         Error(ErrorCode::unavailable,
@@ -166,7 +171,7 @@ void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, uint3
       {std::string(fields.member),
        std::string(fields.reference),
        {fields.created_at, fields.created_at},
-       tracked->batch->items[offset].transfer_digest},
+       tracked->submission.batch->items[offset].transfer_digest},
       [this, tracked, offset](Result<std::optional<ReceiptRange>> result) {
         SubmitUpdate& update = tracked->final_update;
         if (const auto* error = std::get_if<Error>(&result)) {
@@ -181,12 +186,10 @@ void BatchAnswers::resolve_old_transfer(const SharedTrackedBatch& tracked, uint3
 }
 
 void BatchAnswers::finish_lookup(const SharedTrackedBatch& tracked) {
-  // The events come from the answer itself, so that no path can add `expired` unchecked.
   const auto& expired_offsets = tracked->final_update.expired_offsets;
-  while (tracked->recorded_expiry_count < expired_offsets.size()) {
-    const TransferFields& fields =
-        tracked->batch->items[expired_offsets[tracked->recorded_expiry_count++]].fields;
-    receipt_lookup_.record_expiry(fields.member, fields.reference, fields.created_at);
+  while (tracked->expiries.size() < expired_offsets.size()) {
+    const BatchItem& item = tracked->submission.batch->items[expired_offsets[tracked->expiries.size()]];
+    tracked->expiries.push_back(answer_gate_.record_expiry(item.fields));
   }
   --tracked->lookup_count;
   answer_batch(tracked);

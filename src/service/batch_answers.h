@@ -2,6 +2,7 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
+#include "service/answer_gate.h"
 #include "service/receipt_lookup.h"
 #include "service/submission.h"
 #include "wire/frame.h"
@@ -17,11 +18,17 @@ struct BatchExecution {
 // Turns the execution of a batch into its client's answers.
 class BatchAnswers {
  public:
-  BatchAnswers(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
+  BatchAnswers(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerGate& answer_gate,
                ReceiptLookup& receipt_lookup)
-      : runtime_(runtime), ledger_(ledger), consensus_(consensus), receipt_lookup_(receipt_lookup) {}
+      : runtime_(runtime),
+        ledger_(ledger),
+        consensus_(consensus),
+        answer_gate_(answer_gate),
+        receipt_lookup_(receipt_lookup) {}
 
-  void report_pending(const Submission& submission, const BatchExecution& execution) const;
+  // The update leaves with the next send_pending_updates, until which `submission` must not move.
+  void report_pending(const Submission& submission, const BatchExecution& execution);
+  void send_pending_updates();
   // A batch whose transfers are all new entries is answered only by the next send_receipts.
   void answer_committed_batch(Submission submission, const BatchExecution& execution);
   void send_receipts();
@@ -32,14 +39,13 @@ class BatchAnswers {
     PendingRun run;
   };
   struct TrackedBatch {
-    SubmitCallback callback;
+    Submission submission;
     std::vector<PendingRun> runs;
-    SharedBatch batch;  // Kept only for the transfers in old_offsets.
     std::vector<uint32_t> old_offsets;
     SubmitUpdate final_update;
-    size_t recorded_expiry_count = 0;  // Of final_update.expired_offsets.
-    size_t started_lookup_count = 0;   // Among `runs` and then `old_offsets`.
-    size_t lookup_count = 0;           // In progress.
+    std::vector<ExpiryToken> expiries;  // Of final_update.expired_offsets.
+    size_t started_lookup_count = 0;    // Among `runs` and then `old_offsets`.
+    size_t lookup_count = 0;            // In progress.
     bool is_starting_lookups = false;
   };
   using SharedTrackedBatch = std::shared_ptr<TrackedBatch>;
@@ -54,8 +60,10 @@ class BatchAnswers {
   Runtime& runtime_;
   const Ledger& ledger_;
   const Consensus& consensus_;
+  AnswerGate& answer_gate_;
   ReceiptLookup& receipt_lookup_;
 
+  std::vector<AnswerGate::PendingUpdate> pending_updates_;
   std::vector<AppendedBatch> appended_batches_;  // In log order.
 };
 

@@ -60,7 +60,6 @@ void MemberReads::read_feed(WatchQuery query, Callback<WatchAnswer> callback) {
       min_commit_index, [this, watch = Watch{std::move(query), deadline, std::move(callback)}](
                             const std::optional<Error>& error) mutable {
         if (error) return watch.callback(*error);
-        answer_steps_.answer_read();
         const LogIndex commit_index = consensus_.get_commit_id().index;
         watch.query.cursor = watch.query.cursor.value_or(commit_index);
         if (*watch.query.cursor > commit_index) {
@@ -77,7 +76,6 @@ void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<Signe
       query.min_commit_index,
       [this, index = query.index, callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) return callback(*error);
-        answer_steps_.answer_read();
         const LogIndex commit_index = consensus_.get_commit_id().index;
         if (index == 0 || index > commit_index) {
           return callback(
@@ -88,15 +86,8 @@ void MemberReads::read_signed_transfer(SignedTransferQuery query, Callback<Signe
           return SignedTransferAnswer{history.read_receipts(index, 1), to_bytes(batch->items[offset].payload),
                                       build_authorization(*batch, offset), commit_index};
         };
-        history_queries_.run_query<SignedTransferAnswer>(
-            HistoryQueries::unnamed_party, index, read_transfer,
-            [this, callback](Result<SignedTransferAnswer> result) {
-              if (const auto* read_error = std::get_if<Error>(&result)) return callback(*read_error);
-              callback(capture_error([&] {
-                receipt_lookup_.record_receipts(std::get<SignedTransferAnswer>(result).receipt);
-                return std::get<SignedTransferAnswer>(std::move(result));
-              }));
-            });
+        history_queries_.run_query<SignedTransferAnswer>(HistoryQueries::unnamed_party, index, read_transfer,
+                                                         callback);
       });
 }
 
@@ -129,10 +120,7 @@ void MemberReads::finish_scan(Watch watch, WatchAnswer answer) {
     waiting_watches_.push_back(std::move(watch));
     return;
   }
-  watch.callback(capture_error([&] {
-    if (!answer.ranges.empty()) receipt_lookup_.record_receipts(answer.ranges.back());
-    return std::move(answer);
-  }));
+  watch.callback(std::move(answer));
 }
 
 }  // namespace lemark

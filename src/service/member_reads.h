@@ -5,24 +5,20 @@
 #include "api/watch.h"
 #include "consensus/consensus.h"
 #include "maintenance/history_queries.h"
-#include "protocol/answer_steps.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
-#include "service/receipt_lookup.h"
 
 namespace lemark {
 
 // Reads members' transfers from the history.
 class MemberReads : public Component {
  public:
-  MemberReads(Runtime& runtime, const Consensus& consensus, AnswerSteps& answer_steps,
-              ReadBarrier& read_barrier, HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
+  MemberReads(Runtime& runtime, const Consensus& consensus, ReadBarrier& read_barrier,
+              HistoryQueries& history_queries)
       : Component(runtime),
         consensus_(consensus),
-        answer_steps_(answer_steps),
         read_barrier_(read_barrier),
-        history_queries_(history_queries),
-        receipt_lookup_(receipt_lookup) {}
+        history_queries_(history_queries) {}
 
   // Answers with one page. Nothing is kept between pages, so a slow consumer costs nothing.
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
@@ -41,10 +37,8 @@ class MemberReads : public Component {
   void finish_scan(Watch watch, WatchAnswer answer);
 
   const Consensus& consensus_;
-  AnswerSteps& answer_steps_;
   ReadBarrier& read_barrier_;
   HistoryQueries& history_queries_;
-  ReceiptLookup& receipt_lookup_;
 
   std::vector<Watch> waiting_watches_;
 };

@@ -230,6 +230,7 @@ void OpenBatches::make_progress() {
   }
   batch_answers_.send_receipts();
   report_pending_batches();
+  batch_answers_.send_pending_updates();
 }
 
 }  // namespace lemark

@@ -93,7 +93,6 @@ void Queries::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
       min_commit_index,
       [this, query = std::move(query), callback = std::move(callback)](const std::optional<Error>& error) {
         if (error) return callback(*error);
-        answer_steps_.answer_read();
         const auto account = ledger_.find_committed_account(query.account, query.currency);
         if (!account) {
           return callback(Error(ErrorCode::not_found,
@@ -217,12 +216,11 @@ void Queries::resolve_current_reference(const SharedRead& read) {
   const auto entry = find_retained_entry(*read);
   if (const auto* error = std::get_if<Error>(&entry)) return read->callback(*error);
   const std::optional<EntryId> id = std::get<0>(entry);
-  answer_steps_.answer_read();
   StatusAnswer answer{.commit_index = read->commit_index};
   if (id && id->index > answer.commit_index) {
     const LogFrame& frame = *frame_log_.find_frame(id->index);
     if (matches_time(key, frame.leaves->get_leaf(id->index - frame.frame->header.first_index))) {
-      answer.status = to_transfer_status(answer_steps_.answer_status(*id));
+      answer.status = to_transfer_status(consensus_.get_entry_status(*id));
       answer.id = id;
     }
   } else if (key.created_at && precedes_window(key)) {
@@ -231,10 +229,6 @@ void Queries::resolve_current_reference(const SharedRead& read) {
   auto find_match = [this, read, id, answer](const std::optional<ReceiptRange>& conflicting_use) {
     find_committed_match(read, id, [this, read, answer, conflicting_use] {
       if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
-      if (answer.status == TransferStatus::expired) {
-        const auto& [member, reference, created_at, created_day] = read->get_key();
-        receipt_lookup_.record_expiry(member, reference, created_at.value_or(0));
-      }
       read->callback(answer);
     });
   };
@@ -332,7 +326,7 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
 void Queries::answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
                                   const Callback<StatusAnswer>& callback) {
   StatusAnswer answer{
-      .status = to_transfer_status(answer_steps_.answer_status(id)), .id = id, .commit_index = commit_index};
+      .status = to_transfer_status(consensus_.get_entry_status(id)), .id = id, .commit_index = commit_index};
   if (answer.status != TransferStatus::committed || !include_receipt) return callback(std::move(answer));
   receipt_lookup_.read_receipts(id.index, 1, [answer, callback](Result<ReceiptRange> receipt) mutable {
     if (const auto* error = std::get_if<Error>(&receipt)) return callback(*error);

@@ -5,7 +5,6 @@
 #include "ledger/ledger.h"
 #include "maintenance/history_queries.h"
 #include "pipeline/frame_log.h"
-#include "protocol/answer_steps.h"
 #include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
@@ -18,13 +17,12 @@ namespace lemark {
 class Queries {
  public:
   Queries(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-          const Consensus& consensus, AnswerSteps& answer_steps, ReadBarrier& read_barrier,
-          FrameLog& frame_log, HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
+          const Consensus& consensus, ReadBarrier& read_barrier, FrameLog& frame_log,
+          HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
       : runtime_(runtime),
         conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
-        answer_steps_(answer_steps),
         read_barrier_(read_barrier),
         frame_log_(frame_log),
         history_queries_(history_queries),
@@ -70,7 +68,6 @@ class Queries {
   const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
-  AnswerSteps& answer_steps_;
   ReadBarrier& read_barrier_;
   FrameLog& frame_log_;
   HistoryQueries& history_queries_;

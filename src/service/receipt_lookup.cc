@@ -1,19 +1,8 @@
 #include "service/receipt_lookup.h"
 
-#include "io/checksum.h"
+#include "service/answer_inspector.h"
 
 namespace lemark {
-namespace {
-
-uint64_t compute_trace_reference(std::string_view member, std::string_view reference, Timestamp created_at) {
-  return compute_checksum(to_byte_view(reference), compute_checksum(to_byte_view(member), created_at)) | 1;
-}
-
-}  // namespace
-
-void ReceiptLookup::record_expiry(std::string_view member, std::string_view reference, Timestamp created_at) {
-  answer_steps_.answer_expired(compute_trace_reference(member, reference, created_at));
-}
 
 // After a restart, the history can be ahead of the commit index.
 bool ReceiptLookup::can_issue_receipts(LogIndex last_index) const {
@@ -30,18 +19,15 @@ std::optional<RecentReceipts> ReceiptLookup::open_recent_receipts(IndexRange ran
        index += frames.back()->leaves.size()) {
     frames.push_back(frame_log_.find_frame(index)->hashed_leaves);
   }
-  RecentReceipts receipts(build_frontier(ledger_.get_tree().get_node_reader(), start_index),
-                          std::move(frames), range.last_index, certificate);
-  answer_steps_.issue_receipts(receipts.last_index_);
-  return receipts;
+  return RecentReceipts(build_frontier(ledger_.get_tree().get_node_reader(), start_index), std::move(frames),
+                        range.last_index, certificate);
 }
 
-void ReceiptLookup::record_receipts(const ReceiptRange& receipts) {
+void ReceiptLookup::require_committed(const ReceiptRange& receipts) const {
   const LogIndex last_index = receipts.first_index + receipts.leaves.size() - 1;
   if (!can_issue_receipts(last_index)) {
     throw_error(ErrorCode::unavailable, "{} is recovering", format_replica_name(runtime_.get_self()));
   }
-  answer_steps_.issue_receipts(last_index);
 }
 
 std::optional<LeafList> ReceiptLookup::copy_recent_leaves(IndexRange range) const {
@@ -64,24 +50,17 @@ std::optional<LeafList> ReceiptLookup::copy_recent_leaves(IndexRange range) cons
 
 void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback) {
   if (first_index == 0) return callback(Error(ErrorCode::not_found, "the genesis entry has no receipt"));
-  auto issue_receipts = [this, callback = std::move(callback)](Result<ReceiptRange> result) {
-    if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
-    callback(capture_error([&] {
-      record_receipts(std::get<ReceiptRange>(result));
-      return std::get<ReceiptRange>(std::move(result));
-    }));
-  };
   const LogIndex last_index = first_index + max_count - 1;
   if (auto leaves = copy_recent_leaves({first_index, last_index})) {
     const SharedCertificate& certificate = log_.get_certificate();
     MerkleProof proof = build_range_proof(ledger_.get_tree().get_node_reader(), first_index, max_count,
                                           certificate->checkpoint.get_tree_size());
-    return issue_receipts(ReceiptRange{first_index, std::move(*leaves), std::move(proof), certificate});
+    return callback(ReceiptRange{first_index, std::move(*leaves), std::move(proof), certificate});
   }
   history_queries_.run_query<ReceiptRange>(
       HistoryQueries::unnamed_party, last_index,
       [=](const History& history) { return history.read_receipts(first_index, max_count); },
-      std::move(issue_receipts));
+      std::move(callback));
 }
 
 void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
@@ -94,7 +73,7 @@ void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optiona
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
         callback(capture_error([&] {
           auto& receipt = std::get<Receipt>(result);
-          if (receipt) record_receipts(*receipt);
+          if (receipt) require_committed(*receipt);
           return std::move(receipt);
         }));
       });
@@ -116,7 +95,6 @@ void ReceiptLookup::read_consistency(const ConsistencyQuery& query, Callback<Con
   read_barrier_.wait_for_barrier(query.min_commit_index, [this, query, callback = std::move(callback)](
                                                              const std::optional<Error>& error) {
     if (error) return callback(*error);
-    answer_steps_.answer_read();
     answer_consistency(query, callback);
   });
 }

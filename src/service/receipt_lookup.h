@@ -33,8 +33,7 @@ class ReceiptLookup {
   // Returns the receipts of the first entries of the range: at least one, and all of them unless the
   // range is old and spans segments. Requires first_index + max_count - 1 <= the commit index.
   void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
-  // Takes the issue_receipts step for `range`. Returns nothing, and takes no step, if its frames are not in
-  // memory or the replica may not issue them.
+  // Returns nothing if the frames of `range` are not in memory, or the replica may not issue its receipts.
   std::optional<RecentReceipts> open_recent_receipts(IndexRange range);
   // Searches every committed entry, as History::find_reference does.
   void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
@@ -42,13 +41,11 @@ class ReceiptLookup {
   void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
   // Waits for a read barrier first.
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
-  // Takes the issue_receipts step. Throws Error(unavailable) if the replica may not.
-  void record_receipts(const ReceiptRange& receipts);
-  // Takes the answer_expired step. Call it from the callback of the search that found nothing.
-  void record_expiry(std::string_view member, std::string_view reference, Timestamp created_at);
 
  private:
   bool can_issue_receipts(LogIndex last_index) const;
+  // Throws Error(unavailable) unless the replica may issue `receipts`.
+  void require_committed(const ReceiptRange& receipts) const;
   std::optional<LeafList> copy_recent_leaves(IndexRange range) const;
   void answer_consistency(const ConsistencyQuery& query, const Callback<ConsistencyAnswer>& callback);
 

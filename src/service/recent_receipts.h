@@ -5,8 +5,7 @@
 
 namespace lemark {
 
-// Builds receipts on any one thread, from immutable committed frames. Only ReceiptLookup creates one, after
-// the issue_receipts step for its entries.
+// Builds receipts on any one thread, from immutable committed frames.
 class RecentReceipts {
  public:
   // Requires a range within the one that was opened.

@@ -6,10 +6,30 @@
 
 namespace lemark {
 
+// A client's SubmitCallback, through which only AnswerGate can send anything but a refusal.
+class GuardedSubmitCallback {
+ public:
+  GuardedSubmitCallback() = default;
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  GuardedSubmitCallback(std::invocable<SubmitUpdate> auto callback) : send_update_(std::move(callback)) {}
+
+  void operator()(SubmitUpdate refusal) const {
+    LEMARK_CHECK(refusal.pending.empty() && refusal.receipts.empty() && refusal.expired_offsets.empty(),
+                 "a refusal reports the status of a transfer");
+    send_update_(std::move(refusal));
+  }
+
+ private:
+  friend class AnswerGate;
+  friend class Replica;  // For its MessageInterceptor.
+
+  SubmitCallback send_update_;
+};
+
 // A client's request with a batch whose signature is verified.
 struct Submission {
   SharedBatch batch;
-  SubmitCallback callback;               // Its final call can come from a pool thread.
+  GuardedSubmitCallback callback;        // Its final call can come from a pool thread.
   bool may_forward = false;              // Without it, only the leader serves the request.
   std::optional<LogIndex> lookup_index;  // If set, the batch is refused once Ledger::is_lookup_stale.
   bool omits_pending = false;

@@ -29,6 +29,10 @@ void Signer::initialize_directory(FileSystem& file_system, const std::filesystem
   const StateFile state_file(file_system, directory, key.get_public_key(), SignerState{});
 }
 
+SigningKey Signer::load_key(FileSystem& file_system, const std::filesystem::path& directory) {
+  return parse_signing_key(to_string_view(read_file(file_system, directory / key_file_name)));
+}
+
 void Signer::erase_key(FileSystem& file_system, const std::filesystem::path& directory) {
   const std::filesystem::path key_path = directory / key_file_name;
   if (!file_system.has_path(key_path)) return;
@@ -42,7 +46,7 @@ void Signer::erase_key(FileSystem& file_system, const std::filesystem::path& dir
 Signer::Signer(FileSystem& file_system, const std::filesystem::path& directory) {
   auto key_file = file_system.open_file(directory / key_file_name, OpenMode::read_only);
   key_file->acquire_lock();
-  const SigningKey key = parse_signing_key(to_string_view(read_file(file_system, directory / key_file_name)));
+  const SigningKey key = load_key(file_system, directory);
   state_ = std::make_unique<State>(
       State{std::move(key_file), key, StateFile(file_system, directory, key.get_public_key())});
 }

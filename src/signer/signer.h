@@ -13,6 +13,7 @@ class Signer {
   // Writes the key and the initial state. Throws if `directory` already has either file.
   static void initialize_directory(FileSystem& file_system, const std::filesystem::path& directory,
                                    const SigningKey& key);
+  static SigningKey load_key(FileSystem& file_system, const std::filesystem::path& directory);
   // Overwrites and removes the key file, if there is one.
   static void erase_key(FileSystem& file_system, const std::filesystem::path& directory);
   // Loads the key and the state, and renews the state file's identity. Throws if there is no key.

@@ -44,6 +44,11 @@ enum class Step : uint8_t {
   abandon_checkpoints,
   suspend_barrier,
   resume_barrier,
+  answer_query,
+  answer_pending,
+  send_receipts,
+  report_state,
+  attest_snapshot,
 };
 
 }  // namespace lemark

@@ -3,7 +3,7 @@
 import pytest
 from generator.configuration import SPEC_DIRECTORY, load_specification, load_toml
 from generator.parser import parse_specification
-from generator.syntax import SpecificationError
+from generator.syntax import SpecificationError, format_expression
 from generator.trace_output import TraceOutput
 
 
@@ -33,7 +33,7 @@ REFUSALS = {
     "its parameter self must be self": format_rule("is_recovering(0)"),
     "only was_* and record_* may use history": format_rule("history.certified_term = term"),
     "was_committed must be a top-level conjunct": format_rule("!was_committed(term, 0)"),
-    "record_restart must be a top-level": format_rule(body="if term = 0 then record_restart(); end;"),
+    "record_restart must be a top-level": format_rule(body="if term = 0 then record_restart(0, true); end;"),
     "must depend only on the rule's parameters": format_rule(
         "was_committed(term, replicas[self].last_index)"
     ),
@@ -60,3 +60,13 @@ def test_generator_refuses(message):
 def test_search_bounds_do_not_apply_to_traces():
     source = generate_source(format_rule("is_explored_argument(term = 77) & term != 78"))
     assert '"term != 78"' in source and "77" not in source and "is_explored" not in source
+
+
+@pytest.mark.parametrize(("quantifier", "operator"), [("forall", "and"), ("exists", "or")])
+def test_quantifier_expands_to_an_operation_on_every_value(quantifier, operator):
+    rule = format_rule(f"{quantifier} other: Term do holds_entry(self, other, term) end")
+    expression = parse_specification(load_specification({"MAX_TERM": 1}) + rule).rules[-1].conjuncts[0]
+    remainder, last = expression.operands
+    assert (expression.operator, remainder.operator) == (operator, operator)
+    instances = {format_expression(operand) for operand in (*remainder.operands, last)}
+    assert instances == {"holds_entry(self, 0, term)", "holds_entry(self, 1, term)"}

@@ -71,6 +71,7 @@ Counters collect_counters(SimulatedCluster& cluster) {
 std::vector<std::string> list_uncovered_counters(const Counters& counters) {
   std::vector<std::string> names(required_counters.begin(), required_counters.end());
   for (const Step step : list_steps()) {
+    if (step == Step::answer_read || step == Step::issue_receipts) continue;  // Only release 1.0 takes them.
     // Only a bad replica causes the first two, and only real clusters go through a disaster recovery.
     if (step != Step::reject_message && step != Step::abandon_checkpoints && step != Step::load_recovery)
       names.push_back(format_step_counter(step));

@@ -54,8 +54,13 @@ ReplicaId Interception::draw_peer() const {
                              ~to_replica_set(components.runtime.get_self()));
 }
 
+SigningKey load_own_key(const ReplicaComponents& components) {
+  const Runtime& runtime = components.runtime;
+  return Signer::load_key(runtime.environment.get_file_system(), runtime.options.signer_directory);
+}
+
 ReplicaSignature Interception::sign_statement(ByteView statement) const {
-  return {components.runtime.get_self(), components.signer.sign_message(statement)};
+  return {components.runtime.get_self(), load_own_key(components).sign_message(statement)};
 }
 
 ReplicaSignature Interception::cosign_checkpoint(const Checkpoint& checkpoint) const {

@@ -37,6 +37,9 @@ struct AttackState {
   uint64_t heartbeat_count = 0;
 };
 
+// The replica's signer signs only checked steps, so an attack reads the key file.
+SigningKey load_own_key(const ReplicaComponents& components);
+
 // One message on its way out of or into the replica.
 struct Interception {
   template <typename Message>

@@ -64,7 +64,7 @@ void replace_first_batch(const Interception& interception, FrameContent& content
                          fields.creditor_account, fields.amount_minor, fields.currency, payload});
   }
   ++transfers.front().amount_minor;
-  const SigningKey& key = interception.components.signer.get_key();
+  const SigningKey key = load_own_key(interception.components);
   Bytes encoded =
       to_bytes(sign_batch(interception.components.runtime.get_origin(), original->member, key, transfers)
                    ->encoded.get_view());
@@ -112,7 +112,7 @@ void alter_root(const Interception& interception, FrameContent& content) {
 // The replica makes itself the only governor, and signs that in the name of every governor.
 void forge_governance(const Interception& interception, FrameContent& content) {
   const auto configuration = interception.components.ledger.get_configuration();
-  const SigningKey& key = interception.components.signer.get_key();
+  const SigningKey key = load_own_key(interception.components);
   SignedProposal forged{start_proposal(*configuration)};
   forged.proposal.configuration.governors = {{"intruder", SigningKey(KeySeed{}).get_public_key()}};
   forged.proposal.configuration.governor_threshold = 1;

@@ -19,7 +19,7 @@ SharedFrame make_padded_frame(const Interception& interception, const FrameHeade
   const Transfer transfer{
       Operation::transfer, "padding", header.ledger_time, "bank01", "bank02", 1, "EUR", payload};
   const SharedBatch batch =
-      sign_batch(components.runtime.get_origin(), "bank01", components.signer.get_key(), {&transfer, 1});
+      sign_batch(components.runtime.get_origin(), "bank01", load_own_key(components), {&transfer, 1});
   const TransferResult result{Disposition::unauthorized};
   return encode_frame(
       {.header = header,

@@ -15,10 +15,10 @@ constexpr size_t flood_block_bytes = size_t{1} << 20;
 SharedBytes forge_batch(const ReplicaComponents& components) {
   const Transfer transfer{
       Operation::transfer, "forged", components.ledger.get_time(), "bank01", "bank02", 1, "EUR"};
-  Bytes encoded = to_bytes(
-      sign_batch(components.runtime.get_origin(), "bank01", components.signer.get_key(), {&transfer, 1})
-          ->encoded.get_view());
-  const PublicKey own_key = components.signer.get_key().get_public_key();
+  Bytes encoded =
+      to_bytes(sign_batch(components.runtime.get_origin(), "bank01", load_own_key(components), {&transfer, 1})
+                   ->encoded.get_view());
+  const PublicKey own_key = load_own_key(components).get_public_key();
   const auto key_position = std::search(encoded.begin(), encoded.end(), own_key.begin(), own_key.end());
   std::ranges::copy(components.configurations.get_latest()->find_member("bank01")->public_key, key_position);
   return SharedBytes(std::move(encoded));

@@ -125,15 +125,17 @@ TEST(EditFuzzTest, RejectsEditedArgumentsUnlessTheResultIsAnotherLegalRun) {
       "answer_barrier.nonce", "answer_barrier.requester", "append_nonce.nonce", "append_nonce.requester",
       "append_nonce.index", "send_vote.checkpoint_index", "send_vote.checkpoint_term", "start_barrier.nonce",
       "lose_signer.nonce", "append_frame.is_checkpoint", "append_frame.root", "deny_checkpoint.term",
-      "deny_checkpoint.index", "deny_checkpoint.root",
+      "deny_checkpoint.index", "deny_checkpoint.root", "attest_snapshot.index",
       // Another answer that is also true.
-      "answer_status.index", "answer_status.term", "issue_receipts.last_index", "confirm_barrier.index",
-      "confirm_barrier.term", "confirm_barrier.responder",
+      "answer_status.index", "answer_status.term", "send_receipts.last_index", "send_receipts.signers",
+      "answer_pending.first_index", "answer_pending.last_index", "answer_query.state_index",
+      "answer_query.min_index", "confirm_barrier.index", "confirm_barrier.term", "confirm_barrier.responder",
       // Another reason that is also sufficient.
       "truncate_log.certified_index", "truncate_log.certified_term", "sync_log.stored_index",
-      "confirm_absence.created_at", "confirm_absence.horizon",
-      // A search whose result no answer used.
-      "confirm_absence.reference",
+      "confirm_absence.created_at", "confirm_absence.horizon", "answer_query.needs_barrier",
+      "answer_query.arrival_nonce", "answer_query.barrier_index",
+      // A search or a barrier whose result no answer used.
+      "confirm_absence.reference", "resume_barrier.nonce",
       // A stronger promise than the replica had made.
       "restart.mark_index", "restart.mark_term", "restart.signed_index", "restart.signed_term"};
   for (const std::string& name : survivors) EXPECT_TRUE(explained_edits.contains(name)) << name;

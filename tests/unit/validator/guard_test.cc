@@ -69,9 +69,9 @@ TEST_F(RunningLedgerGuardTest, RefusesToEndAChangeByTheCommitOfAnEarlierOneWithT
 }
 
 TEST_F(RunningLedgerGuardTest, RefusesAFrameThatSpansACheckpoint) {
-  run_[0].append_frame(1000, nullptr);
+  run_[0].append_frame(1000);
   run_.append_checkpoint(0, {});
-  run_[0].append_frame(2000, nullptr);
+  run_[0].append_frame(2000);
   run_[1].accept_frame({1, 1}, {1, 2000}, nullptr, {});
   expect_violation(Step::accept_frame, "was_appended", 1);
 }
@@ -110,7 +110,7 @@ TEST_F(RunningLedgerGuardTest, RefusesANonceThatTheLogAlreadyHolds) {
 }
 
 TEST_F(RunningLedgerGuardTest, RefusesAVoteForABallotThatItsCandidateNeverRequested) {
-  run_[1].send_vote(0, {1, 5});
+  run_[1].send_vote({run_[1].get_term(), 0, {{1, 5}}});
   expect_violation(Step::send_vote, "was_ballot_requested", 0);
 }
 
@@ -132,7 +132,7 @@ TEST_F(GuardTest, RefusesTheVoteOfAReplicaThatIgnoresTheRecovery) {
   run_[3].load_recovery({1, 5});
   run_[0].start_election();
   run_[0].save_signer();
-  run_[0].send_vote(0, {});
+  run_[0].send_vote({run_[0].get_term(), 0});
   expect_violation(Step::send_vote, "was_recovery_reached", 0);
 }
 

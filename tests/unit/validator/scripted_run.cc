@@ -44,13 +44,13 @@ void ScriptedRun::elect_leader(ReplicaId leader, Term term, const Replicas& othe
   observe_term(leader, term - 1);
   candidate.start_election();
   candidate.save_signer();
-  candidate.send_vote(leader, checkpoint);
+  candidate.send_vote({term, leader, {checkpoint}});
   ReplicaSet voters = to_replica_set(leader);
   for (const ReplicaId voter : other_voters) {
     observe_term(voter, term);
     (*this)[voter].grant_vote(leader, checkpoint, cite_latest_event(leader));
     (*this)[voter].save_signer();
-    (*this)[voter].send_vote(leader, checkpoint);
+    (*this)[voter].send_vote({term, leader, {checkpoint}});
     voters |= to_replica_set(voter);
   }
   candidate.become_leader(voters, {});
@@ -62,7 +62,7 @@ Checkpoint ScriptedRun::append_checkpoint(ReplicaId leader, const Replicas& foll
   const EntryId previous_id = proposer.get_last_id();
   const Checkpoint checkpoint{.id = {proposer.get_term(), previous_id.index + 1}};
   if (quorum) proposer.stage_quorum(*quorum);
-  proposer.append_frame(checkpoint.id.index, &checkpoint);
+  proposer.append_frame(checkpoint);
   for (const ReplicaId follower : followers) {
     observe_term(follower, checkpoint.id.term);
     if (quorum) (*this)[follower].stage_quorum(*quorum);

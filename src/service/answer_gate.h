@@ -1,0 +1,87 @@
+#pragma once
+
+#include "protocol/answer_steps.h"
+#include "protocol/protocol_log.h"
+#include "runtime/runtime.h"
+#include "service/answer_inspector.h"
+#include "service/submission.h"
+
+namespace lemark {
+
+// The only caller of the clients' callbacks. It derives steps from each finished answer and takes them before
+// the answer leaves, so an answer that the specification forbids halts the replica instead. The client gets
+// Error(unavailable) if the replica has started to recover, or has not committed a certificate of the answer.
+class AnswerGate {
+  struct AddressedUpdate {
+    Submission submission;
+    SubmitUpdate update;
+  };
+
+ public:
+  // Sends final updates from any one thread, under one send_receipts step.
+  class ReceiptGroup {
+   public:
+    // Withholds `update` unless it yields the step that was taken.
+    void send_update(const Submission& submission, SubmitUpdate update);
+    // Returns a completion that takes the steps of the withheld updates, or an empty one.
+    Completion finish_group();
+
+   private:
+    friend class AnswerGate;
+
+    ReceiptGroup(AnswerGate& gate, const ReceiptToken& token) : gate_(gate), token_(token) {}
+
+    AnswerGate& gate_;
+    ReceiptToken token_;
+    std::vector<AddressedUpdate> withheld_updates_;
+  };
+
+  struct PendingUpdate {
+    const Submission& submission;
+    std::vector<PendingRun> runs;
+  };
+
+  AnswerGate(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
+             const ProtocolLog& log, const FrameLog& frame_log)
+      : runtime_(runtime),
+        consensus_(consensus),
+        answer_steps_(answer_steps),
+        log_(log),
+        inspector_(ledger, frame_log) {}
+
+  // Call these when a read arrives. The returned callback runs on the replica thread.
+  Callback<BalanceAnswer> guard_callback(BalanceQuery query, Callback<BalanceAnswer> callback);
+  Callback<StatusAnswer> guard_callback(StatusQuery query, Callback<StatusAnswer> callback);
+  Callback<WatchAnswer> guard_callback(WatchQuery query, Callback<WatchAnswer> callback);
+  Callback<SignedTransferAnswer> guard_callback(SignedTransferQuery query,
+                                                Callback<SignedTransferAnswer> callback);
+  Callback<ConsistencyAnswer> guard_callback(const ConsistencyQuery& query,
+                                             Callback<ConsistencyAnswer> callback);
+
+  // Takes one answer_pending step per term.
+  void send_pending_updates(std::vector<PendingUpdate> updates);
+  // For receipts under the certificate of the commit, which must exist. The replica must not be recovering.
+  ReceiptGroup open_receipt_group();
+  // Takes the answer_expired step ahead of the update, directly after the search that found nothing.
+  ExpiryToken record_expiry(const TransferFields& fields);
+  void send_final_update(Submission submission, SubmitUpdate update,
+                         std::span<const ExpiryToken> expiries = {});
+
+ private:
+  // Takes the send_receipts steps, or else returns the error that replaces the answer.
+  std::optional<Error> record_receipts(const ReceiptSummaries& summaries);
+  // The same, with the answer_query step.
+  std::optional<Error> record_answer(const ReadGroup& group, LogIndex min_index, const QuerySummary& summary,
+                                     const ReceiptSummaries& summaries = {});
+  void record_status(const StatusQuery& query, const StatusAnswer& answer);
+  // Runs `job` and its completion at once if it hashes few receipts, and otherwise uses a pool thread.
+  void run_inspection(size_t range_count, size_t leaf_count, Job job);
+
+  Runtime& runtime_;
+  const Consensus& consensus_;
+  AnswerSteps& answer_steps_;
+  const ProtocolLog& log_;
+  AnswerInspector inspector_;
+};
+
+}  // namespace lemark
