@@ -150,6 +150,7 @@ void FrameReceiver::check_commit_progress() {
   commit_wait_time_ = is_waiting ? commit_wait_time_ + elapsed_time : Duration{};
   if (commit_wait_time_ > runtime_.options.election_timeout * commit_timeout) {
     commit_wait_time_ = {};
+    stalled_position_ = {consensus_.get_term(), log_.get_highest_certified_id()};
     runtime_.environment.increment_counter("commit_stalled");
     abandon_source();
     if (source == leader_monitor_.get_leader()) distrust_stalled_leader();
@@ -161,6 +162,8 @@ void FrameReceiver::handle_tick() {
   const EntryId certified_id = log_.get_highest_certified_id();
   if (std::exchange(certified_id_, certified_id) != certified_id) certified_time_ = now;
   check_commit_progress();
+  // The followers' timeouts are out of phase, so a majority may never distrust the leader at the same time.
+  if (stalled_position_ == std::pair(consensus_.get_term(), certified_id)) leader_monitor_.send_complaint();
   if (subscription_.source == no_replica) return;
   const ReplicaOptions& options = runtime_.options;
   if (now - subscription_.last_acknowledgement_time >= options.heartbeat_interval) acknowledge_frames();

@@ -143,6 +143,7 @@ class FrameReceiver : public Component {
   std::pair<ReplicaId, LogIndex> commit_wait_position_;
   Duration commit_wait_time_{};
   Duration commit_check_time_{};
+  std::optional<std::pair<Term, EntryId>> stalled_position_;  // With the highest certificate at that time.
   // The highest certified checkpoint, and when it last changed.
   EntryId certified_id_;
   Duration certified_time_{};
