@@ -12,16 +12,22 @@ class CongestionWindow {
  public:
   static constexpr size_t min_bytes = size_t{1} << 20;
 
-  // `committed_bytes` is the total since the start. Call it every few milliseconds.
-  void update_limit(uint64_t committed_bytes, Duration queueing_delay, Duration now);
+  // `committed_bytes` is the total since the start, and `demand_bytes` are now queued or in flight. Call it
+  // every few milliseconds.
+  void update_limit(uint64_t committed_bytes, size_t demand_bytes, Duration queueing_delay, Duration now);
   void record_latency(Duration latency);
   // For a new leader.
   void reset_latency() { base_latency_ = period_latency_ = std::nullopt; }
   size_t get_limit_bytes() const { return limit_bytes_; }
+  // True if `demand_bytes` may all be in flight, because they exceed the limit only a little and briefly.
+  bool is_burst(size_t demand_bytes) const {
+    return mean_demand_ratio_ < 1 && demand_bytes <= 2 * limit_bytes_;
+  }
 
  private:
   size_t limit_bytes_ = min_bytes;
   double bytes_per_second_ = 0;
+  double mean_demand_ratio_ = 0;  // To the limit.
   uint64_t sample_bytes_ = 0;
   Duration sample_time_{};
   std::optional<Duration> base_latency_;

@@ -18,8 +18,6 @@ static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_
               "the peers' complaints must overlap the origin's");
 // A leader that commits other entries may only be overloaded, so it gets this many times as long.
 constexpr int busy_timeout_factor = 4;
-// An origin's open batches are a burst, and all leave at once, up to this multiple of its congestion window.
-constexpr size_t burst_window_factor = 2;
 // A member's batches wait while it is further behind its allowance of wasted bytes.
 constexpr Duration max_waste_debt = std::chrono::seconds(1);
 
@@ -171,9 +169,10 @@ OpenBatches::SharedOpenBatch Intake::dequeue_batch() {
   const size_t used_bytes = consensus_.is_leader() && !open_batches_.has_other_origins()
                                 ? totals.sent_bytes
                                 : totals.in_flight_bytes;
-  const size_t limit_bytes = open_batches_.get_congestion_window().get_limit_bytes();
+  const CongestionWindow& congestion_window = open_batches_.get_congestion_window();
+  const size_t limit_bytes = congestion_window.get_limit_bytes();
   const bool has_capacity =
-      used_bytes < limit_bytes || used_bytes + queue_.get_byte_count() <= burst_window_factor * limit_bytes;
+      used_bytes < limit_bytes || congestion_window.is_burst(used_bytes + queue_.get_byte_count());
   const size_t share_bytes = limit_bytes / (queue_.get_key_count() + 1);
   const auto is_eligible = [&](const OpenBatches::SharedOpenBatch& open) {
     return !open->is_waiting() || ((has_capacity || open->usage.in_flight_bytes < share_bytes) &&

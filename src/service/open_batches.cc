@@ -206,7 +206,9 @@ void OpenBatches::record_stages(const OpenBatch& open) {
 void OpenBatches::handle_tick() {
   const Duration now = runtime_.get_time();
   const int delay_factor = now < other_member_deadline_ ? 1 : single_member_delay_factor;
-  congestion_window_.update_limit(committed_bytes_, queueing_delay * delay_factor, now);
+  congestion_window_.update_limit(committed_bytes_,
+                                  totals_.waiting_bytes - totals_.sent_bytes + totals_.in_flight_bytes,
+                                  queueing_delay * delay_factor, now);
   indebted_member_count_ =
       std::ranges::count_if(usages_, [&](const auto& entry) { return entry.second.repayment_time > now; });
 }
