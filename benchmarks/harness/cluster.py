@@ -107,12 +107,13 @@ class Cluster:
 
 
 @contextmanager
-def start_cluster(replica_count: int = 7, settings: tuple[str, ...] = ()) -> Iterator[Cluster]:
+def start_cluster(replica_count: int = 7, settings: tuple[str, ...] = (),
+                  options: tuple[object, ...] = ()) -> Iterator[Cluster]:
     """On exit, stops the cluster, raises unless its traces are valid and complete, and deletes its data."""
     with tempfile.TemporaryDirectory(prefix="lemark-benchmark-") as parent_directory:
         cluster = Cluster(Path(parent_directory) / "cluster")
         try:
-            cluster.run_command("cluster", "up", "--replicas", replica_count,
+            cluster.run_command("cluster", "up", "--replicas", replica_count, *options,
                                 *(f"--set={setting}" for setting in settings))
             yield cluster
         finally:

@@ -13,7 +13,10 @@ SharedStoredReferences share_references(SharedSnapshot snapshot, const RunTree& 
   return {owner, &owner->second};
 }
 
-SnapshotProof read_proof(FileSystem& file_system, const std::filesystem::path& path) {
+}  // namespace
+
+SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / certified_file_name;
   const Bytes content = read_file(file_system, path);
   ByteReader reader(content);
   if (const auto version = reader.read_value<uint8_t>(); version != certified_file_version) {
@@ -23,11 +26,8 @@ SnapshotProof read_proof(FileSystem& file_system, const std::filesystem::path& p
   return decode_value<SnapshotProof>(reader.get_remaining());
 }
 
-}  // namespace
-
 Configuration read_snapshot_genesis(FileSystem& file_system, const std::filesystem::path& directory) {
-  const PieceId id =
-      read_proof(file_system, directory / certified_file_name).parse_attestation().snapshot.manifest;
+  const PieceId id = read_snapshot_proof(file_system, directory).parse_attestation().snapshot.manifest;
   const Bytes encoded =
       PieceStore(file_system, directory / "pieces").read_range(id, 0, std::min(id.size, max_manifest_bytes));
   if (compute_piece_id(encoded) != id) {
@@ -103,9 +103,8 @@ void SnapshotStore::save_certified(const CertifiedSnapshot& certified) {
 }
 
 std::optional<CertifiedSnapshot> SnapshotStore::read_certified(const Configuration& genesis) {
-  const std::filesystem::path path = directory_ / certified_file_name;
-  if (!file_system_.has_path(path)) return std::nullopt;
-  SnapshotProof proof = read_proof(file_system_, path);
+  if (!file_system_.has_path(directory_ / certified_file_name)) return std::nullopt;
+  SnapshotProof proof = read_snapshot_proof(file_system_, directory_);
   const Bytes encoded_manifest = pieces_.read_piece(proof.parse_attestation().snapshot.manifest);
   CertifiedSnapshot certified = register_certified(genesis, std::move(proof), encoded_manifest);
   last_saved_ = certified.snapshot;

@@ -34,6 +34,8 @@ struct CertifiedSnapshot {
   SnapshotProof proof;
 };
 
+// Returns the unverified proof of the saved snapshot in `directory`.
+SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem::path& directory);
 // Returns the genesis that the saved snapshot in `directory` states, and changes no file. Throws an Error if
 // there is none, or its manifest is damaged.
 Configuration read_snapshot_genesis(FileSystem& file_system, const std::filesystem::path& directory);
@@ -54,6 +56,8 @@ class SnapshotStore {
   BuiltSnapshot build_snapshot(LogSummary log, const LedgerDelta& delta);
   void reset_builder(BuilderState state) { builder_state_ = std::move(state); }
 
+  // Protects the pieces of a snapshot that the caller has verified from deletion.
+  SharedSnapshot register_snapshot(const SnapshotId& id, Manifest manifest);
   // Verifies and stores a manifest, and protects its pieces, present or not, from deletion.
   CertifiedSnapshot add_manifest(const Configuration& genesis, SnapshotProof proof,
                                  ByteView encoded_manifest);
@@ -70,7 +74,6 @@ class SnapshotStore {
   void remove_unused_pieces();
 
  private:
-  SharedSnapshot register_snapshot(const SnapshotId& id, Manifest manifest);
   CertifiedSnapshot register_certified(const Configuration& genesis, SnapshotProof proof,
                                        ByteView encoded_manifest);
 

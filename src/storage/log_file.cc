@@ -172,4 +172,15 @@ uint64_t LogFileReader::find_data_end() const {
   return offset_;
 }
 
+std::optional<std::string> scan_log_file(FileSystem& file_system, const std::filesystem::path& directory,
+                                         LogIndex file_index,
+                                         const std::function<void(const LogRecord&)>& visit_record) {
+  const auto path = directory / format_log_file_name(file_index);
+  LogFileReader reader(file_system.open_file(path, OpenMode::read_only), file_index);
+  while (const auto record = reader.read_record()) visit_record(*record);
+  const uint64_t data_end = reader.find_data_end();
+  if (data_end == reader.get_offset()) return std::nullopt;
+  return fmt::format("{}: bytes {} to {} are torn or damaged", path.string(), reader.get_offset(), data_end);
+}
+
 }  // namespace lemark

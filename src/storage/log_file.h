@@ -12,6 +12,11 @@ std::string format_log_file_name(LogIndex first_index);
 // Returns the first index of each file in `directory`, in increasing order.
 std::vector<LogIndex> list_log_files(const FileSystem& file_system, const std::filesystem::path& directory);
 
+// scan_log_directory for the file that starts at `file_index`.
+std::optional<std::string> scan_log_file(FileSystem& file_system, const std::filesystem::path& directory,
+                                         LogIndex file_index,
+                                         const std::function<void(const LogRecord&)>& visit_record);
+
 // Both append one record to `output`, whose first byte belongs at `output_offset` in the file.
 void encode_log_file_header(LogIndex file_index, Bytes& output);
 void encode_log_record(const LogRecord& record, LogIndex file_index, uint64_t output_offset, Bytes& output);

@@ -409,13 +409,8 @@ std::vector<std::string> scan_log_directory(FileSystem& file_system, const std::
                                             const std::function<void(const LogRecord&)>& visit_record) {
   std::vector<std::string> descriptions;
   for (const LogIndex log_file : list_log_files(file_system, directory)) {
-    const auto path = directory / format_log_file_name(log_file);
-    LogFileReader reader(file_system.open_file(path, OpenMode::read_only), log_file);
-    while (const auto record = reader.read_record()) visit_record(*record);
-    const uint64_t data_end = reader.find_data_end();
-    if (data_end == reader.get_offset()) continue;
-    descriptions.push_back(
-        fmt::format("{}: bytes {} to {} are torn or damaged", path.string(), reader.get_offset(), data_end));
+    if (auto description = scan_log_file(file_system, directory, log_file, visit_record))
+      descriptions.push_back(std::move(*description));
   }
   return descriptions;
 }

@@ -1,18 +1,11 @@
 """`lemark audit` on the directories of a real cluster."""
 
-import json
 import shutil
 
+from support.audit import run_audit
 from support.programs import run_lemark
 
 SETTINGS = {"snapshot_interval_entry_count": 500}
-
-
-def run_audit(cluster, *arguments):
-    result = run_lemark("audit", "--genesis", cluster.genesis_path, *arguments, "--json", check=False)
-    report = json.loads(result.stdout)
-    assert report["valid"] == (result.returncode == 0)
-    return report
 
 
 def save_receipt(cluster, path):

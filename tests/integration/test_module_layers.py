@@ -40,6 +40,8 @@ def test_checkers_and_checked_code_are_independent():
     replica_modules |= COMPONENT_MODULES
     assert (dependencies["client"] | dependencies["validator"]) & replica_modules == set()
     assert [name for name in replica_modules if "model" in dependencies[name]] == []
+    assert dependencies["execution_model"] & replica_modules == set()
+    assert [name for name in dependencies if "execution_model" in dependencies[name]] == ["tools"]
 
 
 def test_command_directories_have_no_cycle():

@@ -13,3 +13,5 @@ target_compile_definitions(protocol_mutant_test
 # lemark-sim with the mutant that LEMARK_MUTANT names, to measure how many seeds a bug takes to find.
 add_executable(lemark-mutant-sim EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/apps/lemark-sim/main.cc)
 target_link_libraries(lemark-mutant-sim PRIVATE lemark_protocol_mutants lemark_simulation_recovery CLI11::CLI11)
+
+add_subdirectory(execution)

@@ -1,5 +1,5 @@
-lemark_add_library(simulation lemark_replica lemark_validator lemark_testing nlohmann_json::nlohmann_json
-                   PkgConfig::Xxhash)
+lemark_add_library(simulation lemark_replica lemark_validator lemark_execution_model lemark_testing
+                   nlohmann_json::nlohmann_json PkgConfig::Xxhash)
 
 # Only libraries refer to these definitions, so the linker would not take them from an archive.
 add_library(lemark_fast_crypto OBJECT fast_crypto/cached_key_parser.cc fast_crypto/fast_signature.cc)

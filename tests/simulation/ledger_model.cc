@@ -1,12 +1,21 @@
 #include "simulation/ledger_model.h"
 
 #include "common/codec.h"
+#include "execution_model/execution_model.h"
 #include "receipt/proposal.h"
 #include "simulation/context.h"
 
 namespace lemark::simulation {
 
-LedgerModel::LedgerModel(const Configuration& genesis) : genesis_(genesis) {
+struct LedgerModel::Checkers {
+  ExecutionModel execution;
+  ReferenceModel references{0};
+};
+
+LedgerModel::~LedgerModel() = default;
+
+LedgerModel::LedgerModel(const Configuration& genesis)
+    : genesis_(genesis), checkers_(new Checkers{ExecutionModel(genesis)}) {
   const Digest digest = compute_configuration_digest(genesis);
   Bytes encoded;
   lemark::append_leaf({.kind = EntryKind::genesis, .body = ByteView(digest)}, encoded);
@@ -37,7 +46,19 @@ void LedgerModel::append_leaf(ByteView encoded) {
                     leaf.id.index, static_cast<int>(leaf.kind));
   leaves_.push_back(leaf);
   tree_.append_leaf_hash(hash_leaf(encoded));
+  check_execution(leaf);
   if (const auto* body = std::get_if<TransferBody>(&leaf.body)) apply_transfer(leaf, *body);
+}
+
+void LedgerModel::check_execution(const Leaf& leaf) {
+  if (const auto* body = std::get_if<TransferBody>(&leaf.body)) {
+    ReferenceUse use = checkers_->execution.describe_use(leaf);
+    use.key = compute_reference_digest(body->fields.member, body->fields.reference);
+    const std::string violation = describe_failure([&] { checkers_->references.check_use(use); });
+    require_condition(violation.empty(), "P7: {}", violation);
+  }
+  const std::string violation = describe_failure([&] { checkers_->execution.check_leaf(leaf); });
+  require_condition(violation.empty(), "{}", violation);
 }
 
 void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
@@ -45,32 +66,9 @@ void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
   const LogIndex index = leaf.id.index;
   require_condition(!is_outside_window(fields.created_at, index),
                     "P7: index {} executes a transfer that is older than the duplicate window", index);
-
-  std::vector<LogIndex>& entries = reference_entries_[{fields.member, fields.reference}];
-  const bool is_retained = std::ranges::any_of(entries, [&](LogIndex earlier_index) {
-    return !is_outside_window(std::get<TransferBody>(leaves_[earlier_index].body).fields.created_at, index);
-  });
-  require_condition(!is_retained || body.result.outcome == Outcome::duplicate,
-                    "P7: index {} executes the retained reference {} again", index, fields.reference);
-  require_condition(!entries.empty() || body.result.outcome != Outcome::duplicate,
-                    "index {} rejects the new reference {} as a duplicate", index, fields.reference);
-  entries.push_back(index);
-
-  if (fields.operation == Operation::close_statement && body.result.outcome == Outcome::settled) {
-    const Balance expected = get_balance(fields.debtor_account, fields.currency, index);
-    require_condition(
-        body.result.detail == expected.balance_minor && body.result.debtor_sequence == expected.sequence,
-        "the statement at index {} has balance {}, expected {}", index, body.result.detail,
-        expected.balance_minor);
-  }
-  if (fields.operation != Operation::transfer) return;
+  reference_entries_[{fields.member, fields.reference}].push_back(index);
+  if (!is_settled_transfer(leaf)) return;
   const auto amount_minor = static_cast<int64_t>(fields.amount_minor);
-  const bool has_funds = get_balance(fields.debtor_account, fields.currency, index).balance_minor +
-                             get_debit_cap(fields.debtor_account, fields.currency) >=
-                         amount_minor;
-  require_condition(body.result.outcome != (has_funds ? Outcome::insufficient_funds : Outcome::settled),
-                    "the outcome at index {} contradicts the balance of {}", index, fields.debtor_account);
-  if (body.result.outcome != Outcome::settled) return;
   update_balance({fields.debtor_account, fields.currency}, -amount_minor, body.result.debtor_sequence, index);
   update_balance({fields.creditor_account, fields.currency}, amount_minor, body.result.creditor_sequence,
                  index);
@@ -78,16 +76,7 @@ void LedgerModel::apply_transfer(const Leaf& leaf, const TransferBody& body) {
 
 void LedgerModel::update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index) {
   const Balance previous = get_balance(account.first, account.second, index);
-  require_condition(sequence == previous.sequence + 1, "index {} gives {} sequence number {} after {}", index,
-                    account.first, sequence, previous.sequence);
   balance_history_[account][index] = {previous.balance_minor + change_minor, sequence};
-}
-
-int64_t LedgerModel::get_debit_cap(std::string_view account, std::string_view currency) const {
-  const MemberRecord* member = genesis_.find_member(account);
-  if (member == nullptr) return 0;
-  const auto cap = std::ranges::find(member->debit_caps, currency, &DebitCap::currency);
-  return cap == member->debit_caps.end() ? 0 : static_cast<int64_t>(cap->amount_minor);
 }
 
 Digest LedgerModel::get_root(uint64_t tree_size) const {

@@ -19,9 +19,10 @@ class LedgerModel {
   };
 
   explicit LedgerModel(const Configuration& genesis);
+  ~LedgerModel();
 
-  // `encoded` must outlive the model. Throws SimulationFailure if the leaf repeats a retained reference,
-  // breaks a debit cap, has a wrong sequence number, or is out of order.
+  // `encoded` must outlive the model. Throws SimulationFailure if the leaf is out of order, or
+  // ExecutionModel or ReferenceModel gives another result.
   void append_leaf(ByteView encoded);
 
   LogIndex get_last_index() const { return leaves_.size() - 1; }
@@ -38,11 +39,14 @@ class LedgerModel {
  private:
   using NamePair = std::pair<std::string_view, std::string_view>;
 
+  struct Checkers;
+
+  void check_execution(const Leaf& leaf);
   void apply_transfer(const Leaf& leaf, const TransferBody& body);
   void update_balance(NamePair account, int64_t change_minor, uint64_t sequence, LogIndex index);
-  int64_t get_debit_cap(std::string_view account, std::string_view currency) const;
 
   const Configuration& genesis_;
+  std::unique_ptr<Checkers> checkers_;
   std::vector<Leaf> leaves_;
   MerkleTree tree_;
   std::map<NamePair, std::map<LogIndex, Balance>> balance_history_;

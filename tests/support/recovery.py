@@ -63,6 +63,7 @@ def finish_recovery(cluster, first_name):
 
 
 def recover_ledger(cluster, sources, names):
+    """Returns the result of `recovery prepare`."""
     report = cluster.validate_traces()
     assert report["valid"] and report["lost_event_count"] == 0, report
     (cluster.directory / "traces").rename(cluster.directory / f"traces-before-{names[0]}")
@@ -77,6 +78,7 @@ def recover_ledger(cluster, sources, names):
     old_names = set(cluster.get_replica_names())
     cluster.start_all()
     cluster.stopped_names.update(old_names)
+    return result
 
 
 def back_up_replica(cluster, name, backup_directory, commit_index):

@@ -1,10 +1,8 @@
 #include "tools/audit/commands.h"
 
-#include "history/manifest.h"
-#include "tools/audit/comparison.h"
+#include "tools/audit/audit_scope.h"
 #include "tools/audit/derived_files.h"
 #include "tools/audit/discarded_entries.h"
-#include "tools/audit/ledger_replay.h"
 #include "tools/audit/lost_transfers.h"
 #include "tools/audit/record_source.h"
 #include "tools/common/formats.h"
@@ -18,26 +16,12 @@ using Paths = std::vector<std::filesystem::path>;
 
 struct AuditOptions {
   OfflineOptions offline;
+  ScopeOptions scope;
   Paths directories;
   Paths archives;
   Paths receipt_paths;
   bool use_json = false;
 };
-
-// An upper bound, since log segments are preallocated.
-uint64_t estimate_frame_bytes(const std::filesystem::path& directory, Paths archives) {
-  uint64_t byte_count = 0;
-  archives.push_back(directory);
-  for (const std::filesystem::path& root : archives) {
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(root)) {
-      if (entry.is_regular_file() && (entry.path().parent_path().filename() == "log" ||
-                                      entry.path().extension() == get_object_extension(ObjectKind::frames))) {
-        byte_count += entry.file_size();
-      }
-    }
-  }
-  return byte_count;
-}
 
 std::string format_progress(uint64_t audited_bytes, uint64_t total_bytes) {
   constexpr size_t bar_width = 30;
@@ -48,21 +32,35 @@ std::string format_progress(uint64_t audited_bytes, uint64_t total_bytes) {
                      audited_bytes / 1'000'000);
 }
 
-std::vector<AuditedLedger> audit_directories(const AuditOptions& options,
+// The directory may be an old copy, or on a branch that ended before the start.
+void check_continuation(AuditedLedger& ledger) {
+  if (ledger.start_index == 0 || ledger.checkpoints.size() > 1) return;
+  ledger.problems.push_back({fmt::format("no checkpoint continues entry {}, at which the audit starts",
+                                         format_transaction_id(ledger.get_last_checkpoint().id)),
+                             ledger.start_index + 1});
+}
+
+std::vector<AuditedLedger> audit_directories(WorkerPool& pool, const AuditOptions& options,
+                                             const LedgerRanges& ranges,
                                              const ConfigurationHistory& history) {
-  WorkerPool pool(std::thread::hardware_concurrency());
+  const Paths directories = expand_directories(options.directories);
+  const size_t task_count = (std::thread::hardware_concurrency() + 3) / 4;
   // In the queue of `pool`, these long tasks would stall the replay.
-  WorkerPool derived_file_pool((std::thread::hardware_concurrency() + 3) / 4);
+  WorkerPool derived_file_pool(task_count);
+  WorkerPool range_pool(std::max(directories.size(), task_count));
   std::atomic<uint64_t> audited_bytes = 0;
   const AuditContext context{history.get_genesis(), options.archives, pool, audited_bytes,
                              list_recoveries(history)};
   uint64_t total_bytes = 1;
   std::vector<std::future<AuditedLedger>> audits;
-  for (const std::filesystem::path& directory : expand_directories(options.directories)) {
-    total_bytes += estimate_frame_bytes(directory, options.archives);
+  for (const std::filesystem::path& directory : directories) {
+    total_bytes += estimate_frame_bytes(
+        {directory, options.archives, {}, ranges.start ? ranges.start->id.last_id : EntryId{}},
+        ranges.get_indexes().last_index);
     audits.push_back(std::async(std::launch::async, [&, directory] {
-      DerivedFileAudit derived_files(derived_file_pool, directory);
-      AuditedLedger ledger = replay_ledger(context, directory);
+      DerivedFileAudit derived_files(derived_file_pool, task_count, directory, ranges.get_indexes());
+      AuditedLedger ledger = replay_ranges(context, range_pool, directory, ranges);
+      check_continuation(ledger);
       if (ledger.problems.empty()) derived_files.finish_audit(context.genesis, ledger);
       return ledger;
     }));
@@ -97,8 +95,8 @@ void add_findings(const std::vector<Finding>& findings, const std::string& direc
   }
 }
 
-Json build_report(const std::vector<AuditedLedger>& ledgers, const Comparison& comparison,
-                  Json lost_transfers, double seconds) {
+Json build_report(const AuditScope& scope, const std::vector<AuditedLedger>& ledgers,
+                  const Comparison& comparison, Json lost_transfers, double seconds) {
   Json directories = Json::array();
   Json problems = Json::array();
   Json warnings = Json::array();
@@ -109,7 +107,8 @@ Json build_report(const std::vector<AuditedLedger>& ledgers, const Comparison& c
                            {"last_index", ledger.last_index},
                            {"commit_index", ledger.commit_index},
                            {"transfer_count", ledger.transfer_count},
-                           {"snapshot_count", ledger.snapshot_count}});
+                           {"snapshot_count", ledger.snapshot_count},
+                           {"range_count", ledger.range_count}});
     transfer_count += ledger.transfer_count;
     add_findings(ledger.problems, ledger.directory, problems);
     add_findings(ledger.warnings, ledger.directory, warnings);
@@ -119,6 +118,8 @@ Json build_report(const std::vector<AuditedLedger>& ledgers, const Comparison& c
   ReplicaSet culprits = 0;
   for (const Finding& problem : comparison.problems) culprits |= problem.culprits;
   return {{"valid", problems.empty()},
+          {"first_index", scope.ranges.get_indexes().first_index},
+          {"first_verified_index", scope.first_index},
           {"directories", directories},
           {"receipt_count", comparison.receipt_count},
           {"problems", problems},
@@ -153,6 +154,13 @@ void print_lost_transfer(const Json& transfer) {
 }
 
 void print_report(const Json& report) {
+  const LogIndex first_index = report["first_index"];
+  const LogIndex first_verified_index = report["first_verified_index"];
+  if (first_verified_index > 1)
+    fmt::print("entries 1 to {} are NOT audited: a certified snapshot stands for them\n",
+               first_verified_index - 1);
+  if (first_index > first_verified_index)
+    fmt::print("entries {} to {} were verified by earlier audits\n", first_verified_index, first_index - 1);
   for (const Json& directory : report["directories"]) {
     fmt::print("{}: {} transfers verified, committed through entry {}\n",
                directory["directory"].get<std::string>(), directory["transfer_count"].get<uint64_t>(),
@@ -169,13 +177,18 @@ void print_report(const Json& report) {
 void run_audit_command(const AuditOptions& options) {
   const auto start_time = std::chrono::steady_clock::now();
   const ConfigurationHistory history = load_offline_configurations(options.offline);
-  std::vector<AuditedLedger> ledgers = audit_directories(options, history);
-  const Comparison comparison = compare_ledgers(ledgers, options.receipt_paths, history);
+  WorkerPool pool(std::thread::hardware_concurrency());
+  const AuditScope scope = load_audit_scope(pool, options.scope, history);
+  std::vector<AuditedLedger> ledgers = audit_directories(pool, options, scope.ranges, history);
+  const Comparison comparison =
+      compare_ledgers(ledgers, options.receipt_paths, history, scope.required_checkpoints);
   Json lost_transfers =
       list_lost_transfers(select_current_configurations(history, ledgers), ledgers, options.archives);
   const Json report =
-      build_report(ledgers, comparison, std::move(lost_transfers),
+      build_report(scope, ledgers, comparison, std::move(lost_transfers),
                    std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
+  if (report["valid"] && !options.scope.result_directory.empty())
+    save_audited_ledger(pool, options.scope, scope, *comparison.longest_ledger);
   options.use_json ? print_json(report) : print_report(report);
   if (!report["valid"]) throw CLI::RuntimeError(1);
 }
@@ -199,6 +212,7 @@ void register_audit_commands(CLI::App& app) {
                   "A receipt, or a directory of receipts, that the ledger must hold")
       ->allow_extra_args(false)
       ->check(CLI::ExistingPath);
+  add_scope_options(command, options->scope);
   add_json_option(command, options->use_json);
   command.footer("Exit status: 0 if the audit finds no problem.");
   command.callback([options] { run_audit_command(*options); });

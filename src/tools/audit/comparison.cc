@@ -12,21 +12,50 @@
 namespace lemark {
 namespace {
 
-std::span<const AuditedCheckpoint> get_branch(const AuditedLedger& ledger, size_t position) {
-  return std::span(ledger.checkpoints).subspan(position);
+// The checkpoints of a ledger from a fork on.
+struct Branch {
+  const AuditedLedger& ledger;
+  size_t begin = 0;
+  size_t end = 0;
+};
+
+// Governors decide on a resume checkpoint, so a branch is evidence against replicas only up to there.
+Branch get_branch(const AuditedLedger& ledger, size_t fork_position) {
+  const auto resume_index =
+      std::ranges::lower_bound(ledger.resume_indexes, ledger.get_checkpoint(fork_position).id.index);
+  return {ledger, fork_position,
+          resume_index == ledger.resume_indexes.end() ? ledger.checkpoints.size()
+                                                      : ledger.locate_checkpoint(*resume_index)};
 }
 
-ReplicaSet collect_signers(std::span<const AuditedCheckpoint> checkpoints) {
+ReplicaSet collect_signers(const Branch& branch) {
   ReplicaSet signers = 0;
-  for (const AuditedCheckpoint& entry : checkpoints) signers |= entry.signers;
+  for (size_t position = branch.begin; position < branch.end; ++position)
+    signers |= branch.ledger.checkpoints.get_element(position).signers;
   return signers;
 }
 
+std::set<Term> collect_terms(const Branch& branch) {
+  std::set<Term> terms;
+  for (size_t position = branch.begin; position < branch.end; ++position)
+    terms.insert(branch.ledger.get_checkpoint(position).id.term);
+  return terms;
+}
+
+size_t count_common_checkpoints(const AuditedLedger& first, const AuditedLedger& second) {
+  const size_t max_count = std::min(first.checkpoints.size(), second.checkpoints.size());
+  // A root covers every earlier checkpoint.
+  if (first.get_checkpoint(max_count - 1) == second.get_checkpoint(max_count - 1)) return max_count;
+  size_t count = 0;
+  while (first.get_checkpoint(count) == second.get_checkpoint(count)) ++count;
+  return count;
+}
+
 // Finds those who co-signed on `signed_side`, and in the next election of `voted_side` voted against that.
-void blame_votes(const AuditedLedger& signed_side, const AuditedLedger& voted_side, size_t fork_position,
-                 Finding& finding) {
-  const LogIndex common_index = signed_side.checkpoints[fork_position - 1].checkpoint.id.index;
-  for (const auto& [checkpoint, signers] : get_branch(signed_side, fork_position)) {
+void blame_votes(const Branch& signed_side, const AuditedLedger& voted_side, Finding& finding) {
+  const LogIndex common_index = signed_side.ledger.get_checkpoint(signed_side.begin - 1).id.index;
+  for (size_t position = signed_side.begin; position < signed_side.end; ++position) {
+    const auto [checkpoint, signers] = signed_side.ledger.checkpoints.get_element(position);
     const auto election = voted_side.elections.upper_bound(checkpoint.id.term);
     if (election == voted_side.elections.end()) return;
     const Ballot& ballot = election->second.ballot;
@@ -39,31 +68,17 @@ void blame_votes(const AuditedLedger& signed_side, const AuditedLedger& voted_si
   }
 }
 
-// Governors decide on a resume checkpoint, so a branch is evidence against replicas only up to there.
-AuditedLedger cut_branch_at_recovery(AuditedLedger ledger, size_t fork_position) {
-  const auto resume_index =
-      std::ranges::lower_bound(ledger.resume_indexes, ledger.checkpoints[fork_position].checkpoint.id.index);
-  if (resume_index != ledger.resume_indexes.end())
-    ledger.checkpoints.resize(ledger.locate_checkpoint(*resume_index));
-  return ledger;
-}
-
 void compare_pair(const AuditedLedger& first, const AuditedLedger& second, Comparison& comparison) {
-  const auto [first_end, second_end] =
-      std::ranges::mismatch(first.checkpoints, second.checkpoints, {}, &AuditedCheckpoint::checkpoint,
-                            &AuditedCheckpoint::checkpoint);
-  if (first_end == first.checkpoints.end() || second_end == second.checkpoints.end()) return;
-  const size_t position = first_end - first.checkpoints.begin();
+  const size_t position = count_common_checkpoints(first, second);
+  if (position == first.checkpoints.size() || position == second.checkpoints.size()) return;
   // Two recoveries can resume from the same checkpoint.
   const size_t common_count = count_common_recoveries(*first.history, *second.history);
   if (common_count < first.resume_indexes.size() &&
-      first.resume_indexes[common_count] == std::prev(first_end)->checkpoint.id.index)
+      first.resume_indexes[common_count] == first.get_checkpoint(position - 1).id.index)
     return;
-  const AuditedLedger first_side = cut_branch_at_recovery(first, position);
-  const AuditedLedger second_side = cut_branch_at_recovery(second, position);
-  Finding finding = assign_blame(first_side, second_side, position);
-  const bool is_fork = collect_signers(get_branch(first_side, position)) != 0 &&
-                       collect_signers(get_branch(second_side, position)) != 0;
+  Finding finding = assign_blame(first, second, position);
+  const bool is_fork =
+      collect_signers(get_branch(first, position)) != 0 && collect_signers(get_branch(second, position)) != 0;
   if (!is_fork && finding.culprits == 0) return;  // An uncommitted tail that a later leader replaced.
   finding.message = fmt::format("{} and {} {}", first.directory.string(), second.directory.string(),
                                 is_fork ? "have committed different entries" : "hold conflicting signatures");
@@ -91,19 +106,20 @@ std::optional<std::string> describe_revoked_receipt(const ConfigurationHistory& 
   return std::nullopt;
 }
 
-// Counts the `receipt_count` receipts of `path` under `certificate`, or reports that no ledger holds them.
-void check_certificate(const std::filesystem::path& path, const CommitCertificate& certificate,
-                       uint64_t receipt_count, std::vector<AuditedLedger>& ledgers, AuditedLedger& longest,
-                       Comparison& comparison) {
-  const Checkpoint& checkpoint = certificate.checkpoint;
-  const ReplicaSet signers = collect_replicas(certificate.signatures);
+// Returns whether a ledger holds the committed `checkpoint` of `path`, and reports it if none does.
+bool check_checkpoint(const std::filesystem::path& path, const Checkpoint& checkpoint, ReplicaSet signers,
+                      std::vector<AuditedLedger>& ledgers, Comparison& comparison) {
+  const AuditedLedger& longest = *comparison.longest_ledger;
+  if (checkpoint.id.index < longest.start_index) {
+    comparison.problems.push_back(
+        {fmt::format("{} is certified at {}, so an audit from entry {} on cannot check it", path.string(),
+                     format_transaction_id(checkpoint.id), longest.start_index + 1)});
+    return false;
+  }
   size_t holder_count = 0;
   for (AuditedLedger& ledger : ledgers)
     holder_count += ledger.try_add_certificate(checkpoint, signers) ? 1 : 0;
-  if (holder_count > 0) {
-    comparison.receipt_count += receipt_count;
-    return;
-  }
+  if (holder_count > 0) return true;
   const size_t position = longest.locate_checkpoint(checkpoint.id.index);
   const bool is_contradicted = checkpoint.id.index <= longest.commit_index;
   comparison.problems.push_back(
@@ -111,21 +127,27 @@ void check_certificate(const std::filesystem::path& path, const CommitCertificat
                               format_transaction_id(checkpoint.id),
                               is_contradicted ? "has committed other entries" : "ends before that"),
        .index = is_contradicted ? std::nullopt : std::optional(longest.commit_index + 1),
-       .suspects = is_contradicted ? signers & collect_signers(get_branch(longest, position).first(1)) : 0});
+       .suspects = is_contradicted ? signers & collect_signers({longest, position, position + 1}) : 0});
+  return false;
 }
 
 void check_receipt_file(const std::filesystem::path& path, const ConfigurationHistory& history,
-                        std::vector<AuditedLedger>& ledgers, AuditedLedger& longest, Comparison& comparison) {
+                        std::vector<AuditedLedger>& ledgers, Comparison& comparison) {
+  const auto check_certificate = [&](const CommitCertificate& certificate, uint64_t receipt_count) {
+    if (check_checkpoint(path, certificate.checkpoint, collect_replicas(certificate.signatures), ledgers,
+                         comparison))
+      comparison.receipt_count += receipt_count;
+  };
   if (is_journal_path(path)) {
     return read_journal(history, path, [&](const JournalRecord& record) {
-      check_certificate(path, *record.range.certificate, record.count, ledgers, longest, comparison);
+      check_certificate(*record.range.certificate, record.count);
     });
   }
   const std::string text = read_text_file(path, max_receipt_bytes);
   const auto receipt = capture_error([&] { return verify_receipt(history, text); });
   if (const auto* error = std::get_if<Error>(&receipt))
     throw Error(error->get_code(), describe_revoked_receipt(history, text).value_or(error->what()));
-  check_certificate(path, std::get<VerifiedReceipt>(receipt).certificate, 1, ledgers, longest, comparison);
+  check_certificate(std::get<VerifiedReceipt>(receipt).certificate, 1);
 }
 
 // A replica may lag, but it must hold what it has co-signed. Only a directory's name says whose it is.
@@ -136,11 +158,8 @@ void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Com
   const bool reaches_recovery = common_count < recoveries.size() &&
                                 (ledger.last_index + 1 >= recoveries[common_count].resume_id.index ||
                                  find_discarded_tail(*longest.history, ledger));
-  const auto common_end =
-      std::ranges::mismatch(longest.checkpoints, ledger.checkpoints, {}, &AuditedCheckpoint::checkpoint,
-                            &AuditedCheckpoint::checkpoint)
-          .in1;
-  const LogIndex first_missing_index = std::prev(common_end)->checkpoint.id.index + 1;
+  const size_t common_end = count_common_checkpoints(longest, ledger);
+  const LogIndex first_missing_index = longest.get_checkpoint(common_end - 1).id.index + 1;
   if (!ledger.problems.empty() || first_missing_index > longest.commit_index ||
       ledger.commit_index >= first_missing_index)
     return;
@@ -149,7 +168,7 @@ void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Com
   const bool is_archive = !std::filesystem::exists(ledger.directory / "log");
   const bool has_lost_entries =
       std::holds_alternative<ReplicaId>(owner)
-          ? contains_replica(collect_signers({common_end, longest.checkpoints.end()}),
+          ? contains_replica(collect_signers({longest, common_end, longest.checkpoints.size()}),
                              std::get<ReplicaId>(owner))
           : !is_archive && !reaches_recovery && ledger.transfer_count < longest.transfer_count;
   if (reaches_recovery && !has_lost_entries) return;
@@ -177,13 +196,12 @@ void report_discarded_tail(const DiscardedTail& tail, const AuditedLedger& ledge
 }  // namespace
 
 Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, size_t fork_position) {
-  Finding finding{.index = first.checkpoints[fork_position - 1].checkpoint.id.index + 1};
-  std::set<Term> first_terms;
-  for (const AuditedCheckpoint& entry : get_branch(first, fork_position))
-    first_terms.insert(entry.checkpoint.id.term);
-  for (const AuditedCheckpoint& entry : get_branch(second, fork_position)) {
-    const Term term = entry.checkpoint.id.term;
-    if (first_terms.erase(term) == 0) continue;
+  Finding finding{.index = first.get_checkpoint(fork_position - 1).id.index + 1};
+  const Branch first_branch = get_branch(first, fork_position);
+  const Branch second_branch = get_branch(second, fork_position);
+  const std::set<Term> first_terms = collect_terms(first_branch);
+  for (const Term term : collect_terms(second_branch)) {
+    if (!first_terms.contains(term)) continue;
     const ElectionCertificate& first_election = first.elections.at(term);
     const ElectionCertificate& second_election = second.elections.at(term);
     finding.culprits |=
@@ -193,26 +211,36 @@ Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, si
   }
   // After an equivocation, honest replicas on one branch may vote for the other, so votes prove nothing.
   if (finding.culprits != 0) return finding;
-  blame_votes(first, second, fork_position, finding);
-  blame_votes(second, first, fork_position, finding);
+  blame_votes(first_branch, second, finding);
+  blame_votes(second_branch, first, finding);
   finding.suspects &= ~finding.culprits;
   return finding;
 }
 
 Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
                            const std::vector<std::filesystem::path>& receipt_paths,
-                           const ConfigurationHistory& known_configurations) {
+                           const ConfigurationHistory& known_configurations,
+                           const std::vector<RequiredCheckpoint>& required_checkpoints) {
   Comparison comparison;
   const ConfigurationHistory& current_history = select_current_configurations(known_configurations, ledgers);
   const auto get_progress = [&](const AuditedLedger& ledger) {
     return std::pair(count_common_recoveries(current_history, *ledger.history), ledger.commit_index);
   };
-  AuditedLedger& longest = *std::ranges::max_element(ledgers, {}, get_progress);
+  const AuditedLedger& longest = *std::ranges::max_element(ledgers, {}, get_progress);
+  comparison.longest_ledger = &longest;
+  for (const auto& [path, checkpoint] : required_checkpoints) {
+    if (const auto recovery = find_discarding_recovery(current_history, checkpoint)) {
+      comparison.warnings.push_back({fmt::format(
+          "{} ends at {}, which was discarded by the recovery that resumed from {}", path.string(),
+          format_transaction_id(checkpoint.id), format_transaction_id(recovery->resume_id))});
+    } else {
+      check_checkpoint(path, checkpoint, 0, ledgers, comparison);
+    }
+  }
   const bool is_longest_current = get_progress(longest).first == list_recoveries(current_history).size();
   for (const std::filesystem::path& path : list_receipt_files(receipt_paths)) {
     try {
-      check_receipt_file(path, is_longest_current ? *longest.history : current_history, ledgers, longest,
-                         comparison);
+      check_receipt_file(path, is_longest_current ? *longest.history : current_history, ledgers, comparison);
     } catch (const Error& error) {
       comparison.problems.push_back({fmt::format("{} does not verify: {}", path.string(), error.what())});
     }

@@ -2,71 +2,83 @@
 
 #include "common/codec.h"
 #include "common/text.h"
+#include "crypto/stream_hash.h"
 #include "history/leaf_block.h"
 #include "history/segment_store.h"
 #include "snapshot/snapshot_store.h"
-#include "tools/audit/record_source.h"
 
 namespace lemark {
 namespace {
 
-ByteView read_verified_extent(const Bytes& object, const Extent& extent) {
-  const ByteView content = slice_extent(object, extent);
+Bytes read_verified_extent(const File& object, const Extent& extent) {
+  if (uint64_t{extent.offset} + extent.size > object.get_size())
+    throw_error(ErrorCode::corrupt_data, "the index ends before offset {}",
+                uint64_t{extent.offset} + extent.size);
+  Bytes content = read_file_range(object, extent.offset, extent.size);
   verify_extent(content, extent);
   return content;
 }
 
-// A local object has its manifest's stem, and an archived one is named by its digest.
-std::filesystem::path get_index_path(std::filesystem::path manifest_path, const SegmentManifest& manifest) {
-  if (manifest_path.stem().string().find('-') == std::string::npos) {
-    return manifest_path.replace_extension(get_object_extension(ObjectKind::index));
-  }
-  return manifest_path.parent_path().parent_path() /
-         format_object_name(manifest.range, ObjectKind::index, manifest.index_object.digest);
+void verify_whole_object(const File& object, const Extent& extent) {
+  constexpr uint64_t read_bytes = uint64_t{1} << 18;
+  const uint64_t size = object.get_size();
+  uint64_t offset = 0;
+  const Digest digest = compute_stream_sha256([&] {
+    Bytes part = read_file_range(object, offset, std::min(read_bytes, size - offset));
+    offset += part.size();
+    return part;
+  });
+  if (size != extent.size || digest != extent.digest)
+    throw_error(ErrorCode::corrupt_data, "the {} bytes of the index do not match their digest", size);
 }
 
-void verify_segment_leaves(const SegmentManifest& manifest, const Bytes& index_object) {
-  verify_extent(index_object, manifest.index_object);
+void verify_segment_leaves(const SegmentManifest& manifest, const File& index_object) {
+  verify_whole_object(index_object, manifest.index_object);
   if (manifest.chunks.empty()) return;
-  std::vector<Digest> leaf_hashes;
+  const NodeReader read_stored_node = make_manifest_node_reader(manifest);
+  MerkleTree tree(build_frontier(read_stored_node, manifest.range.first_index));
   for (const Extent& page : manifest.pages) {
     for (const BlockRecord& block :
          decode_value<std::vector<BlockRecord>>(read_verified_extent(index_object, page))) {
       const LeafList leaves = decode_leaf_block(read_verified_extent(index_object, block.extent));
       for (size_t offset = 0; offset < leaves.size(); ++offset)
-        leaf_hashes.push_back(hash_leaf(leaves.get_leaf(offset)));
+        tree.append_leaf_hash(hash_leaf(leaves.get_leaf(offset)));
     }
+    tree.prune_below(tree.get_size());
+  }
+  const Checkpoint& checkpoint = manifest.certificate.checkpoint;
+  if (tree.get_size() != manifest.range.last_index + 1 || tree.get_size() > checkpoint.get_tree_size()) {
+    throw_error(ErrorCode::corrupt_data, "its leaves end at index {}, expected {}", tree.get_size() - 1,
+                std::min(manifest.range.last_index, checkpoint.id.index));
   }
   const NodeReader read_node = [&](unsigned level, uint64_t position) {
-    const Digest* node = find_tree_node(manifest.nodes, level, position);
-    if (node == nullptr)
-      throw_error(ErrorCode::corrupt_data, "node {} of level {} is missing", position, level);
-    return *node;
+    if ((position + 1) << level <= tree.get_size()) return tree.get_node(level, position);
+    if (position << level >= tree.get_size()) return read_stored_node(level, position);
+    return hash_node(read_node(level - 1, 2 * position), read_node(level - 1, 2 * position + 1));
   };
-  const auto [first_index, last_index] = manifest.range;
-  const Checkpoint& checkpoint = manifest.certificate.checkpoint;
-  verify_range(
-      leaf_hashes, first_index, checkpoint.get_tree_size(),
-      build_range_proof(read_node, first_index, last_index + 1 - first_index, checkpoint.get_tree_size()),
-      checkpoint.root);
+  if (const Digest root = compute_root(read_node, checkpoint.get_tree_size()); root != checkpoint.root) {
+    throw_error(ErrorCode::bad_signature, "Merkle proof yields root {}, expected {}", to_base64(root),
+                to_base64(checkpoint.root));
+  }
 }
 
-// Returns the unverified certificate to whose root the segment's leaves hash.
-std::optional<CommitCertificate> verify_segment(const std::filesystem::path& manifest_path) {
+// Checks that the leaves hash to the root of the segment's certificate, which it does not verify.
+void verify_segment(const SegmentFile& manifest_file) {
   FileSystem& file_system = get_posix_file_system();
-  const SegmentManifest manifest = parse_segment_manifest(read_file(file_system, manifest_path));
-  if (parse_first_index(manifest_path) != manifest.range.first_index) {
+  const SegmentManifest manifest = read_segment_manifest(manifest_file.path);
+  if (manifest_file.range.first_index != manifest.range.first_index) {
     throw_error(ErrorCode::corrupt_data, "it describes the segment that starts at index {}",
                 manifest.range.first_index);
   }
-  const std::filesystem::path index_path = get_index_path(manifest_path, manifest);
-  if (file_system.has_path(index_path)) verify_segment_leaves(manifest, read_file(file_system, index_path));
-  if (manifest.chunks.empty()) return std::nullopt;
-  return manifest.certificate;
+  const std::filesystem::path index_path = get_object_path(manifest_file.path, manifest, ObjectKind::index);
+  if (file_system.has_path(index_path))
+    verify_segment_leaves(manifest, *file_system.open_file(index_path, OpenMode::read_only));
 }
 
 void add_certificate(AuditedLedger& ledger, const Checkpoint& checkpoint, ReplicaSet signers) {
-  if (checkpoint.id.index > ledger.last_index || ledger.try_add_certificate(checkpoint, signers)) return;
+  if (checkpoint.id.index < ledger.start_index || checkpoint.id.index > ledger.last_index ||
+      ledger.try_add_certificate(checkpoint, signers))
+    return;
   throw_error(ErrorCode::corrupt_data, "its certificate of {} is for another ledger",
               format_transaction_id(checkpoint.id));
 }
@@ -100,7 +112,7 @@ void add_segment_certificate(AuditedLedger& ledger, const CommitCertificate& cer
 }
 
 void verify_piece(const std::filesystem::path& path) {
-  const Digest digest = compute_piece_id(read_file(get_posix_file_system(), path)).digest;
+  const Digest digest = compute_file_piece_id(path).digest;
   if (to_hex(digest) != path.filename()) {
     throw_error(ErrorCode::corrupt_data, "piece {} does not match its digest", path.filename().string());
   }
@@ -117,15 +129,27 @@ void record_problem(AuditedLedger& ledger, const std::filesystem::path& path,
 
 }  // namespace
 
-DerivedFileAudit::DerivedFileAudit(WorkerPool& pool, const std::filesystem::path& directory)
-    : snapshot_directory_(directory / "snapshots") {
-  for (const std::filesystem::path& path :
-       list_files(directory, get_object_extension(ObjectKind::manifest))) {
-    segment_certificates_[path] = run_on_pool(pool, [path] { return verify_segment(path); });
+DerivedFileAudit::DerivedFileAudit(WorkerPool& pool, size_t task_count,
+                                   const std::filesystem::path& directory, IndexRange range)
+    : snapshot_directory_(directory / "snapshots"),
+      range_(range),
+      manifests_(directory, ObjectKind::manifest) {
+  for (size_t task_number = 0; task_number < task_count; ++task_number) {
+    segment_errors_.push_back(run_on_pool(pool, [=, manifests = manifests_] {
+      std::map<std::filesystem::path, std::string> errors;
+      size_t file_number = 0;
+      manifests.visit_files(range, [&](const SegmentFile& file) {
+        if (file_number++ % task_count != task_number) return;
+        std::string error = describe_failure([&] { verify_segment(file); });
+        if (!error.empty()) errors[file.path] = std::move(error);
+      });
+      return errors;
+    }));
   }
   if (!exists(snapshot_directory_ / "pieces")) return;
-  for (const std::filesystem::path& path : list_files(snapshot_directory_ / "pieces", "")) {
-    piece_checks_.push_back(run_on_pool(pool, [path] { verify_piece(path); }));
+  for (const std::string& name : get_posix_file_system().list_directory(snapshot_directory_ / "pieces")) {
+    const std::filesystem::path path = snapshot_directory_ / "pieces" / name;
+    if (!path.has_extension()) piece_checks_.push_back(run_on_pool(pool, [path] { verify_piece(path); }));
   }
 }
 
@@ -133,11 +157,17 @@ void DerivedFileAudit::finish_audit(const Configuration& genesis, AuditedLedger&
   if (exists(snapshot_directory_ / "pieces")) {
     record_problem(ledger, snapshot_directory_, [&] { audit_snapshot(genesis, ledger); });
   }
-  for (auto& entry : segment_certificates_) {
-    record_problem(ledger, entry.first, [&] {
-      if (const auto certificate = entry.second.get()) add_segment_certificate(ledger, *certificate);
+  std::map<std::filesystem::path, std::string> errors;
+  for (auto& task_errors : segment_errors_) errors.merge(task_errors.get());
+  manifests_.visit_files(range_, [&](const SegmentFile& file) {
+    record_problem(ledger, file.path, [&] {
+      if (errors.contains(file.path)) throw Error(ErrorCode::corrupt_data, errors[file.path]);
+      // A table of the reference tree has no certificate.
+      const SegmentManifest manifest = read_segment_manifest(file.path);
+      if (!manifest.chunks.empty() && manifest.range.last_index >= range_.first_index)
+        add_segment_certificate(ledger, manifest.certificate);
     });
-  }
+  });
 }
 
 void DerivedFileAudit::audit_snapshot(const Configuration& genesis, AuditedLedger& ledger) {
@@ -150,7 +180,7 @@ void DerivedFileAudit::audit_snapshot(const Configuration& genesis, AuditedLedge
   }
   add_certificate(ledger, certified->proof.certificate.checkpoint, 0);
   const Checkpoint& checkpoint = certified->snapshot->manifest.log.checkpoint;
-  if (!ledger.holds_checkpoint(checkpoint)) {
+  if (range_.contains_index(checkpoint.id.index) && !ledger.holds_checkpoint(checkpoint)) {
     ledger.problems.push_back({fmt::format("the frames end at index {}, before the snapshot at {}",
                                            ledger.last_index, format_transaction_id(checkpoint.id)),
                                ledger.last_index + 1});

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "history/manifest.h"
 #include "tools/audit/findings.h"
-#include "tools/audit/worker_pool.h"
+#include "tools/audit/segment_files.h"
 
 namespace lemark {
 
@@ -10,8 +9,10 @@ namespace lemark {
 // and the stored snapshot.
 class DerivedFileAudit {
  public:
-  // Starts the checks that need no replayed ledger on `pool`.
-  DerivedFileAudit(WorkerPool& pool, const std::filesystem::path& directory);
+  // Starts the checks that need no replayed ledger on `pool`, in `task_count` tasks. It skips the segments
+  // outside `range`.
+  DerivedFileAudit(WorkerPool& pool, size_t task_count, const std::filesystem::path& directory,
+                   IndexRange range);
 
   // Compares the files with the replayed `ledger`, and adds their certificates and problems to it. Call once.
   void finish_audit(const Configuration& genesis, AuditedLedger& ledger);
@@ -20,9 +21,10 @@ class DerivedFileAudit {
   void audit_snapshot(const Configuration& genesis, AuditedLedger& ledger);
 
   const std::filesystem::path snapshot_directory_;
+  const IndexRange range_;
+  const SegmentFiles manifests_;
   std::vector<std::future<void>> piece_checks_;
-  // By the manifest's path. A table of the reference tree has no certificate.
-  std::map<std::filesystem::path, std::future<std::optional<CommitCertificate>>> segment_certificates_;
+  std::vector<std::future<std::map<std::filesystem::path, std::string>>> segment_errors_;  // By manifest.
 };
 
 }  // namespace lemark

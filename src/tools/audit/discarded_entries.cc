@@ -13,17 +13,26 @@ size_t count_common_recoveries(const ConfigurationHistory& first, const Configur
          first_recoveries.begin();
 }
 
+bool has_further_recoveries(const ConfigurationHistory& history, const ConfigurationHistory& base) {
+  const size_t base_count = list_recoveries(base).size();
+  return count_common_recoveries(base, history) == base_count && list_recoveries(history).size() > base_count;
+}
+
 const ConfigurationHistory& select_current_configurations(const ConfigurationHistory& known_configurations,
                                                           const std::vector<AuditedLedger>& ledgers) {
   const ConfigurationHistory* current = &known_configurations;
   for (const AuditedLedger& ledger : ledgers) {
-    const size_t recovery_count = list_recoveries(*current).size();
-    if (count_common_recoveries(*current, *ledger.history) == recovery_count &&
-        list_recoveries(*ledger.history).size() > recovery_count) {
-      current = &*ledger.history;
-    }
+    if (has_further_recoveries(*ledger.history, *current)) current = &*ledger.history;
   }
   return *current;
+}
+
+bool is_discarded_snapshot(const ConfigurationHistory& history, const StoredSnapshot& snapshot) {
+  const std::vector<Recovery> recoveries = list_recoveries(history);
+  const size_t common_count = count_common_recoveries(history, snapshot.get_configurations());
+  return common_count < recoveries.size() &&
+         (list_recoveries(snapshot.get_configurations()).size() > common_count ||
+          is_discarded(snapshot.id.last_id, recoveries[common_count].resume_id));
 }
 
 std::optional<DiscardedTail> find_discarded_tail(const ConfigurationHistory& history,

@@ -6,6 +6,8 @@
 #include <optional>
 
 #include "receipt/recovery.h"
+#include "tools/audit/file_backed_vector.h"
+#include "tools/audit/stored_snapshot.h"
 #include "wire/election.h"
 
 namespace lemark {
@@ -26,31 +28,46 @@ struct AuditedCheckpoint {
 struct AuditedLedger {
   std::filesystem::path directory;
   std::optional<ConfigurationHistory> history;
-  std::vector<AuditedCheckpoint> checkpoints;  // From genesis on.
-  std::vector<LogIndex> resume_indexes;        // Of the checkpoints that `recovery prepare` appended.
-  std::vector<Recovery> known_recoveries;      // Those of the LedgerSource from which it was read.
+  FileBackedVector<AuditedCheckpoint> checkpoints;  // The first is genesis, or that of the starting snapshot.
+  FileBackedVector<SnapshotId> snapshots;           // The starting one, and those that execution gives.
+  SharedStoredSnapshot attested_snapshot;           // The latest of them that a majority has signed, or null.
+  TermRuns terms;
+  std::vector<LogIndex> resume_indexes;    // Of the checkpoints that `recovery prepare` appended.
+  std::vector<Recovery> known_recoveries;  // Those of the LedgerSource from which it was read.
   std::map<Term, ElectionCertificate> elections;
+  LogIndex start_index = 0;  // Of the first checkpoint.
   LogIndex last_index = 0;
   LogIndex commit_index = 0;
   uint64_t transfer_count = 0;
   uint64_t snapshot_count = 0;  // Whose digests were recomputed.
+  uint64_t range_count = 1;
+  // Validly signed statements about entries before the start.
+  std::vector<AuditedCheckpoint> earlier_certificates;
+  std::vector<SnapshotId> earlier_attestations;
   std::vector<Finding> problems;
   std::vector<Finding> warnings;
 
-  const Checkpoint& get_last_checkpoint() const { return checkpoints.back().checkpoint; }
+  Checkpoint get_checkpoint(size_t position) const { return checkpoints.get_element(position).checkpoint; }
+
+  Checkpoint get_last_checkpoint() const { return checkpoints.back().checkpoint; }
   // Returns the position in `checkpoints` of the first one at or after `index`.
   size_t locate_checkpoint(LogIndex index) const {
     const auto get_index = [](const AuditedCheckpoint& entry) { return entry.checkpoint.id.index; };
-    return std::ranges::lower_bound(checkpoints, index, {}, get_index) - checkpoints.begin();
+    return checkpoints.find_lower_bound(index, get_index);
   }
   bool holds_checkpoint(const Checkpoint& checkpoint) const {
     const size_t position = locate_checkpoint(checkpoint.id.index);
-    return position < checkpoints.size() && checkpoints[position].checkpoint == checkpoint;
+    return position < checkpoints.size() && get_checkpoint(position) == checkpoint;
+  }
+  void add_signers(size_t position, ReplicaSet signers) {
+    AuditedCheckpoint entry = checkpoints.get_element(position);
+    entry.signers |= signers;
+    checkpoints.set_element(position, entry);
   }
   // Records that `checkpoint` is committed, unless the ledger does not hold it.
   bool try_add_certificate(const Checkpoint& checkpoint, ReplicaSet signers) {
     if (!holds_checkpoint(checkpoint)) return false;
-    checkpoints[locate_checkpoint(checkpoint.id.index)].signers |= signers;
+    add_signers(locate_checkpoint(checkpoint.id.index), signers);
     commit_index = std::max(commit_index, checkpoint.id.index);
     return true;
   }

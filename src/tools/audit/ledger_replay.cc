@@ -3,6 +3,7 @@
 #include <random>
 
 #include "ledger/frame_check.h"
+#include "tools/audit/model_check.h"
 #include "tools/audit/record_pipeline.h"
 #include "tools/audit/signature_checks.h"
 #include "tools/audit/snapshot_recomputation.h"
@@ -12,26 +13,38 @@ namespace {
 
 class LedgerReplay {
  public:
-  LedgerReplay(const AuditContext& context, const std::filesystem::path& directory)
+  LedgerReplay(const AuditContext& context, const std::filesystem::path& directory,
+               const SharedStoredSnapshot& start, const SnapshotsByIndex& ends)
       : context_(context),
+        ends_(ends),
         ledger_(context.genesis, std::random_device()()),
-        snapshots_(ledger_),
-        records_(context, directory),
+        snapshots_(ledger_, result_, start),
+        records_(
+            context,
+            {directory, context.archives, context.known_recoveries, start ? start->id.last_id : EntryId{}},
+            ledger_.get_stored_references()),
         signatures_(context.pool, result_) {
     result_.directory = directory;
     result_.known_recoveries = context.known_recoveries;
-    result_.checkpoints.push_back({compute_checkpoint(ledger_, {})});
+    result_.checkpoints.push_back({start ? start->get_checkpoint() : compute_checkpoint(ledger_, {})});
+    if (context.uses_execution_model) model_.emplace(context.pool, context.genesis, start);
+    if (!start) return;
+    const auto& [checkpoint, election, terms] = start->manifest.log;
+    terms_ = terms;
+    result_.elections[checkpoint.id.term] = election;
+    result_.start_index = result_.last_index = checkpoint.id.index;
+    for (const Recovery& recovery : list_recoveries(start->get_configurations()))
+      result_.resume_indexes.push_back(recovery.resume_id.index);
   }
 
   AuditedLedger run_replay() {
-    while (apply_next_record()) {
+    while (!reached_end_ && apply_next_record()) {
     }
-    const auto damage = records_.finish_reading();
-    if (const auto* error = std::get_if<Error>(&damage)) {
+    const auto& [damage, error] = records_.finish_reading();
+    // The reader runs ahead of the range.
+    if (error && !reached_end_)
       result_.problems.push_back({fmt::format("a file cannot be read: {}", error->what())});
-    } else {
-      for (const std::string& description : std::get<0>(damage)) result_.warnings.push_back({description});
-    }
+    for (const std::string& description : damage) result_.warnings.push_back({description});
     finish_replay();
     return std::move(result_);
   }
@@ -41,19 +54,25 @@ class LedgerReplay {
     signatures_.collect_all_checks();
     try {
       snapshots_.finish_builds();
+      if (model_) model_->finish_check();
+    } catch (const ModelViolation& violation) {
+      result_.problems.push_back({violation.what(), violation.get_index()});
     } catch (const Error& error) {
       result_.problems.push_back({error.what()});
     }
+    if (reached_end_) result_.attested_snapshot = reached_end_;
+    result_.terms = terms_;
     result_.history = ledger_.get_configuration_state()->history;
     std::ranges::stable_sort(result_.problems, {},
                              [](const Finding& problem) { return problem.index.value_or(UINT64_MAX); });
     // Execution may have run past a bad signature. What follows it is not evidence against anyone.
     if (!result_.problems.empty() && result_.problems.front().index) {
-      result_.checkpoints.resize(result_.locate_checkpoint(*result_.problems.front().index));
+      result_.checkpoints.truncate_to(result_.locate_checkpoint(*result_.problems.front().index));
       result_.last_index = std::min(result_.last_index, *result_.problems.front().index - 1);
       result_.problems.resize(1);
     }
-    for (const auto& [checkpoint, signers] : result_.checkpoints) {
+    for (size_t count = result_.checkpoints.size(); count > 0 && result_.commit_index == 0; --count) {
+      const auto [checkpoint, signers] = result_.checkpoints.get_element(count - 1);
       if (signers != 0) result_.commit_index = checkpoint.id.index;
     }
   }
@@ -69,6 +88,9 @@ class LedgerReplay {
         signatures_.check_certificate(ledger_.get_configuration_state(),
                                       std::get<CommitCertificate>(next->record));
       }
+    } catch (const ModelViolation& violation) {
+      result_.problems.push_back({violation.what(), violation.get_index()});
+      return false;
     } catch (const Error& error) {
       // A wrong root may come from any entry since the previous checkpoint.
       result_.problems.push_back({error.what(), result_.get_last_checkpoint().id.index + 1});
@@ -87,7 +109,7 @@ class LedgerReplay {
     }
     auto election = parse_term_start(*frame, result_.get_last_checkpoint());
     snapshots_.adopt_references(prepared.references);
-    reexecute_frame(ledger_, *frame, prepared.preparation);
+    SharedHashedLeaves leaves = reexecute_frame(ledger_, *frame, prepared.preparation);
     if (std::exchange(expects_recovery_, false) &&
         !ledger_.get_configuration_state()->history.is_resume_checkpoint(result_.get_last_checkpoint())) {
       throw_error(ErrorCode::bad_signature,
@@ -108,10 +130,11 @@ class LedgerReplay {
     for (const ControlEntry& entry : frame->control_entries) {
       if (entry.kind != EntryKind::snapshot) continue;
       if (const auto attestation = parse_snapshot_entry(entry.body)) {
-        snapshots_.check_attestation(*attestation);
+        snapshots_.check_attestation(attestation->snapshot);
         ++result_.snapshot_count;
       }
     }
+    if (model_) model_->add_frame(std::move(leaves));
   }
 
   void apply_checkpoint(const CheckpointProposal& proposal) {
@@ -132,9 +155,16 @@ class LedgerReplay {
     }
     records_.set_references(snapshots_.poll_builds());
     ledger_.prune_tree_below(checkpoint.get_tree_size());
+    if (const auto end = ends_.find(checkpoint.id.index);
+        end != ends_.end() && end->second->get_checkpoint() == checkpoint) {
+      reached_end_ = end->second;
+      snapshots_.check_attestation(reached_end_->id);
+    }
   }
 
   const AuditContext& context_;
+  const SnapshotsByIndex& ends_;
+  SharedStoredSnapshot reached_end_;
   AuditedLedger result_;
   Ledger ledger_;
   TermRuns terms_;
@@ -142,12 +172,14 @@ class LedgerReplay {
   SnapshotRecomputation snapshots_;
   RecordPipeline records_;
   ReplicaSignatureChecks signatures_;
+  std::optional<ModelCheck> model_;
 };
 
 }  // namespace
 
-AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory) {
-  return LedgerReplay(context, directory).run_replay();
+AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory,
+                            const SharedStoredSnapshot& start, const SnapshotsByIndex& ends) {
+  return LedgerReplay(context, directory, start, ends).run_replay();
 }
 
 }  // namespace lemark

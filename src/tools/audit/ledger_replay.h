@@ -13,10 +13,15 @@ struct AuditContext {
   WorkerPool& pool;
   std::atomic<uint64_t>& audited_bytes;
   std::vector<Recovery> known_recoveries;
+  bool uses_execution_model = true;
 };
 
-// Re-executes the ledger in `directory` from genesis, and verifies every root, snapshot digest and
-// signature. Only execution is serial.
-AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory);
+using SnapshotsByIndex = std::map<LogIndex, SharedStoredSnapshot>;
+
+// Re-executes the ledger in `directory` from `start`, or from genesis if that is null, and verifies every
+// root, snapshot digest and signature. Only execution is serial. It stops at the first of `ends` that the
+// ledger has.
+AuditedLedger replay_ledger(const AuditContext& context, const std::filesystem::path& directory,
+                            const SharedStoredSnapshot& start = nullptr, const SnapshotsByIndex& ends = {});
 
 }  // namespace lemark

@@ -13,9 +13,13 @@ Identity get_identity(const Leaf& leaf) {
   return {std::string(fields.member), std::string(fields.reference)};
 }
 
-void visit_transfers(const LedgerSource& source, LogIndex first_index, LogIndex last_index,
+void visit_transfers(const AuditedLedger& ledger, const std::vector<std::filesystem::path>& archives,
+                     LogIndex first_index, LogIndex last_index,
                      const std::function<void(const Leaf&)>& visit_leaf) {
   if (first_index > last_index) return;
+  const size_t position = std::max<size_t>(ledger.locate_checkpoint(first_index), 1) - 1;
+  const LedgerSource source{ledger.directory, archives, ledger.known_recoveries,
+                            ledger.get_checkpoint(position).id};
   read_ledger_frames(source, last_index, [&](const SharedFrame& frame) {
     if (frame->header.get_last_id().index < first_index) return;
     const LeafList leaves = build_frame_leaves(*frame);
@@ -51,8 +55,7 @@ Json list_lost_transfers(const ConfigurationHistory& history, const std::vector<
       }
       if (leaf.id.index <= ledger.commit_index) transfer["certified"] = true;
     };
-    visit_transfers({ledger.directory, archives, ledger.known_recoveries}, tail->first_index,
-                    ledger.last_index, add_transfer);
+    visit_transfers(ledger, archives, tail->first_index, ledger.last_index, add_transfer);
   }
   const auto add_resubmission = [&](const Leaf& leaf) {
     const auto node = ids_by_identity.extract(get_identity(leaf));
@@ -60,8 +63,7 @@ Json list_lost_transfers(const ConfigurationHistory& history, const std::vector<
     for (const EntryId id : node.mapped()) transfers[id]["resubmitted_as"] = format_transaction_id(leaf.id);
   };
   if (recovered != nullptr && !transfers.empty()) {
-    visit_transfers({recovered->directory, archives, recovered->known_recoveries}, first_discarded_index,
-                    recovered->commit_index, add_resubmission);
+    visit_transfers(*recovered, archives, first_discarded_index, recovered->commit_index, add_resubmission);
   }
   Json output = Json::array();
   for (auto& [id, transfer] : transfers) output.push_back(std::move(transfer));

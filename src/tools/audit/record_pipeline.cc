@@ -1,15 +1,12 @@
 #include "tools/audit/record_pipeline.h"
 
 #include "common/codec.h"
-#include "tools/audit/record_source.h"
 
 namespace lemark {
 namespace {
 
 // The executing thread takes all queued records at once, so at most twice as many are in memory.
 constexpr size_t max_queued_record_count = 96;
-
-struct ReadingStop : std::exception {};
 
 // Execution reads no payload. Without them the text fields are adjacent, so the executing core streams them
 // instead of missing its cache once for each transfer.
@@ -50,30 +47,28 @@ PreparedRecord prepare_record(const LogRecord& record, std::string_view origin,
 
 }  // namespace
 
-RecordPipeline::RecordPipeline(const AuditContext& context, const std::filesystem::path& directory)
-    : context_(context), thread_([this, directory] {
-        Result<std::vector<std::string>> result;
+RecordPipeline::RecordPipeline(const AuditContext& context, LedgerSource source,
+                               SharedStoredReferences references)
+    : context_(context), references_(std::move(references)), thread_([this, source = std::move(source)] {
         try {
-          result = read_ledger_records({directory, context_.archives, context_.known_recoveries},
-                                       [this](const LogRecord& record) { queue_record(record); });
+          read_ledger_records(
+              source, [this](const LogRecord& record) { return queue_record(record); }, outcome_.damage);
         } catch (const Error& error) {
-          result = error;
+          outcome_.error = error;
         } catch (const std::filesystem::filesystem_error& error) {
-          result = Error(ErrorCode::io_failure, error.what());
-        } catch (const ReadingStop&) {
-          result = std::vector<std::string>();
+          outcome_.error = Error(ErrorCode::io_failure, error.what());
         }
         const std::lock_guard lock(mutex_);
-        read_result_ = std::move(result);
+        is_finished_ = true;
         changed_.notify_all();
       }) {}
 
 RecordPipeline::~RecordPipeline() { finish_reading(); }
 
-void RecordPipeline::queue_record(const LogRecord& record) {
+bool RecordPipeline::queue_record(const LogRecord& record) {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return is_stopping_ || queued_records_.size() < max_queued_record_count; });
-  if (is_stopping_) throw ReadingStop();
+  if (is_stopping_) return false;
   std::vector<PendingRecord> used_records = std::exchange(used_records_, {});
   SharedStoredReferences references = references_;
   lock.unlock();
@@ -85,6 +80,7 @@ void RecordPipeline::queue_record(const LogRecord& record) {
   lock.lock();
   queued_records_.push_back(std::move(pending));
   changed_.notify_all();
+  return true;
 }
 
 const PreparedRecord* RecordPipeline::take_record() {
@@ -95,7 +91,7 @@ const PreparedRecord* RecordPipeline::take_record() {
       taken_records_.pop_front();
     }
     if (taken_records_.empty()) {
-      changed_.wait(lock, [this] { return !queued_records_.empty() || read_result_; });
+      changed_.wait(lock, [this] { return !queued_records_.empty() || is_finished_; });
       taken_records_.swap(queued_records_);
       changed_.notify_all();
     }
@@ -108,16 +104,16 @@ void RecordPipeline::set_references(SharedStoredReferences references) {
   references_ = std::move(references);
 }
 
-Result<std::vector<std::string>> RecordPipeline::finish_reading() {
+const ReadOutcome& RecordPipeline::finish_reading() {
   std::unique_lock lock(mutex_);
   is_stopping_ = true;
   changed_.notify_all();
-  changed_.wait(lock, [this] { return read_result_.has_value(); });
+  changed_.wait(lock, [this] { return is_finished_; });
   // The tasks read the snapshot pieces of this replay, so none may outlive it.
   for (const auto* records : {&taken_records_, &queued_records_}) {
     for (const PendingRecord& record : *records) record.wait();
   }
-  return read_result_.value_or(std::vector<std::string>());
+  return outcome_;
 }
 
 }  // namespace lemark

@@ -10,6 +10,7 @@
 #include "receipt/merkle.h"
 #include "storage/log_store.h"
 #include "tools/audit/ledger_replay.h"
+#include "tools/audit/record_source.h"
 
 namespace lemark {
 
@@ -21,10 +22,15 @@ struct PreparedRecord {
   FramePreparation preparation;
 };
 
+struct ReadOutcome {
+  std::vector<std::string> damage;  // Describes each torn or damaged range of the log.
+  std::optional<Error> error;       // Set if it ended the reading.
+};
+
 // Reads a directory's records on its own thread, and prepares them on the pool, ahead of execution.
 class RecordPipeline {
  public:
-  RecordPipeline(const AuditContext& context, const std::filesystem::path& directory);
+  RecordPipeline(const AuditContext& context, LedgerSource source, SharedStoredReferences references);
   ~RecordPipeline();
 
   // Returns the next record, which is valid until the next call, or nullptr after the last one. Throws the
@@ -32,13 +38,13 @@ class RecordPipeline {
   const PreparedRecord* take_record();
   // Later records are looked up in `references`.
   void set_references(SharedStoredReferences references);
-  // Stops reading. Returns the damaged ranges, or the Error that ended the reading.
-  Result<std::vector<std::string>> finish_reading();
+  // Stops reading.
+  const ReadOutcome& finish_reading();
 
  private:
   using PendingRecord = std::shared_future<PreparedRecord>;
 
-  void queue_record(const LogRecord& record);
+  bool queue_record(const LogRecord& record);
 
   const AuditContext& context_;
   std::deque<PendingRecord> taken_records_;  // The first one has been returned.
@@ -50,7 +56,8 @@ class RecordPipeline {
   std::vector<PendingRecord> used_records_;
   SharedStoredReferences references_;
   bool is_stopping_ = false;
-  std::optional<Result<std::vector<std::string>>> read_result_;
+  bool is_finished_ = false;
+  ReadOutcome outcome_;  // The reading thread owns it until is_finished_.
 
   std::jthread thread_;
 };

@@ -42,7 +42,7 @@ void ReplicaSignatureChecks::check_certificate(const SharedConfigurationState& s
                                                const CommitCertificate& certificate) {
   const Checkpoint& checkpoint = certificate.checkpoint;
   if (checkpoint.id.index > ledger_.last_index) return;  // It precedes a gap that a snapshot made.
-  if (!ledger_.holds_checkpoint(checkpoint)) {
+  if (is_contradicted(checkpoint)) {
     throw_error(ErrorCode::corrupt_data, "the stored certificate of {} is for another ledger",
                 format_transaction_id(checkpoint.id));
   }
@@ -50,16 +50,18 @@ void ReplicaSignatureChecks::check_certificate(const SharedConfigurationState& s
     return verify_commit_certificate(state->history.get_certifying_configuration(certificate.checkpoint),
                                      certificate);
   };
-  checks_.push_back({ledger_.last_index + 1, groups_.add_task(verify_signatures),
-                     ledger_.locate_checkpoint(checkpoint.id.index)});
+  checks_.push_back({ledger_.last_index + 1, groups_.add_task(verify_signatures), checkpoint});
 }
 
 void ReplicaSignatureChecks::check_embedded_certificate(const SharedConfigurationState& state,
                                                         const CommitCertificate& certificate) {
-  if (!ledger_.holds_checkpoint(certificate.checkpoint))
-    return report_embedded_certificate(ledger_.last_index);
+  if (is_contradicted(certificate.checkpoint)) return report_embedded_certificate(ledger_.last_index);
   check_certificate(state, certificate);
   checks_.back().is_embedded = true;
+}
+
+bool ReplicaSignatureChecks::is_contradicted(const Checkpoint& checkpoint) const {
+  return checkpoint.id.index >= ledger_.start_index && !ledger_.holds_checkpoint(checkpoint);
 }
 
 bool ReplicaSignatureChecks::collect_old_checks() {
@@ -78,7 +80,12 @@ bool ReplicaSignatureChecks::collect_check() {
   checks_.pop_front();
   try {
     const ReplicaSet signers = check.signers.get();
-    if (check.certified_position) ledger_.checkpoints[*check.certified_position].signers |= signers;
+    if (!check.certified_checkpoint) return true;
+    if (const LogIndex index = check.certified_checkpoint->id.index; index >= ledger_.start_index) {
+      ledger_.add_signers(ledger_.locate_checkpoint(index), signers);
+    } else {
+      ledger_.earlier_certificates.push_back({*check.certified_checkpoint, signers});
+    }
     return true;
   } catch (const Error& error) {
     if (check.is_embedded) {

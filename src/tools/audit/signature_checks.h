@@ -33,10 +33,11 @@ class ReplicaSignatureChecks {
   struct RunningCheck {
     LogIndex index = 0;
     std::future<ReplicaSet> signers;
-    std::optional<size_t> certified_position;  // For a certificate: its checkpoint in the ledger.
+    std::optional<Checkpoint> certified_checkpoint;  // Set for a certificate.
     bool is_embedded = false;
   };
 
+  bool is_contradicted(const Checkpoint& checkpoint) const;
   bool collect_check();
   void report_embedded_certificate(LogIndex last_index);
 

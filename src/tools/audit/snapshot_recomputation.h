@@ -2,18 +2,19 @@
 
 #include <deque>
 
-#include "common/temporary_directory.h"
-#include "snapshot/snapshot_store.h"
-#include "tools/audit/worker_pool.h"
+#include "tools/audit/findings.h"
 
 namespace lemark {
+
+// Throws Error(corrupt_data) unless `attested` is one of `built_snapshots`.
+void check_snapshot_digest(const FileBackedVector<SnapshotId>& built_snapshots, const SnapshotId& attested);
 
 // Builds each snapshot of a replayed ledger in a temporary directory, one at a time in the background.
 // That checks the digests in the ledger, and moves the duplicate window out of memory.
 class SnapshotRecomputation {
  public:
-  explicit SnapshotRecomputation(Ledger& ledger)
-      : ledger_(ledger), store_(get_posix_file_system(), directory_.get_path()) {}
+  // Replaces `ledger` by the state of `start`, unless that is null. Records the snapshots in `result`.
+  SnapshotRecomputation(Ledger& ledger, AuditedLedger& result, const SharedStoredSnapshot& start);
 
   // Waits if too many builds are queued.
   void start_build(LogSummary log, LedgerDelta delta);
@@ -23,18 +24,22 @@ class SnapshotRecomputation {
   // The caller waits until its lookups use them, because execution would repeat any other lookup.
   void adopt_references(const SharedStoredReferences& references);
   // Throws Error(corrupt_data), here or in a later call, if the attested snapshot has another digest.
-  void check_attestation(const SnapshotAttestation& attestation);
+  void check_attestation(const SnapshotId& attested);
   // Waits for all builds, and checks the attestations that named them.
   void finish_builds();
 
  private:
   void finish_oldest_build();
   void compare_snapshots();
+  void retain_snapshot(const SnapshotId& attested);
 
   Ledger& ledger_;
-  TemporaryDirectory directory_;
+  AuditedLedger& result_;
+  const std::shared_ptr<const TemporaryDirectory> directory_ = std::make_shared<TemporaryDirectory>();
   SnapshotStore store_;
-  std::vector<SnapshotId> built_snapshots_;
+  // Both keep their pieces on disk, so that the audit can save the attested one.
+  SharedSnapshot attested_snapshot_;
+  std::deque<SharedSnapshot> unattested_snapshots_;
   std::vector<SnapshotId> unchecked_snapshots_;
   SharedStoredReferences latest_references_;
   std::deque<SharedStoredReferences> unadopted_references_;

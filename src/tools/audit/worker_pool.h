@@ -19,6 +19,16 @@ auto run_on_pool(WorkerPool& pool, Task task) {
   return future;
 }
 
+// Calls `visit_element` for each of `elements` on `pool`, waits for all calls, and rethrows the first
+// exception.
+void visit_on_pool(WorkerPool& pool, auto& elements, const auto& visit_element) {
+  std::vector<std::future<void>> calls;
+  calls.reserve(elements.size());
+  for (auto& element : elements) calls.push_back(run_on_pool(pool, [&] { visit_element(element); }));
+  for (const std::future<void>& call : calls) call.wait();
+  for (std::future<void>& call : calls) call.get();
+}
+
 // Hands short tasks to a pool in groups, because waking a thread costs the caller more than queueing a task.
 template <typename Value>
 class TaskGroups {

@@ -14,6 +14,8 @@ namespace {
 
 using Paths = std::vector<std::filesystem::path>;
 
+void print_warning(const std::string& warning) { fmt::print(stderr, "Warning: {}\n", warning); }
+
 struct RecoveryOptions {
   OfflineOptions offline;
   Paths sources;
@@ -21,10 +23,23 @@ struct RecoveryOptions {
   Paths proposal_paths;
   std::filesystem::path data_directory;
   std::filesystem::path output_path;
-  bool allow_damage = false;
+  SalvageOptions salvage{.report_warning = print_warning};
   bool allow_site_majority = false;
   bool use_json = false;
 };
+
+void print_copy_summary(const SalvagedLedger& ledger) {
+  if (ledger.base) {
+    fmt::print("Copied the snapshot at {} from {}\n", format_transaction_id(ledger.source.start_id),
+               ledger.base->directory.string());
+  }
+  const LogIndex first_index = ledger.get_first_copied_index();
+  fmt::print("Copied entries {} to {} from {}\n", first_index, ledger.last_index,
+             ledger.source.directory.string());
+  if (first_index > 1)
+    fmt::print("Entries 1 to {} stay in the archives: configure those on every new replica\n",
+               first_index - 1);
+}
 
 void run_prepare_command(const RecoveryOptions& options) {
   for (const std::filesystem::path& path : {options.data_directory, options.output_path}) {
@@ -34,8 +49,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   const std::vector<ReplicaRecord> replicas = load_public_files(options.replica_paths).replicas;
   const Paths sources = expand_directories(options.sources);
   const SalvagedLedger ledger =
-      select_ledger(load_offline_configurations(options.offline), sources, options.allow_damage);
-  for (const std::string& warning : ledger.warnings) fmt::print(stderr, "Warning: {}\n", warning);
+      select_ledger(load_offline_configurations(options.offline), sources, options.salvage);
 
   // The new replicas are checked before the copy, which can be long.
   Proposal proposal = start_proposal(ledger.history.get_latest());
@@ -47,8 +61,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   copy_ledger(ledger, options.data_directory, proposal);
   const ProposalFile file = make_proposal_file(ledger.history, {proposal});
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
-  if (!options.use_json)
-    fmt::print("Copied entries 1 to {} from {}\n", ledger.last_index, ledger.source.directory.string());
+  if (!options.use_json) print_copy_summary(ledger);
   print_proposal_file(file, options.use_json);
 }
 
@@ -87,8 +100,10 @@ void register_recovery_commands(CLI::App& app) {
   prepare.add_option("--data-directory", options->data_directory, "The new data directory to create")
       ->required();
   prepare.add_option("--output", options->output_path, "The proposal file to create")->required();
-  prepare.add_flag("--allow-damage", options->allow_damage,
+  prepare.add_flag("--allow-damage", options->salvage.allow_damage,
                    "Use a damaged source up to its first bad or missing entry");
+  prepare.add_flag("--from-genesis", options->salvage.starts_at_genesis,
+                   "Use no snapshot: verify and copy every entry, also the archived ones");
   prepare.add_flag("--allow-site-majority", options->allow_site_majority,
                    "Permit one site to have a majority of the voters");
   prepare.callback([options] { run_prepare_command(*options); });

@@ -3,10 +3,9 @@
 #include <thread>
 
 #include "common/error.h"
+#include "history/ledger_match.h"
 #include "receipt/merkle.h"
 #include "tools/audit/discarded_entries.h"
-#include "tools/audit/ledger_replay.h"
-#include "tools/audit/record_source.h"
 
 namespace lemark {
 namespace {
@@ -16,13 +15,29 @@ EntryId get_last_id(const AuditedLedger& ledger) {
   return {ledger.checkpoints.back().checkpoint.id.term, ledger.last_index};
 }
 
+// Before its snapshot, a ledger has only the term of each entry.
+bool contains_checkpoint(const AuditedLedger& ledger, const Checkpoint& checkpoint) {
+  return checkpoint.id.index < ledger.start_index ? ledger.terms.holds_entry(checkpoint.id)
+                                                  : ledger.holds_checkpoint(checkpoint);
+}
+
+// The highest index of `selected` that a certificate of `other` covers.
+LogIndex find_certified_index(const AuditedLedger& selected, const AuditedLedger& other) {
+  for (size_t count = other.checkpoints.size(); count > 0; --count) {
+    const auto [checkpoint, signers] = other.checkpoints.get_element(count - 1);
+    if (signers != 0 && selected.holds_checkpoint(checkpoint)) return checkpoint.id.index;
+  }
+  return 0;
+}
+
 void check_branch(const AuditedLedger& selected, const AuditedLedger& other,
-                  std::vector<std::string>& warnings) {
+                  const WarningHandler& report_warning) {
   if (const auto tail = find_discarded_tail(*selected.history, other))
-    return warnings.push_back(describe_discarded_tail(*tail, other));
+    return report_warning(describe_discarded_tail(*tail, other));
   LogIndex common_index = 0;
-  for (const auto& [checkpoint, signers] : other.checkpoints) {
-    if (selected.holds_checkpoint(checkpoint)) {
+  for (size_t position = 0; position < other.checkpoints.size(); ++position) {
+    const auto [checkpoint, signers] = other.checkpoints.get_element(position);
+    if (contains_checkpoint(selected, checkpoint)) {
       common_index = checkpoint.id.index;
     } else if (signers != 0) {
       throw_error(ErrorCode::corrupt_data,
@@ -31,29 +46,27 @@ void check_branch(const AuditedLedger& selected, const AuditedLedger& other,
                   other.directory.string());
     }
   }
-  const size_t next_position = selected.locate_checkpoint(other.last_index);
-  const bool is_prefix =
-      next_position == selected.checkpoints.size()
-          ? get_last_id(other).term == get_last_id(selected).term
-          : selected.checkpoints[next_position].checkpoint.id.term == get_last_id(other).term;
+  const bool is_prefix = selected.terms.get_entry_id(std::min(other.last_index, selected.last_index)).term ==
+                         get_last_id(other).term;
   if (other.last_index > common_index && !is_prefix) {
-    warnings.push_back(fmt::format("{}: entries {} to {} are left out, because a later term replaced them",
-                                   other.directory.string(), common_index + 1, other.last_index));
+    report_warning(fmt::format("{}: entries {} to {} are left out, because a later term replaced them",
+                               other.directory.string(), common_index + 1, other.last_index));
   }
 }
 
 // Appends frames to a new log, and tracks the root.
 class LogCopy {
  public:
-  LogCopy(const Configuration& genesis, const std::filesystem::path& data_directory,
+  LogCopy(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
           const LogStoreOptions& log_options)
-      : store_(get_posix_file_system(), data_directory / "log", log_options) {
-    store_.replay_records(1, [](const LogRecord& /*record*/) { return false; });
-    tree_.append_leaf_hash(hash_leaf(encode_genesis_leaf(compute_configuration_digest(genesis))));
+      : store_(get_posix_file_system(), data_directory / "log", log_options),
+        tree_(ledger.base ? ledger.base->snapshot->manifest.summary.frontier
+                          : MerkleFrontier{1, {compute_genesis_leaf_hash(ledger.history.get_genesis())}}) {
+    store_.replay_records(ledger.get_first_copied_index(), [](const LogRecord& /*record*/) { return false; });
   }
 
   void append_frame(const SharedFrame& frame) {
-    hash_frame(*frame);
+    if (frame->header.first_index == tree_.get_size()) hash_frame(*frame);
     store_.append_record(frame);
     last_frame_ = frame;
   }
@@ -90,27 +103,37 @@ class LogCopy {
   SharedFrame last_frame_;
 };
 
+void copy_snapshot(const RecoveryBase& base, const std::filesystem::path& directory) {
+  WorkerPool pool(std::thread::hardware_concurrency());
+  copy_pieces(pool, *base.snapshot, directory / "pieces");
+  SnapshotStore(get_posix_file_system(), directory).save_certified({base.snapshot, base.proof});
+}
+
 }  // namespace
 
 SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
-                             const std::vector<std::filesystem::path>& sources, bool allow_damage) {
+                             const std::vector<std::filesystem::path>& sources,
+                             const SalvageOptions& options) {
   WorkerPool pool(std::thread::hardware_concurrency());
   std::atomic<uint64_t> audited_bytes = 0;
   // The sealed segments of every source fill the gaps of every other.
-  const AuditContext context{known_configurations.get_genesis(), sources, pool, audited_bytes,
-                             list_recoveries(known_configurations)};
-  std::vector<AuditedLedger> ledgers;
-  std::vector<std::string> warnings;
-  for (const std::filesystem::path& source : sources) {
-    const AuditedLedger& ledger = ledgers.emplace_back(replay_ledger(context, source));
+  const AuditContext context{known_configurations.get_genesis(),    sources, pool, audited_bytes,
+                             list_recoveries(known_configurations),
+                             /*uses_execution_model=*/false};
+  const WarningHandler& report_warning = options.report_warning;
+  const ReplayedSources replayed =
+      replay_sources(context, known_configurations, !options.starts_at_genesis, report_warning);
+  const std::vector<AuditedLedger>& ledgers = replayed.ledgers;
+  for (const AuditedLedger& ledger : ledgers) {
     for (const Finding& warning : ledger.warnings)
-      warnings.push_back(fmt::format("{}: {}", source.string(), warning.message));
+      report_warning(fmt::format("{}: {}", ledger.directory.string(), warning.message));
     if (ledger.problems.empty()) continue;
-    warnings.push_back(fmt::format("{} is usable only through index {}: {}", source.string(),
-                                   ledger.last_index, ledger.problems.front().message));
-    if (!allow_damage)
-      throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage",
-                  warnings.back());
+    const std::string message =
+        fmt::format("{} is usable only through index {}: {}", ledger.directory.string(), ledger.last_index,
+                    ledger.problems.front().message);
+    if (!options.allow_damage)
+      throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage", message);
+    report_warning(message);
   }
   const ConfigurationHistory& history = select_current_configurations(known_configurations, ledgers);
   const auto get_progress = [&](const AuditedLedger& ledger) {
@@ -118,7 +141,7 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   };
   const AuditedLedger& selected = *std::ranges::max_element(ledgers, {}, get_progress);
   if (get_progress(selected).first < list_recoveries(history).size()) {
-    warnings.push_back(
+    report_warning(
         fmt::format("no source holds the earlier recovery from {}, so it is discarded with all later entries",
                     format_transaction_id(list_recoveries(history).back().resume_id)));
   }
@@ -130,24 +153,26 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   const std::vector<Recovery> recoveries = list_recoveries(*selected.history);
   LogIndex certified_index = recoveries.empty() ? 0 : recoveries.back().resume_id.index;
   for (const AuditedLedger& other : ledgers) {
-    check_branch(selected, other, warnings);
-    for (const auto& [checkpoint, signers] : other.checkpoints) {
-      if (signers != 0 && selected.holds_checkpoint(checkpoint))
-        certified_index = std::max(certified_index, checkpoint.id.index);
-    }
+    check_branch(selected, other, report_warning);
+    certified_index = std::max(certified_index, find_certified_index(selected, other));
   }
-  return {{selected.directory, sources, context.known_recoveries},
+  const auto base = replayed.bases.find(selected.directory);
+  return {base == replayed.bases.end() ? std::nullopt : std::optional(base->second),
+          {selected.directory, sources, context.known_recoveries, selected.get_checkpoint(0).id},
           *selected.history,
-          std::move(warnings),
           selected.last_index,
           certified_index};
 }
 
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
                  Proposal& proposal, const LogStoreOptions& log_options) {
-  LogCopy copy(ledger.history.get_genesis(), data_directory, log_options);
-  read_ledger_frames(ledger.source, ledger.last_index,
-                     [&](const SharedFrame& frame) { copy.append_frame(frame); });
+  LogCopy copy(ledger, data_directory, log_options);
+  const auto append_frame = [&](const SharedFrame& frame) { copy.append_frame(frame); };
+  if (ledger.base) {
+    copy_snapshot(*ledger.base, data_directory / "snapshots");
+    read_ledger_frames(ledger.base->unarchived_history, ledger.source.start_id.index, append_frame);
+  }
+  read_ledger_frames(ledger.source, ledger.last_index, append_frame);
   const Checkpoint resume = copy.close_log(ledger.history.get_latest().number);
   proposal.recovery = resume;
   if (ledger.certified_index + 1 < resume.id.index)

@@ -2,28 +2,38 @@
 
 // Finds the best ledger on surviving disks and archives, and copies it.
 
-#include "tools/audit/record_source.h"
+#include "tools/recovery/source_replay.h"
 
 namespace lemark {
 
+struct SalvageOptions {
+  bool allow_damage = false;
+  bool starts_at_genesis = false;
+  // Gets the reasons why entries or snapshots are left out.
+  WarningHandler report_warning;
+};
+
 struct SalvagedLedger {
+  std::optional<RecoveryBase> base;  // `source` starts after its snapshot.
   LedgerSource source;
   ConfigurationHistory history;
-  // Why other entries are left out: damaged sources and abandoned branches.
-  std::vector<std::string> warnings;
   LogIndex last_index = 0;
   LogIndex certified_index =
       0;  // The highest that a certificate in any source, or an earlier recovery, covers.
+
+  // The earlier entries stay in the archives.
+  LogIndex get_first_copied_index() const { return base ? base->unarchived_history.start_id.index + 1 : 1; }
 };
 
 // Audits each of `sources`, and selects the one whose last verified entry is highest by (term, index).
 // Entries after its last certificate are kept too, because a lost replica may have issued their receipts.
-// Throws Error(corrupt_data) if a source cannot be read to its end, unless allow_damage.
+// Throws Error(corrupt_data) if a source cannot be read to its end, unless options.allow_damage.
 SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
-                             const std::vector<std::filesystem::path>& sources, bool allow_damage);
+                             const std::vector<std::filesystem::path>& sources,
+                             const SalvageOptions& options);
 
-// Writes `ledger` as the log of the new `data_directory`, and closes it with an unsigned checkpoint. Sets
-// proposal.recovery to resume from there.
+// Writes the snapshot and the unarchived frames of `ledger` to the new `data_directory`, and closes the log
+// with an unsigned checkpoint. Sets proposal.recovery to resume from there.
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
                  Proposal& proposal, const LogStoreOptions& log_options = {});
 

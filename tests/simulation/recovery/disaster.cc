@@ -79,16 +79,20 @@ Paths Disaster::export_archives(SimulatedCluster& cluster) const {
 bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t new_replica_count) {
   Paths sources = export_disks(cluster_, survivors);
   if (uses_archives) std::ranges::copy(export_archives(cluster_), std::back_inserter(sources));
+  std::string warnings;
+  const SalvageOptions options{.allow_damage = true, .report_warning = [&](const std::string& warning) {
+                                 warnings += warning + "\n";
+                               }};
   const auto result =
-      capture_error([&] { return select_ledger(cluster_.get_configurations(), sources, true); });
+      capture_error([&] { return select_ledger(cluster_.get_configurations(), sources, options); });
   if (const auto* error = std::get_if<Error>(&result)) {
     require_condition(error->get_code() == ErrorCode::not_found, "the salvage failed: {}", error->what());
     return false;
   }
   const auto& ledger = std::get<SalvagedLedger>(result);
-  const std::string warnings = fmt::format("{}", fmt::join(ledger.warnings, "\n"));
-  cluster_.get_context().log_line("salvaged {} entries from {}\n{}", ledger.last_index,
-                                  ledger.source.directory.string(), warnings);
+  cluster_.get_context().log_line("salvaged entries {} to {}, with the snapshot at {}, from {}\n{}",
+                                  ledger.get_first_copied_index(), ledger.last_index,
+                                  ledger.source.start_id.index, ledger.source.directory.string(), warnings);
   for (const ReplicaId id : list_replica_ids(survivors)) {
     const bool has_gap = warnings.find(format_replica_name(id) + " is usable only") != std::string::npos;
     if (!has_gap && !cluster_.get_host(id).is_damaged())
@@ -180,8 +184,10 @@ void Disaster::check_audit(SimulatedCluster& recovered) const {
   }
   for (const AuditedLedger& ledger : ledgers) {
     std::string text;
-    for (const auto& [checkpoint, signers] : ledger.checkpoints)
+    for (size_t position = 0; position < ledger.checkpoints.size(); ++position) {
+      const auto [checkpoint, signers] = ledger.checkpoints.get_element(position);
       text += fmt::format(" {}{}", format_transaction_id(checkpoint.id), signers != 0 ? "*" : "");
+    }
     recovered.get_context().log_line("checkpoints of {}, with * if certified:{}", ledger.directory.string(),
                                      text);
   }

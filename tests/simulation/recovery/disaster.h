@@ -27,9 +27,11 @@ class Disaster {
   // The audit of the old and the new disks must find no fork, and name no replica.
   void check_audit(SimulatedCluster& recovered) const;
 
+  // Copies the data directories to the real file system, for the lifetime of this object.
+  std::vector<std::filesystem::path> export_disks(SimulatedCluster& cluster, ReplicaSet replicas) const;
+
  private:
   // Returns the data directories of `replicas`.
-  std::vector<std::filesystem::path> export_disks(SimulatedCluster& cluster, ReplicaSet replicas) const;
   std::vector<std::filesystem::path> export_archives(SimulatedCluster& cluster) const;
 
   SimulatedCluster& cluster_;

@@ -1,0 +1,1 @@
+lemark_add_library(execution_model lemark_receipt lemark_io absl::flat_hash_map)

@@ -1,0 +1,167 @@
+#include "execution_model/execution_model.h"
+
+#include <utility>
+
+#include "common/codec.h"
+#include "receipt/leaf_salt.h"
+#include "receipt/proposal.h"
+
+namespace lemark {
+namespace {
+
+__extension__ using WideInteger = __int128;
+
+constexpr Timestamp microseconds_per_second = 1'000'000;
+constexpr Timestamp max_created_at_lead = 5 * microseconds_per_second;
+constexpr uint64_t max_owned_account_count = 1'048'576;
+
+std::string_view parse_owner(std::string_view account_name) {
+  return account_name.substr(0, account_name.find('/'));
+}
+
+// Whether the transfer `leaf` states that it is the duplicate of an earlier entry.
+bool is_duplicate(const Leaf& leaf) {
+  const ExecutionResult& result = std::get<TransferBody>(leaf.body).result;
+  return result.outcome == Outcome::duplicate && static_cast<LogIndex>(result.detail) < leaf.id.index;
+}
+
+std::string format_result(const ExecutionResult& result) {
+  return fmt::format("{} with debtor_sequence {}, creditor_sequence {} and detail {}",
+                     result.outcome == Outcome::settled ? "settled" : get_reason_code(result.outcome),
+                     result.debtor_sequence, result.creditor_sequence, result.detail);
+}
+
+}  // namespace
+
+ExecutionModel::ExecutionModel(Configuration configuration, Timestamp retention_horizon)
+    : retention_horizon_(retention_horizon) {
+  activate_configuration(std::move(configuration));
+}
+
+void ExecutionModel::restore_account(std::string_view name, std::string_view currency, Account account) {
+  open_account(name, currency) = account;
+}
+
+ReferenceUse ExecutionModel::describe_use(const Leaf& leaf) const {
+  const auto& body = std::get<TransferBody>(leaf.body);
+  return {.index = leaf.id.index,
+          .original_index = is_duplicate(leaf) ? static_cast<LogIndex>(body.result.detail) : leaf.id.index,
+          .created_at = body.fields.created_at,
+          .retention_horizon = compute_horizon(leaf.ledger_time)};
+}
+
+void ExecutionModel::check_leaf(const Leaf& leaf) {
+  const LogIndex index = leaf.id.index;
+  ledger_time_ = leaf.ledger_time;
+  if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body));
+  if (leaf.kind == EntryKind::configuration) {
+    if (!pending_configuration_) throw ModelViolation(index, "activates a configuration without a proposal");
+    activate_configuration(std::move(*pending_configuration_));
+    pending_configuration_.reset();
+  }
+  if (leaf.kind == EntryKind::checkpoint) finish_frame();
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  if (body == nullptr) return;
+
+  retention_horizon_ = compute_horizon(ledger_time_);
+  const Timestamp created_at = body->fields.created_at;
+  if (created_at < retention_horizon_ || created_at > ledger_time_ + max_created_at_lead) {
+    throw ModelViolation(index, fmt::format("has created_at {}, expected {} to {}", created_at,
+                                            retention_horizon_, ledger_time_ + max_created_at_lead));
+  }
+  const ExecutionResult expected = is_duplicate(leaf)
+                                       ? ExecutionResult{Outcome::duplicate, 0, 0, body->result.detail}
+                                       : execute_operation(body->fields);
+  if (const ExecutionResult stated = remove_salt(*body); stated != expected) {
+    throw ModelViolation(index,
+                         fmt::format("is {}, expected {}", format_result(stated), format_result(expected)));
+  }
+}
+
+void ExecutionModel::finish_frame() {
+  retention_horizon_ = compute_horizon(ledger_time_);
+  if (const auto reset_time = std::exchange(reset_time_, std::nullopt)) {
+    ledger_time_ = std::min(ledger_time_, *reset_time);
+    retention_horizon_ = std::min(retention_horizon_, *reset_time);
+  }
+}
+
+Timestamp ExecutionModel::compute_horizon(Timestamp ledger_time) const {
+  const WideInteger window = WideInteger{configuration_.duplicate_window_seconds} * microseconds_per_second;
+  return static_cast<Timestamp>(std::max<WideInteger>(retention_horizon_, ledger_time - window));
+}
+
+void ExecutionModel::apply_governance(ByteView body) {
+  Proposal proposal = decode_value<SignedProposal>(body).proposal;
+  if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery)) reset_time_ = reset->time;
+  if (proposal.find_resume_checkpoint() != nullptr) {
+    activate_configuration(std::move(proposal.configuration));
+  } else {
+    pending_configuration_ = std::move(proposal.configuration);
+  }
+}
+
+void ExecutionModel::activate_configuration(Configuration configuration) {
+  members_.clear();
+  configuration_ = std::move(configuration);
+  for (const MemberRecord& member : configuration_.members) {
+    members_[member.name] = &member;
+    for (const DebitCap& cap : member.debit_caps) open_account(member.name, cap.currency);
+  }
+}
+
+ExecutionModel::Account* ExecutionModel::find_account(std::string_view name, std::string_view currency) {
+  const auto entry = accounts_.find(account_key_.assign(currency).append(name));
+  return entry == accounts_.end() ? nullptr : &entry->second;
+}
+
+ExecutionModel::Account& ExecutionModel::open_account(std::string_view name, std::string_view currency) {
+  if (Account* account = find_account(name, currency)) return *account;
+  ++owned_account_counts_[std::string(parse_owner(name))];
+  return accounts_[account_key_];
+}
+
+uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view currency) const {
+  const auto member = members_.find(name);
+  if (member == members_.end()) return 0;
+  const std::vector<DebitCap>& caps = member->second->debit_caps;
+  const auto cap = std::ranges::find(caps, currency, &DebitCap::currency);
+  return cap == caps.end() ? 0 : cap->amount_minor;
+}
+
+ExecutionResult ExecutionModel::execute_operation(const TransferFields& fields) {
+  if (parse_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};
+  if (configuration_.find_currency(fields.currency) == nullptr) return {Outcome::invalid_currency};
+  if (fields.operation == Operation::transfer) return execute_payment(fields);
+  const Account* account = find_account(fields.debtor_account, fields.currency);
+  if (fields.operation == Operation::close_statement) {
+    if (account == nullptr) return {Outcome::unknown_account};
+    return {Outcome::settled, account->sequence, 0, account->balance_minor};
+  }
+  if (account == nullptr && owned_account_counts_[std::string(fields.member)] >= max_owned_account_count)
+    return {Outcome::account_limit_reached};
+  open_account(fields.debtor_account, fields.currency);
+  return {Outcome::settled};
+}
+
+ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields) {
+  if (fields.amount_minor == 0) return {Outcome::zero_amount};
+  if (fields.amount_minor > max_amount_minor) return {Outcome::invalid_amount};
+  Account* debtor = find_account(fields.debtor_account, fields.currency);
+  Account* creditor = find_account(fields.creditor_account, fields.currency);
+  if (debtor == nullptr || creditor == nullptr) return {Outcome::unknown_account};
+  if (debtor == creditor) return {Outcome::forbidden};
+  const auto payee = members_.find(parse_owner(fields.creditor_account));
+  if (payee == members_.end() || payee->second->is_suspended) return {Outcome::blocked_account};
+  const WideInteger debtor_balance = WideInteger{debtor->balance_minor} - fields.amount_minor;
+  const WideInteger creditor_balance = WideInteger{creditor->balance_minor} + fields.amount_minor;
+  if (debtor_balance + get_debit_cap(fields.debtor_account, fields.currency) < 0 ||
+      debtor_balance < INT64_MIN)
+    return {Outcome::insufficient_funds};
+  if (creditor_balance > INT64_MAX) return {Outcome::invalid_amount};
+  debtor->balance_minor = static_cast<int64_t>(debtor_balance);
+  creditor->balance_minor = static_cast<int64_t>(creditor_balance);
+  return {Outcome::settled, ++debtor->sequence, ++creditor->sequence};
+}
+
+}  // namespace lemark

@@ -1,0 +1,57 @@
+#pragma once
+
+// A second implementation of docs/execution.md, which checks the leaves of a committed ledger. It shares no
+// code with src/ledger, so it finds a bug that every replica and the audit's replay have in common.
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <optional>
+
+#include "execution_model/reference_model.h"
+#include "receipt/configuration.h"
+#include "receipt/leaf.h"
+
+namespace lemark {
+
+class ExecutionModel {
+ public:
+  struct Account {
+    int64_t balance_minor = 0;
+    uint64_t sequence = 0;
+  };
+
+  // Starts at genesis, or with the values of a snapshot, whose accounts go to restore_account.
+  explicit ExecutionModel(Configuration configuration, Timestamp retention_horizon = 0);
+  void restore_account(std::string_view name, std::string_view currency, Account account);
+
+  // Returns the use of its reference by `leaf`, which is the next leaf and a transfer, without the key.
+  ReferenceUse describe_use(const Leaf& leaf) const;
+  // Takes the leaves in ledger order, and throws ModelViolation if a transfer has a wrong result. Whether
+  // it is a duplicate is left to ReferenceModel.
+  void check_leaf(const Leaf& leaf);
+  // Call it after the last leaf of a frame. A checkpoint leaf implies it.
+  void finish_frame();
+
+ private:
+  void apply_governance(ByteView body);
+  void activate_configuration(Configuration configuration);
+  Timestamp compute_horizon(Timestamp ledger_time) const;
+  Account* find_account(std::string_view name, std::string_view currency);
+  Account& open_account(std::string_view name, std::string_view currency);
+  uint64_t get_debit_cap(std::string_view name, std::string_view currency) const;
+  ExecutionResult execute_operation(const TransferFields& fields);
+  ExecutionResult execute_payment(const TransferFields& fields);
+
+  Configuration configuration_;
+  std::optional<Configuration> pending_configuration_;
+  std::optional<Timestamp> reset_time_;  // It takes effect at the end of its frame.
+  Timestamp ledger_time_ = 0;
+  Timestamp retention_horizon_;
+  absl::flat_hash_map<std::string, Account> accounts_;  // By the currency followed by the name.
+  std::string account_key_;                             // Of the last find_account.
+  std::map<std::string, uint64_t, std::less<>> owned_account_counts_;
+  absl::flat_hash_map<std::string_view, const MemberRecord*> members_;  // Of configuration_.
+};
+
+}  // namespace lemark

@@ -1,0 +1,114 @@
+#include "tools/audit/model_check.h"
+
+#include <numeric>
+
+#include "common/varint.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t group_leaf_count = 1024;
+constexpr size_t max_task_count = 16;
+
+// The views point into the leaves.
+struct NamedUse {
+  std::string_view member;
+  std::string_view reference;
+  ReferenceUse use;
+};
+
+std::vector<NamedUse> check_frames(ExecutionModel& model, const std::vector<SharedHashedLeaves>& frames) {
+  std::vector<NamedUse> uses;
+  for (const SharedHashedLeaves& frame : frames) {
+    for (size_t offset = 0; offset < frame->leaves.size(); ++offset) {
+      const Leaf leaf = parse_leaf(frame->leaves.get_leaf(offset));
+      if (const auto* body = std::get_if<TransferBody>(&leaf.body))
+        uses.push_back({body->fields.member, body->fields.reference, model.describe_use(leaf)});
+      model.check_leaf(leaf);
+    }
+    model.finish_frame();
+  }
+  return uses;
+}
+
+}  // namespace
+
+ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start)
+    : pool_(pool),
+      model_(start ? start->get_configurations().get_latest() : genesis,
+             start ? start->manifest.summary.retention_horizon : 0) {
+  if (!start) return;
+  tasks_.push_back(run_on_pool(account_thread_, [this, start] { restore_accounts(*start); }));
+  tasks_.push_back(run_on_pool(reference_thread_, [this, start] { restore_references(*start); }));
+}
+
+void ModelCheck::restore_accounts(const StoredSnapshot& snapshot) {
+  for (const AccountGroupDescriptor& group : snapshot.manifest.account_groups) {
+    const Bytes names = snapshot.read_piece(group.names);
+    const Bytes balances = snapshot.read_piece(group.balances);
+    ByteReader balance_reader(balances);
+    for (ByteReader name_reader(names); !name_reader.get_remaining().empty();) {
+      const auto [name, currency] = name_reader.read_value<AccountName>();
+      model_.restore_account(name, currency,
+                             {decode_zigzag(read_varint(balance_reader)), read_varint(balance_reader)});
+    }
+  }
+}
+
+void ModelCheck::restore_references(const StoredSnapshot& snapshot) {
+  for (const RunDescriptor& run : snapshot.manifest.references.runs) {
+    const Bytes records = snapshot.read_piece(run.records);
+    for (ByteReader reader(records); !reader.get_remaining().empty();) {
+      ReferenceUse summary;
+      uint64_t content_tag = 0;
+      reader.read_fields(summary.key, content_tag, summary.original_index, summary.created_at);
+      if (summary.created_at >= snapshot.manifest.summary.retention_horizon) references_.add_use(summary);
+    }
+  }
+}
+
+void ModelCheck::add_frame(SharedHashedLeaves leaves) {
+  leaf_count_ += frames_.emplace_back(std::move(leaves))->leaves.size();
+  if (leaf_count_ >= group_leaf_count) start_group();
+  while (tasks_.size() > max_task_count) finish_oldest_task();
+}
+
+void ModelCheck::start_group() {
+  leaf_count_ = 0;
+  auto uses = run_on_pool(account_thread_, [this, frames = frames_] { return check_frames(model_, frames); });
+  tasks_.push_back(run_on_pool(reference_thread_,
+                               [this, frames = std::exchange(frames_, {}), uses = std::move(uses)]() mutable {
+                                 for (auto& [member, reference, use] : uses.get()) {
+                                   use.key = compute_reference_digest(member, reference);
+                                   references_.add_use(use);
+                                 }
+                                 frames.clear();
+                               }));
+}
+
+void ModelCheck::finish_oldest_task() {
+  std::future<void> task = std::move(tasks_.front());
+  tasks_.pop_front();
+  task.get();
+}
+
+void ModelCheck::finish_check() {
+  start_group();
+  while (!tasks_.empty()) finish_oldest_task();
+  std::array<size_t, ReferencePartitions::partition_count> numbers{};
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::mutex mutex;
+  std::optional<ModelViolation> first_violation;
+  visit_on_pool(pool_, numbers, [&](size_t number) {
+    try {
+      references_.check_partition(number);
+    } catch (const ModelViolation& violation) {
+      const std::lock_guard lock(mutex);
+      if (!first_violation || violation.get_index() < first_violation->get_index())
+        first_violation = violation;
+    }
+  });
+  if (first_violation) throw ModelViolation(*first_violation);
+}
+
+}  // namespace lemark

@@ -1,0 +1,132 @@
+#include "tools/audit/segment_files.h"
+
+#include "common/text.h"
+#include "io/file_system.h"
+
+namespace lemark {
+namespace {
+
+constexpr size_t index_digit_count = 20;
+
+LogIndex get_first_index(const SegmentFile& file) { return file.range.first_index; }
+
+bool is_archived_object(const std::filesystem::path& path) {
+  return path.stem().string().find('-') == index_digit_count;
+}
+
+LogIndex parse_index(const std::filesystem::path& path, size_t offset) {
+  std::string digits = path.filename().string().substr(offset, index_digit_count);
+  return parse_decimal(path.string(),
+                       digits.erase(0, std::min(digits.find_first_not_of('0'), index_digit_count - 1)));
+}
+
+bool is_archive_subdirectory(const std::filesystem::path& path) {
+  const std::string name = path.filename();
+  return name.size() == format_archive_directory(0).size() &&
+         name.find_first_not_of("0123456789") == std::string::npos;
+}
+
+}  // namespace
+
+SegmentFiles::SegmentFiles(const std::filesystem::path& directory, ObjectKind kind)
+    : extension_(get_object_extension(kind)) {
+  add_directory(directory);
+}
+
+void SegmentFiles::add_directory(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> children;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (is_archive_subdirectory(entry)) return archive_roots_.push_back(directory);
+    if (entry.is_directory() && !entry.is_symlink()) children.push_back(entry);
+  }
+  std::ranges::copy(list_directory(directory), std::back_inserter(local_files_));
+  std::ranges::sort(children);
+  for (const std::filesystem::path& child : children) add_directory(child);
+}
+
+std::vector<SegmentFile> SegmentFiles::list_directory(const std::filesystem::path& directory) const {
+  std::vector<SegmentFile> files;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
+    if (path.extension() != extension_) continue;
+    const LogIndex first_index = parse_index(path, 0);
+    const LogIndex last_index = is_archived_object(path) ? parse_index(path, index_digit_count + 1)
+                                                         : first_index + archive_directory_entry_count;
+    files.push_back({{first_index, last_index}, path});
+  }
+  std::ranges::sort(files, {}, &SegmentFile::path);
+  for (size_t position = 1; position < files.size(); ++position) {
+    if (!is_archived_object(files[position - 1].path))
+      files[position - 1].range.last_index = files[position].range.first_index - 1;
+  }
+  return files;
+}
+
+void SegmentFiles::visit_files(IndexRange range,
+                               const std::function<void(const SegmentFile&)>& visit_file) const {
+  const auto visit_overlapping_files = [&](const std::vector<SegmentFile>& files) {
+    for (const SegmentFile& file : files) {
+      if (file.range.first_index <= range.last_index && file.range.last_index >= range.first_index)
+        visit_file(file);
+    }
+  };
+  visit_overlapping_files(local_files_);
+  const LogIndex first_number = range.first_index / archive_directory_entry_count;
+  for (const std::filesystem::path& root : archive_roots_) {
+    // A segment that starts in the previous subdirectory may reach into `range`.
+    for (LogIndex number = std::max<LogIndex>(first_number, 1) - 1;
+         number <= range.last_index / archive_directory_entry_count; ++number) {
+      const auto directory = root / format_archive_directory(number * archive_directory_entry_count);
+      if (std::filesystem::exists(directory)) {
+        visit_overlapping_files(list_directory(directory));
+      } else if (number >= first_number) {
+        break;
+      }
+    }
+  }
+}
+
+void SegmentFiles::fill_cache(LogIndex directory_number) {
+  cached_directory_number_ = directory_number;
+  cached_files_.clear();
+  max_entry_count_ = 0;
+  const LogIndex first_index = directory_number * archive_directory_entry_count;
+  visit_files({first_index, first_index + archive_directory_entry_count - 1}, [&](const SegmentFile& file) {
+    cached_files_.push_back(file);
+    max_entry_count_ = std::max(max_entry_count_, file.range.get_entry_count());
+  });
+  std::ranges::stable_sort(cached_files_, {}, get_first_index);
+}
+
+std::vector<SegmentFile> SegmentFiles::find_files(LogIndex index) {
+  if (const LogIndex number = index / archive_directory_entry_count; cached_directory_number_ != number)
+    fill_cache(number);
+  std::vector<SegmentFile> files;
+  for (auto file = std::ranges::lower_bound(cached_files_, index - std::min(index, max_entry_count_), {},
+                                            get_first_index);
+       file != cached_files_.end() && file->range.first_index <= index; ++file) {
+    if (file->range.contains_index(index)) files.push_back(*file);
+  }
+  return files;
+}
+
+SegmentManifest read_segment_manifest(const std::filesystem::path& path) {
+  return parse_segment_manifest(read_file(get_posix_file_system(), path));
+}
+
+std::filesystem::path get_object_path(std::filesystem::path manifest_path, const SegmentManifest& manifest,
+                                      ObjectKind kind) {
+  if (!is_archived_object(manifest_path)) return manifest_path.replace_extension(get_object_extension(kind));
+  const Extent& object = kind == ObjectKind::index ? manifest.index_object : manifest.frames_object;
+  return manifest_path.parent_path().parent_path() / format_object_name(manifest.range, kind, object.digest);
+}
+
+NodeReader make_manifest_node_reader(const SegmentManifest& manifest) {
+  return [&manifest](unsigned level, uint64_t position) {
+    const Digest* node = find_tree_node(manifest.nodes, level, position);
+    if (node == nullptr)
+      throw_error(ErrorCode::corrupt_data, "node {} of level {} is missing", position, level);
+    return *node;
+  };
+}
+
+}  // namespace lemark

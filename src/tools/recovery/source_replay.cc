@@ -1,0 +1,117 @@
+#include "tools/recovery/source_replay.h"
+
+#include "tools/audit/discarded_entries.h"
+#include "tools/recovery/unarchived_history.h"
+
+namespace lemark {
+namespace {
+
+using Paths = std::vector<std::filesystem::path>;
+
+void try_snapshot(const std::filesystem::path& directory, const WarningHandler& report_warning,
+                  const std::function<void()>& use_snapshot) {
+  if (const std::string error = describe_failure(use_snapshot); !error.empty()) {
+    report_warning(fmt::format(
+        "the snapshot of {} is unusable, so the replay starts at an earlier one or at genesis: {}",
+        directory.string(), error));
+  }
+}
+
+// The latest first. Only their manifests are verified.
+std::vector<RecoveryBase> list_snapshots(const AuditContext& context, const WarningHandler& report_warning) {
+  std::vector<RecoveryBase> bases;
+  for (const std::filesystem::path& source : context.archives) {
+    if (!exists(source / "snapshots/certified")) continue;
+    try_snapshot(source, report_warning, [&] {
+      const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), source / "snapshots");
+      auto snapshot = std::make_shared<StoredSnapshot>(
+          open_certified_snapshot(context.genesis, proof, source / "snapshots/pieces"));
+      bases.push_back({source, proof, std::move(snapshot)});
+    });
+  }
+  std::ranges::stable_sort(bases, std::greater(),
+                           [](const RecoveryBase& base) { return base.snapshot->id.last_id; });
+  return bases;
+}
+
+// A log that ends before a snapshot adds nothing to it, unless a recovery has discarded that snapshot.
+bool can_start_at(const AuditContext& context, const std::filesystem::path& source, const RecoveryBase& base,
+                  bool is_base_discarded) {
+  if (source == base.directory) return true;
+  const EntryId snapshot_id = base.snapshot->id.last_id;
+  if (const EntryId last_id = read_last_log_id(source); last_id.index <= snapshot_id.index)
+    return !is_base_discarded && base.snapshot->manifest.log.terms.holds_entry(last_id);
+  EntryId previous_id;
+  const auto visit_record = [&](const LogRecord& record) {
+    const auto* frame = std::get_if<SharedFrame>(&record);
+    if (frame != nullptr) previous_id = (*frame)->header.get_previous_id();
+    return frame == nullptr;
+  };
+  std::vector<std::string> damage;
+  read_ledger_records({source, context.archives, context.known_recoveries, snapshot_id}, visit_record,
+                      damage);
+  // An earlier start would end at the same gap.
+  return previous_id == snapshot_id || (previous_id.index > snapshot_id.index && !is_base_discarded);
+}
+
+// Throws an Error, and leaves `replayed` unchanged, if `base` is unusable.
+void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const Paths& sources,
+                          ReplayedSources& replayed) {
+  Paths piece_directories{base.directory / "snapshots/pieces"};
+  for (const std::filesystem::path& source : context.archives) {
+    if (source != base.directory) piece_directories.push_back(source / "snapshots/pieces");
+  }
+  locate_pieces(context.pool, piece_directories, *base.snapshot);
+  base.unarchived_history = find_unarchived_history(context, *base.snapshot, base.directory);
+
+  const CommitCertificate& certificate = base.proof.certificate;
+  std::vector<AuditedLedger> ledgers;
+  bool is_certificate_kept = false;
+  for (const std::filesystem::path& source : sources) {
+    is_certificate_kept |=
+        ledgers.emplace_back(replay_ledger(context, source, base.snapshot))
+            .try_add_certificate(certificate.checkpoint, collect_replicas(certificate.signatures));
+  }
+  // Otherwise the recovery would revoke the proof of the snapshot.
+  if (!is_certificate_kept) {
+    throw_error(ErrorCode::not_found, "no source reaches its certificate at {}",
+                format_transaction_id(certificate.checkpoint.id));
+  }
+  for (AuditedLedger& ledger : ledgers) {
+    replayed.bases[ledger.directory] = base;
+    replayed.ledgers.push_back(std::move(ledger));
+  }
+}
+
+}  // namespace
+
+ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,
+                               bool uses_snapshots, const WarningHandler& report_warning) {
+  const auto bases = uses_snapshots ? list_snapshots(context, report_warning) : std::vector<RecoveryBase>();
+  const ConfigurationHistory* configurations = &known_configurations;
+  for (const RecoveryBase& base : bases) {
+    if (has_further_recoveries(base.snapshot->get_configurations(), *configurations))
+      configurations = &base.snapshot->get_configurations();
+  }
+  ReplayedSources replayed;
+  for (const RecoveryBase& base : bases) {
+    const bool is_base_discarded = is_discarded_snapshot(*configurations, *base.snapshot);
+    Paths sources;
+    for (const std::filesystem::path& source : context.archives) {
+      if (replayed.bases.contains(source)) continue;
+      // The replay reports a source that cannot be read.
+      const auto can_start =
+          capture_error([&] { return can_start_at(context, source, base, is_base_discarded); });
+      if (std::holds_alternative<Error>(can_start) || std::get<bool>(can_start)) sources.push_back(source);
+    }
+    if (sources.empty()) continue;
+    try_snapshot(base.directory, report_warning,
+                 [&] { replay_from_snapshot(context, base, sources, replayed); });
+  }
+  for (const std::filesystem::path& source : context.archives) {
+    if (!replayed.bases.contains(source)) replayed.ledgers.push_back(replay_ledger(context, source));
+  }
+  return replayed;
+}
+
+}  // namespace lemark

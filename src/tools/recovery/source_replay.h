@@ -1,0 +1,28 @@
+#pragma once
+
+#include "tools/audit/ledger_replay.h"
+#include "tools/audit/record_source.h"
+
+namespace lemark {
+
+using WarningHandler = std::function<void(const std::string&)>;
+
+// A certified snapshot from which new replicas can start, since the sources hold the history around it.
+struct RecoveryBase {
+  std::filesystem::path directory;  // The source that has it.
+  SnapshotProof proof;
+  std::shared_ptr<StoredSnapshot> snapshot;
+  LedgerSource unarchived_history;
+};
+
+struct ReplayedSources {
+  std::vector<AuditedLedger> ledgers;
+  std::map<std::filesystem::path, RecoveryBase> bases;  // By source, unless its replay started at genesis.
+};
+
+// Replays each of context.archives from the latest usable snapshot, of any source, on its branch. Without
+// one, or without `uses_snapshots`, the replay starts at genesis.
+ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,
+                               bool uses_snapshots, const WarningHandler& report_warning);
+
+}  // namespace lemark

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "tools/audit/ledger_replay.h"
+#include "tools/audit/record_source.h"
+
+namespace lemark {
+
+// Returns where to read the frames from the end of the archived history to `snapshot`, which a recovery must
+// copy. `owner` is the data directory of the snapshot, and context.archives has every source.
+// Throws an Error unless a source has frames that lead from the archives to the snapshot's root.
+LedgerSource find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot,
+                                     const std::filesystem::path& owner);
+
+}  // namespace lemark
