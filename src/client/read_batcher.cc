@@ -81,6 +81,11 @@ ReplicaId ReadBatcher::select_replica(Route route, size_t query_count) {
   ReplicaTracker& tracker = connections_.get_context().get_tracker();
   const TimePoint now = Clock::now();
   connections_.track_replicas(now);
+  const ReplicaSet candidates = tracker.get_voters() & ~route.second;
+  bool are_all_full = candidates != 0;
+  visit_replicas(candidates,
+                 [&](ReplicaId replica) { are_all_full = are_all_full && !has_capacity(replica); });
+  if (are_all_full) return no_replica;
   const uint64_t spread_index = connections_.get_spread_index() + sent_query_count_ / queries_per_replica;
   const ReplicaId nearest = tracker.select_read_replica(spread_index, route.second, now);
   if (has_capacity(nearest)) return nearest;

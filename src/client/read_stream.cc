@@ -9,6 +9,7 @@ constexpr int latency_smoothing_divisor = 16;
 constexpr int latency_timeout_factor = 3;
 // Bounds the time for which a replica that answers slowly on purpose can hold an attempt.
 constexpr Duration max_latency_sample = std::chrono::seconds(1);
+constexpr Duration scan_interval_per_query = std::chrono::microseconds(50);
 
 }  // namespace
 
@@ -34,6 +35,8 @@ void ReadStream::send_attempts(std::vector<ReadAttempt> attempts, bool has_other
 }
 
 bool ReadStream::expire_attempts(TimePoint now, bool is_failing) {
+  if (now < next_scan_time_ && !is_failing && !open_queries_.empty()) return true;
+  next_scan_time_ = now + scan_interval_per_query * std::ssize(open_queries_);
   std::vector<decltype(OpenQuery::handle_answer)> handlers;
   bool has_attempt = false;
   for (auto entry = open_queries_.lower_bound(first_attempt_id_); entry != open_queries_.end(); ++entry) {

@@ -55,6 +55,7 @@ class ReadStream final : public StreamCall<v1::ReadResponse> {
   std::map<uint64_t, OpenQuery> open_queries_;  // By query ID.
   uint64_t next_query_id_ = 0;
   uint64_t first_attempt_id_ = 0;  // The open queries before it have timed out.
+  TimePoint next_scan_time_;
   Duration smoothed_latency_{};
   TimePoint silence_start_time_;  // The last response, or the first request after an idle period.
 };

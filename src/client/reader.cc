@@ -9,6 +9,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr size_t max_read_count = 100'000;
+// The limit for overload_duration after a read has timed out unsent. Further reads would only do the same.
+constexpr size_t max_overloaded_read_count = 1024;
+constexpr Duration overload_duration = 1s;
 // An attempt that reaches its timeout doubles it, since the read itself may be slow.
 constexpr Duration initial_attempt_timeout = 300ms;
 constexpr Duration max_attempt_timeout = 10s;
@@ -124,11 +127,13 @@ void Reader::read_consistency(ConsistencyQuery query, ReplicaId replica,
 
 template <typename ReadType>
 void Reader::admit_read(std::shared_ptr<ReadType> read) {
-  if (++read_count_ > max_read_count) {
-    return finish_read(*read, Error(ErrorCode::overloaded,
-                                    fmt::format("the client has {} unanswered reads", max_read_count)));
+  const TimePoint now = Clock::now();
+  const size_t limit = now < overload_end_time_.load() ? max_overloaded_read_count : max_read_count;
+  if (++read_count_ > limit) {
+    return finish_read(
+        *read, Error(ErrorCode::overloaded, fmt::format("the client has {} unanswered reads", limit)));
   }
-  read->deadline = Clock::now() + connections_.get_options().timeout;
+  read->deadline = now + connections_.get_options().timeout;
   connections_.get_context().reload_configurations();
   read->requested_commit_index = read->query.min_commit_index;
   read->query.min_commit_index =
@@ -226,6 +231,7 @@ void Reader::retry_read(std::shared_ptr<ReadType> read, const Error& error) {
   if (connections_.is_closed()) return finish_read(*read, Connections::create_closed_error());
   const TimePoint retry_time = Clock::now() + read->backoff.take_delay();
   if (retry_time >= read->deadline) {
+    if (error.get_code() == ErrorCode::overloaded) overload_end_time_ = retry_time + overload_duration;
     return finish_read(*read, create_timeout_error(connections_.get_options().timeout, error.what()));
   }
   // A disaster recovery lowers the context's commit index.

@@ -62,6 +62,7 @@ class Reader {
   ReadBatcher batcher_;
   uint64_t call_count_ = 0;
   std::atomic<size_t> read_count_ = 0;
+  std::atomic<TimePoint> overload_end_time_{};
 };
 
 }  // namespace lemark
