@@ -9,7 +9,7 @@ namespace lemark {
 // Credits are bytes. A request is charged this much for its signature, on top of its size.
 constexpr size_t signature_credit_bytes = 4096;
 // And this much for each transfer after the first, once it is parsed.
-constexpr size_t transfer_credit_bytes = 1024;
+constexpr size_t transfer_credit_bytes = 512;
 
 // Decides which member's requests are verified, which wait, and which are refused. Thread-safe; concurrent
 // callers can exceed a limit by one request each.

@@ -15,6 +15,8 @@ constexpr size_t max_worker_job_count = 8;
 // Later batches overtake a refused one. So a member with so few streams, and a large batch, as of a file,
 // only wait.
 constexpr size_t max_ordered_stream_count = 8;
+// What each transfer after the first counts toward the work rate.
+constexpr size_t transfer_work_bytes = 1024;
 // Another thread may return a member's credit.
 constexpr auto credit_poll_interval = std::chrono::milliseconds(1);
 
@@ -142,7 +144,8 @@ void SubmitQueue::finish_check(SubmitJob& job, const std::optional<Error>& error
     const size_t credit_bytes = (job.batch->items.size() - 1) * transfer_credit_bytes;
     job.admitted_bytes += credit_bytes;
     context_.submit_credits.acquire_credit(usage.submit_account, credit_bytes);
-    usage.work_limiter.reserve_events(credit_bytes, http2::Clock::now());
+    usage.work_limiter.reserve_events((job.batch->items.size() - 1) * transfer_work_bytes,
+                                      http2::Clock::now());
   }
   job.owner->handle_checked_job(job, error);
 }

@@ -12,9 +12,16 @@ class CongestionWindow {
  public:
   static constexpr size_t min_bytes = size_t{1} << 20;
 
-  // `committed_bytes` is the total since the start, and `demand_bytes` are now queued or in flight. Call it
-  // every few milliseconds.
-  void update_limit(uint64_t committed_bytes, size_t demand_bytes, Duration queueing_delay, Duration now);
+  struct Sample {
+    Duration time{};
+    uint64_t committed_bytes = 0;  // That this origin has sent since its start.
+    uint64_t ledger_bytes = 0;     // That all origins have added to the log.
+    size_t demand_bytes = 0;       // Now queued or in flight.
+    bool has_several_members = true;
+  };
+
+  // Call it every few milliseconds.
+  void update_limit(const Sample& sample);
   void record_latency(Duration latency);
   // For a new leader.
   void reset_latency() { base_latency_ = period_latency_ = std::nullopt; }
@@ -27,9 +34,9 @@ class CongestionWindow {
  private:
   size_t limit_bytes_ = min_bytes;
   double bytes_per_second_ = 0;
+  double ledger_bytes_per_second_ = 0;
   double mean_demand_ratio_ = 0;  // To the limit.
-  uint64_t sample_bytes_ = 0;
-  Duration sample_time_{};
+  Sample last_sample_;
   std::optional<Duration> base_latency_;
   // The least latency since period_start_time_. The limit has been min_bytes since then.
   std::optional<Duration> period_latency_;

@@ -7,9 +7,6 @@ namespace {
 
 // A quarter of the leader's allowance for an origin: 2 MiB a second with the default max_uncommitted_bytes.
 constexpr Duration waste_allowance_interval = std::chrono::seconds(128);
-constexpr Duration queueing_delay = std::chrono::milliseconds(25);
-// A member that is alone delays nobody with a deeper pipeline.
-constexpr int single_member_delay_factor = 4;
 
 // A leader could refuse every transfer as being in the future, by holding ledger time back.
 bool is_refusal_unfounded(const SignedBatch& batch, std::span<const TransferResult> results,
@@ -138,6 +135,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
   for (const SharedBatch& batch : batches) {
     const auto results = remaining_results.first(batch->items.size());
     remaining_results = remaining_results.subspan(results.size());
+    ledger_bytes_ += batch->encoded.size();
     const SharedOpenBatch open = find_batch(*batch);
     if (!open) other_origin_deadline_ = activity_deadline;
     if (other_member_deadline_ < activity_deadline && batch->member != last_member_) {
@@ -205,10 +203,12 @@ void OpenBatches::record_stages(const OpenBatch& open) {
 
 void OpenBatches::handle_tick() {
   const Duration now = runtime_.get_time();
-  const int delay_factor = now < other_member_deadline_ ? 1 : single_member_delay_factor;
-  congestion_window_.update_limit(committed_bytes_,
-                                  totals_.waiting_bytes - totals_.sent_bytes + totals_.in_flight_bytes,
-                                  queueing_delay * delay_factor, now);
+  congestion_window_.update_limit(
+      {.time = now,
+       .committed_bytes = committed_bytes_,
+       .ledger_bytes = ledger_bytes_,
+       .demand_bytes = totals_.waiting_bytes - totals_.sent_bytes + totals_.in_flight_bytes,
+       .has_several_members = now < other_member_deadline_});
   indebted_member_count_ =
       std::ranges::count_if(usages_, [&](const auto& entry) { return entry.second.repayment_time > now; });
 }

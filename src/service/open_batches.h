@@ -108,6 +108,7 @@ class OpenBatches : public Component, public FrameObserver {
   std::unordered_map<std::string, MemberUsage> usages_;  // The empty name has the batches from peers.
   OpenBytes totals_;
   uint64_t committed_bytes_ = 0;  // That this origin has sent.
+  uint64_t ledger_bytes_ = 0;
   size_t indebted_member_count_ = 0;
   CongestionWindow congestion_window_;
   std::string last_member_;  // Of the log.
