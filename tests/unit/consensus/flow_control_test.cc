@@ -81,5 +81,18 @@ TEST(FairQueue, ABacklogOfOneKeyDoesNotDelayAnother) {
   EXPECT_EQ(queue.get_byte_count(), 900);
 }
 
+TEST(FairQueue, SkippedKeyGainsNoShare) {
+  FairQueue<char, char> queue;
+  for (int count = 0; count < 20; ++count) {
+    for (const char key : {'a', 'b'}) queue.push_value(key, 10, key);
+  }
+  for (int count = 0; count < 10; ++count)
+    EXPECT_EQ(queue.pop_eligible_value([](char value) { return value == 'b'; }), 'b');
+  EXPECT_EQ(queue.pop_eligible_value([](char /*value*/) { return false; }), std::nullopt);
+  std::string values;
+  for (int count = 0; count < 6; ++count) values += queue.pop_value();
+  EXPECT_EQ(values, "ababab");
+}
+
 }  // namespace
 }  // namespace lemark

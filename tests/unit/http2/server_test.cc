@@ -21,9 +21,26 @@ class PausedStream : public EchoStream {
   void handle_start() override { pause_input(); }
 };
 
+// Pauses after each message, and answers whether the message had arrived before the stream resumed.
+class SlowStream : public Stream {
+  void handle_message(ByteView /*message*/) override {
+    send_message(
+        to_byte_view(std::string_view(get_arrival_time(Clock::now()) < resume_time_ ? "earlier" : "later")));
+    pause_input();
+    get_loop().schedule_task(Clock::now() + std::chrono::milliseconds(20), [self = share_as<SlowStream>()] {
+      self->resume_time_ = Clock::now();
+      self->resume_input();
+      self->send_message({});
+    });
+  }
+
+  TimePoint resume_time_;
+};
+
 std::shared_ptr<Stream> accept_call(const IncomingCall& call) {
   if (call.headers.path == "/echo") return std::make_shared<EchoStream>();
   if (call.headers.path == "/pause") return std::make_shared<PausedStream>();
+  if (call.headers.path == "/slow") return std::make_shared<SlowStream>();
   if (call.headers.path != "/refuse") return nullptr;
   throw_error(ErrorCode::permission_denied, " 100% \xc3\xa9\n{} {} ", call.headers.configuration_number,
               call.client_key->front());
@@ -122,6 +139,25 @@ TEST_F(ServerTest, EndsCallAtItsDeadline) {
   start_server();
   EXPECT_EQ(open_call({"/pause", Clock::now() + std::chrono::milliseconds(50)})->wait_for_status().code,
             StatusCode::deadline_exceeded);
+}
+
+TEST_F(ServerTest, MessageKeepsItsArrivalTimeDuringPause) {
+  start_server();
+  const auto stream = open_call({"/slow"});
+  const auto read_answer = [&] {
+    std::string answer(to_string_view(stream->read_message().value()));
+    stream->read_message();
+    return answer;
+  };
+  // Both leave in one write.
+  loop_.post_task([&] {
+    stream->post_message("first");
+    stream->post_message("second");
+  });
+  EXPECT_EQ(read_answer(), "later");
+  EXPECT_EQ(read_answer(), "earlier");
+  stream->post_message("third");
+  EXPECT_EQ(read_answer(), "later");
 }
 
 TEST_F(ServerTest, KeepsIdleConnectionThatAnswersPings) {
