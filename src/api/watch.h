@@ -7,8 +7,7 @@
 namespace lemark {
 
 constexpr uint32_t max_page_transfer_count = 2048;
-// These bound the time for which one page holds a history thread, and the size of the response.
-constexpr uint64_t max_page_scanned_entry_count = 65'536;
+// It bounds the time for which one page holds a history thread, and the size of the response.
 constexpr size_t max_page_range_count = 512;
 constexpr Duration max_watch_wait = std::chrono::seconds(1);
 

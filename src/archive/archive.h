@@ -36,6 +36,9 @@ class Archive {
   virtual bool is_stalled() const { return false; }
 };
 
+// Throws an Error if `archive` cannot be reached.
+bool has_object(Archive& archive, const std::string& name);
+
 // A call's deadline is the archive's timeout plus the call's transfer time at this rate.
 constexpr size_t min_archive_bytes_per_second = size_t{128} << 10;
 

@@ -9,39 +9,33 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view marker_directory = "identity";
 constexpr std::string_view file_header = "lemark/archives/v1";
 constexpr size_t max_inspected_manifest_count = 64;
 
-bool has_object(Archive& archive, const std::string& name) {
-  try {
-    archive.read_back_object(name, 1);
-    return true;
-  } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::not_found) throw;
-    return false;
-  }
-}
-
-[[noreturn]] void throw_unknown_archive(const Archive& archive, std::string_view cause) {
-  throw_error(ErrorCode::unavailable,
-              "{}, so its volume is probably unmounted or swapped; if it is a deliberate replacement, run "
-              "`lemarkd adopt-archive {}`",
-              cause, archive.get_location());
+size_t count_names(const std::vector<std::string>& names, const std::string& prefix) {
+  return std::ranges::count_if(names, [&](const std::string& name) { return name.starts_with(prefix); });
 }
 
 }  // namespace
 
+void throw_unknown_archive(const Archive& archive, std::string_view cause) {
+  throw_error(ErrorCode::unavailable,
+              "{}, so it is probably unmounted, swapped or mistyped; if it is the intended storage, run "
+              "`lemarkd adopt-archive {}`",
+              cause, archive.get_location());
+}
+
 ArchiveRegistry::ArchiveRegistry(FileSystem& file_system, const std::filesystem::path& signer_directory,
                                  std::shared_ptr<const ConfigurationHistory> history, ReplicaId replica,
-                                 std::vector<std::shared_ptr<Archive>> archives, uint64_t seed)
+                                 std::vector<std::shared_ptr<Archive>> archives, size_t required_claim_count,
+                                 uint64_t seed)
     : file_system_(file_system),
       path_(signer_directory / "archives"),
       history_(std::move(history)),
       replica_(replica),
       archives_(std::move(archives)),
-      marker_prefix_(fmt::format("{}/{}-", marker_directory,
-                                 to_hex(compute_configuration_digest(history_->get_genesis())))),
+      required_claim_count_(required_claim_count),
+      ledger_id_(to_hex(compute_configuration_digest(history_->get_genesis()))),
       next_marker_number_(seed) {}
 
 // After the header, each line is a marker's name, a space and a location.
@@ -66,22 +60,30 @@ void ArchiveRegistry::write_marker_names(const MarkerNames& names) {
 LedgerMatch ArchiveRegistry::match_segments(Archive& archive, LogIndex index) const {
   LedgerMatch result = LedgerMatch::unknown;
   size_t inspected_count = 0;
-  for (const std::string& name : archive.list_objects(format_archive_directory(index))) {
+  const std::vector<std::string> names = archive.list_objects(format_archive_directory(index));
+  for (const std::string& name : names) {
     const auto range = parse_manifest_name(name);
     if (!range) continue;
     if (result == LedgerMatch::same || ++inspected_count > max_inspected_manifest_count) break;
     const Bytes encoded = archive.read_back_object(name, max_segment_manifest_bytes);
     if (name != format_object_name(*range, ObjectKind::manifest, compute_sha256({encoded}))) continue;
-    const LedgerMatch match = match_segment_manifest(*history_, parse_segment_manifest(encoded));
+    const SegmentManifest manifest = parse_segment_manifest(encoded);
+    const auto is_listed = [&](ObjectKind kind, const Extent& extent) {
+      return std::ranges::count(names, format_object_name(*range, kind, extent.digest)) > 0;
+    };
+    // A write that overlaps an unmount leaves a single object in the mount point.
+    if (!is_listed(ObjectKind::index, manifest.index_object) ||
+        !is_listed(ObjectKind::frames, manifest.frames_object))
+      continue;
+    const LedgerMatch match = match_segment_manifest(*history_, manifest);
     if (match != LedgerMatch::unknown) result = match;
   }
   return result;
 }
 
 bool ArchiveRegistry::holds_own_ledger(Archive& archive, LogIndex recent_index) const {
-  const std::vector<std::string> markers = archive.list_objects(std::string(marker_directory));
-  if (std::ranges::any_of(markers, [&](const auto& name) { return name.starts_with(marker_prefix_); }))
-    return true;
+  const std::vector<std::string> markers = archive.list_objects(archive_marker_directory);
+  if (count_names(markers, fmt::format("{}/{}-", archive_marker_directory, ledger_id_)) > 0) return true;
   LedgerMatch match = match_segments(archive, 0);
   if (match == LedgerMatch::unknown && recent_index >= archive_directory_entry_count) {
     match = match_segments(archive, recent_index);
@@ -101,9 +103,28 @@ bool ArchiveRegistry::has_joined_running_ledger() const {
   return number > 0 && history_->find_resume_checkpoint(number - 1) == nullptr;
 }
 
+void ArchiveRegistry::claim_empty_archive(Archive& archive, const MarkerNames& names) {
+  const size_t configured_count = std::ranges::count_if(
+      archives_, [&](const auto& entry) { return names.contains(entry->get_location()); });
+  const bool has_replaced_location = configured_count < names.size();
+  if (names.contains(archive.get_location()) || has_replaced_location || has_joined_running_ledger()) {
+    throw_unknown_archive(archive, "it holds nothing of this ledger");
+  }
+  const std::string prefix = fmt::format("{}/{}-", archive_claim_directory, ledger_id_);
+  if (const std::string name = prefix + format_replica_name(replica_); !has_object(archive, name)) {
+    archive.write_object(name, to_byte_view("lemark/archive-claim/v1\n"));
+  }
+  const size_t claim_count = count_names(archive.list_objects(archive_claim_directory), prefix);
+  if (claim_count >= required_claim_count_) return;
+  is_awaiting_claims_ = true;
+  throw_unknown_archive(
+      archive, fmt::format("it is new, and only {} of the required {} replicas have reached it", claim_count,
+                           required_claim_count_));
+}
+
 void ArchiveRegistry::register_archive(Archive& archive) {
-  const std::string name =
-      fmt::format("{}{}-{:016x}", marker_prefix_, format_replica_name(replica_), next_marker_number_++);
+  const std::string name = fmt::format("{}/{}-{}-{:016x}", archive_marker_directory, ledger_id_,
+                                       format_replica_name(replica_), next_marker_number_++);
   archive.write_object(
       name, to_byte_view(fmt::format("lemark/archive-marker/v1\n{}\n", history_->get_genesis().origin)));
   MarkerNames names = read_marker_names();
@@ -145,9 +166,8 @@ void ArchiveRegistry::verify_archive(Archive& archive, const Catalog& catalog) {
   const MarkerNames names = read_marker_names();
   const auto marker = names.find(archive.get_location());
   if (marker == names.end() || marker->second.empty()) {
-    if (!holds_own_ledger(archive, catalog.get_gaps().back().first_index - 1) &&
-        (marker != names.end() || has_joined_running_ledger())) {
-      throw_unknown_archive(archive, "it holds nothing of this ledger");
+    if (!holds_own_ledger(archive, catalog.get_gaps().back().first_index - 1)) {
+      claim_empty_archive(archive, names);
     }
     register_archive(archive);
     spdlog::info("registered the archive {}", archive.get_location());

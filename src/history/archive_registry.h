@@ -6,17 +6,27 @@
 
 namespace lemark {
 
+constexpr const char* archive_marker_directory = "identity";
+constexpr const char* archive_claim_directory = "claims";
+
+// Throws Error(unavailable) with `cause` and the command that overrides it.
+[[noreturn]] void throw_unknown_archive(const Archive& archive, std::string_view cause);
+
 // Checks that each configured location still holds the archive that this replica has used there.
 //
 // At its first use, an archive gets a marker object with a random name, which the replica records in its
 // signer directory. An empty mount point, another volume or another bucket lacks that marker.
+//
+// An empty location first gets only a claim object. It becomes an archive once it shows the claims of several
+// replicas, which storage that a host reaches by mistake does not.
+//
 // One thread at a time calls the methods, which block on the archives.
 class ArchiveRegistry {
  public:
   // `seed` must differ between processes, because it makes the names of markers unique.
   ArchiveRegistry(FileSystem& file_system, const std::filesystem::path& signer_directory,
                   std::shared_ptr<const ConfigurationHistory> history, ReplicaId replica,
-                  std::vector<std::shared_ptr<Archive>> archives, uint64_t seed);
+                  std::vector<std::shared_ptr<Archive>> archives, size_t required_claim_count, uint64_t seed);
 
   // Throws an Error unless `archive` may be written and counted as a copy. Registers it at its first use.
   // `catalog` is that of the replica's segments.
@@ -24,6 +34,9 @@ class ArchiveRegistry {
   // Registers `archive` instead of the one that was at its location. It may be empty, but must not belong to
   // another ledger. A replica that runs in another process notices this at its next verify_archive.
   void adopt_archive(Archive& archive);
+
+  // True if a verify_archive since the last call has failed only for lack of claims.
+  bool take_claim_wait() { return std::exchange(is_awaiting_claims_, false); }
 
  private:
   // By location. The name is empty for an archive that was used before markers existed.
@@ -38,6 +51,8 @@ class ArchiveRegistry {
   LedgerMatch match_segments(Archive& archive, LogIndex index) const;
   // A replica that has joined a running ledger expects to find what its peers have archived.
   bool has_joined_running_ledger() const;
+  // Throws unless the empty `archive` may become a new archive.
+  void claim_empty_archive(Archive& archive, const MarkerNames& names);
   void register_archive(Archive& archive);
   void reject_duplicate(Archive& archive, const MarkerNames& names) const;
 
@@ -46,8 +61,10 @@ class ArchiveRegistry {
   std::shared_ptr<const ConfigurationHistory> history_;
   ReplicaId replica_;
   std::vector<std::shared_ptr<Archive>> archives_;
-  std::string marker_prefix_;  // Common to the markers of this ledger.
+  size_t required_claim_count_;
+  std::string ledger_id_;  // The names of markers and claims start with it.
   uint64_t next_marker_number_;
+  bool is_awaiting_claims_ = false;
 };
 
 }  // namespace lemark

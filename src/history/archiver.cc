@@ -5,18 +5,50 @@
 #include <algorithm>
 
 #include "common/codec.h"
+#include "common/text.h"
+#include "io/checksum.h"
 
 namespace lemark {
 namespace {
 
-constexpr size_t min_verified_archive_count = 2;
+// For a smaller segment, a note costs more than it saves.
+constexpr uint64_t min_noted_segment_bytes = uint64_t{64} << 10;
+constexpr size_t sample_bytes = 4096;
+// Idle steps are 0.5 s apart, so a replica waits 5 s for the note of a segment of 40 MB.
+constexpr uint64_t bytes_per_waiting_step = uint64_t{4} << 20;
+// A replica that is more segments behind does not wait.
+constexpr uint64_t max_waiting_segment_count = 8;
+constexpr uint64_t full_check_count_after_failure = 16;
+
+// Returns "" if the segment has no note. The name omits the manifest, which differs between replicas.
+std::string format_note_name(SegmentStore& store, const SegmentRecord& record, const CheckRotation& rotation,
+                             bool should_evict) {
+  if (rotation.replica_count == 1 || record.stored_bytes < min_noted_segment_bytes) return "";
+  const auto result = capture_error([&] { return store.read_manifest(record); });
+  const auto* manifest = std::get_if<SegmentManifest>(&result);
+  if (manifest == nullptr) return "";
+  return fmt::format("checks-{}/{}-{}", format_archive_directory(rotation.commit_index),
+                     to_hex(compute_sha256(
+                         {encode_fields(manifest->range, manifest->index_object, manifest->frames_object)})),
+                     should_evict ? "eviction" : "upload");
+}
+
+bool has_equal_end(Archive& archive, const std::string& name, ByteView content) {
+  const ByteView sample = content.last(std::min(content.size(), sample_bytes));
+  return std::ranges::equal(archive.read_range(name, content.size() - sample.size(), sample.size() + 1),
+                            sample);
+}
 
 // One pass over all copies of one segment.
 class SegmentCheck {
  public:
   SegmentCheck(SegmentStore& store, const ArchiveVerifier& verify_archive, const SegmentRecord& record,
-               ArchiverStep& step)
-      : store_(store), verify_archive_(verify_archive), record_(record), step_(step) {
+               std::string note_name, ArchiverStep& step)
+      : store_(store),
+        verify_archive_(verify_archive),
+        record_(record),
+        note_name_(std::move(note_name)),
+        step_(step) {
     for (const auto& archive : store.get_archives()) verified_archives_.push_back(archive.get());
   }
 
@@ -24,23 +56,42 @@ class SegmentCheck {
   // A volume can be unmounted at any time, so the identities are checked before and afterwards.
   bool synchronize_copies() {
     drop_unverified_archives();
+    if (!note_name_.empty()) find_notes();
     const bool is_complete = synchronize_objects();
+    if (is_complete && !note_name_.empty()) write_notes();
     drop_unverified_archives();
     return is_complete;
   }
 
-  // The number of archives from which every object was read back and verified in this pass.
+  // The number of archives in which every object was verified in this pass.
   size_t get_verified_archive_count() const { return verified_archives_.size(); }
 
  private:
-  void drop_unverified_archives() {
+  // Drops each archive for which `visit_archive` throws.
+  void visit_archives(const std::function<void(Archive&)>& visit_archive) {
     for (Archive* archive : std::vector(verified_archives_)) {
       try {
-        verify_archive_(*archive);
+        visit_archive(*archive);
       } catch (const Error& error) {
         drop_archive(archive, error);
       }
     }
+  }
+
+  void drop_unverified_archives() { visit_archives(verify_archive_); }
+
+  void find_notes() {
+    visit_archives([&](Archive& archive) {
+      if (has_object(archive, note_name_)) noted_archives_.insert(&archive);
+    });
+  }
+
+  void write_notes() {
+    visit_archives([&](Archive& archive) {
+      if (noted_archives_.contains(&archive)) return;
+      verify_archive_(archive);
+      archive.write_object(note_name_, to_byte_view("lemark/archive-check/v1\n"));
+    });
   }
 
   bool synchronize_objects() {
@@ -96,7 +147,9 @@ class SegmentCheck {
     std::vector<Archive*> incomplete_archives;
     for (Archive* archive : std::vector(verified_archives_)) {
       try {
-        content = read_back_copy(archive);
+        const bool is_noted = content && kind != ObjectKind::manifest && noted_archives_.contains(archive);
+        if (!is_noted || !has_equal_end(*archive, name, content->get_view()))
+          content = read_back_copy(archive);
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::unavailable) {
           drop_archive(archive, error);
@@ -127,15 +180,24 @@ class SegmentCheck {
   SegmentStore& store_;
   const ArchiveVerifier& verify_archive_;
   const SegmentRecord& record_;
+  const std::string note_name_;
   ArchiverStep& step_;
   SegmentManifest manifest_;
   std::vector<Archive*> verified_archives_;
+  std::set<Archive*> noted_archives_;
   uint64_t bad_copy_count_ = 0;
 };
 
 }  // namespace
 
-ArchiverStep Archiver::run_step(bool is_disk_low) {
+size_t count_verified_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
+                             const SegmentRecord& record) {
+  ArchiverStep step;
+  SegmentCheck check(store, verify_archive, record, "", step);
+  return check.synchronize_copies() ? check.get_verified_archive_count() : 0;
+}
+
+ArchiverStep Archiver::run_step(bool is_disk_low, const CheckRotation& rotation) {
   const size_t archive_count = store_.get_archives().size();
   const bool should_evict =
       archive_count >= min_verified_archive_count &&
@@ -150,7 +212,29 @@ ArchiverStep Archiver::run_step(bool is_disk_low) {
     if (!record) record = find_undamaged_record(0, SegmentState::local);
     if (record) upload_index_ = record->range.last_index + 1;
   }
-  return record ? process_segment(*record, should_evict) : ArchiverStep{};
+  if (!record) return {};
+  const std::string note_name =
+      remaining_full_check_count_ > 0 ? "" : format_note_name(store_, *record, rotation, should_evict);
+  if (!is_disk_low && !note_name.empty() && should_await_note(*record, rotation, note_name)) return {};
+  waiting_step_count_ = 0;
+  return process_segment(*record, should_evict, note_name);
+}
+
+bool Archiver::should_await_note(const SegmentRecord& record, const CheckRotation& rotation,
+                                 const std::string& note_name) {
+  const CatalogTotals totals = store_.get_catalog().get_totals();
+  const uint64_t excess_bytes =
+      totals.resident_bytes - std::min(totals.resident_bytes, local_retention_bytes_);
+  if (compute_checksum(to_byte_view(note_name)) % rotation.replica_count == rotation.replica_index ||
+      std::max(totals.unarchived_count, excess_bytes / record.stored_bytes) > max_waiting_segment_count ||
+      ++waiting_step_count_ > record.stored_bytes / bytes_per_waiting_step) {
+    return false;
+  }
+  const auto lacks_note = capture_error([&] {
+    return !std::ranges::all_of(store_.get_archives(),
+                                [&](const auto& archive) { return has_object(*archive, note_name); });
+  });
+  return lacks_note.index() == 0 && std::get<bool>(lacks_note);
 }
 
 ArchiverStep Archiver::scrub_segment() {
@@ -182,12 +266,17 @@ std::optional<SegmentRecord> Archiver::find_undamaged_record(LogIndex index, Seg
   return record;
 }
 
-ArchiverStep Archiver::process_segment(const SegmentRecord& record, bool should_evict) {
+ArchiverStep Archiver::process_segment(const SegmentRecord& record, bool should_evict,
+                                       const std::string& note_name) {
   ArchiverStep step;
   const size_t archive_count = store_.get_archives().size();
   try {
-    SegmentCheck check(store_, verify_archive_, record, step);
-    if (!check.synchronize_copies()) {
+    SegmentCheck check(store_, verify_archive_, record, note_name, step);
+    const bool is_complete = check.synchronize_copies();
+    if (remaining_full_check_count_ > 0) --remaining_full_check_count_;
+    if (!step.error.empty() || step.repaired_copy_count > 0)
+      remaining_full_check_count_ = full_check_count_after_failure;
+    if (!is_complete) {
       // An unreachable archive probably still has the segment. Fetching it again would fill the disk.
       const bool has_unreachable_archive = check.get_verified_archive_count() < archive_count;
       if (record.state == SegmentState::evicted && has_unreachable_archive) return step;

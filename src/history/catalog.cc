@@ -32,12 +32,6 @@ std::optional<CatalogEntry> decode_with_mac(ByteView encoded, const Digest& mac_
   return decode_catalog_entry(body);
 }
 
-// Returns the first of `entries` that ends at or after `index`.
-auto find_entry_from(auto& entries, LogIndex index) {
-  return std::ranges::partition_point(
-      entries, [&](const CatalogEntry& entry) { return entry.record.range.last_index < index; });
-}
-
 std::optional<SegmentRecord> get_segment_record(const std::optional<CatalogEntry>& entry) {
   return entry && entry->level == 0 ? std::optional(entry->record) : std::nullopt;
 }
@@ -45,12 +39,12 @@ std::optional<SegmentRecord> get_segment_record(const std::optional<CatalogEntry
 }  // namespace
 
 Catalog::Catalog(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key,
-                 size_t page_entry_count)
+                 size_t page_entry_count, std::vector<std::shared_ptr<Archive>> archives)
     : file_system_(file_system),
       path_(std::move(path)),
       mac_key_(mac_key),
       page_entry_count_(page_entry_count),
-      pages_(file_system, path_.string() + "-pages") {
+      pages_(file_system, path_.string() + "-pages", std::move(archives)) {
   if (file_system_.has_path(path_)) load_file();
 }
 
@@ -129,9 +123,13 @@ void Catalog::replace_entries(size_t position, size_t count, const CatalogPage& 
   const auto begin = entries.begin() + static_cast<ptrdiff_t>(position);
   entries.insert(entries.erase(begin, begin + static_cast<ptrdiff_t>(count)), replacements.begin(),
                  replacements.end());
+  assign_entries(std::move(entries), replacements.empty());
+}
+
+void Catalog::assign_entries(Entries entries, bool is_loss) {
   write_file(entries);
   const std::lock_guard lock(mutex_);
-  if (replacements.empty()) ++loss_count_;
+  if (is_loss) ++loss_count_;
   entries_.swap(entries);
   gaps_.clear();
   segment_count_ = 0;
@@ -155,26 +153,50 @@ size_t Catalog::unfold_pages(LogIndex index, uint8_t level) {
   }
 }
 
-// A page also takes the entries of lower levels between those of `level`, which a backfill can leave.
 bool Catalog::fold_page(uint8_t level) {
-  size_t begin = 0;
-  size_t count = 0;
-  for (size_t position = 0; position < entries_.size(); ++position) {
-    const CatalogEntry& entry = entries_[position];
-    const bool is_foldable = entry.record.state == SegmentState::evicted && entry.level <= level;
-    if (count > 0 && (!is_foldable ||
-                      entries_[position - 1].record.range.last_index + 1 != entry.record.range.first_index)) {
-      count = 0;
+  const auto [begin, end] = find_foldable_entries(entries_, level, page_entry_count_);
+  if (begin == end) return false;
+  replace_entries(begin - entries_.begin(), end - begin, {pages_.write_page(CatalogPage(begin, end))});
+  return true;
+}
+
+IndexRange Catalog::find_missing_part(IndexRange range) const {
+  const std::lock_guard lock(mutex_);
+  const auto gap =
+      std::ranges::find_if(gaps_, [&](const auto& entry) { return entry.second >= range.first_index; });
+  return intersect_ranges(range, {gap->first, gap->second});
+}
+
+CatalogPage Catalog::select_missing_entries(const CatalogPage& entries, LogIndex last_index) const {
+  std::unique_lock lock(mutex_);
+  const std::set<Digest> discarded_digests = discarded_page_digests_;
+  lock.unlock();
+  CatalogPage selected_entries;
+  for (const CatalogEntry& entry : entries) {
+    const IndexRange part = intersect_ranges(find_missing_part(entry.record.range), {1, last_index});
+    // A page that was lost is taken again only if it has become readable.
+    if (part == entry.record.range && !discarded_digests.contains(entry.record.manifest.digest)) {
+      selected_entries.push_back(entry);
+    } else if (entry.level > 0 && part.first_index <= part.last_index) {
+      describe_failure([&] {
+        std::ranges::copy(select_missing_entries(*pages_.read_page(entry), last_index),
+                          std::back_inserter(selected_entries));
+      });
     }
-    if (!is_foldable || entry.level < level) continue;
-    if (count++ == 0) begin = position;
-    if (count < page_entry_count_) continue;
-    const CatalogPage page(entries_.begin() + static_cast<ptrdiff_t>(begin),
-                           entries_.begin() + static_cast<ptrdiff_t>(position + 1));
-    replace_entries(begin, page.size(), {pages_.write_page(page, level + 1)});
-    return true;
   }
-  return false;
+  return selected_entries;
+}
+
+uint64_t Catalog::insert_entries(const CatalogPage& entries) {
+  const uint64_t old_segment_count = segment_count_;
+  Entries merged_entries = entries_;
+  for (const CatalogEntry& entry : entries) {
+    const IndexRange range = entry.record.range;
+    if (find_missing_part(range) == range)
+      merged_entries.insert(find_entry_from(merged_entries, range.first_index), entry);
+  }
+  assign_entries(std::move(merged_entries), false);
+  return segment_count_ - old_segment_count;
 }
 
 std::optional<IndexRange> Catalog::discard_lost_page() {
@@ -191,6 +213,8 @@ std::optional<IndexRange> Catalog::discard_lost_page() {
   spdlog::error("{} has lost the page for indexes {} to {}; rebuilding them", path_.string(),
                 range.first_index, range.last_index);
   replace_entries(position, 1, {});
+  lock.lock();
+  discarded_page_digests_.insert(lost->record.manifest.digest);
   return range;
 }
 
@@ -199,7 +223,7 @@ std::shared_ptr<const CatalogPage> Catalog::read_page(const CatalogEntry& entry)
     return pages_.read_page(entry);
   } catch (const Error& error) {
     const std::lock_guard lock(mutex_);
-    if (error.get_code() != ErrorCode::io_failure) lost_page_ = entry;
+    if (error.get_code() == ErrorCode::corrupt_data) lost_page_ = entry;
     throw_error(ErrorCode::unavailable, "cannot read a page of {}: {}", path_.string(), error.what());
   }
 }
@@ -220,12 +244,8 @@ std::optional<CatalogEntry> Catalog::descend_pages(const auto& select_entry) con
 }
 
 std::optional<SegmentRecord> Catalog::find_record_at(uint64_t position) const {
-  return get_segment_record(descend_pages([&](const auto& entries) {
-    auto entry = entries.begin();
-    for (; entry != entries.end() && position >= entry->segment_count; ++entry)
-      position -= entry->segment_count;
-    return entry;
-  }));
+  return get_segment_record(
+      descend_pages([&](const auto& entries) { return find_entry_at(entries, position); }));
 }
 
 std::optional<SegmentRecord> Catalog::find_record_from(LogIndex index) const {

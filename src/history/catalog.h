@@ -23,19 +23,24 @@ struct CatalogTotals {
 // Whenever `page_entry_count` adjacent entries of one level are evicted, one entry of the next level replaces
 // them. So the file and the memory hold the resident segments, and fewer than a page of entries per level.
 //
-// Thread-safe, except that calls of put_record and discard_lost_page must not overlap. Only get_gaps,
+// Thread-safe, except that calls of the methods that are not const must not overlap. Only get_gaps,
 // get_totals, get_loss_count and the search by state never read a page. The other methods throw
 // Error(unavailable) if they cannot.
 class Catalog {
  public:
   // The pages are in the directory "<path>-pages".
-  Catalog(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key,
-          size_t page_entry_count);
+  Catalog(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key, size_t page_entry_count,
+          std::vector<std::shared_ptr<Archive>> archives = {});
 
   // True if `range` is that of a record, or overlaps none.
   bool can_put_range(IndexRange range) const;
   // Durably adds or replaces a record. Requires can_put_range.
   void put_record(const SegmentRecord& record);
+  // Returns those of `entries`, or of the entries in their pages, that lie within a gap and end by
+  // `last_index`.
+  CatalogPage select_missing_entries(const CatalogPage& entries, LogIndex last_index) const;
+  // Durably adds those of the evicted `entries` that lie within a gap. Returns their number of segments.
+  uint64_t insert_entries(const CatalogPage& entries);
   // If a read has found a page absent or edited, makes its range a gap and returns it.
   std::optional<IndexRange> discard_lost_page();
   // The number of discarded pages. It rises together with the change of the gaps.
@@ -61,6 +66,9 @@ class Catalog {
   void load_file();
   void write_file(const Entries& entries);
   void apply_entry(const CatalogEntry& entry);
+  void assign_entries(Entries entries, bool is_loss);
+  // Returns the part of `range` in the first gap that does not end before it. It may be empty.
+  IndexRange find_missing_part(IndexRange range) const;
   // Durably replaces `count` entries from `position` on.
   void replace_entries(size_t position, size_t count, const CatalogPage& replacements);
   // Replaces the pages that hold `index` by their entries, until one has at most `level`. Returns its
@@ -83,6 +91,7 @@ class Catalog {
   mutable std::mutex mutex_;  // Guards the rest. The writer reads without it.
   Entries entries_;
   mutable std::optional<CatalogEntry> lost_page_;
+  std::set<Digest> discarded_page_digests_;
   std::map<LogIndex, LogIndex> gaps_{{1, UINT64_MAX}};
   std::map<SegmentState, std::set<LogIndex>> resident_last_indexes_{{SegmentState::local, {}},
                                                                     {SegmentState::archived, {}}};

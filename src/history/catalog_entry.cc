@@ -13,6 +13,11 @@ constexpr size_t max_cached_page_bytes = size_t{8} << 20;
 
 }  // namespace
 
+SegmentRecord make_segment_record(const SegmentManifest& manifest, ByteView encoded_manifest) {
+  return {manifest.range, manifest.created_at, make_extent(encoded_manifest, 0, encoded_manifest.size()),
+          encoded_manifest.size() + manifest.index_object.size + manifest.frames_object.size};
+}
+
 Bytes encode_catalog_entry(const CatalogEntry& entry) {
   const SegmentRecord& record = entry.record;
   if (entry.level == 0) return encode_fields(segment_entry_version, record);
@@ -35,37 +40,92 @@ CatalogEntry decode_catalog_entry(ByteView encoded) {
   return entry;
 }
 
-CatalogPages::CatalogPages(FileSystem& file_system, std::filesystem::path directory)
-    : file_system_(file_system), directory_(std::move(directory)), cache_(max_cached_page_bytes) {}
-
-CatalogEntry CatalogPages::write_page(const CatalogPage& page, uint8_t level) {
-  const IndexRange range{page.front().record.range.first_index, page.back().record.range.last_index};
-  CatalogEntry summary{{.range = range, .state = SegmentState::evicted}, level, 0};
-  TimeRange& created_at = summary.record.created_at;
+Bytes encode_catalog_page(const CatalogPage& page) {
   Bytes content;
+  for (const CatalogEntry& entry : page) ByteWriter(content).write_raw(encode_catalog_entry(entry));
+  return content;
+}
+
+CatalogPage decode_catalog_page(ByteView content) {
+  CatalogPage page;
+  for (ByteReader reader(content); !reader.get_remaining().empty();) {
+    page.push_back(decode_catalog_entry(reader.read_raw(catalog_entry_bytes)));
+  }
+  return page;
+}
+
+CatalogEntry summarize_catalog_page(const CatalogPage& page, ByteView content) {
+  const IndexRange range{page.front().record.range.first_index, page.back().record.range.last_index};
+  CatalogEntry summary{
+      {.range = range, .manifest = make_extent(content, 0, content.size()), .state = SegmentState::evicted},
+      static_cast<uint8_t>(page.front().level + 1),
+      0};
+  TimeRange& created_at = summary.record.created_at;
   for (const CatalogEntry& entry : page) {
-    ByteWriter(content).write_raw(encode_catalog_entry(entry));
     summary.segment_count += entry.segment_count;
     created_at = {std::min(created_at.min_time, entry.record.created_at.min_time),
                   std::max(created_at.max_time, entry.record.created_at.max_time)};
   }
-  summary.record.manifest = make_extent(content, 0, content.size());
-  file_system_.create_directories(directory_);
-  replace_file(file_system_, directory_ / to_hex(summary.record.manifest.digest), content);
   return summary;
+}
+
+std::string format_page_name(const Digest& digest) {
+  return fmt::format("catalog-{:02x}/{}", digest.front(), to_hex(digest));
+}
+
+CatalogPages::CatalogPages(FileSystem& file_system, std::filesystem::path directory,
+                           std::vector<std::shared_ptr<Archive>> archives)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      archive_reader_(std::move(archives)),
+      cache_(max_cached_page_bytes) {}
+
+void CatalogPages::write_content(const Digest& digest, ByteView content) {
+  const std::lock_guard lock(write_mutex_);
+  file_system_.create_directories(directory_);
+  replace_file(file_system_, directory_ / to_hex(digest), content);
+}
+
+CatalogEntry CatalogPages::write_page(const CatalogPage& page) {
+  const Bytes content = encode_catalog_page(page);
+  const CatalogEntry summary = summarize_catalog_page(page, content);
+  write_content(summary.record.manifest.digest, content);
+  return summary;
+}
+
+Bytes CatalogPages::read_content(const Extent& extent) {
+  Bytes result;
+  const auto consume_bytes = [&](Bytes content) {
+    verify_extent(content, extent);
+    result = std::move(content);
+  };
+  std::string causes;
+  ErrorCode code = ErrorCode::corrupt_data;
+  const auto handle_failure = [&](const std::string& location, const Error& error) {
+    causes += fmt::format("; {}: {}", location, error.what());
+    if (error.get_code() == ErrorCode::io_failure || error.get_code() == ErrorCode::unavailable) {
+      code = ErrorCode::unavailable;
+    }
+  };
+  try {
+    const auto file = file_system_.open_file(directory_ / to_hex(extent.digest), OpenMode::read_only);
+    consume_bytes(read_file_range(*file, 0, extent.size));
+    return result;
+  } catch (const Error& error) {
+    handle_failure("local", error);
+  }
+  if (!archive_reader_.read_extent(format_page_name(extent.digest), extent, consume_bytes, handle_failure)) {
+    throw_error(code, "no copy is readable{}", causes);
+  }
+  // The local copy only saves later reads, so a full disk does not fail this one.
+  describe_failure([&] { write_content(extent.digest, result); });
+  return result;
 }
 
 std::shared_ptr<const CatalogPage> CatalogPages::read_page(const CatalogEntry& entry) {
   const Extent& extent = entry.record.manifest;
   return cache_.find_or_create(extent.digest, extent.size, [&] {
-    const Bytes content = read_file_range(
-        *file_system_.open_file(directory_ / to_hex(extent.digest), OpenMode::read_only), 0, extent.size);
-    verify_extent(content, extent);
-    auto page = std::make_shared<CatalogPage>();
-    for (ByteReader reader(content); !reader.get_remaining().empty();) {
-      page->push_back(decode_catalog_entry(reader.read_raw(catalog_entry_bytes)));
-    }
-    return page;
+    return std::make_shared<const CatalogPage>(decode_catalog_page(read_content(extent)));
   });
 }
 

@@ -58,6 +58,7 @@ class History {
   std::vector<IndexRange> get_missing_ranges() const;
 
   SegmentStore& get_store() const { return store_; }
+  const HistoryOptions& get_options() const { return options_; }
   const LogStore& get_log() const { return log_; }
   ReferenceTree& get_reference_tree() const { return reference_tree_; }
 

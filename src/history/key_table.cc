@@ -10,6 +10,14 @@ namespace {
 
 constexpr uint64_t reference_flag = key_value_mask + 1;
 constexpr size_t bucket_target_entry_count = 1024;
+// Of the 16 bits that select a bucket, a member key uses only the first four.
+constexpr unsigned member_prefix_shift = 60;
+constexpr uint64_t member_key_mask = 0xf000'ffff'fffe'0000;
+
+// No segment has a block with this number.
+constexpr uint64_t get_member_index_marker(uint64_t prefix) {
+  return prefix << member_prefix_shift | key_value_mask;
+}
 
 }  // namespace
 
@@ -22,6 +30,21 @@ SearchKey compute_reference_key(std::string_view member, std::string_view refere
 SearchKey compute_account_key(std::string_view account, std::string_view currency) {
   return compute_checksum(to_byte_view(account), compute_checksum(to_byte_view(currency))) &
          ~(key_value_mask | reference_flag);
+}
+
+SearchKey compute_member_key(std::string_view member) {
+  return compute_checksum(to_byte_view(member)) & member_key_mask;
+}
+
+std::vector<uint64_t> list_member_index_markers() {
+  std::vector<uint64_t> markers((UINT64_MAX >> member_prefix_shift) + 1);
+  for (uint64_t prefix = 0; prefix < markers.size(); ++prefix)
+    markers[prefix] = get_member_index_marker(prefix);
+  return markers;
+}
+
+bool has_member_index_marker(std::span<const uint64_t> entries, SearchKey member_key) {
+  return std::ranges::count(entries, get_member_index_marker(member_key >> member_prefix_shift)) > 0;
 }
 
 bool is_reference_entry(uint64_t entry) { return (entry & reference_flag) != 0; }

@@ -13,7 +13,14 @@ constexpr uint64_t key_value_mask = 0xffff;
 
 SearchKey compute_reference_key(std::string_view member, std::string_view reference);
 SearchKey compute_account_key(std::string_view account, std::string_view currency);
+// It names the blocks with an entry that `member` submitted, or that credits one of its accounts.
+SearchKey compute_member_key(std::string_view member);
 bool is_reference_entry(uint64_t entry);
+
+// Segments of release 1.0.0 have no member keys. Later ones have these entries, one in the bucket of every
+// member key, so that one read tells an absent member from an absent index.
+std::vector<uint64_t> list_member_index_markers();
+bool has_member_index_marker(std::span<const uint64_t> entries, SearchKey member_key);
 
 // Returns the values of `key` in `entries`.
 std::vector<uint16_t> find_key_values(std::span<const uint64_t> entries, SearchKey key);

@@ -16,30 +16,30 @@ void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& tot
   if (!step.error.empty()) total.error = step.error;
 }
 
-ArchiveVerifier bind_verifier(const History& history, ArchiveRegistry& registry) {
+}  // namespace
+
+ArchiveVerifier bind_archive_verifier(const History& history, ArchiveRegistry& registry) {
   return [&history, &registry](Archive& archive) {
     registry.verify_archive(archive, history.get_store().get_catalog());
   };
 }
 
-}  // namespace
-
 HistoryMaintenance::HistoryMaintenance(const History& history, ArchiveRegistry& registry,
                                        uint64_t local_retention_bytes, uint64_t seed)
     : reference_tree_(history.get_reference_tree()),
-      segment_archiver_(history.get_store(), bind_verifier(history, registry),
+      segment_archiver_(history.get_store(), bind_archive_verifier(history, registry),
                         local_retention_bytes - local_retention_bytes / table_share_divisor, seed),
-      table_archiver_(reference_tree_.get_store(), bind_verifier(history, registry),
+      table_archiver_(reference_tree_.get_store(), bind_archive_verifier(history, registry),
                       local_retention_bytes / table_share_divisor, seed) {}
 
-ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
+ArchiverStep HistoryMaintenance::run_step(bool is_disk_low, const CheckRotation& rotation) {
   ArchiverStep total;
   // A table only speeds up searches, so it waits while space is short.
   if (!is_disk_low) {
     total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
   }
-  merge_step([&] { return table_archiver_.run_step(is_disk_low); }, total);
-  merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, total);
+  merge_step([&] { return table_archiver_.run_step(is_disk_low, rotation); }, total);
+  merge_step([&] { return segment_archiver_.run_step(is_disk_low, rotation); }, total);
   return total;
 }
 

@@ -6,6 +6,8 @@
 
 namespace lemark {
 
+ArchiveVerifier bind_archive_verifier(const History& history, ArchiveRegistry& registry);
+
 // The background work on sealed segments and on the reference tree. One thread at a time calls it, and
 // its methods block on the archives.
 class HistoryMaintenance {
@@ -15,7 +17,7 @@ class HistoryMaintenance {
                      uint64_t seed);
 
   // Builds a reference table if one is due, and runs a step of each archiver.
-  ArchiverStep run_step(bool is_disk_low);
+  ArchiverStep run_step(bool is_disk_low, const CheckRotation& rotation = {});
   // Checks and repairs all copies of the next segment, and after every few segments of the next table.
   ArchiverStep scrub_segment();
   // No sealed segment needs the log's frames before this index.

@@ -26,19 +26,6 @@ std::vector<SharedFrame> read_several_chunks(SegmentReader& segment, LogIndex in
   return frames;
 }
 
-CommittedFrame append_frame_to_tree(const SharedFrame& frame, MerkleTree& tree) {
-  if (frame->header.first_index != tree.get_size()) {
-    throw_error(ErrorCode::invalid_argument, "frame starts at index {}, expected {}",
-                frame->header.first_index, tree.get_size());
-  }
-  auto leaves = std::make_shared<const LeafList>(build_frame_leaves(*frame));
-  tree.prune_below(tree.get_size());
-  for (size_t offset = 0; offset < leaves->size(); ++offset) {
-    tree.append_leaf_hash(hash_leaf(leaves->get_leaf(offset)));
-  }
-  return make_committed_frame(frame, std::move(leaves), tree);
-}
-
 class OwnHistorySource final : public HistorySource {
  public:
   explicit OwnHistorySource(const History& history) : history_(history) {}
@@ -59,8 +46,10 @@ class OwnHistorySource final : public HistorySource {
 // The log stores no frontiers, so this source computes them forwards from candidates.first_index.
 class LogSource final : public HistorySource {
  public:
-  LogSource(const History& history, const LogStore& log, HistoryOptions options)
-      : history_(history), log_(log), options_(std::move(options)) {}
+  using FrontierReader = std::function<MerkleFrontier(uint64_t tree_size)>;
+
+  LogSource(FrontierReader read_frontier, const LogStore& log, HistoryOptions options)
+      : read_frontier_(std::move(read_frontier)), log_(log), options_(std::move(options)) {}
 
   MerkleFrontier find_segment_start(IndexRange candidates) override {
     const std::lock_guard lock(mutex_);
@@ -76,7 +65,7 @@ class LogSource final : public HistorySource {
 
  private:
   void compute_starts(IndexRange candidates) {
-    MerkleTree tree(build_frontier(history_.open_node_reader(), candidates.first_index));
+    MerkleTree tree(read_frontier_(candidates.first_index));
     std::map<LogIndex, MerkleFrontier> starts;
     while (true) {
       starts[tree.get_size()] = build_frontier(tree.get_node_reader(), tree.get_size());
@@ -99,7 +88,7 @@ class LogSource final : public HistorySource {
     }
   }
 
-  const History& history_;
+  const FrontierReader read_frontier_;
   const LogStore& log_;
   const HistoryOptions options_;
   std::mutex mutex_;
@@ -108,13 +97,24 @@ class LogSource final : public HistorySource {
 
 class ArchiveSource final : public HistorySource {
  public:
-  ArchiveSource(SegmentStore& store, Archive& archive, const LogStore& log, uint64_t seed)
-      : store_(store), archive_(archive), log_(log), seed_(seed) {}
+  ArchiveSource(const History& history, Archive& archive, uint64_t seed)
+      : store_(history.get_store()),
+        archive_(archive),
+        log_(history.get_log()),
+        seed_(seed),
+        log_source_(
+            [this](uint64_t tree_size) {
+              return build_frontier(store_.open_reader(find_record(tree_size - 1))->get_node_reader(),
+                                    tree_size);
+            },
+            log_, history.get_options()) {}
 
   MerkleFrontier find_segment_start(IndexRange candidates) override {
-    if (const std::optional<LogIndex> end_index = find_unarchived_start(candidates)) {
-      log_start_index_ = *end_index;
-      return build_frontier(store_.open_reader(find_record(*end_index - 1))->get_node_reader(), *end_index);
+    if (candidates.last_index < log_start_index_) {
+      log_start_index_ = find_unarchived_start(candidates).value_or(log_start_index_);
+    }
+    if (candidates.last_index >= log_start_index_) {
+      return log_source_.find_segment_start({log_start_index_, candidates.last_index});
     }
     const auto segment = store_.open_reader(find_record(candidates.last_index));
     return build_frontier(segment->get_node_reader(),
@@ -138,12 +138,16 @@ class ArchiveSource final : public HistorySource {
     const LogIndex last_index = candidates.last_index;
     if (!is_in_log(last_index)) return std::nullopt;
     LogIndex end_index = 0;
-    for (const LogIndex directory_index :
-         {last_index - std::min(last_index, archive_directory_entry_count), last_index}) {
+    for (LogIndex directory_index = last_index;; directory_index -= archive_directory_entry_count) {
       for (const std::string& name : archive_.list_objects(format_archive_directory(directory_index))) {
         const auto range = parse_manifest_name(name);
         if (range && range->first_index <= last_index) end_index = std::max(end_index, range->last_index + 1);
       }
+      // A segment that starts in the previous directory may reach into this one.
+      const LogIndex directory_end_index =
+          std::min(last_index, directory_index + archive_directory_entry_count);
+      if (end_index > 0 || directory_index < archive_directory_entry_count || !is_in_log(directory_end_index))
+        break;
     }
     return candidates.contains_index(end_index) && is_in_log(end_index) ? std::optional(end_index)
                                                                         : std::nullopt;
@@ -188,6 +192,7 @@ class ArchiveSource final : public HistorySource {
   Archive& archive_;
   const LogStore& log_;
   const uint64_t seed_;
+  LogSource log_source_;
   std::atomic<LogIndex> log_start_index_ = UINT64_MAX;  // The frames from it on are not archived.
   std::mutex mutex_;
   std::deque<SegmentRecord> recent_records_;
@@ -195,17 +200,33 @@ class ArchiveSource final : public HistorySource {
 
 }  // namespace
 
+CommittedFrame append_frame_to_tree(const SharedFrame& frame, MerkleTree& tree) {
+  if (frame->header.first_index != tree.get_size()) {
+    throw_error(ErrorCode::invalid_argument, "frame starts at index {}, expected {}",
+                frame->header.first_index, tree.get_size());
+  }
+  auto leaves = std::make_shared<const LeafList>(build_frame_leaves(*frame));
+  tree.prune_below(tree.get_size());
+  for (size_t offset = 0; offset < leaves->size(); ++offset) {
+    tree.append_leaf_hash(hash_leaf(leaves->get_leaf(offset)));
+  }
+  return make_committed_frame(frame, std::move(leaves), tree);
+}
+
 std::shared_ptr<HistorySource> make_history_source(const History& history) {
   return std::make_shared<OwnHistorySource>(history);
 }
 
 std::shared_ptr<HistorySource> make_log_source(const History& history, const LogStore& log,
                                                const HistoryOptions& options) {
-  return std::make_shared<LogSource>(history, log, options);
+  const auto read_frontier = [&history](uint64_t tree_size) {
+    return build_frontier(history.open_node_reader(), tree_size);
+  };
+  return std::make_shared<LogSource>(read_frontier, log, options);
 }
 
 std::shared_ptr<HistorySource> make_archive_source(const History& history, Archive& archive, uint64_t seed) {
-  return std::make_shared<ArchiveSource>(history.get_store(), archive, history.get_log(), seed);
+  return std::make_shared<ArchiveSource>(history, archive, seed);
 }
 
 SegmentRebuild::SegmentRebuild(const MerkleFrontier& start, LogIndex last_index, bool is_in_log)
@@ -234,9 +255,13 @@ void SegmentRebuild::add_frames(std::span<const SharedFrame> frames) {
   }
 }
 
-void SegmentRebuild::install_segment(const History& history) {
+const SegmentBuilder& SegmentRebuild::close_segment(const History& history) {
   builder_->close_before(*history.open_successor(last_index_));
-  const EncodedSegment segment = builder_->encode_segment();
+  return *builder_;
+}
+
+void SegmentRebuild::install_segment(const History& history) {
+  const EncodedSegment segment = close_segment(history).encode_segment();
   Bytes frames_object;
   frames_object.reserve(is_in_log_ ? 0 : segment.manifest.frames_object.size);
   for (const SharedFrame& frame : frames_) ByteWriter(frames_object).write_fields(frame->encoded);

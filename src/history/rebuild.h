@@ -7,6 +7,9 @@
 
 namespace lemark {
 
+// Computes the leaves of `frame` and appends them to `tree`, which it prunes. Throws Error(invalid_argument).
+CommittedFrame append_frame_to_tree(const SharedFrame& frame, MerkleTree& tree);
+
 // A source of old frames. Nothing that it returns is trusted. Its methods block, and are thread-safe.
 class HistorySource {
  public:
@@ -37,7 +40,9 @@ class SegmentRebuild {
   void add_frames(std::span<const SharedFrame> frames);
   LogIndex get_next_index() const { return builder_->get_range().last_index + 1; }
   bool is_complete() const { return get_next_index() > last_index_; }
-  // Verifies the complete segment against its successor in `history`, and stores it there.
+  // Verifies the complete segment against its successor in `history`.
+  const SegmentBuilder& close_segment(const History& history);
+  // The same, and stores it there.
   void install_segment(const History& history);
 
  private:

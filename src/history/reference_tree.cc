@@ -61,9 +61,9 @@ ReferenceTree::ReferenceTree(FileSystem& file_system, const std::filesystem::pat
     : base_block_count_(
           std::clamp<uint64_t>(options.segment_entry_count >> block_level, 1, max_base_block_count)),
       segments_(segments),
-      tables_(file_system, directory,
-              compute_sha256({mac_key, encode_fields(table_format_version, base_block_count_)}), options,
-              log) {}
+      tables_(file_system, directory, compute_sha256({mac_key, get_format_id()}), options, log) {}
+
+Bytes ReferenceTree::get_format_id() const { return encode_fields(table_format_version, base_block_count_); }
 
 uint64_t ReferenceTree::get_span_block_count(unsigned level) const {
   return base_block_count_ << (fanout_bit_count * level);

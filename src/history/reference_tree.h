@@ -37,6 +37,8 @@ class ReferenceTree {
   bool build_next_table();
 
   SegmentStore& get_store() { return tables_; }
+  // Trees with equal IDs build equal tables.
+  Bytes get_format_id() const;
 
  private:
   struct TableId;

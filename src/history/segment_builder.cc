@@ -97,9 +97,15 @@ class SegmentBuilder::Reader final : public SegmentReader {
     return decode_leaf_block(encoded.get_view());
   }
 
-  std::vector<uint16_t> find_key_blocks(SearchKey key) override {
+  std::vector<uint16_t> find_key_blocks(SearchKey key, uint64_t min_block) override {
     const std::lock_guard lock(builder_->mutex_);
-    return find_key_values(builder_->key_entries_, key);
+    std::vector<uint16_t> blocks;
+    for (const std::vector<uint64_t>* entries : {&builder_->key_entries_, &builder_->member_entries_}) {
+      const auto begin = std::ranges::partition_point(
+          *entries, [&](uint64_t entry) { return (entry & key_value_mask) < min_block; });
+      std::ranges::copy(find_key_values({begin, entries->end()}, key), std::back_inserter(blocks));
+    }
+    return blocks;
   }
 
   std::shared_ptr<const SegmentBuilder> builder_;
@@ -142,6 +148,8 @@ void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
     key_entries_.push_back(compute_reference_key(fields.member, fields.reference) | block);
     add_account_entry(compute_account_key(fields.debtor_account, fields.currency) | block);
     add_account_entry(compute_account_key(fields.creditor_account, fields.currency) | block);
+    add_member_entry(compute_member_key(fields.member) | block);
+    add_member_entry(compute_member_key(get_account_owner(fields.creditor_account)) | block);
   }
   partial_block_.append_leaf(leaf);
   if ((index + 1) >> block_level == index >> block_level) return;
@@ -149,15 +157,20 @@ void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
   partial_block_.reset_block();
 }
 
-// Drops most repeats of a busy account within one block.
+// Drops most repeats of a busy account or member within one block.
 void SegmentBuilder::add_account_entry(uint64_t entry) {
   if (std::exchange(recent_account_entries_[entry >> 56], entry) != entry) key_entries_.push_back(entry);
+}
+
+void SegmentBuilder::add_member_entry(uint64_t entry) {
+  uint64_t& recent_entry = recent_member_entries_[(entry >> 32) % recent_member_entries_.size()];
+  if (std::exchange(recent_entry, entry) != entry) member_entries_.push_back(entry);
 }
 
 void SegmentBuilder::close_before(SegmentReader& successor) {
   const MerkleFrontier frontier = get_end_frontier();
   const NodeReader read_node = successor.get_node_reader();
-  if (successor.get_range().first_index != frontier.tree_size ||
+  if (successor.get_range().first_index > frontier.tree_size ||
       build_frontier(read_node, frontier.tree_size).nodes != frontier.nodes) {
     throw_error(ErrorCode::bad_signature, "entries {} to {} do not hash to the certified tree", first_index_,
                 frontier.tree_size - 1);
@@ -172,7 +185,7 @@ void SegmentBuilder::close_before(SegmentReader& successor) {
 }
 
 // A closed segment no longer changes, so encoding takes no lock.
-EncodedSegment SegmentBuilder::encode_segment() const {
+EncodedSegment SegmentBuilder::encode_segment(bool has_member_index) const {
   LEMARK_CHECK(closing_certificate_ != nullptr, "segment {} is not closed", first_index_);
   EncodedSegment segment{{.range = get_range(),
                           .created_at = created_at_,
@@ -181,9 +194,15 @@ EncodedSegment SegmentBuilder::encode_segment() const {
                           .chunks = chunks_}};
   size_t block_bytes = 0;
   for (const SharedBytes& block : blocks_) block_bytes += block.size() + 2 * sizeof(BlockRecord);
-  segment.index_object.reserve(block_bytes + key_entries_.size() * sizeof(uint64_t));
+  std::vector<uint64_t> entries;
+  if (has_member_index) {
+    entries = list_member_index_markers();
+    entries.insert(entries.end(), member_entries_.begin(), member_entries_.end());
+  }
+  entries.insert(entries.end(), key_entries_.begin(), key_entries_.end());
+  segment.index_object.reserve(block_bytes + entries.size() * sizeof(uint64_t));
   encode_blocks(segment);
-  append_key_table(key_entries_, segment);
+  append_key_table(entries, segment);
   segment.manifest.frames_object = {0, chunks_.back().extent.offset + chunks_.back().extent.size,
                                     compute_sha256({encode_fields(chunks_)})};
   return segment;

@@ -35,11 +35,11 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
 
   // The frame follows the last one.
   void append_frame(const CommittedFrame& committed);
-  // Ends the segment, and adopts the certificate of `successor`, which starts after its last entry.
+  // Ends the segment, and adopts the certificate of `successor`, which holds the next entry or starts at it.
   // Throws Error(bad_signature) if the segment's tree is not the one that `successor` continues.
   void close_before(SegmentReader& successor);
-  // Requires close_before.
-  EncodedSegment encode_segment() const;
+  // Requires close_before. Without a member index, the result is that of release 1.0.0.
+  EncodedSegment encode_segment(bool has_member_index = true) const;
 
   LogIndex get_first_index() const { return first_index_; }
   IndexRange get_range() const;
@@ -56,6 +56,7 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
 
   void index_leaf(LogIndex index, ByteView encoded_leaf);
   void add_account_entry(uint64_t entry);
+  void add_member_entry(uint64_t entry);
   void encode_blocks(EncodedSegment& segment) const;
   std::vector<TreeNode> collect_nodes() const;
 
@@ -66,8 +67,11 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   MerkleFrontier end_frontier_;
   std::vector<SharedBytes> blocks_;
   LeafBlockWriter partial_block_;
-  std::vector<uint64_t> key_entries_;  // Each value is a block number, relative to the first block.
+  // Both are in block order. Each value is a block number, relative to the first block.
+  std::vector<uint64_t> key_entries_;
+  std::vector<uint64_t> member_entries_;
   std::array<uint64_t, 256> recent_account_entries_{};
+  std::array<uint64_t, 1024> recent_member_entries_{};
   std::vector<FrameChunk> chunks_;
   uint64_t frame_bytes_ = 0;
   TimeRange created_at_;

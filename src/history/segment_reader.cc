@@ -11,8 +11,15 @@ NodeReader SegmentReader::get_node_reader() {
   return [this](unsigned level, uint64_t position) { return read_node(level, position); };
 }
 
+// Every proof includes the nodes at the end of the segment, so those do not share slots with other nodes.
 Digest SegmentReader::read_node(unsigned level, uint64_t position) {
   static_assert(page_level == 2 * block_level && slots_per_subtree == 2U << block_level);
+  if (position + 1 >= range_.last_index >> level) {
+    const auto node = end_nodes_.find({level, position});
+    if (node != end_nodes_.end()) return node->second;
+    const std::optional<Digest> stored_node = find_stored_node(level, position);
+    return end_nodes_[{level, position}] = stored_node ? *stored_node : compute_node(level, position);
+  }
   if (level >= page_level) return compute_node(level, position);
   const size_t row_size = size_t{1} << (block_level - level % block_level);
   CachedNode& slot = cached_nodes_[level / block_level * slots_per_subtree + row_size + position % row_size];
@@ -71,15 +78,18 @@ std::vector<SharedFrame> SegmentReader::read_frames(LogIndex index) {
   return frames;
 }
 
-std::vector<IndexRange> SegmentReader::find_key_ranges(SearchKey key) {
-  std::vector<uint16_t> blocks = find_key_blocks(key);
+std::vector<IndexRange> SegmentReader::find_key_ranges(SearchKey key, LogIndex first_index) {
+  first_index = std::max(first_index, range_.first_index);
+  const uint64_t min_block = (first_index >> block_level) - (range_.first_index >> block_level);
+  std::vector<uint16_t> blocks = find_key_blocks(key, min_block);
+  std::erase_if(blocks, [&](uint16_t block) { return block < min_block; });
   std::ranges::sort(blocks);
   blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
   std::vector<IndexRange> ranges;
   for (const uint16_t block : blocks) {
     const LogIndex begin = ((range_.first_index >> block_level) + block) << block_level;
     if (begin > range_.last_index) break;
-    ranges.push_back({std::max(begin, range_.first_index),
+    ranges.push_back({std::max(begin, first_index),
                       std::min(begin + (LogIndex{1} << block_level) - 1, range_.last_index)});
   }
   return ranges;

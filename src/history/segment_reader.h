@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "history/key_table.h"
 #include "receipt/receipt.h"
 
@@ -22,8 +24,14 @@ class SegmentReader {
   ByteView read_leaf(LogIndex index);
   LeafList read_leaves(IndexRange range);
   ReceiptRange read_receipts(IndexRange range);
-  // Returns, in increasing order, the blocks that may hold a leaf with `key`.
-  std::vector<IndexRange> find_key_ranges(SearchKey key);
+  // Returns, in increasing order, the blocks that may hold a leaf with `key`, from `first_index` on.
+  std::vector<IndexRange> find_key_ranges(SearchKey key, LogIndex first_index = 0);
+  // If not, find_key_ranges finds nothing for `member_key`.
+  virtual bool has_member_index(SearchKey /*member_key*/) { return true; }
+  // True if each read is a request to an archive.
+  virtual bool is_evicted() const { return false; }
+  // Loads the pages that overlap `range`, with their blocks, in one read.
+  virtual void prefetch_pages(IndexRange /*range*/) {}
   // Returns the frames from the one that holds `index` to the end of its chunk.
   std::vector<SharedFrame> read_frames(LogIndex index);
 
@@ -33,8 +41,8 @@ class SegmentReader {
   virtual std::optional<Digest> find_stored_node(unsigned level, uint64_t position) = 0;
   // Returns the segment's part of the block that holds the leaves from `block << block_level` on.
   virtual LeafList read_block(uint64_t block) = 0;
-  // Returns block numbers relative to the segment's first block.
-  virtual std::vector<uint16_t> find_key_blocks(SearchKey key) = 0;
+  // Returns block numbers relative to the segment's first block. It may omit those below `min_block`.
+  virtual std::vector<uint16_t> find_key_blocks(SearchKey key, uint64_t min_block) = 0;
 
  private:
   struct CachedNode {
@@ -52,6 +60,7 @@ class SegmentReader {
   std::optional<uint64_t> cached_block_;
   LeafList cached_leaves_;
   std::array<CachedNode, 2 * slots_per_subtree> cached_nodes_;
+  std::map<std::pair<unsigned, uint64_t>, Digest> end_nodes_;  // By level and position.
 };
 
 }  // namespace lemark

@@ -8,6 +8,8 @@ namespace {
 
 // About 2,000 segments of the default size.
 constexpr size_t max_cached_manifest_bytes = size_t{64} << 20;
+// About one part for each of 40 feeds.
+constexpr size_t max_cached_index_part_bytes = size_t{64} << 20;
 constexpr size_t max_suspect_count = 1024;
 constexpr std::array all_object_kinds{ObjectKind::manifest, ObjectKind::index, ObjectKind::frames};
 
@@ -20,7 +22,29 @@ class SealedSegmentReader final : public SegmentReader {
         record_(record),
         manifest_(manifest) {}
 
+  bool has_member_index(SearchKey member_key) override {
+    return has_member_index_marker(load_bucket(member_key), member_key);
+  }
+  bool is_evicted() const override { return record_.state == SegmentState::evicted; }
+  void prefetch_pages(IndexRange range) override {
+    const uint64_t base_page = get_range().first_index >> page_level;
+    prefetched_part_ = store_.load_pages(record_, *manifest_, (range.first_index >> page_level) - base_page,
+                                         (range.last_index >> page_level) - base_page);
+  }
+
  private:
+  Bytes read_extent(const Extent& extent) {
+    return prefetched_part_ && prefetched_part_->contains_extent(extent)
+               ? to_bytes(prefetched_part_->read_extent(extent))
+               : store_.read_index_extent(record_, *manifest_, extent);
+  }
+
+  const std::vector<uint64_t>& load_bucket(SearchKey key) {
+    if (bucket_key_ != key) bucket_entries_ = store_.read_key_entries(record_, *manifest_, key, key);
+    bucket_key_ = key;
+    return bucket_entries_;
+  }
+
   std::vector<SharedFrame> read_chunk(LogIndex index) override {
     return store_.read_chunk(record_, *manifest_, find_chunk(manifest_->chunks, index));
   }
@@ -33,11 +57,11 @@ class SealedSegmentReader final : public SegmentReader {
   }
 
   LeafList read_block(uint64_t block) override {
-    return decode_leaf_block(store_.read_index_extent(record_, *manifest_, read_block_record(block).extent));
+    return decode_leaf_block(read_extent(read_block_record(block).extent));
   }
 
-  std::vector<uint16_t> find_key_blocks(SearchKey key) override {
-    return find_key_values(store_.read_key_entries(record_, *manifest_, key, key), key);
+  std::vector<uint16_t> find_key_blocks(SearchKey key, uint64_t /*min_block*/) override {
+    return find_key_values(load_bucket(key), key);
   }
 
   const BlockRecord& read_block_record(uint64_t block) {
@@ -45,8 +69,7 @@ class SealedSegmentReader final : public SegmentReader {
     const uint64_t page = block >> (page_level - block_level);
     if (cached_page_ != page) {
       const Extent& extent = manifest_->pages[page - (first_index >> page_level)];
-      block_records_ =
-          decode_value<std::vector<BlockRecord>>(store_.read_index_extent(record_, *manifest_, extent));
+      block_records_ = decode_value<std::vector<BlockRecord>>(read_extent(extent));
       cached_page_ = page;
     }
     const uint64_t offset = block - (std::max(first_index, page << page_level) >> block_level);
@@ -59,18 +82,29 @@ class SealedSegmentReader final : public SegmentReader {
   std::shared_ptr<const SegmentManifest> manifest_;
   std::optional<uint64_t> cached_page_;
   std::vector<BlockRecord> block_records_;
+  std::optional<SearchKey> bucket_key_;
+  std::vector<uint64_t> bucket_entries_;
+  std::shared_ptr<const IndexPart> prefetched_part_;
 };
 
 }  // namespace
+
+ByteView IndexPart::read_extent(const Extent& extent) const {
+  const ByteView bytes = slice_extent(content, {extent.offset - offset, extent.size});
+  verify_extent(bytes, extent);
+  return bytes;
+}
 
 SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
                            const HistoryOptions& options, const LogStore& log)
     : file_system_(file_system),
       directory_(std::move(directory)),
-      archives_(options.archives),
+      archive_reader_(options.archives),
       log_(log),
-      catalog_(file_system, directory_ / "catalog", mac_key, options.catalog_page_entry_count),
-      manifests_(max_cached_manifest_bytes) {}
+      catalog_(file_system, directory_ / "catalog", mac_key, options.catalog_page_entry_count,
+               options.archives),
+      manifests_(max_cached_manifest_bytes),
+      index_parts_(max_cached_index_part_bytes) {}
 
 std::filesystem::path SegmentStore::get_local_path(IndexRange range, ObjectKind kind) const {
   return directory_ / fmt::format("{:020}{}", range.first_index, get_object_extension(kind));
@@ -95,10 +129,7 @@ void SegmentStore::add_segment(const EncodedSegment& segment, ByteView frames_ob
   }
   replace_file(file_system_, get_local_path(manifest.range, ObjectKind::index), segment.index_object);
   replace_file(file_system_, get_local_path(manifest.range, ObjectKind::manifest), encoded);
-  catalog_.put_record({manifest.range,
-                       manifest.created_at,
-                       {0, static_cast<uint32_t>(encoded.size()), compute_sha256({encoded})},
-                       encoded.size() + manifest.index_object.size + manifest.frames_object.size});
+  catalog_.put_record(make_segment_record(manifest, encoded));
   const std::lock_guard lock(mutex_);
   damaged_ranges_.erase(manifest.range.first_index);
 }
@@ -116,6 +147,15 @@ void SegmentStore::set_state(SegmentRecord record, SegmentState state) {
   }
   record.state = state;
   catalog_.put_record(record);
+}
+
+// The selection may wait for an archive, so it must not block the sealing.
+uint64_t SegmentStore::adopt_entries(const CatalogPage& entries, LogIndex last_index) {
+  const CatalogPage selected_entries = catalog_.select_missing_entries(entries, last_index);
+  if (selected_entries.empty()) return 0;
+  const std::lock_guard write_lock(write_mutex_);
+  file_system_.create_directories(directory_);
+  return catalog_.insert_entries(selected_entries);
 }
 
 void SegmentStore::discard_lost_records() {
@@ -148,6 +188,30 @@ std::shared_ptr<const SegmentManifest> SegmentStore::load_manifest(const Segment
 Bytes SegmentStore::read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest,
                                       const Extent& extent) {
   return read_verified_extent(record, ObjectKind::index, manifest.index_object.digest, extent);
+}
+
+// Each page follows its blocks.
+std::shared_ptr<const IndexPart> SegmentStore::load_pages(const SegmentRecord& record,
+                                                          const SegmentManifest& manifest, size_t first_page,
+                                                          size_t last_page) {
+  const auto get_end_offset = [&](size_t page) {
+    return manifest.pages[page].offset + manifest.pages[page].size;
+  };
+  const uint32_t offset = first_page == 0 ? 0 : get_end_offset(first_page - 1);
+  const Extent extent{offset, get_end_offset(last_page) - offset};
+  return index_parts_.find_or_create({manifest.index_object.digest, first_page, last_page}, extent.size, [&] {
+    const auto part = std::make_shared<IndexPart>();
+    read_any_copy(record, ObjectKind::index, manifest.index_object.digest, extent, [&](Bytes content) {
+      *part = {offset, std::move(content)};
+      for (size_t page = first_page; page <= last_page; ++page) {
+        for (const auto& block :
+             decode_value<std::vector<BlockRecord>>(part->read_extent(manifest.pages[page]))) {
+          part->read_extent(block.extent);
+        }
+      }
+    });
+    return part;
+  });
 }
 
 std::vector<uint64_t> SegmentStore::read_key_entries(const SegmentRecord& record,
@@ -193,47 +257,25 @@ std::vector<SharedFrame> SegmentStore::read_chunk(const SegmentRecord& record,
 void SegmentStore::read_any_copy(const SegmentRecord& record, ObjectKind kind, const Digest& object_digest,
                                  const Extent& extent, const ExtentConsumer& consume_bytes) {
   std::string causes;
-  // `read_bytes` returns nothing if the archive is slow.
-  const auto try_copy = [&](const Archive* archive, const auto& read_bytes) {
-    try {
-      std::optional<Bytes> content = read_bytes();
-      if (!content) return false;
-      consume_bytes(std::move(*content));
-      return true;
-    } catch (const Error& error) {
-      causes += fmt::format("; {}: {}", archive != nullptr ? archive->get_location() : "local", error.what());
-      const std::lock_guard lock(mutex_);
-      // Checking a damaged segment again would starve its successor, which its repair may need first.
-      if (error.get_code() != ErrorCode::unavailable && suspect_indexes_.size() < max_suspect_count &&
-          !damaged_ranges_.contains(record.range.first_index)) {
-        suspect_indexes_.insert(record.range.first_index);
-      }
-      return false;
+  const auto handle_failure = [&](const std::string& location, const Error& error) {
+    causes += fmt::format("; {}: {}", location, error.what());
+    const std::lock_guard lock(mutex_);
+    // Checking a damaged segment again would starve its successor, which its repair may need first.
+    if (error.get_code() != ErrorCode::unavailable && suspect_indexes_.size() < max_suspect_count &&
+        !damaged_ranges_.contains(record.range.first_index)) {
+      suspect_indexes_.insert(record.range.first_index);
     }
   };
-  const auto read_local_bytes = [&] {
-    return read_file_range(*file_system_.open_file(get_local_path(record.range, kind), OpenMode::read_random),
-                           extent.offset, extent.size);
-  };
-  if (record.state != SegmentState::evicted && try_copy(nullptr, read_local_bytes)) return;
+  if (record.state != SegmentState::evicted) {
+    try {
+      const auto file = file_system_.open_file(get_local_path(record.range, kind), OpenMode::read_random);
+      return consume_bytes(read_file_range(*file, extent.offset, extent.size));
+    } catch (const Error& error) {
+      handle_failure("local", error);
+    }
+  }
   const std::string name = format_object_name(record.range, kind, object_digest);
-  const size_t first_position = preferred_archive_;
-  std::vector<Archive*> slow_archives;
-  for (size_t attempt = 0; attempt < archives_.size(); ++attempt) {
-    const size_t position = (first_position + attempt) % archives_.size();
-    Archive* archive = archives_[position].get();
-    const auto read_without_waiting = [&] {
-      std::optional<Bytes> content = archive->try_read_range(name, extent.offset, extent.size);
-      if (!content) slow_archives.push_back(archive);
-      return content;
-    };
-    if (!try_copy(archive, read_without_waiting)) continue;
-    if (attempt > 0) preferred_archive_ = position;
-    return;
-  }
-  for (Archive* archive : slow_archives) {
-    if (try_copy(archive, [&] { return archive->read_range(name, extent.offset, extent.size); })) return;
-  }
+  if (archive_reader_.read_extent(name, extent, consume_bytes, handle_failure)) return;
   throw_error(ErrorCode::unavailable, "no copy of {} is readable{}",
               get_local_path(record.range, kind).filename().string(), causes);
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "history/catalog.h"
 #include "history/segment_builder.h"
 
@@ -10,6 +8,18 @@ namespace lemark {
 struct LocalObject {
   Bytes content;
   bool is_verified = false;  // Frames from the log are, because finding them checks their digests.
+};
+
+// Consecutive bytes of an index object.
+struct IndexPart {
+  uint32_t offset = 0;
+  Bytes content;
+
+  bool contains_extent(const Extent& extent) const {
+    return extent.offset >= offset && extent.offset - offset < content.size();
+  }
+  // Throws an Error unless the part holds `extent` with its digest.
+  ByteView read_extent(const Extent& extent) const;
 };
 
 // The sealed segments: their catalog, and their copies on the local disk and in the archives. A segment
@@ -21,7 +31,7 @@ class SegmentStore {
                const HistoryOptions& options, const LogStore& log);
 
   const Catalog& get_catalog() const { return catalog_; }
-  const std::vector<std::shared_ptr<Archive>>& get_archives() const { return archives_; }
+  const std::vector<std::shared_ptr<Archive>>& get_archives() const { return archive_reader_.get_archives(); }
 
   // Durably adds a segment, or replaces the one with the same range. `frames_object` is empty if the log
   // holds the frames. Does nothing if the segment overlaps a different one.
@@ -29,6 +39,8 @@ class SegmentStore {
   // Durably changes the state of `record`, unless the segment has been replaced. For `evicted`, first
   // deletes the local files.
   void set_state(SegmentRecord record, SegmentState state);
+  // Fills the catalog's gaps through `last_index` from the trusted `entries`. Returns the number of segments.
+  uint64_t adopt_entries(const CatalogPage& entries, LogIndex last_index);
   // Turns a page that the catalog has lost into a gap.
   void discard_lost_records();
 
@@ -39,6 +51,10 @@ class SegmentStore {
   // The same, through the cache.
   std::shared_ptr<const SegmentManifest> load_manifest(const SegmentRecord& record);
   Bytes read_index_extent(const SegmentRecord& record, const SegmentManifest& manifest, const Extent& extent);
+  // Returns the verified part of the index from the blocks of manifest.pages[first_page] through
+  // manifest.pages[last_page], through a cache.
+  std::shared_ptr<const IndexPart> load_pages(const SegmentRecord& record, const SegmentManifest& manifest,
+                                              size_t first_page, size_t last_page);
   // Returns the entries of the buckets from that of `min_key` to that of `max_key`, in one read.
   std::vector<uint64_t> read_key_entries(const SegmentRecord& record, const SegmentManifest& manifest,
                                          SearchKey min_key, SearchKey max_key);
@@ -58,8 +74,6 @@ class SegmentStore {
   std::vector<IndexRange> get_damaged_ranges() const;
 
  private:
-  using ExtentConsumer = std::function<void(Bytes)>;
-
   std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
   bool is_current(const SegmentRecord& record) const;
   // `consume_bytes` throws if the bytes are not authentic.
@@ -70,11 +84,11 @@ class SegmentStore {
 
   FileSystem& file_system_;
   const std::filesystem::path directory_;
-  const std::vector<std::shared_ptr<Archive>> archives_;
+  ArchiveReader archive_reader_;
   const LogStore& log_;
   Catalog catalog_;
   LruCache<Digest, const SegmentManifest> manifests_;
-  std::atomic<size_t> preferred_archive_{0};  // The last one that answered.
+  LruCache<std::tuple<Digest, size_t, size_t>, const IndexPart> index_parts_;
 
   std::mutex write_mutex_;  // Serializes changes of the directory and the catalog.
 

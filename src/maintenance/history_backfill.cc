@@ -40,11 +40,27 @@ void HistoryBackfill::run_job(std::function<Value()> compute_value, Callback<Val
   });
 }
 
+// The log yields entries only from the start of a range on, so a failed round restores the whole range.
+std::vector<IndexRange> HistoryBackfill::list_missing_ranges() const {
+  const LogIndex pending_index = failed_round_count_ == 0 ? catalog_adopter_.get_pending_index() : 0;
+  std::vector<IndexRange> ranges = history_.get_missing_ranges();
+  std::erase_if(ranges, [&](IndexRange range) { return range.last_index <= pending_index; });
+  if (!ranges.empty()) ranges.front() = intersect_ranges(ranges.front(), {pending_index + 1, UINT64_MAX});
+  return ranges;
+}
+
 void HistoryBackfill::handle_tick() {
+  const auto holds_attempt = [&](IndexRange range) {
+    return range.contains_index(attempt_->unassigned_range.last_index);
+  };
+  if (attempt_ && !attempt_->is_repair && attempt_->unassigned_range.get_entry_count() > 0 &&
+      std::ranges::none_of(history_.get_missing_ranges(), holds_attempt)) {
+    attempt_.reset();  // Its range has been adopted.
+  }
   if (attempt_) return advance_attempt();
   if (running_job_count_ > 0 || runtime_.get_time() < next_attempt_time_) return;
   const History& history = history_;
-  const std::vector<IndexRange> missing = history.get_missing_ranges();
+  const std::vector<IndexRange> missing = list_missing_ranges();
   const std::vector<IndexRange> damaged = history.get_store().get_damaged_ranges();
   if (missing.empty() && damaged.empty()) return;
   // After a failed round the next older range gets a turn, so that one lost range blocks no other.

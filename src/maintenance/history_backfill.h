@@ -5,6 +5,7 @@
 #include "api/requests.h"
 #include "history/history.h"
 #include "history/rebuild.h"
+#include "maintenance/catalog_adopter.h"
 #include "maintenance/history_exchange.h"
 #include "maintenance/history_indexer.h"
 #include "pipeline/log_writer.h"
@@ -18,13 +19,15 @@ namespace lemark {
 class HistoryBackfill : public Component {
  public:
   HistoryBackfill(Runtime& runtime, const ConfigurationChain& configurations, LogWriter& log_writer,
-                  const History& history, HistoryIndexer& history_indexer, HistoryExchange& history_exchange)
+                  const History& history, HistoryIndexer& history_indexer, HistoryExchange& history_exchange,
+                  const CatalogAdopter& catalog_adopter)
       : Component(runtime),
         configurations_(configurations),
         log_writer_(log_writer),
         history_(history),
         history_indexer_(history_indexer),
-        history_exchange_(history_exchange) {}
+        history_exchange_(history_exchange),
+        catalog_adopter_(catalog_adopter) {}
 
   void handle_tick() override;
 
@@ -51,6 +54,8 @@ class HistoryBackfill : public Component {
     std::deque<Task> tasks;  // Newest segment first.
   };
 
+  // Without the entries that are about to be adopted.
+  std::vector<IndexRange> list_missing_ranges() const;
   void start_attempt(IndexRange range, bool is_repair);
   void select_source(Attempt& attempt) const;
   std::vector<ReplicaId> list_peers() const;
@@ -74,6 +79,7 @@ class HistoryBackfill : public Component {
   const History& history_;
   HistoryIndexer& history_indexer_;
   HistoryExchange& history_exchange_;
+  const CatalogAdopter& catalog_adopter_;
 
   std::optional<Attempt> attempt_;
   uint64_t attempt_number_ = 0;

@@ -9,6 +9,8 @@ constexpr size_t max_queued_bytes = size_t{256} << 20;
 // About 170 MB of segments that cannot be written.
 constexpr uint64_t max_closed_entry_count = uint64_t{1} << 20;
 constexpr Duration retry_interval = std::chrono::milliseconds(500);
+// The replicas reach a new archive within their sealing delay, so a shorter wait for them is no error.
+constexpr Duration claim_timeout = std::chrono::seconds(5);
 constexpr Duration max_archive_backoff = std::chrono::seconds(8);
 
 }  // namespace
@@ -29,7 +31,8 @@ HistoryIndexer::HistoryIndexer(Runtime& runtime, const Ledger& ledger, const Con
       random_seed_(runtime_.environment.draw_random_number()),
       archive_registry_(runtime_.environment.get_file_system(), runtime_.options.signer_directory,
                         configurations_.get_configurations(), runtime_.get_self(),
-                        runtime_.options.history.archives, random_seed_),
+                        runtime_.options.history.archives,
+                        std::popcount(configurations_.get_latest()->get_voters()) / 2 + 1, random_seed_),
       maintenance_(history_, archive_registry_, runtime_.options.history.local_retention_bytes, random_seed_),
       indexed_index_(history_.get_last_index()),
       last_close_time_(runtime_.get_time()),
@@ -118,13 +121,21 @@ void HistoryIndexer::run_archiver() {
   // A restart replays the log from the certified snapshot.
   const LogIndex limit = snapshotter_.get_certified_index() + 1;
   LogStore& log = log_writer_.get_store();
+  const auto configuration = configurations_.get_latest();
+  const std::vector<ReplicaRecord>& replicas = configuration->replicas;
+  const CheckRotation rotation{
+      static_cast<size_t>(std::ranges::find(replicas, runtime_.get_self(), &ReplicaRecord::id) -
+                          replicas.begin()),
+      replicas.size(), indexed_index_};
   runtime_.submit_job(JobQueue::archive, [=, this, &file_system, &log]() -> Completion {
     const ReplicaOptions& options = runtime_.options;
     const bool is_disk_low =
         file_system.get_available_bytes(options.data_directory) / 2 < options.min_available_disk_bytes;
-    ArchiverStep step = is_scrub ? maintenance_.scrub_segment() : maintenance_.run_step(is_disk_low);
+    ArchiverStep step =
+        is_scrub ? maintenance_.scrub_segment() : maintenance_.run_step(is_disk_low, rotation);
     const std::string removal_error = describe_failure(
         [&] { log.remove_files_below(std::min(limit, maintenance_.get_first_resident_index())); });
+    step.is_awaiting_claims = archive_registry_.take_claim_wait();
     if (!removal_error.empty()) step.error = removal_error;
     return [=, this] {
       is_disk_low_ = is_disk_low;
@@ -133,9 +144,13 @@ void HistoryIndexer::run_archiver() {
   });
 }
 
-void HistoryIndexer::finish_archiver_step(const ArchiverStep& step, bool is_scrub) {
+void HistoryIndexer::finish_archiver_step(ArchiverStep step, bool is_scrub) {
   is_archiving_ = false;
   const Duration now = runtime_.get_time();
+  if (step.is_awaiting_claims) {
+    claim_deadline_ = std::min(claim_deadline_, now + claim_timeout);
+    if (now < claim_deadline_) step.error.clear();
+  }
   if (step.repaired_copy_count > 0) runtime_.environment.increment_counter("segment_copy_repaired");
   if (!step.error.empty()) {
     runtime_.environment.increment_counter("archive_step_failed");
@@ -147,7 +162,7 @@ void HistoryIndexer::finish_archiver_step(const ArchiverStep& step, bool is_scru
     next_scrub_time_ = now + runtime_.options.history.scrub_interval;
     return;
   }
-  const bool has_failed = !step.has_progressed && !step.error.empty();
+  const bool has_failed = !step.has_progressed && !step.error.empty() && !step.is_awaiting_claims;
   archive_backoff_ =
       has_failed ? std::clamp(2 * archive_backoff_, retry_interval, max_archive_backoff) : retry_interval;
   next_archive_time_ = step.has_progressed ? now : now + archive_backoff_;

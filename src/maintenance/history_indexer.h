@@ -27,6 +27,8 @@ class HistoryIndexer : public Component, public LogObserver {
   // True if a queued job will raise the history's last index, which is still below `index`.
   bool is_awaiting_index(LogIndex index) const { return queued_job_count_ > 0 && indexed_index_ < index; }
   bool is_disk_low() const { return is_disk_low_; }
+  // For jobs of the archive queue.
+  ArchiveVerifier get_archive_verifier() { return bind_archive_verifier(history_, archive_registry_); }
   HistoryStatus get_status() const;
   // Returns "" if the history is complete.
   std::string describe_health_problem() const;
@@ -37,7 +39,7 @@ class HistoryIndexer : public Component, public LogObserver {
   void schedule_sealing();
   void seal_segment();
   void run_archiver();
-  void finish_archiver_step(const ArchiverStep& step, bool is_scrub);
+  void finish_archiver_step(ArchiverStep step, bool is_scrub);
 
   const Ledger& ledger_;
   const Consensus& consensus_;
@@ -69,6 +71,7 @@ class HistoryIndexer : public Component, public LogObserver {
   Duration next_archive_time_{};
   Duration next_scrub_time_;
   Duration archive_backoff_{};
+  Duration claim_deadline_ = Duration::max();
   std::string archive_error_;
 };
 

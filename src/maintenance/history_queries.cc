@@ -7,6 +7,9 @@ namespace {
 
 // A job's completion waits for the replica thread, so one query per job would leave its thread mostly idle.
 constexpr size_t max_job_query_count = 16;
+// Each kind of feed gets this fraction of the threads.
+constexpr size_t feed_thread_divisor = 6;
+constexpr size_t max_party_feed_job_count = 2;
 constexpr size_t max_queued_query_count = 16'384;
 constexpr Duration queue_timeout = std::chrono::seconds(5);
 // Behind a longer backlog, the newest queries run first: the callers of the oldest have probably retried.
@@ -45,6 +48,7 @@ bool HistoryQueries::is_blocked_by_hung_read() const {
 void HistoryQueries::enqueue_query(std::string_view party, Query query) {
   if (is_blocked_by_hung_read()) return query.fail(create_hung_read_error());
   PartyQueue& queue = queues_[std::string(party)];
+  queue.kind = query.kind;
   const bool is_waiting = history_indexer_.is_awaiting_index(query.last_index);
   (is_waiting ? queue.waiting_queries : queue.ready_queries).push_back(std::move(query));
   if (++queued_query_count_ > max_queued_query_count) refuse_query();
@@ -63,15 +67,21 @@ void HistoryQueries::refuse_query() {
 }
 
 // One party leaves a quarter of the threads to the others, since its reads may all wait for an archive.
-HistoryQueries::PartyQueue* HistoryQueries::select_queue() {
+bool HistoryQueries::can_start_job(const PartyQueue& queue) {
   const size_t thread_count = runtime_.options.history.lookup_thread_count;
-  if (running_jobs_.size() >= thread_count) return nullptr;
+  if (queue.kind == QueryKind::lookup) return queue.running_job_count < thread_count - thread_count / 4;
+  return queue.running_job_count < max_party_feed_job_count &&
+         running_job_counts_[queue.kind] * feed_thread_divisor < thread_count;
+}
+
+HistoryQueries::PartyQueue* HistoryQueries::select_queue() {
+  if (running_jobs_.size() >= runtime_.options.history.lookup_thread_count) return nullptr;
   const auto get_rank = [](const PartyQueue& queue) {
     return std::pair(queue.running_job_count, queue.last_job_number);
   };
   PartyQueue* selected_queue = nullptr;
   for (auto& [party, queue] : queues_) {
-    if (queue.ready_queries.empty() || queue.running_job_count >= thread_count - thread_count / 4) continue;
+    if (queue.ready_queries.empty() || !can_start_job(queue)) continue;
     if (selected_queue == nullptr || get_rank(queue) < get_rank(*selected_queue)) selected_queue = &queue;
   }
   return selected_queue;
@@ -103,6 +113,7 @@ void HistoryQueries::start_job(PartyQueue& queue) {
   for (Query& query : *queries) query = is_backlogged ? pop_back(ready_queries) : pop_front(ready_queries);
   queued_query_count_ -= queries->size();
   ++queue.running_job_count;
+  ++running_job_counts_[queue.kind];
   queue.last_job_number = ++job_count_;
   const auto job = running_jobs_.insert(running_jobs_.end(), {runtime_.get_time(), queries});
   const History& history = history_;
@@ -114,6 +125,7 @@ void HistoryQueries::start_job(PartyQueue& queue) {
       const bool has_failed = job->queries == nullptr;
       running_jobs_.erase(job);
       --queue.running_job_count;
+      --running_job_counts_[queue.kind];
       if (has_failed) return;
       for (const Completion& completion : completions) completion();
     };

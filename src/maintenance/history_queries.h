@@ -11,6 +11,9 @@
 
 namespace lemark {
 
+// A page of a feed takes up to a thousand times the CPU time of a lookup, so feeds get few threads.
+enum class QueryKind : uint8_t { lookup, live_feed, feed_backlog };
+
 // Runs reads of the History on JobQueue::history. Their concurrency and their queues are bounded, so that
 // they leave threads for lagging peers, and cores for the write path. Each party has a queue, and the queues
 // take turns.
@@ -24,15 +27,16 @@ class HistoryQueries : public Component {
 
   // Calls `read_value` on another thread, once the history reaches the committed `last_index`, and passes
   // its result or its Error to `callback`. With full queues, `callback` may get Error(overloaded) at once.
+  // All queries of a party have one `kind`.
   template <typename Value>
   void run_query(std::string_view party, LogIndex last_index, std::function<Value(const History&)> read_value,
-                 Callback<Value> callback) {
+                 Callback<Value> callback, QueryKind kind = QueryKind::lookup) {
     auto run = [read_value = std::move(read_value), callback](const History& history) -> Completion {
       return [callback, result = capture_error([&] { return read_value(history); })]() mutable {
         callback(std::move(result));
       };
     };
-    enqueue_query(party, {last_index, std::move(run), std::move(callback), runtime_.get_time()});
+    enqueue_query(party, {last_index, std::move(run), std::move(callback), runtime_.get_time(), kind});
   }
 
   // True if a read of the local disk has exceeded its timeout, and a job has waited for `wait_duration`,
@@ -50,12 +54,14 @@ class HistoryQueries : public Component {
     std::function<Completion(const History&)> run;
     std::function<void(Error)> fail;
     Duration enqueue_time{};
+    QueryKind kind = QueryKind::lookup;
 
     Completion run_on(const History& history) const;
   };
   struct PartyQueue {
     std::deque<Query> waiting_queries;  // Until their last_index is indexed.
     std::deque<Query> ready_queries;
+    QueryKind kind = QueryKind::lookup;
     size_t running_job_count = 0;
     uint64_t last_job_number = 0;
 
@@ -69,6 +75,7 @@ class HistoryQueries : public Component {
   void enqueue_query(std::string_view party, Query query);
   // Removes the newest query of the longest queue, and fails it.
   void refuse_query();
+  bool can_start_job(const PartyQueue& queue);
   // Returns nullptr if no queue may start a job.
   PartyQueue* select_queue();
   void start_job(PartyQueue& queue);
@@ -80,6 +87,7 @@ class HistoryQueries : public Component {
   std::map<std::string, PartyQueue, std::less<>> queues_;
   size_t queued_query_count_ = 0;
   std::list<RunningJob> running_jobs_;  // Oldest first.
+  std::map<QueryKind, size_t> running_job_counts_;
   uint64_t job_count_ = 0;
 };
 

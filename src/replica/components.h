@@ -3,6 +3,7 @@
 #include "consensus/consensus.h"
 #include "history/history.h"
 #include "ledger/ledger.h"
+#include "maintenance/catalog_certifier.h"
 #include "maintenance/configuration_exchange.h"
 #include "maintenance/history_backfill.h"
 #include "maintenance/history_exchange.h"
@@ -143,8 +144,12 @@ struct ReplicaComponents final : LocalConditions {
                                  log_writer, history, frame_log, snapshotter};
   HistoryQueries history_queries{runtime, history, history_indexer};
   HistoryExchange history_exchange{runtime, consensus, messenger, history_queries};
-  HistoryBackfill history_backfill{runtime, configurations,  log_writer,
-                                   history, history_indexer, history_exchange};
+  SharedCatalog shared_catalog{history, history_indexer.get_archive_verifier()};
+  CatalogAdopter catalog_adopter{runtime, configurations, messenger, history, shared_catalog};
+  CatalogCertifier catalog_certifier{runtime, configurations, messenger,
+                                     signer,  shared_catalog, catalog_adopter};
+  HistoryBackfill history_backfill{runtime,         configurations,   log_writer,     history,
+                                   history_indexer, history_exchange, catalog_adopter};
   LogReplay log_replay{runtime,   ledger,     consensus, signatures,   log,
                        certifier, log_writer, frame_log, replay_check, snapshotter};
 

@@ -55,7 +55,8 @@ void Replica::handle_message(ReplicaId sender, const SharedBytes& message) {
                            components.frame_assembler, components.proposer, components.group_inbox,
                            components.configuration_exchange, components.snapshotter,
                            components.snapshot_sender, components.snapshot_fetcher,
-                           components.history_exchange, components.intake, components.forwarding_inbox);
+                           components.history_exchange, components.catalog_adopter,
+                           components.catalog_certifier, components.intake, components.forwarding_inbox);
         },
         decoded);
   });

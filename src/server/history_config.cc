@@ -158,7 +158,7 @@ void adopt_configured_archive(const ReplicaOptions& options, const std::string& 
         get_posix_file_system(), options.signer_directory,
         std::make_shared<const ConfigurationHistory>(
             options.configuration_history.value_or(ConfigurationHistory(options.genesis))),
-        options.id, archives, std::uniform_int_distribution<uint64_t>()(random_device));
+        options.id, archives, 1, std::uniform_int_distribution<uint64_t>()(random_device));
     const std::string failure = describe_failure([&] { registry.adopt_archive(*archive); });
     if (!failure.empty()) throw_error(ErrorCode::unavailable, "archive {}: {}", location, failure);
     return;

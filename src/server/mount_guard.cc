@@ -2,8 +2,9 @@
 
 #include <sys/stat.h>
 
+#include "archive/forwarding_archive.h"
 #include "common/error.h"
-#include "history/manifest.h"
+#include "history/archive_registry.h"
 
 namespace lemark {
 namespace {
@@ -15,38 +16,26 @@ bool is_same_file_system(const std::filesystem::path& left, const std::filesyste
          left_status.st_dev == right_status.st_dev;
 }
 
-class MountGuard final : public Archive {
+class MountGuard final : public ForwardingArchive {
  public:
   MountGuard(std::shared_ptr<Archive> archive, std::filesystem::path data_directory)
-      : archive_(std::move(archive)), data_directory_(std::move(data_directory)) {}
-
-  std::string get_location() const override { return archive_->get_location(); }
+      : ForwardingArchive(std::move(archive)), data_directory_(std::move(data_directory)) {}
 
   void write_object(const std::string& name, ByteView content) override {
-    if (is_local() && archive_->list_objects("identity").empty() &&
-        archive_->list_objects(format_archive_directory(0)).empty()) {
+    const std::filesystem::path root = get_location();
+    if ((is_same_file_system(root, "/") || is_same_file_system(root, data_directory_)) &&
+        list_objects(archive_marker_directory).empty() && list_objects(format_archive_directory(0)).empty()) {
       throw_error(ErrorCode::unavailable,
                   "it is empty and on the file system of / or of data_directory, so its volume is probably "
                   "unmounted; to use that file system, set history.allow_local_archives");
     }
-    archive_->write_object(name, content);
-  }
-  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
-    return archive_->read_range(name, offset, max_bytes);
-  }
-  Bytes read_back_object(const std::string& name, size_t max_bytes) override {
-    return archive_->read_back_object(name, max_bytes);
-  }
-  std::vector<std::string> list_objects(const std::string& directory) override {
-    return archive_->list_objects(directory);
+    if (name.starts_with(archive_claim_directory) && is_same_file_system(root, root / "..")) {
+      throw_unknown_archive(*this, "it is empty and not the root of a file system");
+    }
+    ForwardingArchive::write_object(name, content);
   }
 
  private:
-  bool is_local() const {
-    return is_same_file_system(get_location(), "/") || is_same_file_system(get_location(), data_directory_);
-  }
-
-  std::shared_ptr<Archive> archive_;
   std::filesystem::path data_directory_;
 };
 

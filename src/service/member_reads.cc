@@ -1,53 +1,23 @@
 #include "service/member_reads.h"
 
+#include "history/feed_scan.h"
+
 namespace lemark {
 namespace {
 
-// Returns the parts of `segment` that may hold entries of the feed, in increasing order.
-std::vector<IndexRange> find_candidate_ranges(SegmentReader& segment, const WatchQuery& query) {
-  if (query.account.empty()) return {segment.get_range()};
-  return segment.find_key_ranges(compute_account_key(query.account, query.currency));
-}
+// A feed that is further behind the commit index is catching up.
+constexpr uint64_t max_live_lag_entry_count = 8192;
 
-// Appends the receipts of the feed's entries within `scope` to `ranges`. Returns the last index that the scan
-// covers. Each range is read as soon as it ends, while its block is still the one that `segment` caches.
-LogIndex read_feed_entries(SegmentReader& segment, const WatchQuery& query, IndexRange scope,
-                           std::vector<ReceiptRange>& ranges) {
-  std::optional<IndexRange> open_range;
-  const auto close_range = [&] {
-    if (open_range) ranges.push_back(segment.read_receipts(*std::exchange(open_range, std::nullopt)));
-  };
-  uint64_t scanned_count = 0;
-  uint32_t match_count = 0;
-  for (const IndexRange candidates : find_candidate_ranges(segment, query)) {
-    if (open_range && open_range->last_index + 1 != candidates.first_index) close_range();
-    const LogIndex last_index = std::min(scope.last_index, candidates.last_index);
-    for (LogIndex index = std::max(scope.first_index, candidates.first_index); index <= last_index; ++index) {
-      if (is_in_feed(query, parse_leaf(segment.read_leaf(index)))) {
-        open_range = {open_range ? open_range->first_index : index, index};
-        ++match_count;
-      } else {
-        close_range();
-      }
-      if (++scanned_count == max_page_scanned_entry_count || match_count == query.max_count ||
-          ranges.size() >= max_page_range_count) {
-        close_range();
-        return index;
-      }
-    }
-  }
-  close_range();
-  return scope.last_index;
-}
-
-// Scans from the query's cursor to at most `commit_index`, within one segment.
-WatchAnswer scan_feed(const History& history, const WatchQuery& query, LogIndex commit_index) {
-  const auto segment = history.open_segment(*query.cursor + 1);
-  const IndexRange scope{*query.cursor + 1, std::min({commit_index, query.last_index.value_or(commit_index),
-                                                      segment->get_range().last_index})};
-  WatchAnswer answer{.commit_index = commit_index};
-  answer.next_cursor = read_feed_entries(*segment, query, scope, answer.ranges);
-  return answer;
+WatchAnswer read_feed_page(const History& history, const WatchQuery& query, LogIndex commit_index) {
+  FeedPage page = scan_feed(
+      history, {.member = query.member,
+                .account = query.account,
+                .currency = query.currency,
+                .range = {*query.cursor + 1, std::min(commit_index, query.last_index.value_or(commit_index))},
+                .is_match = [&](const Leaf& leaf) { return is_in_feed(query, leaf); },
+                .max_match_count = query.max_count,
+                .max_range_count = max_page_range_count});
+  return {std::move(page.ranges), page.last_index, commit_index};
 }
 
 }  // namespace
@@ -101,16 +71,19 @@ void MemberReads::advance_watch(Watch watch) {
     const LogIndex cursor = *watch.query.cursor;
     return finish_scan(std::move(watch), {.next_cursor = cursor, .commit_index = cursor});
   }
+  const bool is_live = commit_index - *watch.query.cursor <= max_live_lag_entry_count;
   // A member's feed does not wait behind its lookups of old references.
-  history_queries_.run_query<WatchAnswer>(
-      "feed of " + watch.query.member, commit_index,
-      [query = watch.query, commit_index](const History& history) {
-        return scan_feed(history, query, commit_index);
-      },
-      [this, watch](Result<WatchAnswer> result) {
-        if (const auto* error = std::get_if<Error>(&result)) return watch.callback(*error);
-        finish_scan(watch, std::get<WatchAnswer>(std::move(result)));
-      });
+  history_queries_.run_query<WatchAnswer>((is_live ? "feed of " : "backlog of ") + watch.query.member,
+                                          commit_index,
+                                          [query = watch.query, commit_index](const History& history) {
+                                            return read_feed_page(history, query, commit_index);
+                                          },
+                                          [this, watch](Result<WatchAnswer> result) {
+                                            if (const auto* error = std::get_if<Error>(&result))
+                                              return watch.callback(*error);
+                                            finish_scan(watch, std::get<WatchAnswer>(std::move(result)));
+                                          },
+                                          is_live ? QueryKind::live_feed : QueryKind::feed_backlog);
 }
 
 void MemberReads::finish_scan(Watch watch, WatchAnswer answer) {

@@ -8,6 +8,7 @@
 #include "receipt/merkle.h"
 #include "trace/event.h"
 #include "wire/block.h"
+#include "wire/catalog_messages.h"
 #include "wire/election.h"
 #include "wire/placement_messages.h"
 #include "wire/snapshot_messages.h"
@@ -370,7 +371,8 @@ using PeerMessage =
                  SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
                  HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
                  Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
-                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice>;
+                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
+                 CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature>;
 
 struct Envelope {
   Stamp stamp;

@@ -3,13 +3,16 @@
 import base64
 import hashlib
 import itertools
+import json
 import re
 import threading
 import urllib.parse
+from datetime import datetime, timezone
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
+from lemark import Transfer
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
@@ -61,6 +64,7 @@ class RequestHandler(BaseHTTPRequestHandler):
             keys = sorted(key for key in list(objects) if key.startswith(prefix))
             contents = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys)
             return 200, f"<ListBucketResult>{contents}</ListBucketResult>".encode()
+        self.server.read_keys.append(key)
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
         return (
             (206, objects[key][first : last + 1])
@@ -88,6 +92,7 @@ class RequestHandler(BaseHTTPRequestHandler):
 def s3_mock():
     with ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as server:
         server.objects, server.counters, server.token = {}, {}, "first-token"
+        server.read_keys = []
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever).start()
         yield server
@@ -137,17 +142,9 @@ def test_temporary_credentials_are_reloaded_on_a_locked_and_throttled_bucket(
 
 def test_one_bucket_under_two_names_counts_once(s3_mock, start_cluster, monkeypatch):
     """The credentials come from the environment."""
-    for name, value in {
-        "ACCESS_KEY_ID": "id",
-        "SECRET_ACCESS_KEY": "s",
-        "SESSION_TOKEN": s3_mock.token,
-    }.items():
-        monkeypatch.setenv(f"AWS_{name}", value)
-    archives = [
-        {"url": f"{s3_mock.url}/{bucket}/ledger"} for bucket in ("bucket", "alias")
-    ]
-    cluster = start_cluster(
-        format_archives_option(*archives), replicas=1, settings=SMALL_HISTORY
+    paths = ("bucket/ledger", "alias/ledger")
+    cluster = start_s3_cluster(
+        s3_mock, start_cluster, monkeypatch, paths=paths, replicas=1, settings=SMALL_HISTORY
     )
     submit_history(cluster.connect_client("bank01"), "old")
     wait_until(
@@ -156,3 +153,42 @@ def test_one_bucket_under_two_names_counts_once(s3_mock, start_cluster, monkeypa
     )
     assert any(key.endswith(".frames") for key in list(s3_mock.objects))
     assert get_history_metric(cluster, "r0", "evicted_segments") == 0
+
+
+def start_s3_cluster(s3_mock, start_cluster, monkeypatch, **options):
+    credentials = {"ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "s", "SESSION_TOKEN": s3_mock.token}
+    for name, value in credentials.items():
+        monkeypatch.setenv(f"AWS_{name}", value)
+    archives = [{"url": f"{s3_mock.url}/{path}"} for path in options.pop("paths", ("bucket/a", "bucket/b"))]
+    return start_cluster(format_archives_option(*archives), **options)
+
+
+def test_mistyped_empty_bucket_is_no_copy(s3_mock, start_cluster, monkeypatch):
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, settings=SMALL_HISTORY)
+    cluster.stop_replica("r2")
+    config_path = cluster.get_config_path("r2")
+    config_path.write_text(config_path.read_text().replace("bucket/b", "bucket/mistyped"))
+    cluster.start_replica("r2")
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    wait_until_evicted(cluster, "r0", "r1")
+    assert get_history_metric(cluster, "r2", "evicted_segments") == 0
+    assert {key.split("/")[1] for key in list(s3_mock.objects) if key.startswith("mistyped/")} == {"claims"}
+
+
+def test_feed_reads_a_few_objects_per_archived_segment(s3_mock, start_cluster, monkeypatch):
+    settings = SMALL_HISTORY | {"history.segment_entry_count": 2048, "history.scrub_interval_ms": 3_600_000}
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=settings)
+    client, now = cluster.connect_client("bank01"), datetime.now(timezone.utc)
+    transfers = [
+        Transfer(f"r{number}", "bank01", "bank02" if number % 40 else "bank03", 1, "EUR", now)
+        for number in range(9000)
+    ]
+    for offset in range(0, len(transfers), 500):
+        client.submit_transfers(transfers[offset : offset + 500])
+    wait_until_evicted(cluster)
+    for member, expected in (("bank03", transfers[::40]), ("bank04", [])):
+        s3_mock.read_keys.clear()
+        output = cluster.run_command("watch", "--member", member, "--no-follow", "--json").stdout
+        references = [json.loads(line)["reference"] for line in output.splitlines()]
+        assert sorted(references) == sorted(transfer.reference for transfer in expected)
+        assert 0 < len(s3_mock.read_keys) <= 6 * get_history_metric(cluster, "r0", "segments")

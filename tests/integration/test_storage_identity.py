@@ -197,6 +197,16 @@ def test_founding_replica_does_not_take_an_empty_mount_point_for_an_archive(
         for archive in archives:
             archive.rmdir()
             archive.symlink_to(tempfile.mkdtemp(dir=volume))
+        # These may be the empty mount points of volumes below a third file system.
+        def count_failures():
+            return cluster.get_metric("r0", "lemark_events_total", event="archive_step_failed")
+
+        initial_count = count_failures()
+        wait_until(lambda: count_failures() > initial_count + 3, "r0 refuses the new directories")
+        assert get_history_metric(cluster, "r0", "evicted_segments") == 0
+        assert not read_files(archives[0]) and not read_files(archives[1])
+        for archive in archives:
+            run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archive)
         wait_until_evicted(cluster)
         check_receipts(cluster, "r0", history)
         cluster.stop_all()

@@ -6,6 +6,8 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_request_count = 7;
+// A page ends with its segment, unless it is empty.
+constexpr uint64_t max_request_entry_count = 262'144;
 
 // The number of ledger entries that would fill three quarters of a page, at the density of `page`.
 uint64_t estimate_entries_per_page(const TransferPage& page, uint64_t scanned_count) {
@@ -14,7 +16,7 @@ uint64_t estimate_entries_per_page(const TransferPage& page, uint64_t scanned_co
   });
   const double fill_ratio = std::max({static_cast<double>(page.receipts.size()) / max_page_transfer_count,
                                       static_cast<double>(range_count) / max_page_range_count,
-                                      static_cast<double>(scanned_count + 1) / max_page_scanned_entry_count});
+                                      static_cast<double>(scanned_count + 1) / max_request_entry_count});
   return std::max<uint64_t>(max_page_range_count,
                             static_cast<uint64_t>(0.75 * static_cast<double>(scanned_count) / fill_ratio));
 }

@@ -1,7 +1,7 @@
 // Sealing, archiving and backfill under a full disk, crashes and a lying peer.
 
 #include "common/codec.h"
-#include "history/manifest.h"
+#include "history/certified_catalog.h"
 #include "scenario/scripts/script.h"
 
 namespace lemark::simulation {
@@ -84,6 +84,39 @@ LEMARK_SCENARIO(crash_at_any_step_of_seal_and_eviction, 60) {
   }
   script.run_for(2s);
   LEMARK_REQUIRE(!script.get_host(0).is_running());
+}
+
+// r0 first offers a catalog whose segments have no creation times, so that searches would skip them.
+LEMARK_SCENARIO(lagging_replica_adopts_only_a_certified_catalog, 4) {
+  HistoryOptions& options = script.get_options().replica.history;
+  options.local_retention_bytes = 0;
+  options.catalog_page_entry_count = 4;
+  options.scrub_interval = 200ms;
+  start_cluster(script, true);
+  const EntryId id = script.commit_transfer();
+  script.crash_replicas(make_set({2}));
+  commit_batches(script, 120);
+  script.run_for(10s);
+  script.drop_messages<FrameDelivery, SnapshotOffer>(all_replicas, make_set({2}));
+  script.hold_messages<CatalogOffer>(make_set({0}));
+  script.drop_messages<CatalogOffer>(make_set({1}));
+  script.start_processes(make_set({2}));
+  const auto offer =
+      std::get<CatalogOffer>(decode_envelope(script.wait_for_held_packets().at(0).bytes).message);
+  CertifiedCatalog catalog = parse_certified_catalog(offer.tail.get_view());
+  for (CatalogEntry& entry : catalog.root.segments) entry.record.created_at = {};
+  script.forge_message(0, 2, CatalogOffer{SharedBytes(encode_certified_catalog(catalog))});
+  script.wait_until([&] { return script.get_counter("rejected_catalog_offer_bad_signature") > 0; });
+
+  script.clear_message_rules();
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.wait_until([&] { return script.get_counter("snapshot_installed") > 0; });
+  script.clear_message_rules();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_status(2).history.sealed_segment_count > 30);
+  script.wait_until([&] { return script.get_counter("catalog_adopted") > 0; });
+  LEMARK_REQUIRE(script.get_counter("segment_backfilled") <= 2);
+  LEMARK_REQUIRE(script.read_status(2, id) == TransferStatus::committed);
 }
 
 // r0 answers with frames that differ from the committed ones only in their ledger time.

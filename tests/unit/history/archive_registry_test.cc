@@ -68,6 +68,7 @@ class ArchiveRegistryTest : public testing::Test {
             std::make_shared<const ConfigurationHistory>(make_test_genesis(3, 4)),
             0,
             replica_.options.archives,
+            1,
             1};
   }
 
@@ -90,6 +91,33 @@ TEST_F(ArchiveRegistryTest, VolumeThatIsUnmountedDuringAnUploadIsNotCounted) {
   replica_.options.archives[1] = archive;
   restart_replica();
   expect_refusal("identity marker");
+}
+
+TEST_F(ArchiveRegistryTest, EmptyLocationThatReplacesAnArchiveIsRefused) {
+  file_system_.create_directories("/mistyped");
+  replica_.options.archives[1] = make_directory_archive(file_system_, "/mistyped", "r0");
+  restart_replica();
+  expect_refusal("adopt-archive /mistyped");
+  EXPECT_THAT(file_system_.copy_directory("/mistyped").files, IsEmpty());
+}
+
+TEST_F(ArchiveRegistryTest, NewArchiveCountsOnlyOnceAMajorityHasReachedIt) {
+  const Catalog catalog(file_system_, "/empty-catalog", {}, 8);
+  const auto verify_location = [&](ReplicaId replica, const std::string& root) {
+    const std::string signer_directory = "/signer-" + format_replica_name(replica);
+    for (const std::string& path : {root, signer_directory}) file_system_.create_directories(path);
+    const auto archive = make_directory_archive(file_system_, root, "writer");
+    ArchiveRegistry(file_system_, signer_directory,
+                    std::make_shared<const ConfigurationHistory>(get_chain().genesis), replica, {archive}, 2,
+                    1)
+        .verify_archive(*archive, catalog);
+  };
+  EXPECT_ERROR(verify_location(0, "/mistyped"), unavailable, "only 1 of the required 2");
+  EXPECT_ERROR(verify_location(1, "/shared"), unavailable, "only 1 of the required 2");
+  verify_location(2, "/shared");
+  verify_location(1, "/shared");
+  EXPECT_ERROR(verify_location(0, "/mistyped"), unavailable, "only 1 of the required 2");
+  verify_location(0, "/shared");
 }
 
 TEST_F(ArchiveRegistryTest, SwappedVolumesAreReadButNotCounted) {

@@ -129,6 +129,50 @@ TEST_F(ArchiverTest, ReplicasShareArchivedFramesAndIndexes) {
   EXPECT_EQ(replica_.list_files("/archive0", "").size(), object_count);
 }
 
+// Returns the bytes of indexes and frames that one of seven replicas reads until it has evicted everything.
+uint64_t evict_as_replica(SimulatedFileSystem& file_system, size_t replica_index) {
+  static const TestChain chain(12, 1000);
+  TestReplica replica(file_system, chain, 4096, 2, fmt::format("/data{}", replica_index));
+  replica.rotation = {replica_index, 7};
+  const auto counts = count_archive_reads(replica);
+  replica.restart();
+  replica.commit_from(1);
+  replica.seal_segments();
+  replica.archive_segments(UINT64_MAX);
+  EXPECT_EQ(replica.archive_segments(0), "");
+  EXPECT_EQ(replica.get_totals().resident_bytes, 0);
+  return counts->content_bytes;
+}
+
+TEST(SharedCheckTest, SevenReplicasReadEachArchiveAboutTwice) {
+  SimulatedFileSystem file_system(1);
+  uint64_t read_bytes = 0;
+  for (size_t index = 0; index < 7; ++index) read_bytes += evict_as_replica(file_system, index);
+  uint64_t stored_bytes = 0;
+  for (const auto& [path, image] : file_system.copy_directory("/archive0").files) {
+    if (path.extension() == ".index" || path.extension() == ".frames")
+      stored_bytes += 2 * read_file(file_system, "/archive0" / path).size();
+  }
+  EXPECT_GE(read_bytes, 2 * stored_bytes);
+  EXPECT_LT(read_bytes, 3 * stored_bytes);
+}
+
+TEST(SharedCheckTest, NoteDoesNotHideAMissingOrTruncatedObject) {
+  SimulatedFileSystem file_system(1);
+  evict_as_replica(file_system, 0);
+  const DirectoryImage expected = file_system.copy_directory("/archive0");
+  for (const auto& [path, image] : expected.files) {
+    if (path.extension() == ".index") file_system.remove_file("/archive0" / path);
+    if (path.extension() == ".frames")
+      file_system.open_file("/archive0" / path, OpenMode::read_write)->truncate_to(9);
+  }
+  evict_as_replica(file_system, 1);
+  for (const auto& [path, image] : expected.files) {
+    if (!path.has_extension()) continue;
+    EXPECT_EQ(read_file(file_system, "/archive0" / path), read_file(file_system, "/archive1" / path));
+  }
+}
+
 // Seal, upload, read back, delete and repair, with a fault at any call.
 struct LifecycleScenario {
   explicit LifecycleScenario(SimulatedFileSystem& disk) : replica(disk, get_chain(), 64, 2) {

@@ -51,6 +51,33 @@ ReferenceSearch make_search(size_t transfer_number) {
   return {"bank01", fmt::format("r{}", transfer_number)};
 }
 
+std::shared_ptr<ReadCounts> count_archive_reads(TestReplica& replica) {
+  struct CountingArchive final : ForwardingArchive {
+    using ForwardingArchive::ForwardingArchive;
+
+    Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
+      return count_read(name, ForwardingArchive::read_range(name, offset, max_bytes));
+    }
+    Bytes read_back_object(const std::string& name, size_t max_bytes) override {
+      return count_read(name, ForwardingArchive::read_back_object(name, max_bytes));
+    }
+    Bytes count_read(const std::string& name, Bytes content) const {
+      ++counts->read_count;
+      if (name.ends_with(".index") || name.ends_with(".frames")) counts->content_bytes += content.size();
+      return content;
+    }
+
+    std::shared_ptr<ReadCounts> counts;
+  };
+  auto counts = std::make_shared<ReadCounts>();
+  for (std::shared_ptr<Archive>& archive : replica.options.archives) {
+    const auto counting_archive = std::make_shared<CountingArchive>(archive);
+    counting_archive->counts = counts;
+    archive = counting_archive;
+  }
+  return counts;
+}
+
 TestReplica::TestReplica(SimulatedFileSystem& disk, const TestChain& source_chain,
                          uint64_t segment_entry_count, size_t archive_count, std::string data_directory)
     : file_system(disk),
@@ -75,7 +102,8 @@ void TestReplica::restart() {
   const std::string signer_directory = directory.string() + "-signer";
   file_system.create_directories(signer_directory);
   registry.emplace(file_system, signer_directory, std::make_shared<const ConfigurationHistory>(chain.genesis),
-                   0, options.archives, std::hash<std::string>()(signer_directory) + (++start_count << 32));
+                   0, options.archives, 1,
+                   std::hash<std::string>()(signer_directory) + (++start_count << 32));
 }
 
 void TestReplica::commit_from(LogIndex first_index) {
@@ -100,19 +128,40 @@ void TestReplica::seal_segments() {
   while (history->get_closed_segment_count() > 0) history->seal_segment();
 }
 
+void TestReplica::remove_key_entries(const std::function<bool(uint64_t)>& is_removed) {
+  SegmentStore& store = history->get_store();
+  for (uint64_t position = 0; const auto record = store.get_catalog().find_record_at(position); ++position) {
+    EncodedSegment segment{store.read_manifest(*record),
+                           store.read_local_object(*record, nullptr, ObjectKind::index).content};
+    std::vector<uint64_t> entries = store.read_key_entries(*record, segment.manifest, 0, UINT64_MAX);
+    std::erase_if(entries, is_removed);
+    segment.index_object.resize(segment.manifest.buckets.front().offset);
+    append_key_table(entries, segment);
+    store.add_segment(segment,
+                      store.read_local_object(*record, &segment.manifest, ObjectKind::frames).content);
+  }
+}
+
+void TestReplica::remove_member_index() {
+  const std::set keys{compute_member_key("bank01"), compute_member_key("bank02"),
+                      compute_member_key("bank03")};
+  remove_key_entries([&](uint64_t entry) {
+    return (entry & key_value_mask) == key_value_mask || keys.contains(entry & ~key_value_mask);
+  });
+}
+
 std::string TestReplica::archive_segments(uint64_t local_retention_bytes, bool is_disk_low) {
   HistoryMaintenance archiver(*history, *registry, local_retention_bytes, 0);
   ArchiverStep step{.has_progressed = true};
-  while (step.has_progressed) step = archiver.run_step(is_disk_low);
+  while (step.has_progressed) step = archiver.run_step(is_disk_low, rotation);
   log->remove_files_below(archiver.get_first_resident_index());
   return step.error;
 }
 
+ArchiveVerifier TestReplica::bind_verifier() { return bind_archive_verifier(*history, *registry); }
+
 uint64_t TestReplica::scrub_all_segments() {
-  const auto verify_archive = [this](Archive& archive) {
-    registry->verify_archive(archive, history->get_store().get_catalog());
-  };
-  Archiver archiver(history->get_store(), verify_archive, UINT64_MAX, 0);
+  Archiver archiver(history->get_store(), bind_verifier(), UINT64_MAX, 0);
   uint64_t repaired_count = 0;
   for (uint64_t count = get_totals().segment_count; count > 0; --count) {
     repaired_count += archiver.scrub_segment().repaired_copy_count;
@@ -151,7 +200,8 @@ std::vector<std::filesystem::path> TestReplica::list_files(const std::string& ro
                                                            std::string_view suffix) const {
   std::vector<std::filesystem::path> paths;
   for (const auto& [path, image] : file_system.copy_directory(root).files) {
-    if (path.string().ends_with(suffix) && path.parent_path() != "identity") paths.push_back(root / path);
+    if (path.string().ends_with(suffix) && (path.has_extension() || !root.starts_with("/archive")))
+      paths.push_back(root / path);
   }
   return paths;
 }

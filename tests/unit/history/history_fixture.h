@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/forwarding_archive.h"
 #include "history/maintenance.h"
 #include "history/rebuild.h"
 #include "io/simulated_file_system.h"
@@ -35,6 +36,10 @@ struct TestReplica {
   // Writes the frames from `first_index` on to the log, and adds those that are not sealed to the history.
   void commit_from(LogIndex first_index);
   void seal_segments();
+  // Rewrites every local segment without the key table entries for which `is_removed` is true.
+  void remove_key_entries(const std::function<bool(uint64_t)>& is_removed);
+  // Gives every local segment the format of release 1.0.0.
+  void remove_member_index();
   // Runs archiver steps until one makes no progress, removes log segments, and returns the last error.
   std::string archive_segments(uint64_t local_retention_bytes, bool is_disk_low = false);
   // Returns the number of repaired copies.
@@ -42,8 +47,9 @@ struct TestReplica {
   void rebuild_range(HistorySource& source, IndexRange range, bool is_in_log = false);
   // Expects the receipt, the reference lookup and the frame of every `stride`th transfer.
   void expect_complete_history(size_t stride = 1) const;
+  ArchiveVerifier bind_verifier();
   CatalogTotals get_totals() const { return history->get_store().get_catalog().get_totals(); }
-  // Returns the paths under `directory` that end with `suffix`, in order, without identity markers.
+  // Returns the paths under `directory` that end with `suffix`, in order, without markers, claims and notes.
   std::vector<std::filesystem::path> list_files(const std::string& directory, std::string_view suffix) const;
 
   SimulatedFileSystem& file_system;
@@ -53,32 +59,18 @@ struct TestReplica {
   std::optional<LogStore> log;
   std::optional<History> history;
   std::optional<ArchiveRegistry> registry;
+  CheckRotation rotation;
   uint64_t start_count = 0;
   LogIndex last_logged_index = 0;
 };
 
-// The base of archives that change or observe some calls.
-class ForwardingArchive : public Archive {
- public:
-  explicit ForwardingArchive(std::shared_ptr<Archive> archive) : archive_(std::move(archive)) {}
-
-  std::string get_location() const override { return archive_->get_location(); }
-  void write_object(const std::string& name, ByteView content) override {
-    archive_->write_object(name, content);
-  }
-  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
-    return archive_->read_range(name, offset, max_bytes);
-  }
-  Bytes read_back_object(const std::string& name, size_t max_bytes) override {
-    return archive_->read_back_object(name, max_bytes);
-  }
-  std::vector<std::string> list_objects(const std::string& directory) override {
-    return archive_->list_objects(directory);
-  }
-
- private:
-  std::shared_ptr<Archive> archive_;
+struct ReadCounts {
+  uint64_t read_count = 0;
+  uint64_t content_bytes = 0;  // Of indexes and frames.
 };
+
+// Counts the reads of the replica's archives from its next restart on.
+std::shared_ptr<ReadCounts> count_archive_reads(TestReplica& replica);
 
 ReferenceSearch make_search(size_t transfer_number);
 

@@ -95,6 +95,20 @@ TEST_F(RebuildTest, RebuildsADeletedHistoryDirectoryFromTheLog) {
   peer_.expect_complete_history();
 }
 
+TEST_F(RebuildTest, LogAfterTheLastArchivedSegmentBecomesSegmentsOfTheUsualSize) {
+  TestReplica uploader(file_system_, get_chain(), 32, 2, "/uploader");
+  uploader.commit_from(1);
+  uploader.history->seal_segment();
+  uploader.archive_segments(0);
+  file_system_.remove_directory("/uploader/history");
+  uploader.restart();
+  uploader.commit_from(get_chain().get_last_index() + 1);
+  uploader.rebuild_range(*make_archive_source(*uploader.history, *uploader.options.archives[0], 0),
+                         {1, get_chain().get_last_index()});
+  EXPECT_EQ(uploader.get_totals().segment_count, peer_.get_totals().segment_count + 1);
+  uploader.expect_complete_history();
+}
+
 TEST_F(RebuildTest, RejectsAWrongFrontierOrFrame) {
   for (const LogIndex edited_index : {0, 1}) {
     LyingSource source(*peer_.history, edited_index);

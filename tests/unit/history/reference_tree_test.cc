@@ -11,17 +11,6 @@ const TestChain& get_chain() {
   return chain;
 }
 
-struct CountingArchive final : ForwardingArchive {
-  using ForwardingArchive::ForwardingArchive;
-
-  Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
-    ++read_count;
-    return ForwardingArchive::read_range(name, offset, max_bytes);
-  }
-
-  size_t read_count = 0;
-};
-
 class ReferenceTreeTest : public testing::Test {
  protected:
   ReferenceTreeTest() {
@@ -64,8 +53,7 @@ TEST_F(ReferenceTreeTest, NarrowsASearchToOneBlockAlsoFromArchives) {
 }
 
 TEST_F(ReferenceTreeTest, SearchByDateReadsAtMostTwoTablesAndOneSegment) {
-  const auto archive = std::make_shared<CountingArchive>(replica_.options.archives[0]);
-  replica_.options.archives[0] = archive;
+  const auto counts = count_archive_reads(replica_);
   replica_.restart();
   replica_.commit_from(1);
   replica_.archive_segments(0);
@@ -73,10 +61,10 @@ TEST_F(ReferenceTreeTest, SearchByDateReadsAtMostTwoTablesAndOneSegment) {
     ReferenceSearch search = make_search(number);
     search.created_at = {1, UINT64_MAX};
     ASSERT_TRUE(replica_.history->find_reference(search));  // It loads the manifests.
-    archive->read_count = 0;
+    counts->read_count = 0;
     ASSERT_EQ(replica_.history->find_reference(search)->first_index, get_chain().transfer_indexes[number]);
     // Two buckets, and a page and a block. The proof can need two more blocks, and then the first again.
-    ASSERT_LE(archive->read_count, 7) << number;
+    ASSERT_LE(counts->read_count, 7) << number;
   }
 }
 

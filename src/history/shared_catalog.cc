@@ -1,0 +1,259 @@
+#include "history/shared_catalog.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+#include "history/rebuild.h"
+
+namespace lemark {
+namespace {
+
+std::string format_manifest_name(const SegmentRecord& record) {
+  return format_object_name(record.range, ObjectKind::manifest, record.manifest.digest);
+}
+
+void verify_copy(Archive& archive, const std::string& name, const Extent& extent) {
+  verify_extent(archive.read_back_object(name, extent.size + 1), extent);
+}
+
+// Returns the first record that ends at or after `index`, as a shared catalog has it, if it is archived.
+std::optional<SegmentRecord> find_archived_record(const SegmentStore& store, LogIndex index) {
+  std::optional<SegmentRecord> record = store.get_catalog().find_record_from(index);
+  if (!record || record->state == SegmentState::local) return std::nullopt;
+  record->state = SegmentState::evicted;
+  return record;
+}
+
+SegmentRebuild rebuild_segment(const History& history, IndexRange range) {
+  const auto source = make_history_source(history);
+  SegmentRebuild rebuild(source->find_segment_start({range.first_index, range.first_index}), range.last_index,
+                         true);
+  while (!rebuild.is_complete()) rebuild.add_frames(source->read_frames(rebuild.get_next_index()));
+  return rebuild;
+}
+
+// Gives the trusted `manifest` the closing certificate of `proposed`, with the nodes that link it to that
+// root.
+void replace_certificate(SegmentManifest& manifest, const SegmentManifest& proposed) {
+  const uint64_t end_index = manifest.range.last_index + 1;
+  const Checkpoint& checkpoint = proposed.certificate.checkpoint;
+  const auto read_closing_node = [&](unsigned level, uint64_t position) {
+    const Digest* node = find_tree_node(proposed.nodes, level, position);
+    return node != nullptr ? *node : Digest{};
+  };
+  std::erase_if(manifest.nodes,
+                [&](const TreeNode& node) { return node.position << node.level >= end_index; });
+  append_covering_nodes(read_closing_node, end_index, checkpoint.get_tree_size(), manifest.nodes);
+  std::ranges::sort(manifest.nodes);
+  manifest.certificate = proposed.certificate;
+  const NodeReader read_node = [&](unsigned level, uint64_t position) {
+    if (const Digest* node = find_tree_node(manifest.nodes, level, position)) return *node;
+    return hash_node(read_node(level - 1, 2 * position), read_node(level - 1, 2 * position + 1));
+  };
+  if (checkpoint.get_tree_size() < end_index ||
+      compute_root(read_node, checkpoint.get_tree_size()) != checkpoint.root) {
+    throw_error(ErrorCode::bad_signature, "segment {} does not hash to its closing certificate",
+                manifest.range.first_index);
+  }
+}
+
+}  // namespace
+
+std::optional<CatalogExtension> SharedCatalog::build_extension(const CatalogRoot& base,
+                                                               uint64_t configuration_number) const {
+  ReferenceTree& tree = history_.get_reference_tree();
+  CatalogExtension extension{.configuration_number = configuration_number,
+                             .table_format_id = tree.get_format_id()};
+  for (LogIndex index = base.get_last_index() + 1; extension.segments.size() < max_extension_record_count;) {
+    const auto record = find_archived_record(history_.get_store(), index);
+    if (!record || record->range.first_index != index) break;
+    index = extension.segments.emplace_back(*record).range.last_index + 1;
+  }
+  // Tables follow once a segment has brought their format into the catalog.
+  for (LogIndex index = 1; base.table_format_id == extension.table_format_id &&
+                           extension.tables.size() < max_extension_record_count;) {
+    if (const auto entry = find_entry_from(base.tables, index);
+        entry != base.tables.end() && entry->record.range.contains_index(index)) {
+      index = entry->record.range.last_index + 1;
+      continue;
+    }
+    const auto record = find_archived_record(tree.get_store(), index);
+    if (!record) break;
+    if (std::exchange(index, record->range.first_index) != record->range.first_index) continue;
+    extension.tables.push_back(*record);
+    ++index;
+  }
+  if (extension.segments.empty() && extension.tables.empty()) return std::nullopt;
+  return extension;
+}
+
+CatalogRoot SharedCatalog::apply_extension(CatalogRoot base, const CatalogExtension& extension,
+                                           const ConfigurationHistory& configurations) const {
+  if (extension.table_format_id != history_.get_reference_tree().get_format_id()) {
+    throw_error(ErrorCode::unavailable, "the proposer has another history.segment_entry_count");
+  }
+  // A majority must be able to continue the catalog, so it ends only where their own segments do.
+  const LogIndex last_index =
+      extension.segments.empty() ? base.get_last_index() : extension.segments.back().range.last_index;
+  if (const auto record = find_archived_record(history_.get_store(), last_index);
+      !record || record->range.last_index != last_index) {
+    throw_error(ErrorCode::unavailable, "no archived segment of this replica ends at index {}", last_index);
+  }
+  base.configuration_number = extension.configuration_number;
+  for (const SegmentRecord& record : extension.segments) {
+    if (record.range.first_index != base.get_last_index() + 1 ||
+        record.range.last_index < record.range.first_index ||
+        record.manifest.size > max_segment_manifest_bytes) {
+      throw_error(ErrorCode::bad_signature, "segment {} does not continue the catalog",
+                  record.range.first_index);
+    }
+    const Checkpoint checkpoint = verify_segment(record, configurations);
+    if (checkpoint.id.index > base.checkpoint.id.index) base.checkpoint = checkpoint;
+    base.segments.push_back({record});
+  }
+  verify_checkpoint(base.checkpoint);
+  if (std::exchange(base.table_format_id, extension.table_format_id) != extension.table_format_id)
+    base.tables.clear();
+  for (const SegmentRecord& record : extension.tables) {
+    verify_table(record);
+    const auto successor = find_entry_from(base.tables, record.range.first_index);
+    if (successor != base.tables.end() && successor->record.range.contains_index(record.range.first_index)) {
+      throw_error(ErrorCode::bad_signature, "table {} is already in the catalog", record.range.first_index);
+    }
+    base.tables.insert(successor, {record});
+  }
+  fold_entries(base.segments);
+  fold_entries(base.tables);
+  return base;
+}
+
+Checkpoint SharedCatalog::verify_segment(const SegmentRecord& record,
+                                         const ConfigurationHistory& configurations) const {
+  SegmentStore& store = history_.get_store();
+  const SegmentManifest proposed =
+      parse_segment_manifest(synchronize_object(format_manifest_name(record), record.manifest));
+  const Checkpoint& checkpoint = proposed.certificate.checkpoint;
+  verify_commit_certificate(configurations.get_certifying_configuration(checkpoint), proposed.certificate);
+  const auto is_equivalent = [&](SegmentManifest manifest) {
+    replace_certificate(manifest, proposed);
+    SegmentRecord expected = make_segment_record(manifest, encode_segment_manifest(manifest));
+    expected.state = SegmentState::evicted;
+    return encode_fields(expected) == encode_fields(record);
+  };
+  const auto own_record = find_archived_record(store, record.range.first_index);
+  if (own_record && own_record->range == record.range && is_equivalent(store.read_manifest(*own_record)))
+    return checkpoint;
+  SegmentRebuild rebuild = rebuild_segment(history_, record.range);
+  const SegmentBuilder& builder = rebuild.close_segment(history_);
+  if (!is_equivalent(builder.encode_segment(true).manifest) &&
+      !is_equivalent(builder.encode_segment(false).manifest)) {
+    throw_error(ErrorCode::bad_signature, "segment {} differs from this replica's entries",
+                record.range.first_index);
+  }
+  if (count_verified_copies(store, verify_archive_, record) < min_verified_archive_count) {
+    throw_error(ErrorCode::unavailable, "segment {} is not in two archives", record.range.first_index);
+  }
+  return checkpoint;
+}
+
+void SharedCatalog::verify_table(const SegmentRecord& record) const {
+  const auto own_record =
+      find_archived_record(history_.get_reference_tree().get_store(), record.range.first_index);
+  if (!own_record || own_record->range != record.range) {
+    throw_error(ErrorCode::unavailable, "this replica has not archived table {}", record.range.first_index);
+  }
+  if (encode_fields(*own_record) != encode_fields(record)) {
+    throw_error(ErrorCode::bad_signature, "table {} differs from this replica's", record.range.first_index);
+  }
+}
+
+void SharedCatalog::fold_entries(CatalogPage& entries) const {
+  fold_catalog_entries(entries, history_.get_options().catalog_page_entry_count,
+                       [&](const Extent& extent, Bytes content) {
+                         synchronize_object(format_page_name(extent.digest), extent, std::move(content));
+                       });
+}
+
+void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_copy) const {
+  size_t copy_count = 0;
+  std::string causes;
+  for (const auto& archive : history_.get_options().archives) {
+    try {
+      verify_archive_(*archive);
+      check_copy(*archive);
+      ++copy_count;
+    } catch (const Error& error) {
+      causes += fmt::format("; {}: {}", archive->get_location(), error.what());
+    }
+  }
+  if (copy_count < min_verified_archive_count)
+    throw_error(ErrorCode::unavailable, "{} archives have a copy{}", copy_count, causes);
+}
+
+Bytes SharedCatalog::synchronize_object(const std::string& name, const Extent& extent, Bytes content) const {
+  const auto consume_bytes = [&](Bytes copy) {
+    verify_extent(copy, extent);
+    content = std::move(copy);
+  };
+  if (content.empty()) {
+    ArchiveReader(history_.get_options().archives)
+        .read_extent(name, extent, consume_bytes, [](const auto&...) {});
+  }
+  if (content.empty()) throw_error(ErrorCode::unavailable, "no archive has a readable copy of {}", name);
+  require_copies([&](Archive& archive) {
+    try {
+      return verify_copy(archive, name, extent);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::unavailable) throw;
+    }
+    verify_archive_(archive);  // An unmount may be why the copy is missing.
+    archive.write_object(name, content);
+    verify_copy(archive, name, extent);
+  });
+  return content;
+}
+
+void SharedCatalog::verify_checkpoint(const Checkpoint& checkpoint) const {
+  auto successor = capture_error([&] { return history_.open_successor(checkpoint.id.index); });
+  const auto segment =
+      successor.index() == 0 ? std::get<0>(std::move(successor)) : history_.open_segment(checkpoint.id.index);
+  if (compute_root(segment->get_node_reader(), checkpoint.get_tree_size()) != checkpoint.root) {
+    throw_error(ErrorCode::bad_signature, "the catalog's checkpoint {} is not in this replica's tree",
+                checkpoint.id.index);
+  }
+}
+
+uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
+  const CatalogEntry& last_entry = root.segments.back();
+  const Extent& extent = last_entry.record.manifest;
+  require_copies([&](Archive& archive) {
+    verify_copy(
+        archive,
+        last_entry.level == 0 ? format_manifest_name(last_entry.record) : format_page_name(extent.digest),
+        extent);
+  });
+  // The tables come first, or the replica would build them from the adopted segments.
+  ReferenceTree& tree = history_.get_reference_tree();
+  if (root.table_format_id == tree.get_format_id()) tree.get_store().adopt_entries(root.tables, UINT64_MAX);
+  const std::vector<IndexRange> missing_ranges = history_.get_missing_ranges();
+  return missing_ranges.empty()
+             ? 0
+             : history_.get_store().adopt_entries(root.segments, missing_ranges.back().last_index);
+}
+
+void SharedCatalog::scrub_pages(const CatalogRoot& root, uint64_t step_number) const {
+  CatalogPage entries = root.segments;
+  entries.insert(entries.end(), root.tables.begin(), root.tables.end());
+  std::erase_if(entries, [](const CatalogEntry& entry) { return entry.level == 0; });
+  const size_t page_entry_count = history_.get_options().catalog_page_entry_count;
+  const uint64_t page_count = count_segments(entries) / page_entry_count;
+  if (page_count == 0) return;
+  uint64_t position = step_number % page_count * page_entry_count;
+  for (auto entry = find_entry_at(entries, position); entry->level > 0;
+       entry = find_entry_at(entries, position)) {
+    const Extent extent = entry->record.manifest;
+    entries = decode_catalog_page(synchronize_object(format_page_name(extent.digest), extent));
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "history/archiver.h"
+#include "history/certified_catalog.h"
+#include "history/history.h"
+
+namespace lemark {
+
+// Of each of the two lists in a CatalogExtension.
+constexpr size_t max_extension_record_count = 32;
+constexpr size_t max_extension_bytes = (2 * max_extension_record_count + 1) * catalog_entry_bytes;
+
+// One replica's records of what follows a certified catalog. Other replicas may have built other objects for
+// the same entries: with another closing certificate, other segment boundaries, or another release.
+struct CatalogExtension {
+  uint64_t configuration_number = 0;
+  std::vector<SegmentRecord> segments;
+  Bytes table_format_id;
+  std::vector<SegmentRecord> tables;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.configuration_number, self.segments, self.table_format_id, self.tables);
+  }
+};
+
+// Extends, adopts and scrubs the catalog that the replicas share. One thread at a time calls the methods,
+// which block on the archives. Each CatalogRoot argument is certified, or empty.
+class SharedCatalog {
+ public:
+  SharedCatalog(const History& history, ArchiveVerifier verify_archive)
+      : history_(history), verify_archive_(std::move(verify_archive)) {}
+
+  // Returns nothing if this replica has archived nothing that continues `base`.
+  std::optional<CatalogExtension> build_extension(const CatalogRoot& base,
+                                                  uint64_t configuration_number) const;
+  // Verifies the untrusted `extension` against the history, uploads the new pages, and returns the root to
+  // sign. Throws Error(bad_signature) for a wrong record, and another Error if it cannot be verified yet.
+  CatalogRoot apply_extension(CatalogRoot base, const CatalogExtension& extension,
+                              const ConfigurationHistory& configurations) const;
+
+  // Throws Error(bad_signature) unless the history has the root of `checkpoint`. It needs only the next
+  // entry.
+  void verify_checkpoint(const Checkpoint& checkpoint) const;
+  // Fills the missing ranges and the reference tree from `root`, whose checkpoint is verified. Returns the
+  // number of adopted segments. Throws an Error unless two archives hold the end of `root`.
+  uint64_t adopt_root(const CatalogRoot& root) const;
+  // Checks and repairs the archived pages above one segment or table. Successive values of `step_number`
+  // cover all.
+  void scrub_pages(const CatalogRoot& root, uint64_t step_number) const;
+
+ private:
+  // Returns the checkpoint of its closing certificate.
+  Checkpoint verify_segment(const SegmentRecord& record, const ConfigurationHistory& configurations) const;
+  void verify_table(const SegmentRecord& record) const;
+  void fold_entries(CatalogPage& entries) const;
+  // Repairs the copies of an object from `content` or from each other, and returns it. Throws
+  // Error(unavailable) unless two archives then hold it.
+  Bytes synchronize_object(const std::string& name, const Extent& extent, Bytes content = {}) const;
+  // Throws Error(unavailable) unless `check_copy` succeeds for two archives that prove their identity.
+  void require_copies(const std::function<void(Archive&)>& check_copy) const;
+
+  const History& history_;
+  ArchiveVerifier verify_archive_;
+};
+
+}  // namespace lemark

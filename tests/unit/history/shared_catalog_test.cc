@@ -1,0 +1,213 @@
+#include "history/shared_catalog.h"
+
+#include "testing/error_matchers.h"
+#include "testing/test_genesis.h"
+#include "unit/history/history_fixture.h"
+
+namespace lemark {
+namespace {
+
+using testing::IsEmpty;
+
+// With segments of 32 entries, its catalog has two levels of pages, and there are two reference tables.
+const TestChain& get_chain() {
+  static const TestChain chain(270, 16);
+  return chain;
+}
+
+SharedCatalog open_catalog(TestReplica& replica) { return {*replica.history, replica.bind_verifier()}; }
+
+class SharedCatalogTest : public testing::Test {
+ protected:
+  SharedCatalogTest() {
+    proposer_.commit_from(1);
+    proposer_.seal_segments();
+  }
+
+  // A restart has cut one segment of `replica`, and those before it have a later closing certificate.
+  static void build_cut_history(TestReplica& replica, const History& source) {
+    const LogIndex cut_index = get_chain().frames[23].frame->header.first_index;
+    ASSERT_LT(source.open_segment(cut_index)->get_range().first_index, cut_index);
+    replica.commit_from(cut_index);
+    replica.seal_segments();
+    replica.rebuild_range(*make_history_source(source), {1, cut_index - 1});
+  }
+  // Both replicas must compute the same root after each extension.
+  CatalogRoot certify_history(TestReplica& proposer, TestReplica& signer) {
+    proposer.archive_segments(0);
+    signer.archive_segments(0);
+    CatalogRoot root;
+    while (const auto extension = open_catalog(proposer).build_extension(root, 0)) {
+      const CatalogRoot signed_root = open_catalog(signer).apply_extension(root, *extension, configurations_);
+      root = open_catalog(proposer).apply_extension(root, *extension, configurations_);
+      EXPECT_EQ(signed_root.compute_version(), root.compute_version());
+    }
+    EXPECT_EQ(count_segments(root.segments), proposer.get_totals().segment_count);
+    return root;
+  }
+  CatalogRoot certify_history() {
+    signer_.commit_from(1);
+    signer_.seal_segments();
+    return certify_history(proposer_, signer_);
+  }
+  // Starts the new replica as from a snapshot after the root's checkpoint, and backfills the entries after
+  // `root`.
+  void start_new_replica(const CatalogRoot& root) {
+    const LogIndex first_index = get_chain().get_last_index() + 1;
+    new_replica_.restart();
+    new_replica_.commit_from(first_index);
+    new_replica_.rebuild_range(*make_history_source(*proposer_.history),
+                               {root.get_last_index() + 1, first_index - 1});
+    open_catalog(new_replica_).verify_checkpoint(root.checkpoint);
+  }
+  std::vector<std::filesystem::path> list_pages(const std::string& root) {
+    std::vector<std::filesystem::path> paths;
+    for (const auto& [path, image] : file_system_.copy_directory(root).files) {
+      if (path.string().starts_with("catalog-")) paths.push_back(root / path);
+    }
+    return paths;
+  }
+
+  SimulatedFileSystem file_system_{1};
+  const ConfigurationHistory configurations_{get_chain().genesis};
+  TestReplica proposer_{file_system_, get_chain(), 32, 2, "/proposer"};
+  TestReplica signer_{file_system_, get_chain(), 32, 2, "/signer"};
+  TestReplica new_replica_{file_system_, get_chain(), 32, 2, "/new"};
+};
+
+TEST_F(SharedCatalogTest, NewReplicaAdoptsSegmentsAndTablesWithoutReadingThem) {
+  const CatalogRoot root = certify_history();
+  ASSERT_EQ(root.segments.front().level, 2);
+  const auto counts = count_archive_reads(new_replica_);
+  start_new_replica(root);
+  EXPECT_EQ(open_catalog(new_replica_).adopt_root(root), proposer_.get_totals().segment_count);
+  EXPECT_THAT(new_replica_.history->get_missing_ranges(), IsEmpty());
+  EXPECT_EQ(count_segments(root.tables), 2);
+  EXPECT_FALSE(new_replica_.history->get_reference_tree().build_next_table());
+  EXPECT_EQ(counts->content_bytes, 0);
+  new_replica_.expect_complete_history(7);
+}
+
+TEST_F(SharedCatalogTest, AdoptionFillsAGapThatEndsWithinAPage) {
+  const CatalogRoot root = certify_history();
+  new_replica_.commit_from(get_chain().frames[101].frame->header.first_index);
+  open_catalog(new_replica_).adopt_root(root);
+  for (const IndexRange range : new_replica_.history->get_missing_ranges()) {
+    EXPECT_LT(range.get_entry_count(), 48);
+    new_replica_.rebuild_range(*make_history_source(*proposer_.history), range);
+  }
+  new_replica_.seal_segments();
+  new_replica_.archive_segments(0);
+  new_replica_.restart();
+  new_replica_.commit_from(1);
+  new_replica_.expect_complete_history(7);
+}
+
+TEST_F(SharedCatalogTest, OtherBoundariesCertificatesAndFormatsAreVerified) {
+  build_cut_history(signer_, *proposer_.history);
+  signer_.remove_member_index();
+  certify_history(proposer_, signer_);
+  const CatalogRoot root = certify_history(signer_, proposer_);
+  start_new_replica(root);
+  open_catalog(new_replica_).adopt_root(root);
+  new_replica_.expect_complete_history(7);
+}
+
+TEST_F(SharedCatalogTest, SegmentThatHidesAReferenceIsNotSigned) {
+  proposer_.remove_key_entries(
+      [](uint64_t entry) { return (entry & ~key_value_mask) == compute_reference_key("bank01", "r100"); });
+  EXPECT_ERROR(certify_history(), bad_signature, "differs from this replica's entries");
+}
+
+TEST_F(SharedCatalogTest, EditedExtensionIsNotSigned) {
+  const CatalogRoot root = certify_history();
+  const auto apply_edited = [&](const std::function<void(CatalogExtension&)>& edit_extension) {
+    CatalogExtension extension = open_catalog(proposer_).build_extension({}, 0).value();
+    edit_extension(extension);
+    open_catalog(signer_).apply_extension({}, extension, configurations_);
+  };
+  const auto apply_manifest = [&](const std::function<void(SegmentManifest&)>& edit_manifest) {
+    apply_edited([&](CatalogExtension& extension) {
+      SegmentRecord& record = extension.segments[1];
+      SegmentManifest manifest = proposer_.history->get_store().read_manifest(record);
+      edit_manifest(manifest);
+      const Bytes encoded = encode_segment_manifest(manifest);
+      record = make_segment_record(manifest, encoded);
+      record.state = SegmentState::evicted;
+      proposer_.options.archives[0]->write_object(
+          format_object_name(record.range, ObjectKind::manifest, record.manifest.digest), encoded);
+    });
+  };
+  EXPECT_ERROR(apply_edited([](auto& extension) { extension.segments[3].created_at = {}; }), bad_signature,
+               "differs");
+  EXPECT_ERROR(
+      apply_edited([](auto& extension) { extension.segments.erase(extension.segments.begin() + 3); }),
+      bad_signature, "does not continue");
+  EXPECT_ERROR(apply_edited([&](auto& extension) {
+                 extension.tables.emplace_back(root.tables[0].record).manifest =
+                     root.tables[1].record.manifest;
+               }),
+               bad_signature, "table");
+  EXPECT_ERROR(apply_manifest([](auto& manifest) { manifest.certificate.signatures.pop_back(); }),
+               bad_signature, "");
+  EXPECT_ERROR(apply_manifest(
+                   [](auto& manifest) { manifest.certificate = *get_chain().certificates.rbegin()->second; }),
+               bad_signature, "closing certificate");
+  EXPECT_ERROR(apply_manifest(
+                   [](auto& manifest) { manifest.certificate = *get_chain().certificates.begin()->second; }),
+               bad_signature, "closing certificate");
+  EXPECT_ERROR(apply_manifest([](auto& manifest) { manifest.chunks[0].extent.digest[0] ^= 1; }),
+               bad_signature, "differs");
+}
+
+TEST_F(SharedCatalogTest, CatalogNeedsAMajorityAndThisTree) {
+  CertifiedCatalog catalog{certify_history()};
+  const auto verify_catalog = [&] {
+    verify_certified_catalog(configurations_, parse_certified_catalog(encode_certified_catalog(catalog)));
+  };
+  for (const ReplicaId replica : {0, 2}) {
+    EXPECT_ERROR(verify_catalog(), bad_signature, "fewer than a majority");
+    catalog.signatures.push_back({replica, make_replica_key(replica).sign_message(encode_catalog_statement(
+                                               test_origin, catalog.root.compute_version()))});
+  }
+  verify_catalog();
+  catalog.root.segments[0].record.created_at = {};
+  EXPECT_ERROR(verify_catalog(), bad_signature, "");
+  catalog.root.checkpoint.root[0] ^= 1;
+  EXPECT_ERROR(open_catalog(signer_).verify_checkpoint(catalog.root.checkpoint), bad_signature,
+               "not in this replica's tree");
+}
+
+TEST_F(SharedCatalogTest, NothingIsAdoptedUnlessTwoArchivesHoldIt) {
+  const CatalogRoot root = certify_history();
+  start_new_replica(root);
+  file_system_.restore_directory("/archive1", {});
+  EXPECT_ERROR(open_catalog(new_replica_).adopt_root(root), unavailable, "/archive1");
+}
+
+TEST_F(SharedCatalogTest, EditedPagesCauseErrorsUntilOneArchiveIsIntact) {
+  const CatalogRoot root = certify_history();
+  start_new_replica(root);
+  const SharedCatalog catalog = open_catalog(new_replica_);
+  catalog.adopt_root(root);
+  const DirectoryImage intact_archive = file_system_.copy_directory("/archive1");
+  for (const char* archive : {"/archive0", "/archive1"}) {
+    for (const auto& path : list_pages(archive)) file_system_.corrupt_byte(path, 20);
+  }
+  EXPECT_ERROR(new_replica_.history->find_reference(make_search(5)), unavailable, "cannot read a page");
+  new_replica_.history->get_store().discard_lost_records();
+  EXPECT_EQ(catalog.adopt_root(root), 0);
+  EXPECT_ERROR(new_replica_.history->find_reference(make_search(5)), unavailable, "");
+
+  file_system_.restore_directory("/archive1", intact_archive);
+  for (uint64_t step = 0; step < count_segments(root.segments) / 8; ++step) catalog.scrub_pages(root, step);
+  for (const auto& path : list_pages("/archive1")) {
+    EXPECT_EQ(read_file(file_system_, "/archive0" / path.lexically_relative("/archive1")),
+              read_file(file_system_, path));
+  }
+  EXPECT_GT(catalog.adopt_root(root), 0);
+  new_replica_.expect_complete_history(7);
+}
+
+}  // namespace
+}  // namespace lemark
