@@ -9,22 +9,32 @@ namespace {
 
 // In election timeouts.
 constexpr int removal_notice_duration = 3;
+// The replica thread verifies a page in about 20 ms.
+constexpr size_t page_target_bytes = size_t{256} << 10;
 
 }  // namespace
 
-void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationRequest& message) {
-  if (message.first_number == 0 || message.first_number > configurations_.get_latest()->number) return;
-  messenger_.send_message(
-      cause.sender, ConfigurationReply{message.first_number,
-                                       configurations_.get_configurations()->get_page(message.first_number)});
+void ConfigurationExchange::send_links(ReplicaId peer, uint64_t first_number) {
+  messenger_.send_message(peer,
+                          ConfigurationReply{first_number, configurations_.get_configurations()->get_page(
+                                                               first_number, page_target_bytes)});
 }
 
-void ConfigurationExchange::handle_message(const Cause& /*cause*/, const ConfigurationReply& message) {
-  if (message.first_number + message.page.links.size() <= configurations_.get_latest()->number + 1) return;
+void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationRequest& message) {
+  if (message.first_number == 0 || message.first_number > configurations_.get_latest()->number) return;
+  send_links(cause.sender, message.first_number);
+}
+
+void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationReply& message) {
+  const uint64_t next_number = configurations_.get_latest()->number + 1;
+  if (message.first_number > next_number || message.first_number + message.page.links.size() <= next_number)
+    return;
   auto history = std::make_shared<ConfigurationHistory>(*configurations_.get_configurations());
   history->append_page(message.first_number, message.page);
   configurations_.adopt_configurations(std::move(history));
   runtime_.environment.increment_counter("configuration_received_from_peer");
+  if (const uint64_t number = configurations_.get_latest()->number; number < message.page.latest_number)
+    messenger_.send_message(cause.sender, ConfigurationRequest{number + 1});
 }
 
 void ConfigurationExchange::handle_tick() {
@@ -46,11 +56,7 @@ void ConfigurationExchange::notify_removed_replicas() {
   next_notice_time_ = runtime_.get_time() + runtime_.options.election_timeout / 4;
   // The link before the removal is the one that demoted the replica, which it may lack too.
   const uint64_t first_number = std::max<uint64_t>(configurations_.get_latest()->number - 1, 1);
-  for (const ReplicaRecord& replica : removed_replicas_) {
-    messenger_.send_message(
-        replica.id,
-        ConfigurationReply{first_number, configurations_.get_configurations()->get_page(first_number)});
-  }
+  for (const ReplicaRecord& replica : removed_replicas_) send_links(replica.id, first_number);
 }
 
 void ConfigurationExchange::announce_configuration() {
@@ -70,7 +76,7 @@ void ConfigurationExchange::make_progress() {
     }
     notice_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * removal_notice_duration;
   }
-  announced_number_ = number;
+  const uint64_t saved_number = std::exchange(announced_number_, number).value_or(0);
   announce_configuration();
   if (number == 0) return;
   spdlog::info("the latest known configuration is {}", number);
@@ -79,9 +85,8 @@ void ConfigurationExchange::make_progress() {
       JobQueue::maintenance,
       [this, &file_system = runtime_.environment.get_file_system(),
        history = configurations_.get_configurations(),
-       is_removed = !configurations_.has_replica(runtime_.get_self()),
-       path = get_saved_configurations_path(runtime_.options.signer_directory)]() -> Completion {
-        replace_file(file_system, path, to_byte_view(format_configuration_history(*history)));
+       is_removed = !configurations_.has_replica(runtime_.get_self()), saved_number]() -> Completion {
+        save_configurations(file_system, runtime_.options.signer_directory, *history, saved_number);
         return [this, is_removed] {
           if (is_removed) signer_.erase_key();
         };

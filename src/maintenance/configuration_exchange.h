@@ -30,6 +30,7 @@ class ConfigurationExchange : public Component {
   void make_progress() override;
 
  private:
+  void send_links(ReplicaId peer, uint64_t first_number);
   void announce_configuration();
   void notify_removed_replicas();
 

@@ -16,13 +16,24 @@ ConfigurationHistory load_known_configurations(FileSystem& file_system, const Re
   const std::filesystem::path path = get_saved_configurations_path(options.signer_directory);
   if (!file_system.has_path(path)) return history;
   try {
-    ConfigurationHistory saved =
-        parse_configuration_history(options.genesis, to_string_view(read_file(file_system, path)));
-    if (saved.get_latest().number > history.get_latest().number) return saved;
+    history.append_file_text(to_string_view(read_file(file_system, path)));
   } catch (const Error& error) {
-    spdlog::warn("ignored {}: {}", path.string(), error.what());
+    spdlog::warn("ignored the rest of {}: {}", path.string(), error.what());
   }
   return history;
+}
+
+void save_configurations(FileSystem& file_system, const std::filesystem::path& signer_directory,
+                         const ConfigurationHistory& history, uint64_t saved_number) {
+  const std::filesystem::path path = get_saved_configurations_path(signer_directory);
+  if (saved_number == 0 || !file_system.has_path(path))
+    return replace_file(file_system, path, to_byte_view(format_configuration_history(history)));
+  std::string links;
+  for (uint64_t number = saved_number + 1; number <= history.get_latest().number; ++number)
+    links += history.get_link(number);
+  const auto file = file_system.open_file(path, OpenMode::read_write);
+  file->write_at(file->get_size(), to_byte_view(links));
+  file->sync_data();
 }
 
 const ReplicaRecord& get_current_replica(const ConfigurationHistory& history, ReplicaId id) {

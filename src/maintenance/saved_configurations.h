@@ -9,7 +9,10 @@ namespace lemark {
 std::filesystem::path get_saved_configurations_path(const std::filesystem::path& signer_directory);
 // Throws Error(invalid_argument), with the cause, unless the latest configuration has replica `id`.
 const ReplicaRecord& get_current_replica(const ConfigurationHistory& history, ReplicaId id);
-// The longer of options.configuration_history and the saved history.
+// options.configuration_history, extended by the valid links of the saved history.
 ConfigurationHistory load_known_configurations(FileSystem& file_system, const ReplicaOptions& options);
+// Appends the links after `saved_number` to the file, which ends with that link, or replaces it if that is 0.
+void save_configurations(FileSystem& file_system, const std::filesystem::path& signer_directory,
+                         const ConfigurationHistory& history, uint64_t saved_number);
 
 }  // namespace lemark

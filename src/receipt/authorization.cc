@@ -3,18 +3,17 @@
 #include "common/error.h"
 
 namespace lemark {
-namespace {
-
 // A receipt's certificate can be from a later configuration than its transfer, after a key rotation.
-bool has_member_had_key(const ConfigurationHistory& history, std::string_view name, const PublicKey& key) {
-  for (uint64_t number = 0; number <= history.get_latest().number; ++number) {
-    const MemberRecord* member = history.find_configuration(number)->find_member(name);
-    if (member != nullptr && member->public_key == key) return true;
-  }
-  return false;
+const Configuration* find_configuration_with_key(const ConfigurationHistory& history,
+                                                 std::string_view member_name, const PublicKey& key) {
+  const std::vector<const Configuration*> configurations = history.list_configurations();
+  const auto found =
+      std::find_if(configurations.rbegin(), configurations.rend(), [&](const Configuration* configuration) {
+        const MemberRecord* member = configuration->find_member(member_name);
+        return member != nullptr && member->public_key == key;
+      });
+  return found == configurations.rend() ? nullptr : *found;
 }
-
-}  // namespace
 
 Authorization build_authorization(const SignedBatch& batch, size_t offset) {
   MerkleTree tree;
@@ -32,7 +31,7 @@ void verify_authorization(const ConfigurationHistory& history, const TransferBod
   if (compute_sha256({payload}) != transfer.fields.payload_digest) {
     throw_error(ErrorCode::bad_signature, "the payload does not match the digest in the ledger entry");
   }
-  if (!has_member_had_key(history, member, public_key)) {
+  if (find_configuration_with_key(history, member, public_key) == nullptr) {
     throw_error(ErrorCode::bad_signature, "the signing key is not a key of {}", member);
   }
   const Bytes statement =

@@ -24,6 +24,10 @@ struct Authorization {
 
 Authorization build_authorization(const SignedBatch& batch, size_t offset);
 
+// Returns the latest configuration in which the member has `key`, or nullptr.
+const Configuration* find_configuration_with_key(const ConfigurationHistory& history,
+                                                 std::string_view member_name, const PublicKey& key);
+
 // Throws Error(bad_signature) unless `payload` is that of `transfer`, and `authorization` is the signature
 // that the leaf commits to, under a key that the member had in some configuration of `history`.
 void verify_authorization(const ConfigurationHistory& history, const TransferBody& transfer, ByteView payload,

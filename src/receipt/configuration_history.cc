@@ -1,5 +1,7 @@
 #include "receipt/configuration_history.h"
 
+#include <algorithm>
+
 #include "common/codec.h"
 #include "common/file.h"
 #include "receipt/line_reader.h"
@@ -11,8 +13,7 @@ namespace {
 
 constexpr std::string_view history_header = "lemark/history/v1";
 constexpr std::string_view recovery_header = "lemark/recovery/v1";
-constexpr size_t page_target_bytes = size_t{2} << 20;
-constexpr size_t max_history_bytes = size_t{256} << 20;
+constexpr size_t max_history_bytes = size_t{4} << 30;
 
 SignedProposal verify_governance_receipt(const ConfigurationHistory& history, std::string_view link) {
   const VerifiedReceipt receipt = verify_receipt(history, link);
@@ -30,6 +31,22 @@ SignedProposal verify_governance_receipt(const ConfigurationHistory& history, st
   return signed_proposal;
 }
 
+// Returns configuration `number`. Whoever holds the keys that this requires could also sign a chain of
+// ordinary links from `base`, so omitting those in between gives a forger nothing.
+Configuration verify_distant_link(Configuration base, uint64_t number, std::string_view link) {
+  base.number = number - 1;
+  base.members.clear();  // A member's freeze can be checked only against the configuration before it.
+  SignedProposal signed_proposal = verify_governance_receipt(ConfigurationHistory(base), link);
+  Configuration& configuration = signed_proposal.proposal.configuration;
+  if (configuration.number != number || configuration.origin != base.origin) {
+    throw_error(ErrorCode::invalid_argument, "the link does not lead to configuration {} of {}", number,
+                base.origin);
+  }
+  validate_configuration(configuration);
+  verify_proposal_signatures(base, signed_proposal);
+  return std::move(configuration);
+}
+
 // Returns the size of the link that starts `text`: it ends before the next header line.
 size_t get_link_size(std::string_view text) {
   LineReader reader(text);
@@ -44,27 +61,65 @@ size_t get_link_size(std::string_view text) {
 }  // namespace
 
 ConfigurationHistory::ConfigurationHistory(Configuration genesis)
-    : records_{{std::move(genesis), {}, std::nullopt}} {}
+    : records_{share_record({std::move(genesis), {}, std::nullopt})} {}
+
+ConfigurationHistory::RecordIterator ConfigurationHistory::find_lower_bound(uint64_t number) const {
+  if (number < records_.size() && records_[number]->configuration.number == number)
+    return records_.begin() + static_cast<ptrdiff_t>(number);
+  return std::ranges::lower_bound(records_, number, {},
+                                  [](const SharedRecord& record) { return record->configuration.number; });
+}
 
 const Configuration* ConfigurationHistory::find_configuration(uint64_t number) const {
-  return number < records_.size() ? &records_[number].configuration : nullptr;
+  const auto record = find_lower_bound(number);
+  return record != records_.end() && (*record)->configuration.number == number ? &(*record)->configuration
+                                                                               : nullptr;
+}
+
+std::string_view ConfigurationHistory::get_link(uint64_t number) const {
+  LEMARK_CHECK(find_configuration(number) != nullptr, "the history lacks configuration {}", number);
+  return to_string_view((*find_lower_bound(number))->link);
+}
+
+std::vector<const Configuration*> ConfigurationHistory::list_configurations() const {
+  std::vector<const Configuration*> configurations(records_.size());
+  std::ranges::transform(records_, configurations.begin(),
+                         [](const SharedRecord& record) { return &record->configuration; });
+  return configurations;
 }
 
 ReplicaSet ConfigurationHistory::get_used_replicas() const {
   ReplicaSet used_replicas = 0;
-  for (const Record& record : records_) used_replicas |= record.configuration.get_replica_set();
+  for (const SharedRecord& record : records_) used_replicas |= record->configuration.get_replica_set();
   return used_replicas;
 }
 
-const Configuration& ConfigurationHistory::get_certifying_configuration(const Checkpoint& checkpoint) const {
-  if (checkpoint.configuration_number >= records_.size()) {
-    throw_error(ErrorCode::not_found,
-                "checkpoint names configuration {}, but the history ends at {}; `lemark history export` "
-                "writes a newer one",
-                checkpoint.configuration_number, get_latest().number);
+std::map<uint64_t, ReplicaSet> ConfigurationHistory::list_reassigned_ids() const {
+  std::map<uint64_t, ReplicaSet> reassigned_ids;
+  std::array<std::optional<uint64_t>, max_replica_count> last_numbers;
+  for (const SharedRecord& record : records_) {
+    const uint64_t number = record->configuration.number;
+    for (const ReplicaRecord& replica : record->configuration.replicas) {
+      const auto last_number = std::exchange(last_numbers.at(replica.id), number);
+      if (last_number && *last_number + 1 < number)
+        reassigned_ids[*last_number] |= to_replica_set(replica.id);
+    }
   }
-  for (uint64_t number = checkpoint.configuration_number + 1; number < records_.size(); ++number) {
-    const std::optional<Checkpoint>& resume = records_[number].resume_checkpoint;
+  return reassigned_ids;
+}
+
+const Configuration& ConfigurationHistory::get_certifying_configuration(const Checkpoint& checkpoint) const {
+  const Configuration* configuration = find_configuration(checkpoint.configuration_number);
+  if (configuration == nullptr) {
+    throw_error(ErrorCode::not_found,
+                "checkpoint names configuration {}, but the history {} {}; `lemark history export` "
+                "writes a newer one",
+                checkpoint.configuration_number,
+                checkpoint.configuration_number > get_latest().number ? "ends at" : "omits it before",
+                get_latest().number);
+  }
+  for (auto record = find_lower_bound(configuration->number) + 1; record != records_.end(); ++record) {
+    const std::optional<Checkpoint>& resume = (*record)->resume_checkpoint;
     if (resume && is_discarded(checkpoint.id, resume->id) && checkpoint != *resume) {
       throw_error(
           ErrorCode::bad_signature,
@@ -73,13 +128,14 @@ const Configuration& ConfigurationHistory::get_certifying_configuration(const Ch
           format_transaction_id(resume->id));
     }
   }
-  return records_[checkpoint.configuration_number].configuration;
+  return *configuration;
 }
 
 const Checkpoint* ConfigurationHistory::find_resume_checkpoint(uint64_t number) const {
   if (number >= get_latest().number) return nullptr;
-  const std::optional<Checkpoint>& resume = records_[number + 1].resume_checkpoint;
-  return resume ? &*resume : nullptr;
+  const SharedRecord& next = *find_lower_bound(number + 1);
+  return next->resume_checkpoint && next->configuration.number == number + 1 ? &*next->resume_checkpoint
+                                                                             : nullptr;
 }
 
 bool ConfigurationHistory::is_resume_checkpoint(const Checkpoint& checkpoint) const {
@@ -88,7 +144,7 @@ bool ConfigurationHistory::is_resume_checkpoint(const Checkpoint& checkpoint) co
 }
 
 const Configuration& ConfigurationHistory::get_electing_configuration(const Checkpoint& checkpoint) const {
-  return is_resume_checkpoint(checkpoint) ? records_[checkpoint.configuration_number + 1].configuration
+  return is_resume_checkpoint(checkpoint) ? *find_configuration(checkpoint.configuration_number + 1)
                                           : get_certifying_configuration(checkpoint);
 }
 
@@ -96,12 +152,15 @@ void ConfigurationHistory::validate_proposal(const Proposal& proposal) const {
   validate_transition(get_latest(), proposal);
   for (const ReplicaRecord& replica : proposal.configuration.replicas) {
     if (get_latest().find_replica(replica.id) != nullptr) continue;
-    for (const Record& record : records_) {
-      for (const ReplicaRecord& earlier : record.configuration.replicas) {
-        if (earlier.id == replica.id || earlier.public_key == replica.public_key) {
-          throw_error(ErrorCode::invalid_argument,
-                      "new replica r{} reuses the ID or key of r{} in configuration {}", replica.id,
-                      earlier.id, record.configuration.number);
+    const bool has_unused_id = ~(get_used_replicas() | proposal.configuration.get_replica_set()) != 0;
+    for (const SharedRecord& record : records_) {
+      for (const ReplicaRecord& earlier : record->configuration.replicas) {
+        if ((earlier.id == replica.id && has_unused_id) || earlier.public_key == replica.public_key) {
+          throw_error(
+              ErrorCode::invalid_argument,
+              "new replica r{} reuses the ID or key of r{} in configuration {}; a key is never reused, "
+              "and an ID only after all {} have been used",
+              replica.id, earlier.id, record->configuration.number, max_replica_count);
         }
       }
     }
@@ -115,16 +174,61 @@ void ConfigurationHistory::append_link(std::string_view link) {
   validate_proposal(signed_proposal.proposal);
   verify_proposal_signatures(get_latest(), signed_proposal);
   const Checkpoint* resume = signed_proposal.proposal.find_resume_checkpoint();
-  records_.push_back({std::move(signed_proposal.proposal.configuration), to_bytes(to_byte_view(text)),
-                      resume != nullptr ? std::optional(*resume) : std::nullopt});
+  records_.push_back(
+      share_record({std::move(signed_proposal.proposal.configuration), to_bytes(to_byte_view(text)),
+                    resume != nullptr ? std::optional(*resume) : std::nullopt}));
 }
 
-LinkPage ConfigurationHistory::get_page(uint64_t first_number) const {
+void ConfigurationHistory::append_file_text(std::string_view text) {
+  const std::string normalized_text = normalize_text_file(text);
+  LineReader reader(normalized_text);
+  reader.expect_line("history header", history_header);
+  uint64_t number = 0;
+  for (std::string_view rest = reader.get_remaining(); !rest.empty();) {
+    const size_t link_size = get_link_size(rest);
+    try {
+      const std::string_view link = strip_white_space(rest.substr(0, link_size));
+      if (!link.empty() && ++number > get_latest().number) append_link(link);
+    } catch (const Error& error) {
+      throw_error(error.get_code(), "history link to configuration {}: {}", number, error.what());
+    }
+    rest.remove_prefix(link_size);
+  }
+}
+
+void ConfigurationHistory::add_shortcut(uint64_t number, std::string_view link) {
+  if (find_configuration(number) != nullptr) return;
+  const auto position = find_lower_bound(number);
+  const Configuration& base = (*(position - 1))->configuration;
+  if (base.number + 1 == number) {
+    ConfigurationHistory step(base);
+    step.append_link(link);
+    records_.insert(position, step.records_.back());
+  } else {
+    records_.insert(position,
+                    share_record({verify_distant_link(base, number, link), to_bytes(to_byte_view(link))}));
+  }
+}
+
+ConfigurationHistory ConfigurationHistory::copy_prefix(uint64_t number) const {
+  ConfigurationHistory prefix;
+  prefix.records_.assign(records_.begin(),
+                         number >= get_latest().number ? records_.end() : find_lower_bound(number + 1));
+  return prefix;
+}
+
+void ConfigurationHistory::replace_link(uint64_t number, ByteView link) {
+  SharedRecord& record = records_.at(number);
+  if (!std::ranges::equal(record->link, link))
+    record = share_record({record->configuration, to_bytes(link), record->resume_checkpoint});
+}
+
+LinkPage ConfigurationHistory::get_page(uint64_t first_number, size_t target_bytes) const {
   LinkPage page{{}, get_latest().number};
   size_t byte_count = 0;
   for (uint64_t number = std::max<uint64_t>(first_number, 1);
-       number < records_.size() && byte_count < page_target_bytes; ++number) {
-    byte_count += page.links.emplace_back(records_[number].link).size();
+       number < records_.size() && byte_count < target_bytes; ++number) {
+    byte_count += page.links.emplace_back(records_[number]->link).size();
   }
   return page;
 }
@@ -156,21 +260,8 @@ std::string format_configuration_history(const ConfigurationHistory& history) {
 }
 
 ConfigurationHistory parse_configuration_history(Configuration genesis, std::string_view text) {
-  const std::string normalized_text = normalize_text_file(text);
-  LineReader reader(normalized_text);
-  reader.expect_line("history header", history_header);
   ConfigurationHistory history(std::move(genesis));
-  for (std::string_view rest = reader.get_remaining(); !rest.empty();) {
-    const size_t link_size = get_link_size(rest);
-    try {
-      const std::string_view link = strip_white_space(rest.substr(0, link_size));
-      if (!link.empty()) history.append_link(link);
-    } catch (const Error& error) {
-      throw_error(error.get_code(), "history link to configuration {}: {}", history.get_latest().number + 1,
-                  error.what());
-    }
-    rest.remove_prefix(link_size);
-  }
+  history.append_file_text(text);
   return history;
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -17,23 +19,27 @@ struct LinkPage {
 };
 
 // Genesis and the later configurations that a chain of links proves. A link is text: the receipt of a
-// governance entry, or a recovery proposal that governors signed.
+// governance entry, or a recovery proposal that governors signed. Copies share their records.
 class ConfigurationHistory {
  public:
   ConfigurationHistory() = default;  // Only as the target of decoding.
   explicit ConfigurationHistory(Configuration genesis);
 
-  // Returns nullptr if the history does not reach `number`. append_link invalidates these results.
+  // Returns nullptr if the history does not reach `number`.
   const Configuration* find_configuration(uint64_t number) const;
-  const Configuration& get_latest() const { return records_.back().configuration; }
-  const Configuration& get_genesis() const { return records_.front().configuration; }
+  const Configuration& get_latest() const { return records_.back()->configuration; }
+  const Configuration& get_genesis() const { return records_.front()->configuration; }
   // The link that proves configuration `number`, which is from 1 to get_latest().number.
-  std::string_view get_link(uint64_t number) const { return to_string_view(records_.at(number).link); }
+  std::string_view get_link(uint64_t number) const;
+  // In order of their numbers.
+  std::vector<const Configuration*> list_configurations() const;
   // If a disaster recovery ended configuration `number`, returns the checkpoint that it resumed from.
   const Checkpoint* find_resume_checkpoint(uint64_t number) const;
   bool is_resume_checkpoint(const Checkpoint& checkpoint) const;
   // Every replica of every configuration.
   ReplicaSet get_used_replicas() const;
+  // The IDs that have passed to a new replica, by the last configuration of each earlier holder.
+  std::map<uint64_t, ReplicaSet> list_reassigned_ids() const;
 
   // Returns the configuration whose voters can certify `checkpoint`. Throws Error(not_found) if the history
   // does not reach it, and Error(bad_signature) if a disaster recovery has discarded the checkpoint.
@@ -41,14 +47,23 @@ class ConfigurationHistory {
   // The configuration whose voters elect a leader at `checkpoint`. It differs at a resume checkpoint.
   const Configuration& get_electing_configuration(const Checkpoint& checkpoint) const;
 
-  // Throws an Error unless `proposal` is a permitted successor of the latest configuration. No
-  // replica ID or replica key is ever reused. Does not check signatures.
+  // Throws an Error unless `proposal` is a permitted successor of the latest configuration. A
+  // replica key is never reused, and an ID only once every ID has been used. Does not check signatures.
   void validate_proposal(const Proposal& proposal) const;
   // Verifies `link` and appends the configuration that it proves. On an Error, nothing changes.
   void append_link(std::string_view link);
+  // Appends the links of a history file that are beyond the latest configuration. Those before an Error stay.
+  void append_file_text(std::string_view text);
+  // Adds configuration `number` if the voters and the governors of the nearest earlier known one have signed
+  // its link. This leaves gaps, so only the verifier of a proof file calls it.
+  void add_shortcut(uint64_t number, std::string_view link);
+  // The history through configuration `number`.
+  ConfigurationHistory copy_prefix(uint64_t number) const;
+  // Substitutes another link to the same configuration, which the caller trusts.
+  void replace_link(uint64_t number, ByteView link);
 
-  // The links from configuration `first_number` on, up to about 2 MiB.
-  LinkPage get_page(uint64_t first_number) const;
+  // The links from configuration `first_number` on, until they reach `target_bytes`.
+  LinkPage get_page(uint64_t first_number, size_t target_bytes = size_t{2} << 20) const;
   // Appends the links of `page`, which starts at `first_number`, that are beyond the latest configuration.
   void append_page(uint64_t first_number, const LinkPage& page);
 
@@ -65,7 +80,20 @@ class ConfigurationHistory {
     }
   };
 
-  std::vector<Record> records_;  // Indexed by configuration number.
+  // Only decoding changes the record.
+  struct SharedRecord {
+    std::shared_ptr<Record> pointer = std::make_shared<Record>();
+
+    const Record* operator->() const { return pointer.get(); }
+    static auto tie_fields(auto& self) { return std::tie(*self.pointer); }
+  };
+  using RecordIterator = std::vector<SharedRecord>::const_iterator;
+
+  static SharedRecord share_record(Record record) { return {std::make_shared<Record>(std::move(record))}; }
+  // The first record whose number is at least `number`.
+  RecordIterator find_lower_bound(uint64_t number) const;
+
+  std::vector<SharedRecord> records_;  // In order of their numbers.
 };
 
 std::string format_recovery_link(const SignedProposal& recovery);

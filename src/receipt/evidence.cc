@@ -6,7 +6,7 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view evidence_header = "lemark/evidence/v1";
+constexpr std::string_view evidence_format_name = "lemark/evidence";
 
 Checkpoint verify_checkpoint_link(const ConfigurationHistory& history, const Checkpoint& receipt_checkpoint,
                                   const CheckpointLink& link) {
@@ -28,15 +28,28 @@ Checkpoint verify_checkpoint_link(const ConfigurationHistory& history, const Che
 std::string format_evidence(const ConfigurationHistory& history, std::string_view receipt_text,
                             ByteView payload, const Authorization& authorization,
                             const std::optional<CheckpointLink>& link) {
-  return fmt::format("{}\n{}{}{}{}", evidence_header, format_link_lines(history, 0),
-                     format_proof_line("receipt", to_byte_view(receipt_text)),
+  const VerifiedReceipt receipt = verify_receipt(history, receipt_text);
+  const uint64_t number = receipt.certificate.checkpoint.configuration_number;
+  const std::string_view member = std::get<TransferBody>(parse_leaf(receipt.leaf).body).fields.member;
+  ConfigurationProofFormatter formatter;
+  std::string text = formatter.format_header(evidence_format_name, history);
+  text += formatter.format_lines(history, number);
+  if (const auto* configuration =
+          find_configuration_with_key(history.copy_prefix(number), member, authorization.public_key))
+    text += formatter.format_lines(history, configuration->number);
+  if (link) {
+    const Checkpoint linked =
+        parse_note_checkpoint(history.get_genesis().origin, to_string_view(link->signed_note));
+    text += formatter.format_lines(history, linked.configuration_number);
+  }
+  return fmt::format("{}{}{}{}", text, format_proof_line("receipt", to_byte_view(receipt_text)),
                      format_proof_line("authorization", encode_fields(payload, authorization)),
                      link ? format_proof_line("consistency", encode_fields(*link)) : "");
 }
 
 VerifiedEvidence verify_evidence(ConfigurationHistory& history, std::istream& input) {
   // Every link is read before anything is verified, since a later one may revoke a certificate.
-  ProofFileReader reader(input, evidence_header, history);
+  ProofFileReader reader(input, evidence_format_name, history);
   const Bytes receipt_text = reader.read_value("receipt");
   const Bytes encoded_authorization = reader.read_value("authorization");
   const std::optional<Bytes> encoded_link = reader.read_optional_value("consistency");

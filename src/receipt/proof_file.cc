@@ -2,11 +2,15 @@
 
 #include "common/text.h"
 #include "receipt/receipt.h"
+#include "receipt/shortcut.h"
 
 namespace lemark {
 namespace {
 
 constexpr std::string_view link_prefix = "link ";
+constexpr std::string_view shortcut_prefix = "shortcut ";
+// Up to this many changes, the whole history is short, and verifiers of every release read it.
+constexpr uint64_t max_link_count = 4;
 constexpr size_t max_line_bytes = 2 * max_receipt_bytes;
 
 }  // namespace
@@ -15,20 +19,49 @@ std::string format_proof_line(std::string_view name, ByteView value) {
   return fmt::format("{} {}\n", name, to_base64(value));
 }
 
-std::string format_link_lines(const ConfigurationHistory& history, uint64_t known_number) {
+std::string ConfigurationProofFormatter::format_header(std::string_view format_name,
+                                                       const ConfigurationHistory& history) {
+  uses_shortcuts_ = history.get_latest().number > max_link_count;
+  return fmt::format("{}/v{}\n", format_name, uses_shortcuts_ ? 2 : 1);
+}
+
+std::string ConfigurationProofFormatter::format_lines(const ConfigurationHistory& history, uint64_t number) {
   std::string text;
-  for (uint64_t number = known_number + 1; number <= history.get_latest().number; ++number) {
-    text += format_proof_line("link", to_byte_view(history.get_link(number)));
+  if (!uses_shortcuts_) {
+    while (scanned_number_ < history.get_latest().number)
+      text += format_proof_line("link", to_byte_view(history.get_link(++scanned_number_)));
+    return text;
+  }
+  while (scanned_number_ < number) {
+    if (changes_signers(history, ++scanned_number_)) text += format_shortcuts(history, scanned_number_);
+  }
+  return text + format_shortcuts(history, number);
+}
+
+std::string ConfigurationProofFormatter::format_shortcuts(const ConfigurationHistory& history,
+                                                          uint64_t number) {
+  if (proved_numbers_.contains(number)) return "";
+  uint64_t base_number = *std::prev(proved_numbers_.lower_bound(number));
+  uint64_t next_number = number;
+  while (next_number > base_number + 1 && requires_predecessor(history, next_number)) --next_number;
+  std::string text;
+  for (; next_number <= number; base_number = next_number++) {
+    text += format_proof_line("shortcut", encode_shortcut(history, next_number, base_number));
+    proved_numbers_.insert(next_number);
   }
   return text;
 }
 
-ProofFileReader::ProofFileReader(std::istream& input, std::string_view header, ConfigurationHistory& history)
+ProofFileReader::ProofFileReader(std::istream& input, std::string_view format_name,
+                                 ConfigurationHistory& history)
     : input_(input), history_(history), buffer_(std::make_unique_for_overwrite<char[]>(max_line_bytes)) {
   std::string_view line;
   while (line.empty() && !input_.eof()) line = read_raw_line();
-  if (line != header)
-    throw_error(ErrorCode::invalid_argument, "the first line is {}, expected {}", quote_text(line), header);
+  uses_shortcuts_ = line == fmt::format("{}/v2", format_name);
+  if (!uses_shortcuts_ && line != fmt::format("{}/v1", format_name)) {
+    throw_error(ErrorCode::invalid_argument, "the first line is {}, expected {}/v1 or v2", quote_text(line),
+                format_name);
+  }
 }
 
 std::string_view ProofFileReader::read_raw_line() {
@@ -44,7 +77,9 @@ std::string_view ProofFileReader::read_raw_line() {
 std::string_view ProofFileReader::peek_line() {
   while (!next_line_ && !input_.eof()) {
     const std::string_view line = read_raw_line();
-    if (!line.starts_with(link_prefix)) {
+    if (uses_shortcuts_ && line.starts_with(shortcut_prefix)) {
+      apply_shortcut(history_, parse_base64(line.substr(shortcut_prefix.size())));
+    } else if (uses_shortcuts_ || !line.starts_with(link_prefix)) {
       if (!line.empty()) next_line_ = line;
     } else if (++link_count_ > history_.get_latest().number) {
       history_.append_link(to_string_view(parse_base64(line.substr(link_prefix.size()))));

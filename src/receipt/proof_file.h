@@ -1,24 +1,40 @@
 #pragma once
 
 // The container of evidence files and statements: a header line, and then lines of the form
-// "<name> <base64 value>". Lines named `link` carry the configuration history, from number 1 on.
+// "<name> <base64 value>". In version 1, lines named `link` carry the whole configuration history. In version
+// 2, lines named `shortcut` prove only the configurations that the file needs.
 
 #include <istream>
 #include <optional>
+#include <set>
 
 #include "receipt/configuration_history.h"
 
 namespace lemark {
 
 std::string format_proof_line(std::string_view name, ByteView value);
-// The `link` lines to the configurations after `known_number`.
-std::string format_link_lines(const ConfigurationHistory& history, uint64_t known_number);
+
+// Formats the header of a file, and the lines that prove its configurations.
+class ConfigurationProofFormatter {
+ public:
+  // `format_name` is the header without its version.
+  std::string format_header(std::string_view format_name, const ConfigurationHistory& history);
+  // The lines that must precede a use of configuration `number`, apart from those of earlier calls.
+  std::string format_lines(const ConfigurationHistory& history, uint64_t number);
+
+ private:
+  std::string format_shortcuts(const ConfigurationHistory& history, uint64_t number);
+
+  bool uses_shortcuts_ = false;
+  uint64_t scanned_number_ = 0;  // Every link or change of signers through this configuration is in the file.
+  std::set<uint64_t> proved_numbers_ = {0};
+};
 
 // Reads a file line by line, in bounded memory. Every method throws an Error on malformed input.
 class ProofFileReader {
  public:
   // Adds the file's links to `history`, except those that it already has. Both must outlive the reader.
-  ProofFileReader(std::istream& input, std::string_view header, ConfigurationHistory& history);
+  ProofFileReader(std::istream& input, std::string_view format_name, ConfigurationHistory& history);
 
   // Returns the value of the next line if it has this name, and otherwise consumes nothing.
   std::optional<Bytes> read_optional_value(std::string_view name);
@@ -38,6 +54,7 @@ class ProofFileReader {
   std::optional<std::string_view> next_line_;
   uint64_t line_number_ = 0;
   uint64_t link_count_ = 0;
+  bool uses_shortcuts_ = false;
 };
 
 }  // namespace lemark

@@ -6,7 +6,7 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view statement_header = "lemark/statement/v1";
+constexpr std::string_view statement_format_name = "lemark/statement";
 
 struct EntryRange {
   LogIndex first_index = 0;
@@ -36,21 +36,22 @@ BalanceEntry verify_balance_entry(const ConfigurationHistory& history, std::stri
           std::string(receipt_text)};
 }
 
-std::string StatementFormatter::format_new_links(const ConfigurationHistory& history) {
-  return format_link_lines(history, std::exchange(configuration_number_, history.get_latest().number));
-}
-
 std::string StatementFormatter::format_header(const ConfigurationHistory& history,
                                               const BalanceEntry& opening, const BalanceEntry& closing) {
-  std::string text = fmt::format("{}\n{}", statement_header, format_new_links(history));
+  std::string text = configurations_.format_header(statement_format_name, history);
+  for (const BalanceEntry* entry : {&opening, &closing}) {
+    if (entry->receipt_text.empty()) continue;
+    const Checkpoint checkpoint = verify_receipt(history, entry->receipt_text).certificate.checkpoint;
+    text += configurations_.format_lines(history, checkpoint.configuration_number);
+  }
   if (!opening.receipt_text.empty()) text += format_proof_line("opening", to_byte_view(opening.receipt_text));
   return text + format_proof_line("closing", to_byte_view(closing.receipt_text));
 }
 
 std::string StatementFormatter::format_entries(const ConfigurationHistory& history,
                                                const ReceiptRange& range) {
-  std::string text = format_new_links(history);
   const CommitCertificate& certificate = *range.certificate;
+  std::string text = configurations_.format_lines(history, certificate.checkpoint.configuration_number);
   if (std::exchange(checkpoint_, certificate.checkpoint) != certificate.checkpoint) {
     const Configuration& configuration = history.get_certifying_configuration(certificate.checkpoint);
     text += format_proof_line("checkpoint", to_byte_view(format_signed_note(configuration, certificate)));
@@ -62,7 +63,7 @@ std::string StatementFormatter::format_entries(const ConfigurationHistory& histo
 }
 
 StatementVerifier::StatementVerifier(std::istream& input, ConfigurationHistory& history)
-    : history_(history), reader_(input, statement_header, history) {
+    : history_(history), reader_(input, statement_format_name, history) {
   const std::optional<Bytes> opening_text = reader_.read_optional_value("opening");
   closing_ = verify_balance_entry(history, to_string_view(reader_.read_value("closing")));
   if (!opening_text) return;

@@ -32,9 +32,7 @@ class StatementFormatter {
   std::string format_entries(const ConfigurationHistory& history, const ReceiptRange& range);
 
  private:
-  std::string format_new_links(const ConfigurationHistory& history);
-
-  uint64_t configuration_number_ = 0;
+  ConfigurationProofFormatter configurations_;
   std::optional<Checkpoint> checkpoint_;
 };
 

@@ -6,11 +6,11 @@ from pathlib import Path
 
 from .encoding import read_text_file
 from .errors import InvalidArgumentError, LemarkError
-from .evidence import EVIDENCE_HEADER, verify_evidence
+from .evidence import EVIDENCE_HEADERS, verify_evidence
 from .leaf import ExecutedTransfer
 from .proof_file import get_header_line
 from .receipt import Receipt
-from .statement import STATEMENT_HEADER, Statement, verify_statement
+from .statement import STATEMENT_HEADERS, Statement, verify_statement
 from .verifier import Verifier
 
 
@@ -48,11 +48,11 @@ def describe_statement(statement: Statement) -> str:
 def verify_file(verifier: Verifier, path: Path, checkpoint_path: Path | None) -> str:
     text = read_text_file(path)
     header = get_header_line(text)
-    if header != EVIDENCE_HEADER and checkpoint_path is not None:
+    if header not in EVIDENCE_HEADERS and checkpoint_path is not None:
         raise InvalidArgumentError("only an evidence file can prove consistency with --checkpoint")
-    if header == STATEMENT_HEADER:
+    if header in STATEMENT_HEADERS:
         return describe_statement(verify_statement(verifier, text))
-    if header != EVIDENCE_HEADER:
+    if header not in EVIDENCE_HEADERS:
         return describe_receipt(verifier.verify_receipt(text))
     evidence = verify_evidence(verifier, text, read_text_file(checkpoint_path) if checkpoint_path else None)
     return (

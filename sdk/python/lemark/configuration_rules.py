@@ -135,10 +135,14 @@ def validate_transition(
         _validate_replica_changes(base, successor)
     # A recovery replaces every replica.
     retained_ids = set() if is_recovery else {replica.id for replica in base.replicas}
-    for replica in successor.replicas:
-        if replica.id not in retained_ids and any(
-            earlier.id == replica.id or earlier.public_key == replica.public_key
-            for configuration in history
-            for earlier in configuration.replicas
-        ):
+    new_replicas = [replica for replica in successor.replicas if replica.id not in retained_ids]
+    if not new_replicas:
+        return
+    earlier_replicas = [replica for configuration in history for replica in configuration.replicas]
+    used_keys = {replica.public_key for replica in earlier_replicas}
+    reserved_ids = {replica.id for replica in earlier_replicas}
+    if len(reserved_ids | {replica.id for replica in new_replicas}) > MAX_REPLICA_ID:
+        reserved_ids = {replica.id for replica in base.replicas}
+    for replica in new_replicas:
+        if replica.id in reserved_ids or replica.public_key in used_keys:
             raise VerificationError(f"new replica {replica.name} reuses the ID or key of an earlier replica")

@@ -11,7 +11,7 @@ from .proof_file import ProofFileReader
 from .receipt import Receipt
 from .verifier import Verifier
 
-EVIDENCE_HEADER = "lemark/evidence/v1"
+EVIDENCE_HEADERS = ("lemark/evidence/v1", "lemark/evidence/v2")
 
 
 @dataclass(frozen=True)
@@ -41,7 +41,7 @@ def verify_evidence(verifier: Verifier, text: str, checkpoint_text: str | None =
     """`checkpoint_text` is an independently obtained checkpoint or receipt that the evidence must link to."""
     verifier = verifier.copy_history()
     # Every link is read before anything is verified, since a later one may revoke a certificate.
-    lines = ProofFileReader(verifier, text, EVIDENCE_HEADER)
+    lines = ProofFileReader(verifier, text, EVIDENCE_HEADERS)
     receipt_text = lines.read_value("receipt").decode(errors="replace")
     reader = ByteReader(lines.read_value("authorization"))
     encoded_link = lines.read_optional_value("consistency")

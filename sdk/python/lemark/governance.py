@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 from .certificate import Checkpoint
 from .configuration import Configuration, read_configuration
-from .configuration_rules import validate_transition
+from .configuration_rules import validate_configuration, validate_transition
 from .encoding import DIGEST_SIZE, SIGNATURE_SIZE, ByteReader, encode_string
 from .errors import InvalidArgumentError, VerificationError
 from .keys import is_signature_valid
@@ -51,8 +51,13 @@ def _is_freeze(base: Configuration, proposal: Proposal, signer_names: list[str])
     )
 
 
-def verify_proposal(history: Sequence[Configuration], signed_proposal: bytes) -> Proposal:
-    """Returns the proposal if it extends the last configuration of `history`."""
+def verify_proposal(
+    history: Sequence[Configuration], signed_proposal: bytes, is_base_exact: bool = True
+) -> Proposal:
+    """Returns the proposal if it extends the last configuration of `history`.
+
+    Unless `is_base_exact`, that configuration has only the number and the signers of the real base.
+    """
     base = history[-1]
     reader = ByteReader(signed_proposal)
     base_digest = reader.read_raw(DIGEST_SIZE)
@@ -62,16 +67,17 @@ def verify_proposal(history: Sequence[Configuration], signed_proposal: bytes) ->
     reader.expect_end()
 
     configuration = proposal.configuration
-    if (base_digest, configuration.origin, configuration.number) != (
-        base.compute_digest(),
-        base.origin,
-        base.number + 1,
+    if (configuration.origin, configuration.number) != (base.origin, base.number + 1) or (
+        base_digest != base.compute_digest() if is_base_exact else proposal.resume_checkpoint
     ):
         raise VerificationError(f"the proposal does not extend configuration {base.number} of this ledger")
     resumed = proposal.resume_checkpoint
     if resumed and resumed.configuration_number != base.number:
         raise VerificationError(f"the resume checkpoint does not name configuration {base.number}")
-    validate_transition(history, configuration, is_recovery=resumed is not None)
+    if is_base_exact:
+        validate_transition(history, configuration, is_recovery=resumed is not None)
+    else:
+        validate_configuration(configuration)
     signer_names = [name for name, _ in signatures]
     is_freeze = _is_freeze(base, proposal, signer_names)
     keys = (

@@ -5,6 +5,7 @@ from itertools import islice
 
 from .encoding import parse_base64, strip_white_space
 from .errors import InvalidArgumentError
+from .shortcut import apply_shortcut
 from .verifier import Verifier
 
 
@@ -16,9 +17,11 @@ def get_header_line(text: str) -> str:
 class ProofFileReader:
     """Reads lines of the form `name base64`, and adds each new link that it passes to `verifier`."""
 
-    def __init__(self, verifier: Verifier, text: str, header: str) -> None:
-        if (first_line := get_header_line(text)) != header:
-            raise InvalidArgumentError(f"the first line is {first_line[:80]!r}, expected {header}")
+    def __init__(self, verifier: Verifier, text: str, headers: tuple[str, str]) -> None:
+        """`headers` are those of version 1, which has links, and of version 2, which has shortcuts."""
+        if (first_line := get_header_line(text)) not in headers:
+            raise InvalidArgumentError(f"the first line is {first_line[:80]!r}, expected {headers[0]} or v2")
+        self._uses_shortcuts = first_line == headers[1]
         lines = (strip_white_space(match[0]) for match in re.finditer("[^\n]+", text))
         self._lines = islice(filter(None, lines), 1, None)
         self._next_line = next(self._lines, "")
@@ -30,7 +33,9 @@ class ProofFileReader:
         return line.partition(" ")[2]
 
     def _peek_line(self) -> str:
-        while self._next_line.startswith("link "):
+        while self._uses_shortcuts and self._next_line.startswith("shortcut "):
+            apply_shortcut(self._verifier, parse_base64("shortcut", self._take_encoded_value()))
+        while not self._uses_shortcuts and self._next_line.startswith("link "):
             encoded = self._take_encoded_value()
             self._link_count += 1
             if self._link_count > self._verifier.configuration.number:

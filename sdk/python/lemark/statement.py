@@ -12,7 +12,7 @@ from .receipt import Receipt
 from .transfer import Operation
 from .verifier import Verifier
 
-STATEMENT_HEADER = "lemark/statement/v1"
+STATEMENT_HEADERS = ("lemark/statement/v1", "lemark/statement/v2")
 
 
 @dataclass(frozen=True)
@@ -93,7 +93,7 @@ def _check_completeness(statement: Statement) -> None:
 def verify_statement(verifier: Verifier, text: str) -> Statement:
     """Raises a LemarkError unless the statement is authentic and complete."""
     verifier = verifier.copy_history()
-    lines = ProofFileReader(verifier, text, STATEMENT_HEADER)
+    lines = ProofFileReader(verifier, text, STATEMENT_HEADERS)
     opening_bytes = lines.read_optional_value("opening")
     closing = _verify_balance(verifier, lines.read_value("closing"))
     account, currency = closing.transfer.debtor_account, closing.transfer.currency

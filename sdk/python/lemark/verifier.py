@@ -1,6 +1,8 @@
 """Offline verification of receipts against genesis.toml and the configuration history."""
 
 import re
+from bisect import bisect_right
+from dataclasses import replace
 from pathlib import Path
 
 from .certificate import Certificate, Checkpoint, read_checkpoint, read_signatures
@@ -25,7 +27,7 @@ from .receipt import RECEIPT_HEADER, Receipt
 _HISTORY_HEADER = "lemark/history/v1\n"
 _RECOVERY_HEADER = "lemark/recovery/v1"
 _LINK_START = re.compile(f"^(?=(?:{re.escape(RECEIPT_HEADER)}|{_RECOVERY_HEADER})$)", re.MULTILINE)
-_MAX_RECEIPT_SIZE = 16 << 20
+MAX_RECEIPT_SIZE = 16 << 20
 
 
 class Verifier:
@@ -57,6 +59,13 @@ class Verifier:
     def configurations(self) -> list[Configuration]:
         return [proposal.configuration for proposal in self._proposals]
 
+    def _count_through(self, number: int) -> int:
+        return bisect_right(self._proposals, number, key=lambda proposal: proposal.configuration.number)
+
+    def find_configuration(self, number: int) -> Configuration | None:
+        configuration = self._proposals[self._count_through(number) - 1].configuration
+        return configuration if configuration.number == number else None
+
     def copy_history(self) -> "Verifier":
         """Returns a verifier whose further links do not affect this one."""
         verifier = Verifier(self._proposals[0].configuration)
@@ -81,6 +90,17 @@ class Verifier:
 
     def add_link(self, link: str) -> None:
         """Verifies the link from the latest configuration to the next."""
+        self._insert_proposal(self._verify_link(link))
+
+    def add_shortcut(self, number: int, link: str) -> None:
+        """Verifies the link to the unknown configuration `number` with the nearest earlier one's signers."""
+        base = self._proposals[self._count_through(number) - 1].configuration
+        if not (is_base_exact := base.number + 1 == number):
+            # Without members, no freeze verifies.
+            base = replace(base, number=number - 1, members=())
+        self._insert_proposal(Verifier(base)._verify_link(link, is_base_exact))
+
+    def _verify_link(self, link: str, is_base_exact: bool = True) -> Proposal:
         base = self.configuration
         link = normalize_text_file(link)
         is_recovery = link.startswith(_RECOVERY_HEADER + "\n")
@@ -94,24 +114,28 @@ class Verifier:
                 raise VerificationError(f"the link is not a governance entry of configuration {base.number}")
             assert isinstance(receipt.leaf.body, bytes)
             signed_proposal = receipt.leaf.body
-        proposal = verify_proposal(self.configurations, signed_proposal)
+        proposal = verify_proposal(self.configurations, signed_proposal, is_base_exact)
         if is_recovery != (proposal.resume_checkpoint is not None):
             raise VerificationError("a link has a resume checkpoint exactly if it is a recovery link")
+        return proposal
+
+    def _insert_proposal(self, proposal: Proposal) -> None:
         if proposal.resume_checkpoint:
             self.cursor_codec = self.cursor_codec.add_recovery(
                 proposal.configuration, proposal.certified_index
             )
-        self._proposals.append(proposal)
+        self._proposals.insert(self._count_through(proposal.configuration.number), proposal)
 
     def get_signing_configuration(self, checkpoint: Checkpoint) -> Configuration:
         """Returns the configuration that `checkpoint` names, unless a recovery has revoked the checkpoint."""
         number = checkpoint.configuration_number
-        if number >= len(self._proposals):
+        if not (configuration := self.find_configuration(number)):
+            relation = "ends at" if number > self.configuration.number else "omits it before"
             raise UnknownConfigurationError(
-                f"the checkpoint names configuration {number}, but the history ends at "
+                f"the checkpoint names configuration {number}, but the history {relation} "
                 f"{self.configuration.number}; `lemark history export` writes a newer one"
             )
-        for proposal in self._proposals[number + 1 :]:
+        for proposal in self._proposals[self._count_through(number) :]:
             resumed = proposal.resume_checkpoint
             if not resumed or checkpoint == resumed:
                 continue
@@ -119,7 +143,7 @@ class Verifier:
                 raise VerificationError(
                     f"the recovery to configuration {proposal.configuration.number} revoked this checkpoint"
                 )
-        return self._proposals[number].configuration
+        return configuration
 
     def is_resume_checkpoint_id(self, term: int, index: int) -> bool:
         """A resume checkpoint can have the ID of the first entry that its recovery discarded."""
@@ -141,9 +165,9 @@ class Verifier:
 
     def verify_receipt(self, text: str) -> Receipt:
         """Verifies a tlog-proof file, or raises a LemarkError that says what is wrong."""
-        if (byte_count := len(text.encode(errors="replace"))) > _MAX_RECEIPT_SIZE:
+        if (byte_count := len(text.encode(errors="replace"))) > MAX_RECEIPT_SIZE:
             raise InvalidArgumentError(
-                f"the receipt has {byte_count} bytes, the limit is {_MAX_RECEIPT_SIZE}"
+                f"the receipt has {byte_count} bytes, the limit is {MAX_RECEIPT_SIZE}"
             )
         reader = LineReader(normalize_text_file(text))
         reader.expect_line("receipt header", RECEIPT_HEADER)

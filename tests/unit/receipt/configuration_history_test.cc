@@ -1,6 +1,10 @@
 #include "receipt/configuration_history.h"
 
+#include <sstream>
+
 #include "common/codec.h"
+#include "receipt/proof_file.h"
+#include "receipt/shortcut.h"
 #include "testing/error_matchers.h"
 #include "testing/test_genesis.h"
 #include "testing/test_history.h"
@@ -112,6 +116,80 @@ TEST_F(HistoryTest, RejectsForbiddenTransitions) {
   };
   for (const auto& test_case : cases)
     EXPECT_ERROR(change_configuration(test_case.first), invalid_argument, test_case.second);
+}
+
+TEST_F(HistoryTest, ReusesAnIdOnlyAfterAllHaveBeenUsed) {
+  replace_first_replica(3);
+  ReplicaRecord successor = make_learner(0);
+  const auto add_successor = [&](Configuration& next) { next.replicas.push_back(successor); };
+  change_configuration([](Configuration& next) {
+    for (ReplicaId id = 4; id < max_replica_count - 1; ++id) next.replicas.push_back(make_learner(id));
+  });
+  successor.public_key = make_test_key("successor").get_public_key();
+  EXPECT_ERROR(change_configuration(add_successor), invalid_argument, "only after all 64");
+  change_configuration(
+      [](Configuration& next) { next.replicas.push_back(make_learner(max_replica_count - 1)); });
+  EXPECT_ERROR(change_configuration([](Configuration& next) { next.replicas.push_back(make_learner(0)); }),
+               invalid_argument, "a key is never reused");
+  EXPECT_TRUE(history_.list_reassigned_ids().empty());
+  change_configuration(add_successor);
+  EXPECT_EQ(history_.list_reassigned_ids(), (std::map<uint64_t, ReplicaSet>{{2, 0b1}}));
+}
+
+TEST_F(HistoryTest, ShortcutsProveConfigurationsInAnyOrder) {
+  const auto change_caps = [&] {
+    for (int count = 0; count < 10; ++count)
+      change_configuration([](Configuration& next) { ++next.members[0].debit_caps[0].amount_minor; });
+  };
+  change_caps();
+  replace_first_replica(3);
+  for (const char* name : {"bank01", "bank02"})
+    append_signed(sign_test_proposal(make_freeze_proposal(history_.get_latest(), name), {name}));
+  change_caps();
+  Proposal recovery = start_next_proposal();
+  recovery.recovery = Checkpoint{{1, 100}, {}, history_.get_latest().number};
+  recovery.configuration.replicas = {make_test_replica(9)};
+  history_.append_link(format_recovery_link(sign_test_proposal(recovery)));
+  change_caps();
+
+  for (uint64_t first = 0; first <= history_.get_latest().number; ++first) {
+    const uint64_t second = first * 7 % history_.get_latest().number;
+    ConfigurationProofFormatter formatter;
+    std::string text = formatter.format_header("test", history_);
+    for (const uint64_t number : {first, second}) text += formatter.format_lines(history_, number);
+    EXPECT_LE(std::ranges::count(text, '\n'), 9);
+    std::istringstream input(text);
+    ConfigurationHistory proved(genesis_);
+    ProofFileReader(input, "test", proved).expect_end();
+    for (const uint64_t number : {first, second}) {
+      ASSERT_NE(proved.find_configuration(number), nullptr) << number;
+      EXPECT_EQ(*proved.find_configuration(number), *history_.find_configuration(number));
+    }
+    EXPECT_EQ(proved.find_resume_checkpoint(25) != nullptr, std::max(first, second) > 25);
+  }
+}
+
+TEST_F(HistoryTest, RejectsEveryEditOfAShortcut) {
+  for (int count = 0; count < 3; ++count)
+    change_configuration([](Configuration& next) { ++next.duplicate_window_seconds; });
+  const Bytes shortcut = encode_shortcut(history_, 3, 0);
+  for (size_t offset = 0; offset < shortcut.size(); ++offset) {
+    Bytes edited = shortcut;
+    edited[offset] ^= 1;
+    ConfigurationHistory proved(genesis_);
+    // An edit can turn one of the three signers into an unknown key, which a verifier ignores.
+    if (describe_failure([&] { apply_shortcut(proved, edited); }).empty()) {
+      EXPECT_EQ(proved.get_latest(), history_.get_latest()) << offset;
+    }
+  }
+}
+
+TEST_F(HistoryTest, KeepsTheLinksBeforeATornOne) {
+  replace_first_replica(3);
+  const std::string text = format_configuration_history(history_);
+  ConfigurationHistory loaded = history_.copy_prefix(1);
+  EXPECT_THROW(loaded.append_file_text(text.substr(0, text.size() - 300)), Error);
+  EXPECT_EQ(loaded.get_latest(), *history_.find_configuration(2));
 }
 
 TEST_F(HistoryTest, RecoveryDiscardsLaterCertificatesOfOldReplicas) {

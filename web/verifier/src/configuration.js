@@ -1,13 +1,13 @@
 // The encoding of configurations, and the signed proposals that replace one configuration by the next.
 
-import { validateTransition } from "./configuration_rules.js";
+import { validateConfiguration, validateTransition } from "./configuration_rules.js";
 import { computeSha256, isSignatureValid } from "./crypto.js";
 import * as codec from "./encoding.js";
 import { areBytesEqual, defineList, defineRecord, quoteText } from "./encoding.js";
 
 const { boolean, digest, publicKey, signature, string, u8, u32, u64 } = codec;
 const parties = defineList(defineRecord({ name: string, publicKey }));
-const configurationCodec = defineRecord({
+export const configurationCodec = defineRecord({
   origin: string,
   number: u64,
   rulesVersion: u32,
@@ -98,23 +98,24 @@ function isFreeze(base, { proposal, signatures }) {
 }
 
 // Returns the proposal in the encoded signed proposal, if it extends the last configuration of `history`.
-export async function verifyProposal(history, encoded) {
+// Unless `isBaseExact`, that configuration has only the number and the signers of the real base.
+export async function verifyProposal(history, encoded, isBaseExact) {
   const base = history.at(-1);
   const signedProposal = codec.decodeValue(signedProposalCodec, encoded);
   const { proposal, signatures } = signedProposal;
   const { origin, number } = proposal.configuration;
-  if (
-    !areBytesEqual(proposal.baseDigest, await computeConfigurationDigest(base)) ||
-    origin !== base.origin ||
-    number !== base.number + 1n
-  ) {
+  const { resumeCheckpoint = null } = proposal.recovery;
+  const matchesBase = isBaseExact
+    ? areBytesEqual(proposal.baseDigest, await computeConfigurationDigest(base))
+    : resumeCheckpoint === null;
+  if (!matchesBase || origin !== base.origin || number !== base.number + 1n) {
     throw new Error(`the proposal does not extend configuration ${base.number} of this ledger`);
   }
-  const { resumeCheckpoint = null } = proposal.recovery;
   if (resumeCheckpoint && resumeCheckpoint.configurationNumber !== base.number) {
     throw new Error(`the resume checkpoint does not name configuration ${base.number}`);
   }
-  validateTransition(history, proposal.configuration, resumeCheckpoint !== null);
+  if (isBaseExact) validateTransition(history, proposal.configuration, resumeCheckpoint !== null);
+  else validateConfiguration(proposal.configuration);
   const [signers, threshold] = isFreeze(base, signedProposal)
     ? [base.members, 1]
     : [base.governors, base.governorThreshold];

@@ -126,11 +126,16 @@ export function validateTransition(history, successor, isRecovery) {
   if (base.members.some(({ name }) => !memberNames.has(name))) throw new Error("a member cannot be removed");
   if (!isRecovery) validateReplicaChanges(base, successor);
   // A recovery replaces every replica.
-  for (const { id, publicKey } of successor.replicas.filter(
-    ({ id }) => isRecovery || !findReplica(base, id),
-  )) {
-    const isReused = (earlier) => earlier.id === id || areBytesEqual(earlier.publicKey, publicKey);
-    if (history.some(({ replicas }) => replicas.some(isReused))) {
+  const newReplicas = successor.replicas.filter(({ id }) => isRecovery || !findReplica(base, id));
+  if (newReplicas.length === 0) return;
+  const earlierReplicas = history.flatMap(({ replicas }) => replicas);
+  const areAllIdsUsed = new Set([...earlierReplicas, ...newReplicas].map(({ id }) => id)).size > maxReplicaId;
+  const reservedIds = new Set((areAllIdsUsed ? base.replicas : earlierReplicas).map(({ id }) => id));
+  for (const { id, publicKey } of newReplicas) {
+    if (
+      reservedIds.has(id) ||
+      earlierReplicas.some((earlier) => areBytesEqual(earlier.publicKey, publicKey))
+    ) {
       throw new Error(`new replica r${id} reuses the ID or key of an earlier replica`);
     }
   }

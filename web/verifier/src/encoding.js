@@ -27,6 +27,8 @@ function encodeLatin1(text) {
   return bytes;
 }
 
+export const toBase64 = (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+
 // Accepts only the canonical encoding and, if `size` is set, only that many bytes.
 export function parseBase64(fieldName, text, size) {
   const isCanonical =

@@ -12,7 +12,7 @@ import { LineReader, areBytesEqual, concatenateBytes, decodeText, decodeValue } 
 import { transferFieldsCodec } from "./leaf.js";
 import { ProofFileReader } from "./proof_file.js";
 
-export const evidenceHeader = "lemark/evidence/v1";
+export const evidenceHeaders = ["lemark/evidence/v1", "lemark/evidence/v2"];
 
 const { bytes, digest, publicKey, signature, string, u32 } = codec;
 const proof = codec.defineList(digest);

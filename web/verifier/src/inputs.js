@@ -1,13 +1,13 @@
 // An input is a file or a pasted text: { name, slot, text, bytes }, or { name, slot, error } if it is unreadable.
 
 import { decodeText, encodeText, normalizeTextFile } from "./encoding.js";
-import { evidenceHeader } from "./evidence.js";
+import { evidenceHeaders } from "./evidence.js";
 import { getHeaderLine } from "./proof_file.js";
-import { statementHeader } from "./statement.js";
+import { statementHeaders } from "./statement.js";
 import { historyHeader, receiptHeader } from "./verifier.js";
 
 const maxInputBytes = 64 << 20;
-const proofHeaders = [receiptHeader, evidenceHeader, statementHeader];
+const proofHeaders = [receiptHeader, ...evidenceHeaders, ...statementHeaders];
 
 // An input of no known format counts as a receipt, so that a damaged receipt gets a verdict too.
 function selectSlot(name, text) {

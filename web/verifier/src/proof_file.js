@@ -1,8 +1,10 @@
 // The line format that evidence files and statements share.
 
 import { decodeText, parseBase64, quoteText, stripWhiteSpace } from "./encoding.js";
+import { applyShortcut } from "./shortcut.js";
 
 const linkPrefix = "link ";
+const shortcutPrefix = "shortcut ";
 
 // Returns the first line that is not blank, which names the format of a file.
 export const getHeaderLine = (text) => stripWhiteSpace(stripWhiteSpace(text).split("\n", 1)[0]);
@@ -12,14 +14,20 @@ export class ProofFileReader {
   #verifier;
   #reversedLines;
   #linkCount = 0;
+  #usesShortcuts;
 
   constructor(verifier, text) {
     this.#verifier = verifier;
+    this.#usesShortcuts = getHeaderLine(text).endsWith("/v2");
     this.#reversedLines = text.split("\n").map(stripWhiteSpace).filter(Boolean).slice(1).reverse();
   }
 
   async #peekLine() {
-    while (this.#reversedLines.at(-1)?.startsWith(linkPrefix)) {
+    while (this.#usesShortcuts && this.#reversedLines.at(-1)?.startsWith(shortcutPrefix)) {
+      const encoded = this.#reversedLines.pop().slice(shortcutPrefix.length);
+      await applyShortcut(this.#verifier, parseBase64("shortcut", encoded));
+    }
+    while (!this.#usesShortcuts && this.#reversedLines.at(-1)?.startsWith(linkPrefix)) {
       const encoded = this.#reversedLines.pop().slice(linkPrefix.length);
       if (++this.#linkCount > this.#verifier.getLatestConfiguration().number) {
         await this.#verifier.addLink(decodeText(parseBase64("link", encoded)));

@@ -6,7 +6,7 @@ import { LineReader, areBytesEqual, decodeText, decodeValue } from "./encoding.j
 import { operationNames, parseLeaf } from "./leaf.js";
 import { ProofFileReader } from "./proof_file.js";
 
-export const statementHeader = "lemark/statement/v1";
+export const statementHeaders = ["lemark/statement/v1", "lemark/statement/v2"];
 
 const entryRangeCodec = codec.defineRecord({
   firstIndex: codec.u64,

@@ -1,11 +1,11 @@
 // Verifies each input separately. A verdict is { isValid, elements }.
 
 import { LineReader, areBytesEqual, normalizeTextFile, quoteText } from "./encoding.js";
-import { evidenceHeader, verifyEvidence } from "./evidence.js";
+import { evidenceHeaders, verifyEvidence } from "./evidence.js";
 import { parseGenesis } from "./genesis.js";
 import { getHeaderLine } from "./proof_file.js";
 import { createCheckpointReport, createErrorReport, createReceiptReport } from "./report.js";
-import { statementHeader, verifyStatement } from "./statement.js";
+import { statementHeaders, verifyStatement } from "./statement.js";
 import { createStatementReport } from "./statement_report.js";
 import { Verifier, areCheckpointsEqual, receiptHeader } from "./verifier.js";
 
@@ -68,11 +68,11 @@ async function verifyProof(verifier, { name, text }, ownCheckpoints) {
     const receipt = await verifier.verifyReceipt(text);
     return createReceiptReport(name, receipt, await compareWithOwn([receipt.checkpoint]));
   }
-  if (header === statementHeader) {
+  if (statementHeaders.includes(header)) {
     const statement = await verifyStatement(verifier, text);
     return createStatementReport(name, statement, await compareWithOwn(statement.checkpoints));
   }
-  if (header !== evidenceHeader) {
+  if (!evidenceHeaders.includes(header)) {
     const cause = header === "" ? "it is empty" : `its first line is ${quoteText(header)}`;
     throw new Error(`this is not a receipt, evidence file or statement: ${cause}`);
   }

@@ -19,7 +19,7 @@ export const receiptHeader = "c2sp.org/tlog-proof@v1";
 export const historyHeader = "lemark/history/v1";
 const recoveryHeader = "lemark/recovery/v1";
 const linkStart = /(?<=\n)(?=(?:c2sp\.org\/tlog-proof@v1|lemark\/recovery\/v1)\n)/;
-const maxReceiptBytes = 16 << 20;
+export const maxReceiptBytes = 16 << 20;
 const keyIdSize = 4;
 const maxSignatureLineCount = 100;
 
@@ -86,6 +86,15 @@ export class Verifier {
     return this.#proposals.map(({ configuration }) => configuration);
   }
 
+  #countThrough(number) {
+    return this.#proposals.findLastIndex(({ configuration }) => configuration.number <= number) + 1;
+  }
+
+  findConfiguration(number) {
+    const { configuration } = this.#proposals[this.#countThrough(number) - 1];
+    return configuration.number === number ? configuration : null;
+  }
+
   // Returns a verifier whose further links do not affect this one.
   copyHistory() {
     const verifier = new Verifier(this.#proposals[0].configuration);
@@ -107,6 +116,20 @@ export class Verifier {
   }
 
   async addLink(text) {
+    this.#proposals.push(await this.#verifyLink(text, true));
+  }
+
+  // Verifies the link to the unknown configuration `number` with the nearest earlier one's signers.
+  async addShortcut(number, link) {
+    const position = this.#countThrough(number);
+    const base = this.#proposals[position - 1].configuration;
+    const isBaseExact = base.number + 1n === number;
+    // Without members, no freeze verifies.
+    const verifier = new Verifier(isBaseExact ? base : { ...base, number: number - 1n, members: [] });
+    this.#proposals.splice(position, 0, await verifier.#verifyLink(link, isBaseExact));
+  }
+
+  async #verifyLink(text, isBaseExact) {
     const link = normalizeTextFile(text);
     const base = this.getLatestConfiguration();
     const isRecovery = link.startsWith(`${recoveryHeader}\n`);
@@ -120,30 +143,33 @@ export class Verifier {
       }
       signedProposal = leaf.body;
     }
-    const proposal = await verifyProposal(this.getConfigurations(), signedProposal);
+    const proposal = await verifyProposal(this.getConfigurations(), signedProposal, isBaseExact);
     if (isRecovery !== (proposal.resumeCheckpoint !== null)) {
       throw new Error("a link has a resume checkpoint exactly if it is a recovery link");
     }
-    this.#proposals.push(proposal);
+    return proposal;
   }
 
   // Returns the configuration that `checkpoint` names, unless a recovery has revoked the checkpoint.
   #getSigningConfiguration(checkpoint) {
-    const number = Number(checkpoint.configurationNumber);
-    if (number >= this.#proposals.length) {
+    const number = checkpoint.configurationNumber;
+    const signingConfiguration = this.findConfiguration(number);
+    if (!signingConfiguration) {
+      const latestNumber = this.getLatestConfiguration().number;
+      const relation = number > latestNumber ? "ends at" : "omits it before";
       throw new Error(
-        `the checkpoint names configuration ${number}, but the history ends at ${this.#proposals.length - 1}; ` +
+        `the checkpoint names configuration ${number}, but the history ${relation} ${latestNumber}; ` +
           "add the file that `lemark history export` writes",
       );
     }
-    for (const { configuration, resumeCheckpoint } of this.#proposals.slice(number + 1)) {
+    for (const { configuration, resumeCheckpoint } of this.#proposals.slice(this.#countThrough(number))) {
       if (resumeCheckpoint === null) continue;
       if (checkpoint.index < resumeCheckpoint.index && checkpoint.term <= resumeCheckpoint.term) continue;
       if (!areCheckpointsEqual(checkpoint, resumeCheckpoint)) {
         throw new Error(`the recovery to configuration ${configuration.number} revoked this checkpoint`);
       }
     }
-    return this.#proposals[number].configuration;
+    return signingConfiguration;
   }
 
   // Verifies the signed note that is the rest of `reader`.

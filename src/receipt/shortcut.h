@@ -1,0 +1,20 @@
+#pragma once
+
+// A shortcut proves one configuration from an earlier one that has the same voters and governors as its
+// predecessor. So a proof file needs one per change of those, however many other changes there were.
+
+#include "receipt/configuration_history.h"
+
+namespace lemark {
+
+// Whether configuration `number` has other voters, governors or governor_threshold than its predecessor.
+bool changes_signers(const ConfigurationHistory& history, uint64_t number);
+// True for a recovery and a freeze, which verify only against configuration `number` - 1.
+bool requires_predecessor(const ConfigurationHistory& history, uint64_t number);
+
+// Encodes the link to configuration `number` as its difference from configuration `base_number`.
+Bytes encode_shortcut(const ConfigurationHistory& history, uint64_t number, uint64_t base_number);
+// Verifies a shortcut and adds its configuration, unless `history` has that number. Throws an Error.
+void apply_shortcut(ConfigurationHistory& history, ByteView encoded);
+
+}  // namespace lemark
