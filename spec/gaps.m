@@ -5,6 +5,9 @@
 -- is false although all other events have been replayed, the validator calls assume_x. That function
 -- returns whether a gap can hide the message, and if so adds the message to `history`. It never
 -- contradicts what `history` already holds.
+--
+-- A bounded tail is a lost tail that follows the replica's last save of its signer state. It is no gap: it can
+-- hide only the messages that the replica's checked state at its start permits.
 
 var
   gaps: record
@@ -23,10 +26,23 @@ var
     late_barrier_nonces: array [Replica] of Nonce;
     terms: array [Term] of record is_base_guessed: boolean; end;
     is_suspended_barrier_late: array [Replica] of array [Nonce] of boolean;
+    -- What each replica may have sent in bounded tails, by its term at their start.
+    tails: array [Replica] of array [Term] of record
+      candidates: ReplicaSet;  -- The one for which it had saved a vote, if any.
+      commit_index: Index;     -- It may have co-signed the checkpoints after this one, through signed_index.
+      signed_index: Index;
+      may_lead: boolean;       -- It was the leader or a candidate, and may have appended after last_index.
+      last_index: Index;
+      checkpoint_term: Term;   -- As a candidate, it stood with the checkpoint at last_index.
+      quorum: Quorum;
+    end;
+    highest_tail_terms: array [Replica] of Term;
+    is_limited_to_tails: boolean;  -- Whether the message being rebuilt may come from no gap.
   end;
 
-procedure set_gaps(open_replicas: ReplicaSet; ended_replicas: ReplicaSet);
+procedure set_gaps(open_replicas: ReplicaSet; ended_replicas: ReplicaSet; is_limited_to_tails: boolean);
 begin
+  gaps.is_limited_to_tails := is_limited_to_tails;
   gaps.open := open_replicas;
   gaps.ended_replicas := ended_replicas;
 end;
@@ -41,6 +57,33 @@ begin
     gaps.ended[replica].signed_term := signed_term;
     gaps.ended[replica].signed_index := signed_index;
   end;
+end;
+
+procedure add_bounded_tail(replica: Replica; term: Term; vote: OptionalReplica; commit_index: Index;
+                           signed_index: Index);
+begin
+  if vote != NO_REPLICA then
+    gaps.tails[replica][term].candidates := 1 << vote;
+  end;
+  if gaps.tails[replica][term].signed_index = 0 | commit_index < gaps.tails[replica][term].commit_index then
+    gaps.tails[replica][term].commit_index := commit_index;
+  end;
+  if signed_index > gaps.tails[replica][term].signed_index then
+    gaps.tails[replica][term].signed_index := signed_index;
+  end;
+  if term > gaps.highest_tail_terms[replica] then
+    gaps.highest_tail_terms[replica] := term;
+  end;
+end;
+
+procedure add_leader_tail(replica: Replica; term: Term; checkpoint_term: Term; last_index: Index;
+                          voters: ReplicaSet; next_voters: ReplicaSet);
+begin
+  gaps.tails[replica][term].may_lead := true;
+  gaps.tails[replica][term].checkpoint_term := checkpoint_term;
+  gaps.tails[replica][term].last_index := last_index;
+  gaps.tails[replica][term].quorum.voters := voters;
+  gaps.tails[replica][term].quorum.next_voters := next_voters;
 end;
 
 procedure restore_after_gap(replica: Replica; term: Term; index: Index);
@@ -89,15 +132,26 @@ begin
   end;
 end;
 
+-- The replica has forgotten its barriers, so it resumes none of them.
+procedure drop_suspended_barriers(replica: Replica);
+begin
+  clear history.suspended_barriers[replica];
+  clear gaps.is_suspended_barrier_late[replica];
+end;
+
 function has_gap_in_term(replica: Replica; term: Term): boolean;
 begin
-  return contains_replica(gaps.open, replica) | (term > 0 & term <= gaps.ended[replica].term);
+  return contains_replica(gaps.open, replica)
+    | (!gaps.is_limited_to_tails & term > 0 & term <= gaps.ended[replica].term);
 end;
 
 function has_leader_gap(term: Term): boolean;
 begin
   if history.terms[term].has_leader & history.terms[term].leader != NO_REPLICA then
-    return has_gap_in_term(history.terms[term].leader, term);
+    -- The frames of a bounded tail can have reached only replicas with gaps.
+    return has_gap_in_term(history.terms[term].leader, term)
+      | (gaps.tails[history.terms[term].leader][term].may_lead
+         & exists replica: Replica do has_gap_in_term(replica, term) end);
   end;
   return exists replica: Replica do has_gap_in_term(replica, term) end;
 end;
@@ -113,18 +167,60 @@ begin
   record_frame(term, base_index, false, 0);
 end;
 
-function assume_voted(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
-                      voters: ReplicaSet): boolean;
+procedure rebuild_votes(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
+                        voters: ReplicaSet);
 begin
   for voter: Replica do
     if contains_replica(voters, voter)
-       & (has_gap_in_term(voter, term)
-          | !is_at_least(checkpoint_term, checkpoint_index, gaps.restored[voter].term,
-                         gaps.restored[voter].index)) then
+       & (has_gap_in_term(voter, term) | contains_replica(gaps.tails[voter][term].candidates, candidate)
+          | (!gaps.is_limited_to_tails
+             & !is_at_least(checkpoint_term, checkpoint_index, gaps.restored[voter].term,
+                            gaps.restored[voter].index))) then
       record_vote(voter, term, candidate, checkpoint_term, checkpoint_index);
     end;
   end;
+end;
+
+function assume_voted(term: Term; candidate: Replica; checkpoint_term: Term; checkpoint_index: Index;
+                      voters: ReplicaSet): boolean;
+begin
+  rebuild_votes(term, candidate, checkpoint_term, checkpoint_index, voters);
   return was_voted(term, candidate, checkpoint_term, checkpoint_index, voters);
+end;
+
+-- Replays a become_leader in a bounded tail, if a quorum had saved its votes for the candidate.
+procedure rebuild_election(candidate: Replica; term: Term; checkpoint_term: Term; checkpoint_index: Index);
+begin
+  rebuild_votes(term, candidate, checkpoint_term, checkpoint_index, ALL_REPLICAS);
+  if was_vote_requested(term, candidate, checkpoint_term, checkpoint_index)
+    & contains_quorum(history.ballots[term][candidate][checkpoint_index].voters,
+                      gaps.tails[candidate][term].quorum) then
+    record_leader(candidate, term, checkpoint_term, checkpoint_index);
+  end;
+end;
+
+procedure rebuild_elections(term: Term);
+begin
+  for candidate: Replica do
+    if gaps.tails[candidate][term].may_lead & !history.terms[term].has_leader then
+      rebuild_election(candidate, term, gaps.tails[candidate][term].checkpoint_term,
+                       gaps.tails[candidate][term].last_index);
+    end;
+  end;
+end;
+
+-- Whether the leader of `term` can have appended the entry at `index` in a gap or a bounded tail.
+function assume_append_lost(term: Term; index: Index): boolean;
+begin
+  if has_leader_gap(term) then
+    return true;
+  end;
+  rebuild_elections(term);
+  return history.terms[term].has_leader
+    & exists replica: Replica do
+        gaps.tails[replica][term].may_lead & index > gaps.tails[replica][term].last_index
+        & (history.terms[term].leader = replica | history.terms[term].leader = NO_REPLICA)
+      end;
 end;
 
 function assume_vote_requested(term: Term; candidate: Replica; checkpoint_term: Term;
@@ -142,7 +238,7 @@ end;
 function assume_appended(term: Term; previous_term: Term; first_index: Index; last_index: Index;
                          is_checkpoint: boolean; root: Root): boolean;
 begin
-  if !has_leader_gap(term) then
+  if !assume_append_lost(term, first_index) then
     return false;
   end;
   if previous_term != term & (!history.terms[term].has_leader | gaps.terms[term].is_base_guessed) then
@@ -172,7 +268,7 @@ end;
 
 function assume_quorum_proposed(replica: Replica; term: Term; index: Index; is_checkpoint: boolean): boolean;
 begin
-  if has_leader_gap(term) & history.proposals[term][index].quorum.voters = 0 then
+  if assume_append_lost(term, index) & history.proposals[term][index].quorum.voters = 0 then
     record_proposed_quorum(replica, term, index, is_checkpoint);
   end;
   return was_quorum_proposed(replica, term, index, is_checkpoint);
@@ -183,7 +279,9 @@ begin
   for signer: Replica do
     if contains_replica(signers, signer) & history.proposals[term][index].is_proposed
       & (contains_replica(gaps.open, signer)
-         | is_at_least(gaps.ended[signer].signed_term, gaps.ended[signer].signed_index, term, index)) then
+         | (gaps.tails[signer][term].commit_index < index & index <= gaps.tails[signer][term].signed_index)
+         | (!gaps.is_limited_to_tails
+            & is_at_least(gaps.ended[signer].signed_term, gaps.ended[signer].signed_index, term, index))) then
       record_cosignature(signer, term, index, history.proposals[term][index].root);
       if is_at_least(term, index, gaps.rebuilt_term, gaps.rebuilt_index) then
         gaps.rebuilt_term := term;
@@ -209,21 +307,26 @@ end;
 
 function assume_superseded(term: Term; index: Index; leader_term: Term): boolean;
 begin
-  return index < history.first_known_index
+  if index < history.first_known_index
     | ((!history.terms[leader_term].has_leader | gaps.terms[leader_term].is_base_guessed)
-       & has_leader_gap(leader_term));
+       & has_leader_gap(leader_term)) then
+    return true;
+  end;
+  rebuild_elections(leader_term);
+  return was_superseded(term, index, leader_term);
 end;
 
 function assume_denied(term: Term; index: Index; witnesses: ReplicaSet): boolean;
 begin
   return forall witness: Replica do
     !contains_replica(witnesses, witness) | was_denied(term, index, 1 << witness) | has_gap_in_term(witness, term)
+    | term < gaps.highest_tail_terms[witness]
   end;
 end;
 
 function assume_nonce_appended(requester: Replica; nonce: Nonce; term: Term; index: Index): boolean;
 begin
-  return has_leader_gap(term);
+  return assume_append_lost(term, index);
 end;
 
 -- An answer can name a mark that was never saved, so the signer state at the restart does not bound it. But it

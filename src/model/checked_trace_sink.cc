@@ -39,7 +39,11 @@ void CheckedTraceSink::record_event(const TraceEvent& event) {
 
 TraceRecorder::TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key)
     : options_(check_not_halted(options)),
-      writer_({options.directory, options.anchor_path, options.replica}, key),
+      writer_({.directory = options.directory,
+               .anchor_path = options.anchor_path,
+               .replica = options.replica,
+               .backups = std::exchange(options_.backups, {})},
+              key),
       checked_sink_(options.replica, writer_) {}
 
 void TraceRecorder::write_and_check_event(const TraceEvent& event) {

@@ -17,6 +17,7 @@ class CheckedTraceSink : public TraceSink {
   CheckedTraceSink(ReplicaId replica, TraceSink& next_sink);
 
   void record_event(const TraceEvent& event) override;
+  PendingBackup prepare_backup() override { return next_sink_.prepare_backup(); }
   // Empty until a step is illegal.
   const std::string& get_halt_reason() const { return halt_reason_; }
 
@@ -39,6 +40,7 @@ struct TraceRecorderOptions {
   bool sync_before_send = false;
   // Called when a step is illegal, after the trace is closed and before the LocalFailure is thrown.
   std::function<void()> before_halt;
+  std::optional<std::vector<Bytes>> backups;  // As in TraceWriterOptions.
 };
 
 // The sink of a replica process: trace files, the check, and a file that keeps a halted replica halted.
@@ -47,13 +49,14 @@ class TraceRecorder : public TraceSink {
   // Throws Error(corrupt_data) if the replica has halted and no operator has acknowledged that.
   TraceRecorder(const TraceRecorderOptions& options, const SigningKey& key);
 
-  // Both throw LocalFailure if the trace cannot be written.
+  // These throw LocalFailure if the trace cannot be written.
   void record_event(const TraceEvent& event) override {
     escalate_error([&] { write_and_check_event(event); });
   }
   void prepare_send() override {
-    if (options_.sync_before_send) escalate_error([&] { writer_.sync_events(); });
+    escalate_error([&] { options_.sync_before_send ? writer_.sync_events() : writer_.prepare_send(); });
   }
+  PendingBackup prepare_backup() override { return writer_.prepare_backup(); }
   void close_trace() { writer_.close_trace(); }
 
  private:

@@ -5,12 +5,23 @@
 #include "common/codec.h"
 
 namespace lemark {
+namespace {
+
+// Runs on the thread of the save.
+StateAttachment finish_trace_backup(const PendingBackup& backup) {
+  if (backup.sync_trace) backup.sync_trace();
+  return {backup.content, backup.ring_bytes};
+}
+
+}  // namespace
 
 Bytes encode_nonce_entry(ReplicaId replica, uint64_t nonce) { return encode_fields(replica, nonce); }
 
-DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
-                             Messenger& messenger, LeaderMonitor& leader_monitor)
+DurableSigner::DurableSigner(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
+                             const ConfigurationChain& configurations, Messenger& messenger,
+                             LeaderMonitor& leader_monitor)
     : Component(runtime),
+      conditions_(conditions),
       consensus_(consensus),
       configurations_(configurations),
       messenger_(messenger),
@@ -65,8 +76,8 @@ void DurableSigner::check_freshness(const CommitCertificate& certificate, Replic
   runtime_.environment.increment_counter(is_behind_own_signature ? "signer_behind_own_signature"
                                                                  : "signer_unused");
   consensus_.lose_signer(runtime_.environment.draw_random_number(), /*is_restart=*/false, cause);
-  runtime_.submit_job(JobQueue::signer, [this] {
-    signer_.discard_state();
+  runtime_.submit_job(JobQueue::signer, [this, backup = prepare_trace_backup()] {
+    signer_.discard_state(finish_trace_backup(backup));
     return Completion();
   });
 }
@@ -124,24 +135,35 @@ void DurableSigner::make_progress() {
   }
 }
 
+PendingBackup DurableSigner::prepare_trace_backup() {
+  // Until then the replica may return to a build that cannot read a state file with backups.
+  stores_trace_backups_ = stores_trace_backups_ || conditions_.get_format_version() > initial_format_version;
+  if (!stores_trace_backups_) return {};
+  PendingBackup backup = runtime_.environment.get_trace_sink().prepare_backup();
+  if (backup.sync_trace) runtime_.environment.increment_counter("signer_waited_for_trace");
+  return backup;
+}
+
 void DurableSigner::save_state() {
   is_saving_ = true;
   save_start_time_ = runtime_.get_time();
-  runtime_.submit_job(JobQueue::signer, [this, state = consensus_.get_signer_state()]() -> Completion {
-    signer_.save_state(state);
-    return [this, state] {
-      is_saving_ = false;
-      runtime_.record_stage("signer_sync", save_start_time_);
-      if (consensus_.is_signer_lost()) return;
-      // The disk now differs from the saved state that Consensus knows, until a save completes
-      // with the current state.
-      if (state == consensus_.get_signer_state()) {
-        consensus_.save_signer();
-      } else {
-        save_state();
-      }
-    };
-  });
+  runtime_.submit_job(
+      JobQueue::signer,
+      [this, state = consensus_.get_signer_state(), backup = prepare_trace_backup()]() -> Completion {
+        signer_.save_state(state, finish_trace_backup(backup));
+        return [this, state] {
+          is_saving_ = false;
+          runtime_.record_stage("signer_sync", save_start_time_);
+          if (consensus_.is_signer_lost()) return;
+          // The disk now differs from the saved state that Consensus knows, until a save completes
+          // with the current state.
+          if (state == consensus_.get_signer_state()) {
+            consensus_.save_signer();
+          } else {
+            save_state();
+          }
+        };
+      });
 }
 
 }  // namespace lemark

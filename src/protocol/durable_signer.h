@@ -3,6 +3,7 @@
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
+#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
 #include "signer/signer.h"
@@ -15,8 +16,9 @@ namespace lemark {
 class DurableSigner : public Component {
  public:
   // Records the first step of the process: restart, or lose_signer.
-  DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
-                Messenger& messenger, LeaderMonitor& leader_monitor);
+  DurableSigner(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
+                const ConfigurationChain& configurations, Messenger& messenger,
+                LeaderMonitor& leader_monitor);
 
   Signature sign_statement(const VoteToken& token) const;
   Signature sign_statement(const ProposalToken& token) const;
@@ -47,13 +49,17 @@ class DurableSigner : public Component {
 
  private:
   void save_state();
+  // Returns the events so far, for the write of the state file that is submitted next.
+  PendingBackup prepare_trace_backup();
 
+  const LocalConditions& conditions_;
   Consensus& consensus_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
 
   Signer signer_;
+  bool stores_trace_backups_ = signer_.has_attachments();
   bool is_saving_ = false;
   Duration save_start_time_{};
   Term required_term_ = 0;

@@ -15,6 +15,7 @@
 #include "server/process.h"
 #include "server/process_reload.h"
 #include "server/services.h"
+#include "signer/state_file.h"
 #include "trace_stream/trace_streamer.h"
 #include "trace_stream/validator_status.h"
 
@@ -37,7 +38,9 @@ class Daemon {
         certificate_(config, key),
         trace_recorder_(
             {config.trace_directory, get_anchor_path(config.replica.signer_directory), config.replica.id,
-             config.check_steps, config.sync_trace_before_send, [this] { flush_trace(); }},
+             config.check_steps, config.sync_trace_before_send, [this] { flush_trace(); },
+             StateFile::load_attachments(get_posix_file_system(), config.replica.signer_directory,
+                                         key.get_public_key())},
             key),
         callers_(config.limits),
         host_(config, key, trace_recorder_, callers_, metrics_),

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 
 #include "common/types.h"
 #include "crypto/hash.h"
@@ -68,6 +69,14 @@ inline uint64_t to_trace_root(const Digest& root) {
   return prefix;
 }
 
+// What a save of the signer state stores, so that every event before the save is durable with it.
+struct PendingBackup {
+  Bytes content;
+  size_t ring_bytes = 0;  // The size of the RecordRing that keeps the backups, or 0 if the sink needs none.
+  // If set, the thread of the save calls it first.
+  std::function<void()> sync_trace;
+};
+
 class TraceSink {
  public:
   virtual ~TraceSink() = default;
@@ -75,6 +84,8 @@ class TraceSink {
   virtual void record_event(const TraceEvent& event) = 0;
   // Called before a message to a peer leaves.
   virtual void prepare_send() {}
+  // Called when a save captures the signer state. The results must be stored in the order of the calls.
+  virtual PendingBackup prepare_backup() { return {}; }
 };
 
 }  // namespace lemark

@@ -95,7 +95,7 @@ void TraceDecoder::start_file(uint64_t file_number, ByteView record) {
   }
   const auto header = decode_value<TraceFileHeader>(payload);
   if (header.file_number != file_number || header.replica >= max_replica_count ||
-      header.previous_end > TraceFileEnd::unconfirmed) {
+      header.previous_end > TraceFileEnd::bounded) {
     throw_error(ErrorCode::corrupt_data, "the header describes segment {} of replica {}, with end kind {}",
                 header.file_number, header.replica, static_cast<int>(header.previous_end));
   }
@@ -117,8 +117,9 @@ void TraceDecoder::check_continuity(const TraceFileHeader& header) const {
   if (header.replica != header_.replica || header.public_key != header_.public_key) {
     throw_error(ErrorCode::corrupt_data, "the replica or the key differs from that of the previous segment");
   }
-  const bool is_after_loss =
-      header.previous_end == TraceFileEnd::lost || header.previous_end == TraceFileEnd::none;
+  const bool is_after_loss = header.previous_end == TraceFileEnd::lost ||
+                             header.previous_end == TraceFileEnd::bounded ||
+                             header.previous_end == TraceFileEnd::none;
   if (is_resumed_ && is_after_loss && header.previous_position < position_) return;
   if (header.previous_position != position_) {
     throw_error(ErrorCode::corrupt_data,

@@ -10,6 +10,8 @@ namespace lemark {
 struct TraceChunk {
   TracePosition position;
   Bytes records;
+
+  static auto tie_fields(auto& self) { return std::tie(self.position, self.records); }
 };
 
 // The base class ignores everything.

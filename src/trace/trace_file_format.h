@@ -37,6 +37,7 @@ enum class TraceFileEnd : uint8_t {
   damaged,      // The next process found the file altered.
   dropped,      // The next process found less trace than its anchor states to be durable.
   unconfirmed,  // Nothing seems lost, but the next process had no current anchor to confirm that.
+  bounded,      // As `lost`, but every event before the last save of the signer state is in the file.
 };
 
 struct TracePosition {

@@ -1,6 +1,7 @@
 #include "trace/trace_recovery.h"
 
 #include "common/text.h"
+#include "trace/trace_backup.h"
 
 namespace lemark {
 namespace {
@@ -87,6 +88,18 @@ TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFil
   return is_confirmed ? TraceFileEnd::killed : TraceFileEnd::unconfirmed;
 }
 
+// Refines `end`, which classify_end has returned, with what the signer's backups prove.
+TraceFileEnd apply_backups(TraceFileEnd end, const TraceFileScan& scan, const TraceAnchor& anchor,
+                           TracePosition volatile_position, const RestoredBackups& restored) {
+  if (restored.is_trace_edited) return TraceFileEnd::damaged;
+  if (!restored.end || (end != TraceFileEnd::lost && end != TraceFileEnd::unconfirmed)) return end;
+  if (scan.decoder.get_position() < *restored.end) return TraceFileEnd::dropped;
+  // A power loss of the machine cannot take the end of the trace and leave both of these intact.
+  const bool has_kept_memory =
+      volatile_position.file_number != 0 && anchor.written_position >= volatile_position;
+  return has_kept_memory ? end : TraceFileEnd::bounded;
+}
+
 // Ends the trace at `position`, durably.
 void cut_trace(const std::filesystem::path& directory, TracePosition position) {
   FileSystem& file_system = get_posix_file_system();
@@ -121,7 +134,11 @@ void VolatilePosition::store_position(TracePosition position) {
 void VolatilePosition::remove_file() { get_posix_file_system().remove_file(file_.get_path()); }
 
 TraceFileHeader recover_trace(const std::filesystem::path& directory,
-                              const std::optional<TraceAnchor>& anchor, TracePosition volatile_position) {
+                              const std::optional<TraceAnchor>& anchor, TracePosition volatile_position,
+                              const std::optional<std::vector<Bytes>>& backups) {
+  const RestoredBackups restored = anchor && !anchor->is_copy && backups
+                                       ? restore_backups(directory, anchor->synced_position, *backups)
+                                       : RestoredBackups{};
   std::vector<uint64_t> numbers = list_trace_files(directory);
   TraceFileHeader header{.file_number = choose_file_number(numbers, anchor)};
   std::erase_if(numbers, [&](uint64_t number) { return !is_trace_file_started(directory, number); });
@@ -132,13 +149,15 @@ TraceFileHeader recover_trace(const std::filesystem::path& directory,
 
   TraceFileScan scan = scan_last_file(directory, numbers);
   header.previous_end = classify_end(directory, scan, anchor, volatile_position);
+  if (anchor)
+    header.previous_end = apply_backups(header.previous_end, scan, *anchor, volatile_position, restored);
   const bool has_extra_record = header.previous_end == TraceFileEnd::killed && anchor &&
                                 anchor->written_position < scan.decoder.get_position();
-  if (header.previous_end == TraceFileEnd::lost || has_extra_record) {
+  if (header.previous_end == TraceFileEnd::lost || header.previous_end == TraceFileEnd::bounded ||
+      has_extra_record) {
     // The next seal would sign whatever is kept, so only authenticated records may stay.
-    const TracePosition end = holds_written_position(scan, anchor)
-                                  ? std::max(scan.sealed_position, anchor->written_position)
-                                  : scan.sealed_position;
+    TracePosition end = std::max(scan.sealed_position, restored.end.value_or(TracePosition{}));
+    if (anchor && holds_written_position(scan, anchor)) end = std::max(end, anchor->written_position);
     scan = scan_file(directory, end);
     cut_trace(directory, end);
   }

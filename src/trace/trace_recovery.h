@@ -22,8 +22,9 @@ class VolatilePosition {
 };
 
 // Returns a header for the next file of `directory`, with its number and its previous_* fields set.
-// After a lost tail, it first removes what follows the last authenticated record.
+// After a lost tail, it first restores `backups`, and removes what follows the last authenticated record.
 TraceFileHeader recover_trace(const std::filesystem::path& directory,
-                              const std::optional<TraceAnchor>& anchor, TracePosition volatile_position);
+                              const std::optional<TraceAnchor>& anchor, TracePosition volatile_position,
+                              const std::optional<std::vector<Bytes>>& backups);
 
 }  // namespace lemark

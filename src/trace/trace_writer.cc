@@ -25,8 +25,9 @@ TraceWriter::TraceWriter(TraceWriterOptions options, const SigningKey& key)
       key_(key),
       volatile_position_(ensure_directory(options_.directory), key.get_public_key()),
       anchor_(options_.anchor_path) {
-  const TraceFileHeader header = recover_trace(options_.directory, load_trace_anchor(options_.anchor_path),
-                                               volatile_position_.load_position());
+  const TraceFileHeader header =
+      recover_trace(options_.directory, load_trace_anchor(options_.anchor_path),
+                    volatile_position_.load_position(), std::exchange(options_.backups, {}));
   start_file(create_file(header.file_number), header);
   trace_file_->sync_data();
   // Only now, because the previous anchor is the evidence for the header.
@@ -46,11 +47,12 @@ TraceWriter::~TraceWriter() {
 
 void TraceWriter::close_trace() {
   append_records(encoder_.encode_seal(TraceFileEnd::stopped, key_));
+  last_sync_position_ = position_;
   const TraceFile trace_file = std::exchange(trace_file_, nullptr);
   get_posix_file_system().remove_file(next_file_.get()->get_path());
   trace_file->sync_data();
   if (background_sync_.valid()) background_sync_.get();
-  anchor_.save_synced_position(position_);
+  save_synced_position(position_);
   truncate_file(options_.directory, position_);
   volatile_position_.remove_file();
 }
@@ -60,24 +62,33 @@ void TraceWriter::record_event(const TraceEvent& event) {
   if (position_.offset + 3 * max_trace_record_bytes > options_.segment_bytes) rotate_file();
   const Timestamp now = get_current_timestamp();
   append_records(encoder_.encode_event(event, now));
-  const bool is_sync_due = now - last_seal_time_ >= static_cast<uint64_t>(options_.sync_interval.count());
-  if (is_sync_due || encoder_.get_context().unsealed_event_count == max_unsealed_event_count) {
+  if (encoder_.get_context().unsealed_event_count == max_unsealed_event_count)
     append_records(encoder_.encode_seal(TraceFileEnd::none, key_));
+  if (last_sync_time_ != 0) return sync_if_due(now);
+  // The first event names the process, which no peer may cite unless the trace has it.
+  last_sync_time_ = now;
+  sync_events();
+}
+
+void TraceWriter::prepare_send() {
+  if (last_sync_position_ != position_) sync_if_due(get_current_timestamp());
+}
+
+PendingBackup TraceWriter::prepare_backup() {
+  PendingBackup backup{.ring_bytes = TraceBackupBuffer::ring_bytes};
+  backup_buffer_.drop_synced_records(unpack_position(packed_synced_position_));
+  if (!backup_buffer_.can_take_backup()) {
+    backup.sync_trace = prepare_sync();
+    backup_buffer_.drop_synced_records(position_);
   }
-  if (is_sync_due) {
-    last_seal_time_ = now;
-    start_background_sync();
-  }
+  backup.content = backup_buffer_.take_backup();
+  return backup;
 }
 
 void TraceWriter::sync_events() {
-  if (synced_position_ == position_) return;
-  // After a power loss, only sealed events are certain to be kept.
-  if (encoder_.get_context().unsealed_event_count > 0)
-    append_records(encoder_.encode_seal(TraceFileEnd::none, key_));
-  synced_position_ = position_;
-  next_file_.get();
-  trace_file_->sync_data();
+  if (unpack_position(packed_synced_position_) == position_) return;
+  prepare_sync()();
+  backup_buffer_.drop_synced_records(position_);
 }
 
 TraceWriter::TraceFile TraceWriter::create_file(uint64_t file_number) const {
@@ -131,21 +142,42 @@ void TraceWriter::append_records(ByteView records) {
   // The first size makes the records visible, so a kill never leaves a partial one.
   std::atomic_ref(*output).store(records[0], std::memory_order_release);
   anchor_.add_records(position_, records);
+  backup_buffer_.add_records(position_, records);
   position_.offset += records.size();
   volatile_position_.store_position(position_);
 }
 
-void TraceWriter::start_background_sync() {
+void TraceWriter::sync_if_due(Timestamp now) {
+  const bool has_interval_passed =
+      now - last_sync_time_ >= static_cast<uint64_t>(options_.sync_interval.count());
+  if (!has_interval_passed && !backup_buffer_.needs_sync()) return;
   if (background_sync_.valid()) {
     if (background_sync_.wait_for(Duration::zero()) != std::future_status::ready) return;
     background_sync_.get();
   }
-  background_sync_ = std::async(
-      std::launch::async, [this, trace_file = trace_file_, next_file = next_file_, position = position_] {
-        next_file.get();  // The previous file is then durable.
-        trace_file->sync_data();
-        anchor_.save_synced_position(position);
-      });
+  backup_buffer_.drop_synced_records(unpack_position(packed_synced_position_));
+  if (!has_interval_passed && !backup_buffer_.needs_sync()) return;
+  last_sync_time_ = now;
+  background_sync_ = std::async(std::launch::async, prepare_sync());
+}
+
+std::function<void()> TraceWriter::prepare_sync() {
+  // The anchor's synced position is the end of a seal.
+  if (encoder_.get_context().unsealed_event_count > 0)
+    append_records(encoder_.encode_seal(TraceFileEnd::none, key_));
+  last_sync_position_ = position_;
+  return [this, trace_file = trace_file_, next_file = next_file_, position = position_] {
+    next_file.get();  // The previous file is then durable.
+    trace_file->sync_data();
+    save_synced_position(position);
+  };
+}
+
+void TraceWriter::save_synced_position(TracePosition position) {
+  const std::lock_guard lock(synced_position_mutex_);
+  if (position <= unpack_position(packed_synced_position_)) return;
+  anchor_.save_synced_position(position);
+  packed_synced_position_ = pack_position(position);
 }
 
 }  // namespace lemark

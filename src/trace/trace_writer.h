@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "trace/trace_backup.h"
 #include "trace/trace_file_encoder.h"
 #include "trace/trace_recovery.h"
 
@@ -12,9 +13,11 @@ struct TraceWriterOptions {
   std::filesystem::path anchor_path;
   ReplicaId replica = 0;
   size_t segment_bytes = size_t{4} << 20;
-  // While events arrive, the trace is sealed and synced in the background this often. That bounds the
+  // New events are sealed and synced in the background this often. That bounds the
   // tail that a power loss takes, or that a host can drop by feigning one.
   Duration sync_interval = std::chrono::seconds(1);
+  // What the signer has kept of the previous process's backups. Empty if that process stored none.
+  std::optional<std::vector<Bytes>> backups;
 };
 
 // Appends events to memory-mapped files, so that a killed process loses none. One thread uses it.
@@ -27,6 +30,9 @@ class TraceWriter : public TraceSink {
   ~TraceWriter() override;
 
   void record_event(const TraceEvent& event) override;
+  // Starts a sync that is due, so that the last events before an idle period become durable too.
+  void prepare_send() override;
+  PendingBackup prepare_backup() override;
   // Makes every recorded event durable.
   void sync_events();
   // Ends the trace durably with a signed seal. No event may follow.
@@ -40,7 +46,10 @@ class TraceWriter : public TraceSink {
   void rotate_file();
   void remove_unused_space(const TraceFileHeader& header) const;
   void append_records(ByteView records);
-  void start_background_sync();
+  void sync_if_due(Timestamp now);
+  // Seals the events so far. Any thread may call the result, which makes them durable.
+  std::function<void()> prepare_sync();
+  void save_synced_position(TracePosition position);
 
   TraceWriterOptions options_;
   SigningKey key_;
@@ -49,9 +58,12 @@ class TraceWriter : public TraceSink {
   TraceFileEncoder encoder_;
   TraceFile trace_file_;
   TracePosition position_;
-  TracePosition synced_position_;
-  Timestamp last_seal_time_ = 0;
-  std::shared_future<TraceFile> next_file_;  // Ready once the previous file is durable.
+  TraceBackupBuffer backup_buffer_;
+  TracePosition last_sync_position_;  // Of the latest call of prepare_sync.
+  Timestamp last_sync_time_ = 0;
+  std::mutex synced_position_mutex_;
+  std::atomic<uint64_t> packed_synced_position_ = 0;  // As the anchor has saved it.
+  std::shared_future<TraceFile> next_file_;           // Ready once the previous file is durable.
   std::future<void> background_sync_;
 };
 

@@ -67,14 +67,17 @@ class ChunkValidator::Consumer : public TraceConsumer {
                   "the replica found at its restart that synced records had been removed from its trace");
     }
     if (is_first_file_ && header.previous_end != TraceFileEnd::none) {
-      throw_error(ErrorCode::corrupt_data,
-                  "segment {} before it is missing, and no validator checkpoint covers it",
-                  header.previous_position.file_number);
+      if (owner_.accepts_pruned_traces_) return owner_.validator_.report_lost_tail(replica_);
+      throw_error(
+          ErrorCode::corrupt_data,
+          "segment {} before it is missing, and no validator checkpoint covers it; see --accept-pruned",
+          header.previous_position.file_number);
     }
     if (header.previous_end == TraceFileEnd::lost ||
         (header.previous_end == TraceFileEnd::none && !is_first_file_)) {
       owner_.validator_.report_lost_tail(replica_);
     }
+    if (header.previous_end == TraceFileEnd::bounded) owner_.validator_.report_bounded_tail(replica_);
     if (header.previous_end == TraceFileEnd::unconfirmed) owner_.validator_.report_unconfirmed_tail(replica_);
   }
 

@@ -26,6 +26,9 @@ class ChunkValidator {
 
   void trust_replica_key(ReplicaId replica, const PublicKey& key) { keys_.replica_keys[replica] = key; }
 
+  // A trace whose first files are missing is then checked from its next process start on, after a gap.
+  void accept_pruned_traces() { accepts_pruned_traces_ = true; }
+
   Validator& get_validator() { return validator_; }
   TraceDecoder& get_decoder(ReplicaId replica) { return decoders_[replica]; }
   // A damaged or foreign chunk becomes a violation. The caller replays the history afterwards.
@@ -41,6 +44,7 @@ class ChunkValidator {
   class Consumer;
 
   TrustedKeys keys_;
+  bool accepts_pruned_traces_ = false;
   Validator validator_;
   std::map<ReplicaId, TraceDecoder> decoders_;
 };

@@ -64,6 +64,7 @@ class DirectoryValidator {
 
  private:
   void open_sources() {
+    if (options_.accepts_pruned_traces) chunks_.accept_pruned_traces();
     const auto directories = find_trace_directories(options_.directory);
     const auto checkpoint_path = get_checkpoint_path(options_.directory / "validator");
     if (exists(checkpoint_path) &&

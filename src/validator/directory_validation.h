@@ -15,6 +15,7 @@ struct DirectoryValidationOptions {
   TrustedKeys trusted_keys;
   // Replicas whose machines were lost, so that their traces are absent or end early.
   ReplicaSet lost_replicas = 0;
+  bool accepts_pruned_traces = false;  // See ChunkValidator.
   std::function<void(uint64_t event_count)> report_progress;
 };
 

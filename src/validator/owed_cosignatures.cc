@@ -24,7 +24,10 @@ void Validator::record_owed_cosignatures(const ReplicaTrace& trace) {
   for (ReplicaTrace* signer : traces_) {
     if (!signer->is_silent || !contains_replica(missing_signers, signer->id)) continue;
     const auto& ended_gaps = global_state_.gaps.ended[signer->id];
-    const bool may_be_lost = !signer->lost_tails.empty() ||
+    const auto& tail =
+        global_state_.gaps.tails[signer->id].read_element(checkpoint.term.get_number(), global_state_);
+    const bool may_be_lost = !signer->lost_tails.empty() || !signer->bounded_tails.empty() ||
+                             checkpoint.index <= tail.signed_index ||
                              checkpoint <= EntryId{Term(ended_gaps.signed_term), ended_gaps.signed_index};
     if (may_be_lost) continue;
     signer->owed_cosignatures.add_cosignature({checkpoint, {trace.id, next.record}, charged_replica});

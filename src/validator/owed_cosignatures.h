@@ -32,6 +32,9 @@ class OwedCosignatures {
   void mark_found(EntryId checkpoint) {
     if (OwedCosignature* cosignature = find_cosignature(checkpoint)) cosignature->is_found = true;
   }
+  void remove_cosignatures(auto is_removed) {
+    std::erase_if(cosignatures_, [&](const OwedCosignature& owed) { return is_removed(owed.checkpoint); });
+  }
   // Returns nullptr if all were found.
   const OwedCosignature* find_missing() const {
     const auto missing = std::ranges::find(cosignatures_, false, &OwedCosignature::is_found);

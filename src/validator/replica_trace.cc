@@ -9,11 +9,29 @@ constexpr size_t max_unknown_incarnation_count = 1024;
 }  // namespace
 
 void ReplicaTrace::add_lost_tail() {
-  if (!incarnations.empty()) incarnations.back().is_tail_lost = true;
+  mark_tail_lost(/*is_bounded=*/false);
   has_lost_tail = true;
   owed_cosignatures = {};
   extend_gap();
   if (lost_tails.empty() || lost_tails.back().next_signer) lost_tails.push_back({queue.get_received_count()});
+}
+
+void ReplicaTrace::add_bounded_tail() {
+  // A process syncs its first event, so one without events has sent nothing.
+  if (incarnations.empty() || incarnations.back().is_tail_lost) return;
+  mark_tail_lost(/*is_bounded=*/true);
+  const BoundedTail& tail = bounded_tails.emplace_back(queue.get_received_count(), checker.get_state());
+  owed_cosignatures.remove_cosignatures(
+      [&](EntryId checkpoint) { return tail.may_have_cosigned(checkpoint); });
+}
+
+void ReplicaTrace::mark_tail_lost(bool is_bounded) {
+  if (incarnations.empty()) return;
+  Incarnation& incarnation = incarnations.back();
+  incarnation.is_tail_lost = true;
+  incarnation.is_tail_bounded = is_bounded;
+  if (incarnation.event_count > 0)
+    incarnation.last_event_time = queue.get_event(queue.get_received_count() - 1).record.wall_time;
 }
 
 void ReplicaTrace::add_unconfirmed_tail() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "model/replica_checker.h"
+#include "validator/bounded_tail.h"
 #include "validator/event_queue.h"
 #include "validator/owed_cosignatures.h"
 #include "validator/report.h"
@@ -14,10 +15,13 @@ struct Incarnation {
   uint64_t event_count = 0;
   uint64_t highest_cited_sequence = 0;  // Only set beyond event_count.
   bool is_tail_lost = false;
+  bool is_tail_bounded = false;
+  Timestamp last_event_time = 0;  // Only set with is_tail_lost.
 
+  static uint32_t get_field_version(size_t index) { return index < 5 ? 1 : 2; }
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.first_event_number, self.event_count, self.highest_cited_sequence,
-                    self.is_tail_lost);
+                    self.is_tail_lost, self.is_tail_bounded, self.last_event_time);
   }
 };
 
@@ -58,7 +62,9 @@ struct ReplicaTrace {
   // Those that can precede it are then late.
   void mark_events_late(uint64_t arrival_poll);
   void add_lost_tail();
+  void add_bounded_tail();
   void add_unconfirmed_tail();
+  void mark_tail_lost(bool is_bounded);
   // Declares that the latest gap does not end before the next event to arrive.
   void extend_gap() { gap_end_number = queue.get_received_count() + 1; }
   // Whether the replay has yet to pass the end of the latest lost or unconfirmed tail.
@@ -101,13 +107,15 @@ struct ReplicaTrace {
   bool is_rejected = false;  // Its own trace is illegal, and its later events are ignored.
   uint64_t gap_end_number = 0;
   OwedCosignatures owed_cosignatures;
+  std::vector<BoundedTail> bounded_tails;  // Those that the history does not have yet.
 
   static uint32_t get_field_version(size_t index) { return index < 15 ? 1 : 2; }
   static auto tie_fields(auto& self) {
     return std::tie(self.id, self.checker, self.queue, self.incarnations, self.open_citations,
                     self.event_count, self.last_order_time, self.late_end_number, self.late_end_poll,
                     self.complete_poll, self.has_lost_tail, self.has_unconfirmed_tail, self.lost_tails,
-                    self.is_charged, self.is_rejected, self.gap_end_number, self.owed_cosignatures);
+                    self.is_charged, self.is_rejected, self.gap_end_number, self.owed_cosignatures,
+                    self.bounded_tails);
   }
 };
 

@@ -12,6 +12,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr size_t max_printed_step_count = 8;
+constexpr size_t max_printed_period_count = 8;
 
 std::vector<std::string> format_own_steps(const Violation& violation) {
   std::vector<std::string> lines;
@@ -20,6 +21,46 @@ std::vector<std::string> format_own_steps(const Violation& violation) {
   }
   lines.erase(lines.begin(), lines.end() - std::min(lines.size(), max_printed_step_count));
   return lines;
+}
+
+Json describe_time(Timestamp time) { return time == 0 ? Json() : Json(format_timestamp(time)); }
+
+std::string_view get_past_verdict(const Period& period) {
+  return period.is_fully_checked ? "valid" : "partial";
+}
+
+Json describe_period(const Period& period, std::string_view verdict) {
+  return {{"verdict", verdict},
+          {"start_time", describe_time(period.start_time)},
+          {"end_time", describe_time(period.end_time)},
+          {"event_count", period.event_count}};
+}
+
+std::string format_past_periods(std::span<const Period> periods) {
+  std::string text;
+  for (const Period& period : periods.last(std::min(periods.size(), max_printed_period_count))) {
+    text += fmt::format("Period until {}: {}, {} events\n",
+                        period.end_time == 0 ? "the upgrade" : format_timestamp(period.end_time),
+                        get_past_verdict(period), period.event_count);
+  }
+  return text;
+}
+
+std::string format_lost_windows(const std::vector<LostWindow>& windows) {
+  std::string text;
+  for (const LostWindow& window : windows) {
+    text += fmt::format("r{}: the {}tail after event {}{} may be lost; other replicas cite {} events of it\n",
+                        window.replica, window.is_bounded ? "bounded " : "",
+                        format_stamp({window.incarnation, window.last_sequence}),
+                        window.last_event_time == 0 ? "" : " at " + format_timestamp(window.last_event_time),
+                        window.lost_event_count);
+  }
+  if (std::ranges::any_of(windows, &LostWindow::is_bounded)) {
+    text +=
+        "A power loss leaves a bounded tail. Every step behind a vote or a co-signature is checked; the "
+        "replica's answers to clients in that tail are unknown.\n";
+  }
+  return text;
 }
 
 Json describe_violation(const Violation& violation) {
@@ -99,11 +140,7 @@ std::string format_report(const ValidationReport& report) {
                         verdict.event_count, verdict.is_silent ? ", silent" : "",
                         verdict.is_complete ? "" : ", with a lost or unconfirmed tail");
   }
-  for (const LostWindow& window : report.lost_windows) {
-    text += fmt::format("r{}: the tail after event {} may be lost; other replicas cite {} events of it\n",
-                        window.replica, format_stamp({window.incarnation, window.last_sequence}),
-                        window.lost_event_count);
-  }
+  text += format_lost_windows(report.lost_windows) + format_past_periods(report.past_periods);
   if (report.get_verdict() == "partial") {
     text +=
         "No step is illegal, but some cannot be checked. A power loss, a stopped replica or a missing anchor "
@@ -120,11 +157,8 @@ std::string format_report(const ValidationReport& report) {
 Json describe_report(const ValidationReport& report) {
   Json json{{"valid", report.is_valid()},
             {"verdict", report.get_verdict()},
-            {"current_period",
-             {{"verdict", report.get_period_verdict()},
-              {"start_time",
-               report.period.event_count == 0 ? Json() : Json(format_timestamp(report.period.start_time))},
-              {"event_count", report.period.event_count}}},
+            {"current_period", describe_period(report.period, report.get_period_verdict())},
+            {"periods", Json::array()},
             {"event_count", report.event_count},
             {"lost_event_count", report.lost_event_count},
             {"awaited_event_count", report.awaited_event_count},
@@ -135,6 +169,9 @@ Json describe_report(const ValidationReport& report) {
             {"replicas", Json::array()},
             {"lost_windows", Json::array()},
             {"violations", Json::array()}};
+  for (const Period& period : report.past_periods)
+    json["periods"].push_back(describe_period(period, get_past_verdict(period)));
+  json["periods"].push_back(json["current_period"]);
   for (const ReplicaVerdict& verdict : report.replicas) {
     json["replicas"].push_back({{"id", format_replica_name(verdict.replica)},
                                 {"valid", verdict.is_valid()},
@@ -146,7 +183,9 @@ Json describe_report(const ValidationReport& report) {
   for (const LostWindow& window : report.lost_windows) {
     json["lost_windows"].push_back({{"replica", format_replica_name(window.replica)},
                                     {"last_event", format_stamp({window.incarnation, window.last_sequence})},
-                                    {"lost_event_count", window.lost_event_count}});
+                                    {"last_event_time", describe_time(window.last_event_time)},
+                                    {"lost_event_count", window.lost_event_count},
+                                    {"bounded", window.is_bounded}});
   }
   for (const Violation& violation : report.violations)
     json["violations"].push_back(describe_violation(violation));

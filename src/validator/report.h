@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "trace/trace_file_format.h"
+#include "validator/periods.h"
 
 namespace lemark {
 
@@ -38,6 +39,9 @@ struct LostWindow {
   uint64_t incarnation = 0;
   uint64_t last_sequence = 0;
   uint64_t lost_event_count = 0;  // Up to the last event that another replica cites.
+  // Every step behind a vote or a co-signature is in the trace, so the window does not affect the verdict.
+  bool is_bounded = false;
+  Timestamp last_event_time = 0;  // 0 if it is unknown.
 };
 
 struct ReplicaVerdict {
@@ -50,20 +54,12 @@ struct ReplicaVerdict {
   ReplicaId replica = 0;
   bool is_charged = false;
   bool is_silent = false;
-  bool is_complete = true;  // False after a lost tail, or one that no anchor confirms.
+  bool is_complete = true;  // False after a lost tail that is not bounded, or one that no anchor confirms.
   uint64_t event_count = 0;
   uint64_t pending_event_count = 0;  // Checked locally, but not yet against the history.
   bool is_suspected = false;         // A violation is unattributed, so any replica may have caused it.
   bool is_replaced = false;          // It no longer votes, and its trace may never continue.
   bool is_in_gap = false;            // Its latest steps may be missing from its trace.
-};
-
-// The events that were replayed after the latest one that a gap in a trace kept from a full check.
-struct CheckedPeriod {
-  Timestamp start_time = 0;  // Of its first event.
-  uint64_t event_count = 0;
-
-  static auto tie_fields(auto& self) { return std::tie(self.start_time, self.event_count); }
 };
 
 struct ValidationReport {
@@ -84,7 +80,8 @@ struct ValidationReport {
   uint64_t late_event_count = 0;     // Replayed after their effects, so that only local checks applied.
   Term certified_term = 0;
   LogIndex certified_index = 0;
-  CheckedPeriod period;
+  Period period;  // The events after the latest one that a gap kept from a full check.
+  std::vector<Period> past_periods;
   std::vector<ReplicaVerdict> replicas;
   std::vector<LostWindow> lost_windows;
   std::vector<Violation> violations;  // In the order found. At most one is charged to each replica.

@@ -18,6 +18,11 @@ ReplicaId get_sender(const TraceEvent& event) {
 }
 
 void end_replayed_gaps(model::GlobalState& state, ReplicaTrace& trace) {
+  std::erase_if(trace.bounded_tails, [&](const BoundedTail& tail) {
+    if (tail.get_next_event_number() > trace.queue.get_replayed_count()) return false;
+    tail.add_to_model(state, trace.id);
+    return true;
+  });
   std::erase_if(trace.lost_tails, [&](const LostTail& tail) {
     const auto& signer = tail.next_signer;
     if (!signer || tail.next_event_number > trace.queue.get_replayed_count()) return false;
@@ -139,13 +144,13 @@ std::optional<bool> Validator::can_gaps_explain(const ReplicaTrace& trace, Repli
   }
 }
 
-bool Validator::assume_messages(model::GlobalState& state, ReplicaSet open_gaps,
+bool Validator::assume_messages(model::GlobalState& state, std::optional<ReplicaSet> open_gaps,
                                 const ReplicaTrace& trace) const {
   const TraceEvent& event = get_next_record(trace).event;
   const ReplicaId sender = event.cause.sender;
   const bool is_cause_lost = sender != no_replica && traces_by_id_[sender] &&
                              traces_by_id_[sender]->match_citation(event.cause.stamp) == CitationStatus::lost;
-  model::set_gaps(state, open_gaps, is_cause_lost ? to_replica_set(sender) : 0);
+  model::set_gaps(state, open_gaps.value_or(0), is_cause_lost ? to_replica_set(sender) : 0, !open_gaps);
   return model::assume_global_guard(state, event.step, trace.id, event.arguments.data());
 }
 
@@ -173,11 +178,15 @@ void Validator::add_silent_voters() {
 bool Validator::try_rebuild(ReplicaTrace& trace) {
   if (!try_accept_cause(trace)) return false;
   const TraceRecord& record = get_next_record(trace);
+  bool is_checked = is_cause_checked(record.event);
   if (!is_global_guard_true(trace, record.event)) {
     global_state_.is_ignoring_assertions = trace.is_next_event_late() || has_violation();
     record_owed_cosignatures(trace);
     try {
-      if (!assume_messages(global_state_, get_open_gaps(), trace)) return false;
+      if (!assume_messages(global_state_, std::nullopt, trace)) {
+        if (!assume_messages(global_state_, get_open_gaps(), trace)) return false;
+        is_checked = false;
+      }
     } catch (const model::ConditionFailure& failure) {
       add_violation(trace.id, trace.id, record, failure);
     }
@@ -186,7 +195,7 @@ bool Validator::try_rebuild(ReplicaTrace& trace) {
   for (ReplicaTrace* other : traces_) {
     if (other->is_silent) other->mark_events_late(trace.queue.get_next_event().arrival_poll);
   }
-  replay_next_event(trace, /*is_cause_checked=*/false);
+  replay_next_event(trace, is_checked);
   return true;
 }
 
@@ -219,7 +228,7 @@ void Validator::reject_next_event(ReplicaTrace& trace) {
       if (try_rebuild(trace)) return;
     }
   }
-  replay_next_event(trace, /*is_cause_checked=*/false);
+  replay_next_event(trace, /*is_checked=*/false);
 }
 
 // The message came from the sender of the cause, unless only another replica's trace could explain it.

@@ -29,6 +29,7 @@ void Validator::finish_validation() {
 
 [[gnu::flatten]] void Validator::add_record(ReplicaId replica, const TraceRecord& record) {
   ReplicaTrace& trace = get_trace(replica);
+  if (trace.event_count == 0 && trace.has_lost_tail && record.event.stamp.sequence != 1) return;
   ++trace.event_count;
   if (trace.is_rejected) return;
   try {
@@ -51,6 +52,11 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
     }
     // A trace that starts with a used signer has lost its beginning, with the disk.
     if (trace.event_count == 1 && (state.signer.term > 0 || state.is_signer_lost)) trace.add_lost_tail();
+    const bool follows_bounded_tail =
+        !trace.bounded_tails.empty() &&
+        trace.bounded_tails.back().get_next_event_number() == trace.queue.get_received_count();
+    if (follows_bounded_tail && !state.is_signer_lost)
+      trace.bounded_tails.back().limit_promises(state.signer);
   }
   if (trace.lost_tails.empty() || trace.lost_tails.back().next_signer) return;
   LostTail& tail = trace.lost_tails.back();
@@ -98,7 +104,7 @@ void Validator::replay_global_parts() {
     const CitationStatus status = match_cause(event);
     if (status != CitationStatus::replayed && status != CitationStatus::lost) break;
     if (!is_global_guard_true(trace, event)) break;
-    replay_next_event(trace, status == CitationStatus::replayed);
+    replay_next_event(trace, status == CitationStatus::replayed || is_cause_checked(event));
   }
   return trace.queue.get_replayed_count() != initial_count;
 }
@@ -111,6 +117,14 @@ CitationStatus Validator::match_cause(const TraceEvent& event) {
   return sender.is_charged && status != CitationStatus::pending ? CitationStatus::lost : status;
 }
 
+bool Validator::is_cause_checked(const TraceEvent& event) {
+  const CitationStatus status = match_cause(event);
+  if (status != CitationStatus::lost) return status == CitationStatus::replayed;
+  const Incarnation* incarnation =
+      get_trace(event.cause.sender).find_incarnation(event.cause.stamp.incarnation);
+  return incarnation != nullptr && incarnation->is_tail_bounded;
+}
+
 bool Validator::is_global_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const {
   try {
     return model::evaluate_global_guard(global_state_, event.step, trace.id, event.arguments.data());
@@ -119,7 +133,7 @@ bool Validator::is_global_guard_true(const ReplicaTrace& trace, const TraceEvent
   }
 }
 
-void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
+void Validator::replay_next_event(ReplicaTrace& trace, bool is_checked) {
   const TraceRecord& record = trace.queue.get_next_event().record;
   const TraceEvent& event = record.event;
   const bool is_late = trace.is_next_event_late();
@@ -130,6 +144,8 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
   } catch (const model::ConditionFailure& failure) {
     add_violation(trace.id, trace.id, record, failure);
   }
+  if (event.step == Step::restart || event.step == Step::lose_signer)
+    model::drop_suspended_barriers(global_state_, trace.id);
   if (event.step == Step::start_barrier) model::mark_barrier_start(global_state_, trace.id);
   if (event.step == Step::suspend_barrier)
     model::mark_barrier_suspension(global_state_, trace.id, event.arguments[0]);
@@ -141,10 +157,11 @@ void Validator::replay_next_event(ReplicaTrace& trace, bool is_cause_checked) {
     model::mark_late_step(global_state_, trace.id);
     ++late_event_count_;
   }
-  if (is_late || !is_cause_checked || trace.is_in_gap()) {
-    period_ = {};
-  } else if (period_.event_count++ == 0) {
-    period_.start_time = record.wall_time;
+  // The period of a violation never ends.
+  if ((is_late || !is_checked || trace.is_in_gap()) && !has_violation()) {
+    periods_.add_unchecked_event(record.wall_time);
+  } else {
+    periods_.add_checked_event(record.wall_time);
   }
   if (options_.observe_replay) options_.observe_replay(record.wall_time);
   trace.queue.pop_event();
@@ -196,7 +213,8 @@ ValidationReport Validator::get_report() const {
                           .late_event_count = late_event_count_,
                           .certified_term = Term(global_state_.history.certified_term),
                           .certified_index = global_state_.history.certified_index,
-                          .period = period_,
+                          .period = periods_.get_current_period(),
+                          .past_periods = periods_.get_past_periods(),
                           .violations = violations_};
   if (std::ranges::any_of(traces_, [this](const ReplicaTrace* trace) {
         return trace->is_charged && contains_replica(unread_senders_, trace->id);
@@ -230,7 +248,8 @@ ValidationReport Validator::get_report() const {
       if (!incarnation.is_tail_lost) continue;
       const uint64_t count =
           std::max(incarnation.highest_cited_sequence, incarnation.event_count) - incarnation.event_count;
-      report.lost_windows.push_back({trace->id, incarnation.id, incarnation.event_count, count});
+      report.lost_windows.push_back({trace->id, incarnation.id, incarnation.event_count, count,
+                                     incarnation.is_tail_bounded, incarnation.last_event_time});
       report.lost_event_count += count;
     }
   }
@@ -241,7 +260,7 @@ Bytes Validator::encode_state() const {
   std::vector<Bytes> violations;
   for (const Violation& violation : violations_) violations.push_back(violation.encode_violation());
   Bytes state = encode_fields(global_state_, pruning_, violations, unread_senders_, latest_poll_,
-                              rebuilt_step_count_, late_event_count_, period_);
+                              rebuilt_step_count_, late_event_count_, periods_);
   for (const ReplicaTrace* trace : traces_) ByteWriter(state).write_fields(*trace);
   return state;
 }
@@ -251,7 +270,7 @@ void Validator::restore_state(ByteView state, uint32_t version) {
   std::vector<Bytes> violations;
   reader.read_fields(global_state_, pruning_, violations, unread_senders_, latest_poll_, rebuilt_step_count_,
                      late_event_count_);
-  if (version >= 2) reader.read_fields(period_);
+  if (version >= 2) reader.read_fields(periods_);
   for (const Bytes& violation : violations) violations_.push_back(Violation::decode_violation(violation));
   while (!reader.is_at_end()) {
     ReplicaTrace trace;
@@ -261,6 +280,11 @@ void Validator::restore_state(ByteView state, uint32_t version) {
     if (version == 1 && is_unused && global_state_.history.resume_term > 0 && is_replaced(trace.id)) continue;
     ReplicaTrace& target = get_trace(trace.id);
     target = std::move(trace);
+  }
+  if (version == 1) {
+    Period period{.is_fully_checked = get_report().is_valid() && late_event_count_ == 0};
+    for (const ReplicaTrace* trace : traces_) period.event_count += trace->queue.get_replayed_count();
+    periods_.add_past_period(period);
   }
 }
 

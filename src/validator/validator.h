@@ -33,8 +33,11 @@ class Validator {
 
   // Each replica's events arrive in their order. The interleaving of replicas is free.
   void add_event(ReplicaId replica, const TraceEvent& event);
-  // Declares that events may be missing after the replica's last one. Its next is a process start.
+  // Declares that events may be missing after the replica's last one. Its next is a process start. If it has
+  // no event yet, those before its next process start are skipped.
   void report_lost_tail(ReplicaId replica);
+  // As report_lost_tail, but every event before the last save of the signer state has been added.
+  void report_bounded_tail(ReplicaId replica) { get_trace(replica).add_bounded_tail(); }
   // Declares that no anchor confirms the end of one of the replica's processes, so that the host may have
   // edited its unsealed events or removed uncited ones.
   void report_unconfirmed_tail(ReplicaId replica) { get_trace(replica).add_unconfirmed_tail(); }
@@ -91,8 +94,10 @@ class Validator {
   bool replay_ready_events(ReplicaTrace& trace);
   CitationStatus match_cause(const TraceEvent& event);
   bool is_global_guard_true(const ReplicaTrace& trace, const TraceEvent& event) const;
-  // `is_cause_checked` is false if the event consumes a message that its sender's trace does not show.
-  void replay_next_event(ReplicaTrace& trace, bool is_cause_checked);
+  // Whether the event cites nothing, a replayed event or a bounded tail.
+  bool is_cause_checked(const TraceEvent& event);
+  // `is_checked` is false if the event consumes a message that only a gap explains.
+  void replay_next_event(ReplicaTrace& trace, bool is_checked);
 
   // These are in stalls.cc. A result of true means that the replay can go on.
   bool resolve_stall();
@@ -109,7 +114,9 @@ class Validator {
   // out of range, which no events explain.
   std::optional<bool> can_gaps_explain(const ReplicaTrace& trace, ReplicaSet replicas) const;
   // Rebuilds the messages of the next event in `state`, and returns whether the gaps explain them all.
-  bool assume_messages(model::GlobalState& state, ReplicaSet open_gaps, const ReplicaTrace& trace) const;
+  // Without `open_gaps`, only bounded tails may explain them.
+  bool assume_messages(model::GlobalState& state, std::optional<ReplicaSet> open_gaps,
+                       const ReplicaTrace& trace) const;
   void add_silent_voters();
   bool try_rebuild(ReplicaTrace& trace);
   bool try_accept_cause(ReplicaTrace& trace);
@@ -138,7 +145,7 @@ class Validator {
   uint64_t latest_poll_ = 0;
   uint64_t rebuilt_step_count_ = 0;
   uint64_t late_event_count_ = 0;
-  CheckedPeriod period_;
+  PeriodHistory periods_;
   Timestamp earliest_record_time_ = 0;
   Timestamp latest_record_time_ = UINT64_MAX;
 };

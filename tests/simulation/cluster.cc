@@ -208,8 +208,8 @@ void SimulatedCluster::handle_finished_task(ReplicaId replica) {
 
 // The kernel closes the connections of a killed process. After a power loss, peers notice nothing.
 void SimulatedCluster::handle_process_end(ReplicaId replica, CrashKind kind) {
-  trace_monitor_.end_incarnation(replica, kind == CrashKind::power_loss);
-  if (kind == CrashKind::power_loss) return;
+  if (kind == CrashKind::power_loss)
+    return trace_monitor_.lose_tail(replica, get_host(replica).load_backup_stamp());
   for (const auto& [peer, host] : hosts_) {
     if (peer == replica || network_.is_link_blocked(replica, peer)) continue;
     send_request(peer, [replica](Replica& target) { target.handle_disconnect(replica); });

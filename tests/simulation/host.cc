@@ -15,6 +15,7 @@ namespace {
 struct ProcessCrash {};
 
 constexpr uint64_t disk_capacity_bytes = uint64_t{1} << 40;
+constexpr size_t backup_ring_bytes = 24 << 10;
 
 }  // namespace
 
@@ -249,7 +250,18 @@ void SimulatedHost::apply_configuration(std::shared_ptr<const Configuration> con
 
 TraceSink& SimulatedHost::get_trace_sink() { return process_->trace_sink; }
 
+// The stamp of the latest event stands for all events through it.
+PendingBackup SimulatedHost::prepare_backup() { return {encode_fields(last_stamp_), backup_ring_bytes}; }
+
+std::optional<Stamp> SimulatedHost::load_backup_stamp() {
+  const auto backups = StateFile::load_attachments(disk_, options_.signer_directory,
+                                                   make_replica_key(options_.id).get_public_key());
+  if (!backups) return std::nullopt;
+  return backups->empty() ? Stamp{} : decode_value<Stamp>(backups->back());
+}
+
 void SimulatedHost::record_event(const TraceEvent& event) {
+  last_stamp_ = event.stamp;
   ++step_counts_.at(static_cast<size_t>(event.step));
   process_->has_cosigned |= event.step == Step::cosign_checkpoint;
   observer_.handle_trace_event(options_.id, event);

@@ -38,6 +38,8 @@ class SimulatedHost final : private Environment, private TraceSink {
   void hang_disk_reads();
   // The process crashes inside the mutating file call that follows `call_count` others.
   void crash_at_disk_call(uint64_t call_count, CrashKind kind);
+  // The last event that the signer's state file has a backup of, or nothing if that file keeps no backups.
+  std::optional<Stamp> load_backup_stamp();
   // The process crashes directly after it has recorded `event_count` more trace events.
   void crash_at_trace_event(uint64_t event_count, CrashKind kind);
   // Cancels pending crashes, and ends all disk, queue, pause and clock faults.
@@ -107,6 +109,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   TraceSink& get_trace_sink() override;
   void increment_counter(std::string_view name) override { context_.increment_counter(name); }
   void record_event(const TraceEvent& event) override;
+  PendingBackup prepare_backup() override;
 
   // Returns a job whose completion waits for the cost of `job` and of all earlier ones.
   Job add_job_cost(JobQueue queue, Job job);
@@ -119,6 +122,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   HostLatencies latencies_;
   std::optional<OperationCosts> costs_;
   SimulatedFileSystem disk_;
+  Stamp last_stamp_;
   Duration wall_clock_offset_{};
   Duration monotonic_clock_offset_{};
   std::optional<ScheduledCrash> scheduled_crash_;

@@ -18,7 +18,8 @@ class TraceMonitor {
       : context_(context), loses_trace_tails_(loses_trace_tails) {}
 
   void record_event(ReplicaId replica, const TraceEvent& event);
-  void end_incarnation(ReplicaId replica, bool is_power_loss);
+  // The replica has lost power. `backup_stamp` is from SimulatedHost::load_backup_stamp.
+  void lose_tail(ReplicaId replica, const std::optional<Stamp>& backup_stamp);
   // The replica's next process starts a new trace directory.
   void discard_trace(ReplicaId replica);
   // A violation that the validator charges to `replica` is then no failure.
@@ -38,6 +39,7 @@ class TraceMonitor {
 
   SimulationContext& context_;
   bool loses_trace_tails_;
+  bool has_unbounded_tail_ = false;
   ReplicaId excused_replica_ = no_replica;
   Validator validator_;
   std::vector<RecordedEvent> recording_;

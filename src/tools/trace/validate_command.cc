@@ -17,6 +17,7 @@ struct ValidateOptions {
   std::filesystem::path signers_directory;
   std::filesystem::path diagram_path;
   std::vector<std::string> lost_replica_names;
+  bool accepts_pruned_traces = false;
   VerdictOptions verdict;
   bool use_json = false;
 };
@@ -40,6 +41,7 @@ DirectoryValidation validate_with_progress(const ValidateOptions& options) {
                                ? canonical(options.directory).parent_path() / "signers"
                                : options.signers_directory,
       .trusted_keys = load_trusted_keys(options),
+      .accepts_pruned_traces = options.accepts_pruned_traces,
       .report_progress = [&](uint64_t event_count) {
         progress.update_text(fmt::format("{} events", event_count));
       }};
@@ -109,6 +111,8 @@ void add_trace_validate_command(CLI::App& parent) {
       .add_option("--lost", options->lost_replica_names,
                   "Replicas that lost power or their disk and have not restarted, such as r0,r3")
       ->delimiter(',');
+  command.add_flag("--accept-pruned", options->accepts_pruned_traces,
+                   "Without a checkpoint, check each pruned trace from its next restart on");
   add_output_option(command, "--diagram", options->diagram_path,
                     "HTML file to draw the steps before a violation to");
   add_json_option(command, options->use_json);

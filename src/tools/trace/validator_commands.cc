@@ -61,6 +61,8 @@ void add_run_command(CLI::App& parent) {
   command.add_option("--listen", server.listen_address, "host:port for replicas and status requests")
       ->required();
   command.add_option("--metrics-listen", server.metrics_listen_address, "host:port for /metrics and /health");
+  command.add_flag("--accept-pruned", server.validation.accepts_pruned_traces,
+                   "Without a checkpoint, check each pruned trace from its next restart on");
   add_bounded_option(command, "--checkpoint-interval", options->checkpoint_seconds, 0.01, 86400.0,
                      "Seconds between checkpoints");
   command.callback([options] { run_validator(*options); });

@@ -25,6 +25,7 @@ LiveValidator::LiveValidator(LiveValidatorOptions options, const ConfigurationHi
       validator_(chunks_.get_validator()),
       lag_counts_(lag_bucket_count) {
   const std::filesystem::path path = get_checkpoint_path(options_.state_directory);
+  if (options_.accepts_pruned_traces) chunks_.accept_pruned_traces();
   if (exists(path)) chunks_.load_checkpoint(path);
   for (ReplicaId replica = 0; replica < max_replica_count; ++replica) {
     if (contains_replica(validator_.get_known_replicas(), replica) ||
@@ -85,6 +86,14 @@ void LiveValidator::add_answer(ReplicaId replica, const PollRequest& request, co
     validator_.mark_complete(replica, request.poll);
   }
   replay_global_parts();
+}
+
+void LiveValidator::close_stream(ReplicaId replica, uint64_t stream_number) {
+  const std::lock_guard lock(mutex_);
+  Stream& stream = get_stream(replica);
+  if (stream.number != stream_number) return;
+  stream.unanswered_time =
+      std::max(stream.unanswered_time, options_.silence_timeout - options_.poll_interval);
 }
 
 void LiveValidator::stop_streams() {

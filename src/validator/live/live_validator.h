@@ -13,6 +13,7 @@ struct LiveValidatorOptions {
   // A replica that has not answered for this long no longer delays the check of the others.
   Duration silence_timeout = std::chrono::seconds(1);
   Duration checkpoint_interval = std::chrono::seconds(10);
+  bool accepts_pruned_traces = false;  // See ChunkValidator.
 };
 
 struct PollRequest {
@@ -47,6 +48,8 @@ class LiveValidator {
   // ran.
   std::optional<PollRequest> wait_for_poll(ReplicaId replica, uint64_t stream_number);
   void add_answer(ReplicaId replica, const PollRequest& request, const PollAnswer& answer);
+  // The replica is then silent without a timeout, unless a later stream has replaced this one.
+  void close_stream(ReplicaId replica, uint64_t stream_number);
   void stop_streams();
 
   // One thread calls these: the first every poll_interval, to detect silence and to save checkpoints.

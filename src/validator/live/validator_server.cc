@@ -166,6 +166,7 @@ class ValidatorServer::State {
       if (!answer) break;
       validator_.add_answer(replica, *request, from_proto(http2::parse_proto<v1::TraceAnswer>(*answer)));
     }
+    validator_.close_stream(replica, stream_number);
     return {http2::StatusCode::unavailable, "the validator closed the stream"};
   }
 
