@@ -134,8 +134,10 @@ def list_errors(case: Case, generators: list[Report], verdict: Report) -> list[s
               for generator in generators if not generator["balances_correct"]]
     errors += [f"{report['open_connection_count']} of {report['connection_count']} connections were open"
                for report in generators if report["open_connection_count"] < report["connection_count"]]
-    is_complete = verdict["verdict"] == "valid" and verdict["lost_event_count"] == 0
-    if not is_complete and not (case.loses_power and verdict["verdict"] == "partial"):
+    has_lost_tail = verdict["lost_event_count"] > 0 or bool(verdict["lost_windows"])
+    if case.loses_power and not has_lost_tail:
+        errors.append("no replica lost power during the run")
+    if verdict["verdict"] != "valid" or (has_lost_tail and not case.loses_power):
         errors.append(f"the traces do not validate: {verdict}")
     return errors
 

@@ -13,6 +13,7 @@ from fault.attacks import DISK_ATTACKS, select_replica_attacks
 from fault.recording_client import get_time_ms, load_verifier
 from support.hung_reads import build_hung_read_environment, hang_reads
 from support.fake_clock import FakeClock
+from support.power_loss import drop_unsynced_trace
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 
 # A larger data directory is not copied again, so the earlier copy stands in for it.
@@ -45,6 +46,7 @@ class FaultInjector:
         self.adversary_names = []  # Replicas whose trace the validator may refuse.
         self.restored_signer_names = set()  # Replicas with an old anchor, which confirms no trace tail.
         self.attempted_attacks = set()
+        self.power_loss_count = 0  # One per replica and fault.
         self._cluster = cluster
         self._network = network
         self._recorder = recorder
@@ -102,6 +104,15 @@ class FaultInjector:
         self._start_replicas(names[3:4])
         self.workload.wait_for_commit()
         self._start_replicas(names[4:])
+
+    def inject_trace_power_loss(self):
+        """All replicas are killed, and lose what they have not synced of their traces."""
+        self._cluster.allow_lost_events = True
+        self._kill_replicas(self._names)
+        for name in self._names:
+            drop_unsynced_trace(self._cluster, name)
+        self.power_loss_count += len(self._names)
+        self._start_replicas(self._names)
 
     def inject_majority_kill(self):
         """The leader keeps two followers."""

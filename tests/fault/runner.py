@@ -97,9 +97,10 @@ def check_stored_files(cluster, injector, seed):
 
 
 def check_traces(cluster, injector):
-    """No fault cuts the power, so no trace may have a lost window."""
+    """Only a power loss may leave a lost window, and only a bounded one."""
     report = cluster.validate_traces()
-    assert not report["lost_windows"], report
+    assert len(report["lost_windows"]) <= injector.power_loss_count, report
+    assert all(window["bounded"] for window in report["lost_windows"]), report
     for violation in report["violations"]:
         assert violation["charged_replica"] in injector.adversary_names, report
     unconfirmed_names = {replica["id"] for replica in report["replicas"] if replica["verdict"] == "partial"}

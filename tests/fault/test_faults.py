@@ -51,6 +51,7 @@ def check_faults(cluster, fault_names, seed):
             "copied_signer",
             "missing_signer_state",
         ],
+        ["trace_power_loss", "leader_kill", "trace_power_loss"],
         ["quorum_wipe", "quorum_rollback", "quorum_rollback_with_signer"],
         ["archive_outage", "replacement", "clock_jump"],
         ["hung_disk_reads", "hung_archive", "majority_clock_step"],

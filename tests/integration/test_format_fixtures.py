@@ -122,6 +122,17 @@ def test_validator_resumes_from_the_checkpoint(stored, expected):
     assert report["valid"] and report["event_count"] == expected["event_count"], report
 
 
+def test_validation_continues_from_the_checkpoint_without_the_old_traces(stored, expected):
+    trace_directory = stored.directory / "traces/r0"
+    (old_path,) = trace_directory.glob("*.trace")
+    with run_replica(stored, "r0", find_free_addresses(), "partial"):
+        wait_until(lambda: stored.get_metric("r0", "lemark_last_index") > 0, "r0 has read its log")
+    old_path.unlink()
+    report = stored.validate_traces()
+    assert report["event_count"] > report["checkpoint_event_count"] == expected["event_count"], report
+    assert [period["verdict"] for period in report["periods"]] == ["valid", "partial", "valid"], report
+
+
 def test_ledger_passes_the_audit(stored, expected):
     report = run_lemark_json(
         *("audit", "--genesis", stored.genesis_path, stored.directory / "data/r0"),

@@ -62,6 +62,14 @@ def test_merged_percentiles_weigh_every_sample(reports):
     ({}, {"verdict": "partial"}, "traces"), ({}, {"lost_event_count": 1}, "traces")])
 def test_unchecked_run_is_an_error(reports, generator_edit, verdict_edit, message):
     generator = {"balances_correct": True, "failures": [], "connection_count": 5, "open_connection_count": 5}
-    verdict = {"verdict": "valid", "lost_event_count": 0}
+    verdict = {"verdict": "valid", "lost_event_count": 0, "lost_windows": []}
     (error,) = reports.list_errors(reports.Case(), [generator | generator_edit], verdict | verdict_edit)
     assert message in error
+
+
+@pytest.mark.parametrize("loses_power, verdict, windows, is_accepted", [
+    (True, "valid", [{"bounded": True}], True), (True, "partial", [{"bounded": False}], False),
+    (True, "valid", [], False), (False, "valid", [{"bounded": True}], False)])
+def test_power_loss_must_keep_the_verdict(reports, loses_power, verdict, windows, is_accepted):
+    report = {"verdict": verdict, "lost_event_count": 0, "lost_windows": windows}
+    assert (reports.list_errors(reports.Case(loses_power=loses_power), [], report) == []) == is_accepted

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import struct
+import subprocess
 import tomllib
 from html.parser import HTMLParser
 
@@ -15,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lemark import load_signing_key
 from lemark.keys import create_party_certificate, create_trust_anchor, format_signing_key, get_public_key
 from support.governance import apply_change, generate_party_key
+from support.power_loss import drop_unsynced_trace
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.raw_client import CHANNEL_OPTIONS
 
@@ -44,6 +46,12 @@ def assert_partial(report):
 def list_segments(trace_directory):
     """Leaves out the empty segment that a running or killed replica has prepared."""
     return [path for path in sorted(trace_directory.glob("*.trace")) if path.read_bytes()[:1] != b"\0"]
+
+
+def list_events_before_last_save(cluster, name):
+    """Returns the events before the last raise_mark that a save_signer follows."""
+    output = run_lemark("trace", "dump", cluster.directory / "traces" / name).stdout
+    return output[: output.rindex("raise_mark", 0, output.rindex("save_signer"))].splitlines()[:-1]
 
 
 def stop_replicas_and_fetch_status(cluster):
@@ -129,7 +137,73 @@ def test_validated_segments_are_pruned_and_the_checkpoint_covers_them(start_clus
     checkpoint_path.write_bytes(checkpoint)
 
 
-def test_tail_lost_with_the_page_cache_is_reported_and_rebuilt(cluster):
+def test_pruned_traces_are_checked_from_the_next_restart_without_a_checkpoint(start_cluster):
+    cluster = start_cluster(replicas=3)
+    names, traces = cluster.get_replica_names(), cluster.directory / "traces"
+    run_load(cluster)
+    cluster.stop_all()
+    first_files = {path: path.read_bytes() for name in names for path in list_segments(traces / name)}
+    cluster.start_all()
+    run_load(cluster)
+    cluster.stop_replica("validator")
+    for path in (*first_files, traces / "validator/checkpoint"):
+        path.unlink()
+    address = tomllib.loads(cluster.get_config_path("validator").read_text())["listen_address"]
+    command = [BIN_DIRECTORY / "lemark", "validator", "run", "--accept-pruned", "--listen", address]
+    command += ["--genesis", cluster.genesis_path, "--key", cluster.directory / "keys/validator.pem"]
+    with subprocess.Popen([*command, "--state-directory", cluster.directory / "new_validator"]) as validator:
+        try:
+            status_command = ("validator", "status", "--current-period")
+            wait_until(
+                lambda: cluster.run_command(*status_command, check=False).returncode == 0
+                and len(fetch_status(cluster)["lost_windows"]) > 0,
+                "the current period is valid",
+            )
+            assert_partial(stop_replicas_and_fetch_status(cluster))
+        finally:
+            validator.terminate()
+    assert cluster.validate_traces()["verdict"] == "invalid"
+    report = run_lemark_json("trace", "validate", traces, "--accept-pruned", "--current-period")
+    assert [period["verdict"] for period in report["periods"]][:1] == ["partial"], report
+    assert report["periods"][-1]["verdict"] == "valid" and report["periods"][-1]["event_count"] > 0
+    for path, content in first_files.items():
+        path.write_bytes(content)
+
+
+@pytest.mark.parametrize("is_validator_running", [True, False])
+def test_power_loss_on_all_replicas_keeps_the_verdict(cluster, is_validator_running):
+    cluster.allow_lost_events = True
+    names = cluster.get_replica_names()
+    if not is_validator_running:
+        cluster.stop_replica("validator")
+    run_load(cluster)
+    cluster.run_command("transfer", "--from", "bank01", "--to", "bank02", "--amount", 1, "--currency", "EUR")
+    cluster.kill_replicas(*names)
+    saved_events = {name: list_events_before_last_save(cluster, name) for name in names}
+    for name in names:
+        drop_unsynced_trace(cluster, name)
+    cluster.start_all()
+    run_load(cluster)
+    for report in (stop_replicas_and_fetch_status(cluster), cluster.validate_traces()):
+        assert report["verdict"] == "valid" and report["valid"], report
+        windows = [(window["replica"], window["bounded"]) for window in report["lost_windows"]]
+        assert windows == [(name, True) for name in names]
+    for name, events in saved_events.items():
+        assert list_events_before_last_save(cluster, name)[: len(events)] == events
+    assert "answers to clients in that tail are unknown" in cluster.run_command("validator", "status").stdout
+
+
+def test_host_that_removes_synced_steps_in_a_feigned_power_loss_is_charged(cluster):
+    cluster.expect_violation = True
+    cluster.stop_replica("validator")
+    run_load(cluster)
+    cluster.kill_replicas("r1")
+    drop_unsynced_trace(cluster, "r1", extra_bytes=SEAL_BYTES + 1)
+    cluster.start_all()
+    assert [violation["charged_replica"] for violation in cluster.validate_traces()["violations"]] == ["r1"]
+
+
+def test_tail_lost_with_the_signers_backups_is_reported_and_rebuilt(cluster):
     cluster.allow_lost_events = True
     cluster.stop_replica("validator")
     leader = cluster.wait_for_leader()
@@ -141,7 +215,9 @@ def test_tail_lost_with_the_page_cache_is_reported_and_rebuilt(cluster):
     cluster.kill_replicas(*cluster.get_replica_names())
     for path, content in contents.items():
         path.write_bytes(content)
+    anchor_path.with_name("state").unlink()
     cluster.start_all()
+    cluster.wait_until_healthy()
     run_load(cluster)
     for report in (stop_replicas_and_fetch_status(cluster), cluster.validate_traces()):
         assert_partial(report)

@@ -7,8 +7,11 @@ namespace lemark::simulation {
 
 struct RecordedEvent {
   ReplicaId replica = 0;
-  std::optional<TraceEvent> event;  // Empty where the replica's trace directory was discarded.
+  std::optional<TraceEvent> event;  // Empty where the replica's trace lost its tail or was discarded.
+  bool is_tail_bounded = false;
 };
+
+void remove_last_events(std::vector<RecordedEvent>& recording, ReplicaId replica, size_t event_count);
 
 // Feeds the replicas' trace events to the validator, and reports a violation to the context.
 class TraceMonitor {
@@ -28,7 +31,7 @@ class TraceMonitor {
   // Throws SimulationFailure unless all traces are valid.
   void finish_validation();
 
-  // Every event so far, in the order in which they happened.
+  // Every event that is not lost, in the order in which they happened.
   const std::vector<RecordedEvent>& get_recording() const { return recording_; }
   const Validator& get_validator() const { return validator_; }
   Stamp get_last_stamp(ReplicaId replica) const { return last_stamps_.at(replica); }

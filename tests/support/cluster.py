@@ -189,5 +189,6 @@ class Cluster:
             assert report["valid"] or (allow_partial and report["verdict"] == "partial"), report
             assert report["event_count"] > 0, report
             assert self.allow_lost_events or report["lost_event_count"] == 0, report
+            assert allow_partial or not report["lost_windows"], report
         # Preallocated segments would otherwise fill the disk, because pytest keeps its last runs.
         shutil.rmtree(self.directory / "data")

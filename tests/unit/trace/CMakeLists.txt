@@ -1,1 +1,1 @@
-lemark_add_test(trace lemark_model lemark_testing)
+lemark_add_test(trace lemark_model lemark_signer lemark_testing)

@@ -53,7 +53,7 @@ class StreamSchedule {
       if (recorded.event) {
         validator_->add_record(replica, {*recorded.event});
       } else {
-        validator_->report_lost_tail(replica);
+        add_recorded_event(*validator_, recorded);
       }
     }
     validator_->mark_complete(replica, poll);
@@ -112,6 +112,43 @@ void expect_no_false_alarm(bool has_decoupled_lamport_times) {
 TEST(DeliveryTest, RaisesNoFalseAlarmWithSilentStreamsPruningAndRestarts) { expect_no_false_alarm(false); }
 
 TEST(DeliveryTest, RaisesNoFalseAlarmIfReplicasIgnoreEachOthersLamportTimes) { expect_no_false_alarm(true); }
+
+TEST(DeliveryTest, BoundedTailsKeepTheVerdictOfflineAndLive) {
+  uint64_t rebuilt_step_count = 0;
+  for (uint64_t seed = 0; seed < get_seed_count(30); ++seed) {
+    Recording recording = record_simulation_with_lost_tails(seed);
+    const ValidationReport live = StreamSchedule(seed).deliver_recording(recording);
+    std::ranges::stable_sort(recording, {}, &RecordedEvent::replica);
+    const ValidationReport offline = validate_recording(recording);
+    EXPECT_TRUE(offline.is_valid_or_partial()) << "seed " << seed << ": " << format_report(offline);
+    EXPECT_EQ(live.get_verdict(), offline.get_verdict()) << "seed " << seed << ": " << format_report(live);
+    if (!offline.is_valid()) continue;
+    EXPECT_TRUE(offline.past_periods.empty()) << "seed " << seed;
+    rebuilt_step_count += offline.rebuilt_step_count;
+  }
+  EXPECT_GT(rebuilt_step_count, 0);
+}
+
+TEST(DeliveryTest, ResumesFromTheNextRestartsOfPrunedTraces) {
+  uint64_t valid_period_count = 0;
+  for (uint64_t seed = 0; seed < get_seed_count(30); ++seed) {
+    const Recording recording = record_simulation(seed);
+    RandomSource random(seed);
+    std::map<ReplicaId, size_t> first_indexes;
+    Recording pruned;
+    for (size_t index = 0; index < recording.size(); ++index) {
+      const ReplicaId replica = recording[index].replica;
+      const auto [entry, is_new] =
+          first_indexes.try_emplace(replica, random.draw_in_range(0, recording.size() / 4));
+      if (is_new) pruned.push_back({replica, std::nullopt});
+      if (index >= entry->second) pruned.push_back(recording[index]);
+    }
+    const ValidationReport report = validate_recording(pruned);
+    EXPECT_EQ(report.get_verdict(), "partial") << "seed " << seed << ": " << format_report(report);
+    valid_period_count += report.get_period_verdict() == "valid" ? 1 : 0;
+  }
+  EXPECT_GT(valid_period_count, 0);
+}
 
 }  // namespace
 }  // namespace lemark

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "unit/validator/scripted_run.h"
 
 namespace lemark {
@@ -74,6 +76,55 @@ TEST_F(GapTest, PeriodIsPartialUntilTheReplicaHasRestarted) {
   run_.append_checkpoint(0, {});
   recording.push_back(run_.get_recording().back());
   EXPECT_EQ(validate_recording(recording).get_period_verdict(), "partial");
+}
+
+TEST_F(GapTest, GivesAVerdictForEachPeriod) {
+  for (int gap_count = 0; gap_count < 2; ++gap_count) {
+    run_.cut_power(1, 0);
+    run_.append_checkpoint(0, {});
+    run_.cut_power(1, 0);
+    for (uint64_t count = 0; count < PeriodHistory::min_checked_event_count; ++count)
+      run_.append_checkpoint(0, {});
+  }
+  run_[0].advance_commit(run_[0].get_last_checkpoint(), 0b001, {});
+  const nlohmann::ordered_json report = describe_report(validate_run());
+  std::vector<std::string> verdicts;
+  for (const auto& period : report.at("periods")) verdicts.push_back(period.at("verdict"));
+  EXPECT_THAT(verdicts, ::testing::ElementsAre("valid", "partial", "valid", "partial", "invalid"));
+}
+
+TEST(PeriodHistoryTest, MergesTheOldestPeriodsWithoutImprovingTheirVerdict) {
+  PeriodHistory periods;
+  Timestamp time = 0;
+  for (size_t gap_count = 0; gap_count < PeriodHistory::max_past_period_count; ++gap_count) {
+    for (uint64_t count = 0; count < PeriodHistory::min_checked_event_count; ++count)
+      periods.add_checked_event(++time);
+    periods.add_unchecked_event(++time);
+  }
+  ASSERT_EQ(periods.get_past_periods().size(), PeriodHistory::max_past_period_count);
+  EXPECT_FALSE(periods.get_past_periods().front().is_fully_checked);
+  uint64_t event_count = 0;
+  for (const Period& period : periods.get_past_periods()) {
+    EXPECT_EQ(period.start_time, event_count + 1);
+    event_count += period.event_count;
+  }
+  EXPECT_EQ(event_count, time);
+}
+
+TEST_F(GapTest, KeepsNothingOfBarriersThatWereSuspendedAtARestart) {
+  const auto measure_state_after_restarts = [&, nonce = uint64_t{0}]() mutable {
+    for (int restart_count = 0; restart_count < 300; ++restart_count) {
+      run_[2].start_barrier(++nonce);
+      run_[2].suspend_barrier();
+      run_.restart_replica(2, {});
+    }
+    Validator validator;
+    for (const RecordedEvent& recorded : run_.get_recording()) add_recorded_event(validator, recorded);
+    EXPECT_TRUE(validator.get_report().is_valid());
+    return validator.encode_state().size();
+  };
+  const size_t initial_size = measure_state_after_restarts();
+  EXPECT_EQ(measure_state_after_restarts() - initial_size, 300 * encode_fields(Incarnation{}).size());
 }
 
 // r0 counts a co-signature of r1 for entry 2, while the live validator gets no event of r1.

@@ -5,18 +5,27 @@
 #include "simulation/random_simulation.h"
 
 namespace lemark {
+namespace {
+
+Recording run_simulation(uint64_t seed, bool loses_trace_tails) {
+  simulation::ClusterOptions options = simulation::draw_cluster_options(seed);
+  options.loses_trace_tails = loses_trace_tails;
+  simulation::SimulatedCluster cluster(options);
+  simulation::run_random_simulation(cluster);
+  return cluster.get_trace_monitor().get_recording();
+}
+
+}  // namespace
 
 uint64_t get_seed_count(uint64_t default_count) {
   const char* text = std::getenv("LEMARK_SEED_COUNT");
   return text != nullptr ? parse_decimal("LEMARK_SEED_COUNT", text) : default_count;
 }
 
-Recording record_simulation(uint64_t seed) {
-  simulation::ClusterOptions options = simulation::draw_cluster_options(seed);
-  options.loses_trace_tails = false;
-  simulation::SimulatedCluster cluster(options);
-  simulation::run_random_simulation(cluster);
-  return cluster.get_trace_monitor().get_recording();
+Recording record_simulation(uint64_t seed) { return run_simulation(seed, /*loses_trace_tails=*/false); }
+
+Recording record_simulation_with_lost_tails(uint64_t seed) {
+  return run_simulation(seed, /*loses_trace_tails=*/true);
 }
 
 Recording record_complete_simulation(uint64_t seed) {
@@ -31,6 +40,7 @@ Recording record_complete_simulation(uint64_t seed) {
 
 void add_recorded_event(Validator& validator, const RecordedEvent& recorded) {
   if (recorded.event) return validator.add_event(recorded.replica, *recorded.event);
+  if (recorded.is_tail_bounded) return validator.report_bounded_tail(recorded.replica);
   validator.report_lost_tail(recorded.replica);
 }
 

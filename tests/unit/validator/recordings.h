@@ -13,6 +13,8 @@ using Recording = std::vector<RecordedEvent>;
 uint64_t get_seed_count(uint64_t default_count);
 // No event of it is lost.
 Recording record_simulation(uint64_t seed);
+// Its power losses take trace tails.
+Recording record_simulation_with_lost_tails(uint64_t seed);
 // The first recording from `seed` on in which no trace directory is discarded.
 Recording record_complete_simulation(uint64_t seed);
 

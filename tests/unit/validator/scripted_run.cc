@@ -24,13 +24,9 @@ void ScriptedRun::restart_without_signer(ReplicaId replica, uint64_t nonce) {
   consensus.load_configuration(genesis_voters_);
 }
 
-void ScriptedRun::cut_power(ReplicaId replica, size_t event_count) {
-  for (auto position = recording_.end(); event_count > 0;) {
-    if ((--position)->replica != replica) continue;
-    position = recording_.erase(position);
-    --event_count;
-  }
-  recording_.push_back({replica, std::nullopt});
+void ScriptedRun::cut_power(ReplicaId replica, size_t event_count, bool is_tail_bounded) {
+  simulation::remove_last_events(recording_, replica, event_count);
+  recording_.push_back({replica, std::nullopt, is_tail_bounded});
   restart_replica(replica, (*this)[replica].get_saved_signer_state());
 }
 

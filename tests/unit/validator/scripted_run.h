@@ -18,7 +18,7 @@ class ScriptedRun {
   void restart_replica(ReplicaId replica, SignerState state);
   void restart_without_signer(ReplicaId replica, uint64_t nonce);
   // Removes the replica's last `event_count` events, and restarts it with its saved signer state.
-  void cut_power(ReplicaId replica, size_t event_count);
+  void cut_power(ReplicaId replica, size_t event_count, bool is_tail_bounded = false);
   Cause cite_latest_event(ReplicaId sender) { return {sender, (*this)[sender].get_stamp()}; }
 
   void elect_leader(ReplicaId leader, Term term, const Replicas& other_voters);
