@@ -307,6 +307,11 @@ void SimulatedFileSystem::set_failure_rates(FailureRates rates) {
   state_->rates = rates;
 }
 
+FailureRates SimulatedFileSystem::get_failure_rates() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->rates;
+}
+
 void SimulatedFileSystem::schedule_failures(uint64_t success_count, uint64_t failure_count) {
   const std::lock_guard lock(state_->mutex);
   state_->scheduled_success_count = success_count;

@@ -43,6 +43,7 @@ class SimulatedFileSystem final : public FileSystem {
   void lose_power();
 
   void set_failure_rates(FailureRates rates);
+  FailureRates get_failure_rates() const;
   // After `success_count` more mutating calls, the next `failure_count` ones throw Error(io_failure).
   // The default models a crash at that call, and (0, 0) cancels the schedule.
   void schedule_failures(uint64_t success_count, uint64_t failure_count = UINT64_MAX);

@@ -156,7 +156,7 @@ def test_pruned_traces_are_checked_from_the_next_restart_without_a_checkpoint(st
             status_command = ("validator", "status", "--current-period")
             wait_until(
                 lambda: cluster.run_command(*status_command, check=False).returncode == 0
-                and len(fetch_status(cluster)["lost_windows"]) > 0,
+                and all(replica["event_count"] for replica in fetch_status(cluster)["replicas"]),
                 "the current period is valid",
             )
             assert_partial(stop_replicas_and_fetch_status(cluster))

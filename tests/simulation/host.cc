@@ -254,8 +254,11 @@ TraceSink& SimulatedHost::get_trace_sink() { return process_->trace_sink; }
 PendingBackup SimulatedHost::prepare_backup() { return {encode_fields(last_stamp_), backup_ring_bytes}; }
 
 std::optional<Stamp> SimulatedHost::load_backup_stamp() {
+  const FailureRates rates = disk_.get_failure_rates();
+  disk_.set_failure_rates({});
   const auto backups = StateFile::load_attachments(disk_, options_.signer_directory,
                                                    make_replica_key(options_.id).get_public_key());
+  disk_.set_failure_rates(rates);
   if (!backups) return std::nullopt;
   return backups->empty() ? Stamp{} : decode_value<Stamp>(backups->back());
 }

@@ -4,10 +4,10 @@
 
 namespace lemark::simulation {
 
-void remove_last_events(std::vector<RecordedEvent>& recording, ReplicaId replica, size_t event_count) {
+void mark_last_events_lost(std::vector<RecordedEvent>& recording, ReplicaId replica, size_t event_count) {
   for (auto position = recording.end(); event_count > 0;) {
     if ((--position)->replica != replica || !position->event) continue;
-    position = recording.erase(position);
+    position->is_lost = true;
     --event_count;
   }
 }
@@ -52,7 +52,7 @@ void TraceMonitor::lose_tail(ReplicaId replica, const std::optional<Stamp>& back
   context_.log_line("r{} loses {} trace events", replica, lost_count);
   context_.increment_counter("fault.lost_trace_event", lost_count);
   events.resize(events.size() - lost_count);
-  remove_last_events(recording_, replica, lost_count);
+  mark_last_events_lost(recording_, replica, lost_count);
   recording_.push_back({replica, std::nullopt, is_bounded});
   flush_events(replica);
   context_.increment_counter(is_bounded ? "fault.bounded_trace_tail" : "fault.unbounded_trace_tail");

@@ -9,9 +9,10 @@ struct RecordedEvent {
   ReplicaId replica = 0;
   std::optional<TraceEvent> event;  // Empty where the replica's trace lost its tail or was discarded.
   bool is_tail_bounded = false;
+  bool is_lost = false;  // Only a live validator can have read the event, before the power loss.
 };
 
-void remove_last_events(std::vector<RecordedEvent>& recording, ReplicaId replica, size_t event_count);
+void mark_last_events_lost(std::vector<RecordedEvent>& recording, ReplicaId replica, size_t event_count);
 
 // Feeds the replicas' trace events to the validator, and reports a violation to the context.
 class TraceMonitor {
@@ -31,7 +32,7 @@ class TraceMonitor {
   // Throws SimulationFailure unless all traces are valid.
   void finish_validation();
 
-  // Every event that is not lost, in the order in which they happened.
+  // Every event so far, in the order in which they happened.
   const std::vector<RecordedEvent>& get_recording() const { return recording_; }
   const Validator& get_validator() const { return validator_; }
   Stamp get_last_stamp(ReplicaId replica) const { return last_stamps_.at(replica); }

@@ -21,7 +21,9 @@ class StreamSchedule {
 
   ValidationReport deliver_recording(const Recording& recording) {
     for (const RecordedEvent& recorded : recording) {
-      streams_[recorded.replica].events.push_back(recorded);
+      std::deque<RecordedEvent>& events = streams_[recorded.replica].events;
+      if (!recorded.event) std::erase_if(events, std::mem_fn(&RecordedEvent::is_lost));
+      events.push_back(recorded);
       if (random_.draw_percent(10)) poll_stream(draw_replica());
       if (random_.draw_in_range(0, 200) == 0) toggle_silence(draw_replica());
       if (random_.draw_in_range(0, 1000) == 0) restart_validator();

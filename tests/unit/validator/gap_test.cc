@@ -112,7 +112,7 @@ TEST(PeriodHistoryTest, MergesTheOldestPeriodsWithoutImprovingTheirVerdict) {
 }
 
 TEST_F(GapTest, KeepsNothingOfBarriersThatWereSuspendedAtARestart) {
-  const auto measure_state_after_restarts = [&, nonce = uint64_t{0}]() mutable {
+  auto measure_state_after_restarts = [&, nonce = uint64_t{0}]() mutable {
     for (int restart_count = 0; restart_count < 300; ++restart_count) {
       run_[2].start_barrier(++nonce);
       run_[2].suspend_barrier();

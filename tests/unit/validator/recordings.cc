@@ -39,6 +39,7 @@ Recording record_complete_simulation(uint64_t seed) {
 }
 
 void add_recorded_event(Validator& validator, const RecordedEvent& recorded) {
+  if (recorded.is_lost) return;
   if (recorded.event) return validator.add_event(recorded.replica, *recorded.event);
   if (recorded.is_tail_bounded) return validator.report_bounded_tail(recorded.replica);
   validator.report_lost_tail(recorded.replica);

@@ -25,7 +25,7 @@ void ScriptedRun::restart_without_signer(ReplicaId replica, uint64_t nonce) {
 }
 
 void ScriptedRun::cut_power(ReplicaId replica, size_t event_count, bool is_tail_bounded) {
-  simulation::remove_last_events(recording_, replica, event_count);
+  simulation::mark_last_events_lost(recording_, replica, event_count);
   recording_.push_back({replica, std::nullopt, is_tail_bounded});
   restart_replica(replica, (*this)[replica].get_saved_signer_state());
 }
