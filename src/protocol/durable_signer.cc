@@ -17,11 +17,9 @@ StateAttachment finish_trace_backup(const PendingBackup& backup) {
 
 Bytes encode_nonce_entry(ReplicaId replica, uint64_t nonce) { return encode_fields(replica, nonce); }
 
-DurableSigner::DurableSigner(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
-                             const ConfigurationChain& configurations, Messenger& messenger,
-                             LeaderMonitor& leader_monitor)
+DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
+                             Messenger& messenger, LeaderMonitor& leader_monitor)
     : Component(runtime),
-      conditions_(conditions),
       consensus_(consensus),
       configurations_(configurations),
       messenger_(messenger),
@@ -136,8 +134,6 @@ void DurableSigner::make_progress() {
 }
 
 PendingBackup DurableSigner::prepare_trace_backup() {
-  // Until then the replica may return to a build that cannot read a state file with backups.
-  stores_trace_backups_ = stores_trace_backups_ || conditions_.get_format_version() > initial_format_version;
   if (!stores_trace_backups_) return {};
   PendingBackup backup = runtime_.environment.get_trace_sink().prepare_backup();
   if (backup.sync_trace) runtime_.environment.increment_counter("signer_waited_for_trace");

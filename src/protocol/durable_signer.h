@@ -3,7 +3,6 @@
 #include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/leader_monitor.h"
-#include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
 #include "signer/signer.h"
@@ -16,9 +15,8 @@ namespace lemark {
 class DurableSigner : public Component {
  public:
   // Records the first step of the process: restart, or lose_signer.
-  DurableSigner(Runtime& runtime, const LocalConditions& conditions, Consensus& consensus,
-                const ConfigurationChain& configurations, Messenger& messenger,
-                LeaderMonitor& leader_monitor);
+  DurableSigner(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
+                Messenger& messenger, LeaderMonitor& leader_monitor);
 
   Signature sign_statement(const VoteToken& token) const;
   Signature sign_statement(const ProposalToken& token) const;
@@ -31,6 +29,8 @@ class DurableSigner : public Component {
     return is_saving_ ? runtime_.get_time() - save_start_time_ : Duration{};
   }
 
+  // Every later save stores the unsynced trace, which a build of format version 1 cannot read.
+  void enable_trace_backups() { stores_trace_backups_ = true; }
   // Saves the current term even without a vote, so that no restart returns to an earlier one.
   void request_term_save() { required_term_ = consensus_.get_term(); }
   // Treats the state as lost if the verified `certificate` shows that it is stale.
@@ -52,7 +52,6 @@ class DurableSigner : public Component {
   // Returns the events so far, for the write of the state file that is submitted next.
   PendingBackup prepare_trace_backup();
 
-  const LocalConditions& conditions_;
   Consensus& consensus_;
   const ConfigurationChain& configurations_;
   Messenger& messenger_;
