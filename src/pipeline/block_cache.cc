@@ -92,6 +92,7 @@ void BlockCache::start_verifications(Route& route) {
 }
 
 void BlockCache::add_block(Route& route, const SharedBlock& block) {
+  if (expected_duplicates_.erase(block->digest) > 0) return;
   if (!blocks_.try_emplace(block->digest, CachedBlock{&route, block}).second) return;
   route.memory_bytes += block->memory_bytes;
   route.expiry_queue.emplace_back(runtime_.get_time() + runtime_.options.election_timeout * block_lifetime,
@@ -105,9 +106,12 @@ SharedBlock BlockCache::remove_block(const Digest& digest) {
   return std::move(node.mapped().block);
 }
 
-SharedBlock BlockCache::take_block(const Digest& digest) {
-  if (const auto entry = blocks_.find(digest); entry != blocks_.end())
-    entry->second.route->last_use_time = runtime_.get_time();
+SharedBlock BlockCache::take_block(const Digest& digest, bool is_requested) {
+  const auto entry = blocks_.find(digest);
+  if (entry == blocks_.end()) return nullptr;
+  entry->second.route->last_use_time = runtime_.get_time();
+  if (is_requested)
+    expected_duplicates_[digest] = runtime_.get_time() + runtime_.options.election_timeout * block_lifetime;
   return remove_block(digest);
 }
 
@@ -127,6 +131,7 @@ Duration BlockCache::get_last_use_time(ReplicaId origin) const {
 
 void BlockCache::handle_tick() {
   const Duration now = runtime_.get_time();
+  std::erase_if(expected_duplicates_, [now](const auto& entry) { return entry.second <= now; });
   for (auto& routes : routes_) {
     for (auto& [sender, route] : routes) {
       for (auto& queue = route.expiry_queue; !queue.empty() && queue.front().first <= now; queue.pop_front())

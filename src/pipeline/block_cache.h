@@ -33,8 +33,8 @@ class BlockCache : public Component {
   void add_own_block(const SharedBlock& block) {
     add_block(routes_.at(runtime_.get_self())[runtime_.get_self()], block);
   }
-  // Returns nullptr if the block is not verified yet.
-  SharedBlock take_block(const Digest& digest);
+  // Returns nullptr if the block is not verified yet. With `is_requested`, the second copy will be discarded.
+  SharedBlock take_block(const Digest& digest, bool is_requested);
   // When the oldest block from `origin` that is not verified yet arrived, or the maximum.
   Duration get_unverified_time(ReplicaId origin) const;
   // Whether megabytes of verified blocks from `origin` wait for a frame.
@@ -77,6 +77,8 @@ class BlockCache : public Component {
   Messenger& messenger_;
   std::array<std::map<ReplicaId, Route>, max_replica_count> routes_;  // By origin and sender.
   std::map<Digest, CachedBlock> blocks_;
+  // With their expiry times. No frame would take them, so they would fill a slow origin's quota.
+  std::map<Digest, Duration> expected_duplicates_;
 };
 
 }  // namespace lemark

@@ -30,7 +30,7 @@ void FrameAssembler::handle_message(const Cause& cause, const CompactFrame& mess
 void FrameAssembler::fill_slots(IncompleteFrame& frame) {
   const CompactFrame& message = frame.message;
   const Duration now = runtime_.get_time();
-  const Duration request_time = frame.arrival_time + runtime_.options.heartbeat_interval / 10;
+  const Duration request_time = frame.arrival_time + runtime_.options.heartbeat_interval / 4;
   // An origin can fill the queue with blocks that no frame names. Otherwise the pool is only slow, and a
   // second copy would add to its work.
   const bool is_overdue = now >= frame.arrival_time + 2 * runtime_.options.heartbeat_interval;
@@ -38,7 +38,7 @@ void FrameAssembler::fill_slots(IncompleteFrame& frame) {
     Slot& slot = frame.slots[offset];
     const BlockReference& reference = message.blocks[offset];
     if (slot.block) continue;
-    slot.block = block_cache_.take_block(reference.digest);
+    slot.block = block_cache_.take_block(reference.digest, slot.is_requested);
     if (slot.block) {
       --frame.missing_count;
     } else if (now < request_time) {

@@ -11,9 +11,6 @@ namespace {
 constexpr int handover_timeout = 2;
 constexpr int request_timeout = 6;
 
-// In multiples of max_uncommitted_entry_count. A follower catches up on this many within a handover.
-constexpr uint64_t max_successor_lag_factor = 4;
-
 }  // namespace
 
 ReplicaId Leadership::find_best_candidate() const {
@@ -53,7 +50,7 @@ void Leadership::hand_over_leadership(ReplicaId target, Callback<ReplicaId> call
   // Writes pause during a handover, and would wait in vain for this successor.
   const LogIndex commit_index = consensus_.get_commit_id().index;
   const uint64_t lag = commit_index - std::min(commit_index, followers_.at(successor).reply.last_id.index);
-  if (target != no_replica && lag > max_successor_lag_factor * runtime_.options.max_uncommitted_entry_count) {
+  if (target != no_replica && lag > runtime_.options.max_uncommitted_entry_count) {
     return callback(
         Error(ErrorCode::unavailable, fmt::format("{} is {} entries behind; retry when it has caught up",
                                                   format_replica_name(target), lag)));

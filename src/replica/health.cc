@@ -4,7 +4,7 @@ namespace lemark {
 namespace {
 
 // In multiples of max_uncommitted_entry_count.
-constexpr uint64_t max_healthy_lag_factor = 8;
+constexpr uint64_t max_healthy_lag_factor = 2;
 constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 
 }  // namespace

@@ -37,9 +37,8 @@ struct ReplicaOptions {
   size_t min_job_transfer_count = 24;
   // Committed frames stay in memory up to this size, for lagging peers and recent receipts.
   size_t frame_cache_bytes = size_t{96} << 20;
-  // The leader stops appending at this many uncommitted entries. Beyond it, batches wait in the fair queue,
-  // so it bounds the delay that one member's backlog causes the others.
-  uint64_t max_uncommitted_entry_count = 16'000;
+  // The leader stops appending at this many uncommitted entries. The origins' windows usually keep it lower.
+  uint64_t max_uncommitted_entry_count = 64'000;
   // It also stops at this much memory of uncommitted frames. Followers accept a small multiple of it.
   uint64_t max_uncommitted_bytes = uint64_t{256} << 20;
   // A member whose waiting batches exceed this size gets `overloaded`.
