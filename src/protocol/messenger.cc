@@ -24,10 +24,12 @@ Channel select_channel(const PeerMessage& message) {
              : Channel::control;
 }
 
-void Messenger::send_message(ReplicaId peer, PeerMessage message) {
+void Messenger::send_message(ReplicaId peer, PeerMessage message, Duration max_delay) {
   if (filter_ && filter_(peer, true, message)) return;
   const Channel channel = select_channel(message);
   EncodedEnvelope encoded = encode_envelope({consensus_.get_stamp(), std::move(message)});
+  if (max_delay > Duration::zero())
+    return runtime_.environment.defer_message(peer, std::move(encoded.head), max_delay);
   runtime_.environment.send_message(peer, channel, std::move(encoded.head), std::move(encoded.tail));
 }
 

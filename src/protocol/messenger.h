@@ -29,7 +29,8 @@ class Messenger {
 
   void set_filter(Filter filter) { filter_ = std::move(filter); }
 
-  void send_message(ReplicaId peer, PeerMessage message);
+  // See Environment::defer_message for `max_delay`, which needs a control message.
+  void send_message(ReplicaId peer, PeerMessage message, Duration max_delay = {});
   void broadcast_message(const PeerMessage& message);
   // `sender` is authenticated. An Error from `handle_message` rejects the message.
   void receive_message(ReplicaId sender, const SharedBytes& encoded, const Handler& handle_message);

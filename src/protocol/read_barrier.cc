@@ -26,10 +26,21 @@ void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action)
       {min_commit_index, runtime_.get_time() + runtime_.options.read_timeout, std::move(action)});
 }
 
+// Under frequent reads, barriers would cause more packets than writes do (journal/packet-rate.md).
+Duration ReadBarrier::get_max_send_delay() const {
+  const Duration interval = runtime_.options.checkpoint_interval;
+  const bool are_reads_frequent =
+      start_repayment_time_ - runtime_.get_time() > interval * max_start_burst_count * 3 / 4;
+  const bool is_cosignature_due = consensus_.get_last_checkpoint().id > consensus_.get_commit_id();
+  return are_reads_frequent && is_cosignature_due ? interval * 3 / 2 : Duration::zero();
+}
+
 void ReadBarrier::handle_message(const Cause& cause, const BarrierRequest& message) {
   if (!consensus_.can_answer()) return;
-  messenger_.send_message(cause.sender, BarrierReply{message.nonce, consensus_.answer_barrier(
-                                                                        cause.sender, message.nonce, cause)});
+  messenger_.send_message(
+      cause.sender,
+      BarrierReply{message.nonce, consensus_.answer_barrier(cause.sender, message.nonce, cause)},
+      get_max_send_delay());
 }
 
 void ReadBarrier::handle_message(const Cause& cause, const BarrierReply& message) {
@@ -132,7 +143,7 @@ void ReadBarrier::send_requests(const Barrier& barrier) {
   next_request_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
   for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
     if (barrier.replies.contains(replica.id)) continue;
-    messenger_.send_message(replica.id, BarrierRequest{barrier.nonce});
+    messenger_.send_message(replica.id, BarrierRequest{barrier.nonce}, get_max_send_delay());
     if (auto& start_time = silence_start_times_.at(replica.id); !start_time) start_time = runtime_.get_time();
   }
 }

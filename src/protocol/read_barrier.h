@@ -62,6 +62,7 @@ class ReadBarrier : public Component {
   };
 
   void fail_reads(Duration deadline, const std::string& reason);
+  Duration get_max_send_delay() const;
   void restart_barriers();
   void start_barrier();
   void send_requests(const Barrier& barrier);

@@ -47,6 +47,10 @@ class Environment {
   virtual void schedule_callback(Duration delay, Completion callback) = 0;
   // The peer receives `head` and `tail` as one message. A message may be lost, duplicated or reordered.
   virtual void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) = 0;
+  // A control message that may wait up to `max_delay`, to share a packet with the next one.
+  virtual void defer_message(ReplicaId peer, Bytes message, Duration /*max_delay*/) {
+    send_message(peer, Channel::control, std::move(message), {});
+  }
   // Announces the peers and clients to accept: once at start, and after each change.
   virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;
   // Lets the signatures of the parties of `configuration` be checked faster. It authorizes nothing.

@@ -103,7 +103,12 @@ void ReplicaHost::schedule_callback(Duration delay, Completion callback) {
 
 void ReplicaHost::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
   trace_sink_.prepare_send();
-  transport_.send_message(peer, channel, std::move(head), std::move(tail));
+  coalescer_.send_message(peer, channel, head, std::move(tail));
+}
+
+void ReplicaHost::defer_message(ReplicaId peer, Bytes message, Duration max_delay) {
+  trace_sink_.prepare_send();
+  coalescer_.defer_message(peer, std::move(message), max_delay);
 }
 
 void ReplicaHost::register_keys(const Configuration& configuration) {

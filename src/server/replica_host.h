@@ -5,6 +5,7 @@
 #include "io/monitored_file_system.h"
 #include "replica/replica.h"
 #include "server/callers.h"
+#include "server/message_coalescer.h"
 #include "server/metrics.h"
 #include "server/task_loop.h"
 
@@ -37,6 +38,7 @@ class ReplicaHost : private Environment {
   void submit_job(JobQueue queue, Job job) override;
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) override;
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
+  void defer_message(ReplicaId peer, Bytes message, Duration max_delay) override;
   void register_keys(const Configuration& configuration) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   Duration get_monotonic_time() override;
@@ -65,6 +67,7 @@ class ReplicaHost : private Environment {
   TaskLoop loop_;
   std::deque<WorkerPool> queues_;
   PeerTransport transport_;
+  MessageCoalescer coalescer_{loop_, transport_};
   std::unique_ptr<Replica> replica_;
   std::jthread replica_thread_;
 };

@@ -17,13 +17,13 @@ constexpr auto resume_poll_interval = std::chrono::milliseconds(1);
 // One system call reads or writes about this much, so that the ciphertext stays in the core's cache.
 constexpr size_t io_block_bytes = size_t{256} << 10;
 
+}  // namespace
+
 void append_message_prefix(Bytes& output, ByteView head, size_t tail_size) {
   ByteWriter writer(output);
   writer.write_fields(static_cast<uint32_t>(head.size() + tail_size));
   writer.write_raw(head);
 }
-
-}  // namespace
 
 Connection::Connection(Tcp::socket socket, asio::ssl::context& tls_context, Options options,
                        Handlers handlers)
@@ -79,7 +79,7 @@ void Connection::schedule_tick() {
   tick_timer_.async_wait(continue_with([this] {
     const unsigned limit = phase_ == Phase::connecting ? connect_timeout_tick_count : timeout_tick_count;
     if (++silent_tick_count_ >= limit) return close_connection("timeout");
-    if (!has_written_since_tick_.exchange(false)) try_send_message({}, {});
+    if (!has_written_since_tick_.exchange(false)) try_send_message(encode_fields(uint32_t{0}), {});
     schedule_tick();
   }));
 }
@@ -151,15 +151,15 @@ void Connection::deliver_message(SharedBytes message) {
   set_phase(Phase::established);
 }
 
-bool Connection::send_message(ByteView head, SharedBytes tail) {
+bool Connection::send_message(ByteView prefix, SharedBytes tail) {
   {
     const std::scoped_lock lock(mutex_);
-    const size_t size = sizeof(uint32_t) + head.size() + tail.size();
+    const size_t size = prefix.size() + tail.size();
     if (is_closed_ || queued_bytes_ + size > options_.max_queue_bytes) return false;
     queued_bytes_ += size;
     if (queued_buffers_.empty() || !queued_buffers_.back().tail.empty()) queued_buffers_.emplace_back();
     OutputBuffer& buffer = queued_buffers_.back();
-    append_message_prefix(buffer.prefix, head, tail.size());
+    ByteWriter(buffer.prefix).write_raw(prefix);
     if (tail.size() <= max_copied_tail_bytes) {
       ByteWriter(buffer.prefix).write_raw(tail.get_view());
     } else {
@@ -170,15 +170,14 @@ bool Connection::send_message(ByteView head, SharedBytes tail) {
   return true;
 }
 
-bool Connection::try_send_message(ByteView head, ByteView tail) {
-  if (head.size() + tail.size() > max_copied_tail_bytes) return false;
+bool Connection::try_send_message(ByteView prefix, ByteView tail) {
+  if (prefix.size() + tail.size() > max_copied_tail_bytes) return false;
   const std::scoped_lock lock(mutex_);
   Bytes& output = tls_.get_output();
   if (!is_established() || is_closed_ || queued_bytes_ > 0 || !writing_bytes_.empty() || !output.empty()) {
     return false;
   }
-  Bytes message;
-  append_message_prefix(message, head, tail.size());
+  Bytes message = to_bytes(prefix);
   ByteWriter(message).write_raw(tail);
   if (const std::string failure = describe_failure([&] { tls_.encrypt_bytes(message); }); !failure.empty()) {
     post_close(failure);

@@ -12,6 +12,9 @@
 
 namespace lemark {
 
+// Appends the length and the first part of a message.
+void append_message_prefix(Bytes& output, ByteView head, size_t tail_size);
+
 // One TLS connection that carries messages, each a little-endian u32 length and that many bytes. An
 // empty message is a keepalive. Each side's first message is its hello. Every method except
 // post_close and try_send_message runs on the thread of the connection's io_context.
@@ -36,11 +39,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void start_client(const Tcp::endpoint& endpoint);
   void start_server();
-  // Queues `head` and `tail` as one message, also before the start. Returns false if the queue is full.
-  bool send_message(ByteView head, SharedBytes tail);
+  // Queues the messages in `prefix`, the last of which ends with `tail`, also before the start. Returns false
+  // if the queue is full.
+  bool send_message(ByteView prefix, SharedBytes tail);
   // Sends a small message on the calling thread, which saves waking the connection's thread. Returns false,
   // without effect, if the message is large or the connection is not established and idle.
-  bool try_send_message(ByteView head, ByteView tail);
+  bool try_send_message(ByteView prefix, ByteView tail);
   void close_connection(const std::string& reason);
   void post_close(std::string reason);
 

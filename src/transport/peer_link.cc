@@ -37,27 +37,28 @@ void PeerLink::stop_link() {
   });
 }
 
-void PeerLink::send_message(Bytes head, SharedBytes tail) {
+void PeerLink::send_message(Bytes prefix, SharedBytes tail) {
   const auto now = std::chrono::steady_clock::now();
   const bool is_in_burst =
       target_.channel == Channel::frames && now - last_send_time_.exchange(now) < min_direct_frame_interval;
   // A direct send must not overtake a posted message.
   if (const auto connection = get_established_connection();
       connection && !is_in_burst && posted_message_count_ == 0 &&
-      connection->try_send_message(head, tail.get_view())) {
-    counters_.sent_bytes += head.size() + tail.size();
+      connection->try_send_message(prefix, tail.get_view())) {
+    counters_.sent_bytes += prefix.size() + tail.size();
     return;
   }
   ++posted_message_count_;
-  asio::post(context_, [self = shared_from_this(), head = std::move(head), tail = std::move(tail)]() mutable {
-    const size_t size = head.size() + tail.size();
-    if (self->connection_ && self->connection_->send_message(head, std::move(tail))) {
-      self->counters_.sent_bytes += size;
-    } else {
-      ++self->counters_.dropped_message_count;
-    }
-    --self->posted_message_count_;
-  });
+  asio::post(context_,
+             [self = shared_from_this(), prefix = std::move(prefix), tail = std::move(tail)]() mutable {
+               const size_t size = prefix.size() + tail.size();
+               if (self->connection_ && self->connection_->send_message(prefix, std::move(tail))) {
+                 self->counters_.sent_bytes += size;
+               } else {
+                 ++self->counters_.dropped_message_count;
+               }
+               --self->posted_message_count_;
+             });
 }
 
 std::shared_ptr<Connection> PeerLink::get_established_connection() const {

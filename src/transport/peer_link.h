@@ -26,7 +26,8 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
 
   void start_link();
   void stop_link();
-  void send_message(Bytes head, SharedBytes tail);
+  // See Connection::send_message.
+  void send_message(Bytes prefix, SharedBytes tail);
   const Target& get_target() const { return target_; }
   bool is_connected() const { return get_established_connection() != nullptr; }
 

@@ -33,7 +33,8 @@ class PeerTransport::State {
     }
   }
 
-  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
+  void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
+                    std::span<const Bytes> earlier_messages) {
     const size_t size = head.size() + tail.size();
     if (size > get_max_message_bytes(channel)) {
       ++counters_.dropped_message_count;
@@ -42,7 +43,10 @@ class PeerTransport::State {
     }
     const std::scoped_lock lock(mutex_);
     if (peer >= max_replica_count || !get_link(peer, channel)) return;
-    get_link(peer, channel)->send_message(std::move(head), std::move(tail));
+    Bytes prefix;
+    for (const Bytes& message : earlier_messages) append_message_prefix(prefix, message, 0);
+    append_message_prefix(prefix, head, tail.size());
+    get_link(peer, channel)->send_message(std::move(prefix), std::move(tail));
   }
 
   ReplicaSet get_connected_peers() {
@@ -119,8 +123,9 @@ void PeerTransport::apply_configuration(const std::shared_ptr<const Configuratio
   state_->apply_configuration(configuration);
 }
 
-void PeerTransport::send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) {
-  state_->send_message(peer, channel, std::move(head), std::move(tail));
+void PeerTransport::send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
+                                 std::span<const Bytes> earlier_messages) {
+  state_->send_message(peer, channel, head, std::move(tail), earlier_messages);
 }
 
 ReplicaSet PeerTransport::get_connected_peers() const { return state_->get_connected_peers(); }

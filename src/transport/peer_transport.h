@@ -51,7 +51,9 @@ class PeerTransport {
 
   // Connects to the replicas of `configuration`, and disconnects every other.
   void apply_configuration(const std::shared_ptr<const Configuration>& configuration);
-  void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail);
+  // The small `earlier_messages` precede it in the same write.
+  void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
+                    std::span<const Bytes> earlier_messages = {});
 
   // The peers to which every channel is open.
   ReplicaSet get_connected_peers() const;

@@ -1,1 +1,1 @@
-lemark_add_test(transport lemark_transport lemark_testing)
+lemark_add_test(transport lemark_server lemark_testing)

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "server/message_coalescer.h"
 #include "testing/error_matchers.h"
 #include "testing/test_genesis.h"
 #include "transport/connection.h"
@@ -94,6 +95,23 @@ TEST_F(PeerTransportTest, DeliversMessagesOfEverySizeInOrder) {
     EXPECT_EQ(sender_id, 0);
     EXPECT_TRUE(to_bytes(message.get_view()) == expected[index++]);
   }
+}
+
+TEST_F(PeerTransportTest, DeferredMessagesLeaveWithTheNextControlMessageOrAtTheirDeadline) {
+  const auto sender = start_peer(0);
+  const auto receiver = start_peer(1);
+  ASSERT_TRUE(wait_until([&] { return sender->is_connected_to(1); }));
+  TaskLoop loop;
+  MessageCoalescer coalescer(loop, sender->transport);
+  coalescer.defer_message(1, {0}, std::chrono::milliseconds(1));
+  coalescer.send_message(1, Channel::control, {1}, {});
+  for (const uint8_t number : {2, 3}) coalescer.defer_message(1, {number}, std::chrono::milliseconds(1));
+  ASSERT_TRUE(wait_until([&] { return receiver->get_messages().size() >= 2; }));
+  const std::jthread thread([&] { loop.run_loop(); });
+  EXPECT_TRUE(wait_until([&] { return receiver->get_messages().size() == 4; }));
+  loop.stop_loop();
+  for (uint8_t number = 0; const auto& [sender_id, message] : receiver->get_messages())
+    EXPECT_EQ(to_bytes(message.get_view()), Bytes{number++});
 }
 
 // Small messages leave on the calling thread unless the connection is busy, and large ones never do.
