@@ -37,10 +37,6 @@ CatalogVersion CatalogRoot::compute_version() const {
   return {get_last_index(), count_segments(tables), compute_sha256({encode_fields(*this)})};
 }
 
-Bytes encode_catalog_statement(std::string_view origin, const CatalogVersion& version) {
-  return encode_fields(catalog_tag, origin, version);
-}
-
 Bytes encode_certified_catalog(const CertifiedCatalog& catalog) {
   return encode_fields(catalog_tag, catalog);
 }

@@ -40,7 +40,6 @@ uint64_t count_segments(const CatalogPage& entries);
 void fold_catalog_entries(CatalogPage& entries, size_t page_entry_count,
                           const std::function<void(const Extent&, Bytes content)>& store_page);
 
-Bytes encode_catalog_statement(std::string_view origin, const CatalogVersion& version);
 Bytes encode_certified_catalog(const CertifiedCatalog& catalog);
 // Throws Error(invalid_argument).
 CertifiedCatalog parse_certified_catalog(ByteView encoded);

@@ -21,10 +21,6 @@ bool CatalogCertifier::can_sign() const {
          contains_replica(configurations_.get_latest()->get_voters(), runtime_.get_self());
 }
 
-Signature CatalogCertifier::sign_version(const CatalogVersion& version) const {
-  return signer_.sign_message(encode_catalog_statement(runtime_.get_origin(), version));
-}
-
 void CatalogCertifier::handle_message(const Cause& cause, const CatalogProposal& message) {
   if (!can_sign() || message.base_version != adopter_.get_version()) return;
   if (message.tail.size() > max_extension_bytes) {
@@ -46,7 +42,7 @@ void CatalogCertifier::handle_message(const Cause& cause, const CatalogProposal&
         start_time + (runtime_.get_time() - start_time) * proposer_share_divisor;
     if (const auto* version = std::get_if<CatalogVersion>(&result)) {
       proposer.signed_proposal_digest = digest;
-      proposer.signature = {*version, sign_version(*version)};
+      proposer.signature = {*version, signer_.sign_catalog(*version)};
       return messenger_.send_message(peer, proposer.signature);
     }
     const auto& error = std::get<Error>(result);
@@ -113,7 +109,7 @@ void CatalogCertifier::start_proposal() {
         return spdlog::debug("cannot propose a catalog: {}", error->what());
       proposal_ = std::get<0>(result);
       next_send_time_ = {};
-      if (proposal_) add_signature({runtime_.get_self(), sign_version(proposal_->version)});
+      if (proposal_) add_signature({runtime_.get_self(), signer_.sign_catalog(proposal_->version)});
     };
   });
 }

@@ -40,7 +40,7 @@ class CatalogCertifier : public Component {
   };
 
   bool can_sign() const;
-  Signature sign_version(const CatalogVersion& version) const;
+
   void schedule_proposal();
   void start_proposal();
   void add_signature(const ReplicaSignature& signature);

@@ -54,6 +54,10 @@ Signature DurableSigner::sign_statement(const CosignatureToken& token) const {
       to_byte_view(format_checkpoint_text(runtime_.get_origin(), token.get_statement())));
 }
 
+Signature DurableSigner::sign_catalog(const CatalogVersion& version) const {
+  return signer_.get_key().sign_message(encode_catalog_statement(runtime_.get_origin(), version));
+}
+
 SnapshotSignature DurableSigner::attest_snapshot(const SnapshotId& snapshot) {
   const AttestationToken token = consensus_.attest_snapshot(snapshot);
   return {snapshot, signer_.get_key().sign_message(

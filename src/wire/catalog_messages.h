@@ -16,6 +16,8 @@ struct CatalogVersion {
   static auto tie_fields(auto& self) { return std::tie(self.last_index, self.table_count, self.digest); }
 };
 
+Bytes encode_catalog_statement(std::string_view origin, const CatalogVersion& version);
+
 // Only a hint.
 struct CatalogAnnouncement {
   static constexpr std::string_view name = "catalog_announcement";
