@@ -39,11 +39,13 @@ std::vector<KeyTableCache::SharedTable> KeyTableCache::find_tables(std::span<con
       for (auto& [public_key, decayed] : entries_) decayed.use_count /= 2;
     }
   }
+  lock.unlock();
   for (const auto& [public_key, entry] : due_entries) {
-    lock.unlock();
-    SharedTable table = ed25519::build_key_table(*public_key);
-    lock.lock();
-    if (entry->is_admitted) entry->table = std::move(table);
+    run_task_([this, public_key = *public_key, entry = entry] {
+      SharedTable table = ed25519::build_key_table(public_key);
+      const std::scoped_lock table_lock(mutex_);
+      if (entry->is_admitted) entry->table = std::move(table);
+    });
   }
   return tables;
 }

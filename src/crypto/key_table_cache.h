@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -19,7 +20,12 @@ class KeyTableCache {
   // All use counts are halved after this many uses, so that a retired key loses its table to an active one.
   static constexpr uint32_t uses_per_decay = 1 << 20;
 
-  explicit KeyTableCache(size_t max_table_count) : max_table_count_(max_table_count) {}
+  using Task = std::function<void()>;
+
+  // `run_task` builds each table, and may do so on another thread while the cache lives.
+  explicit KeyTableCache(
+      size_t max_table_count, std::function<void(const Task&)> run_task = [](const Task& task) { task(); })
+      : max_table_count_(max_table_count), run_task_(std::move(run_task)) {}
 
   void register_key(const PublicKey& public_key);
   // Counts a use of each check's key, and returns its table or null. Builds the tables that became due,
@@ -36,6 +42,7 @@ class KeyTableCache {
   bool admit_entry(Entry& entry);
 
   const size_t max_table_count_;
+  const std::function<void(const Task&)> run_task_;
   std::mutex mutex_;
   std::map<ed25519::Words, Entry> entries_;  // By public key. Never erased.
   std::vector<Entry*> admitted_entries_;

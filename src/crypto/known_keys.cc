@@ -1,5 +1,6 @@
 #include "crypto/known_keys.h"
 
+#include "common/named_thread.h"
 #include "crypto/key_table_cache.h"
 
 namespace lemark {
@@ -8,9 +9,14 @@ namespace {
 // A table has 396 KB, so the tables take at most 101 MB.
 constexpr size_t max_table_count = 256;
 
+// A table takes 2 ms, and those of all voters become due at the same certificate.
+void run_in_background(const KeyTableCache::Task& task) {
+  start_named_thread("key-table", ThreadClass::background, task).detach();
+}
+
 KeyTableCache& get_table_cache() {
   // Never freed, because other threads may verify while the process exits.
-  static auto& cache = *new KeyTableCache(max_table_count);
+  static auto& cache = *new KeyTableCache(max_table_count, run_in_background);
   return cache;
 }
 
