@@ -6,19 +6,22 @@
 
 namespace lemark {
 
-// Estimates a byte rate. The estimate follows a rise within one interval, and decays over several.
+// Estimates a byte rate. The estimate is never less than the current interval's bytes so far, and decays over
+// several intervals.
 class RateEstimator {
  public:
   explicit RateEstimator(Duration interval) : interval_(interval) {}
 
   void record_total(uint64_t total_bytes, Duration now) {
-    if (now - sample_time_ < interval_) return;
+    const Duration elapsed_time = now - sample_time_;
     const uint64_t rate = (total_bytes - sample_bytes_) * Duration(std::chrono::seconds(1)).count() /
-                          (now - sample_time_).count();
-    const bool was_idle = now - sample_time_ > 8 * interval_;
-    bytes_per_second_ = std::max(rate, was_idle ? 0 : bytes_per_second_ / 8 * 7);
-    sample_bytes_ = total_bytes;
-    sample_time_ = now;
+                          std::max(elapsed_time, interval_).count();
+    if (elapsed_time >= interval_) {
+      bytes_per_second_ = elapsed_time > 8 * interval_ ? 0 : bytes_per_second_ / 8 * 7;
+      sample_bytes_ = total_bytes;
+      sample_time_ = now;
+    }
+    bytes_per_second_ = std::max(bytes_per_second_, rate);
   }
 
   uint64_t get_bytes_per_second() const { return bytes_per_second_; }
