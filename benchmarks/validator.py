@@ -3,9 +3,11 @@
 
 import argparse
 import os
+import re
 import signal
 import subprocess
 import time
+from collections import Counter
 
 from harness.cluster import LEMARK, Cluster, Load, start_cluster
 from harness.common import (
@@ -25,6 +27,13 @@ OFFLINE_RUN_COUNT = 3
 COMPARISONS = {
     "check-cost": {"checked": (), "unchecked": ("check_steps=false",)},
     "sync-cost": {"rebuild": (), "sync": ("sync_trace_before_send=true",)},
+}
+# A CPU sample belongs to the first part whose pattern matches its thread name or a function on its stack.
+CHECK_PARTS = {
+    "streaming": r"\Atrace-",
+    "recording": r"TraceWriter::",
+    "step_checks": r"TraceRecorder::|CheckedTraceSink::|ReplicaChecker::|lemark::model::",
+    "answer_checks": r"AnswerInspector::|summarize_receipts|sample_executed_state|report_committed_state",
 }
 
 
@@ -118,21 +127,51 @@ def compare_settings(options: argparse.Namespace) -> Report:
     }
 
 
+def profile_checks(options: argparse.Namespace) -> Report:
+    """Returns each part's percentage of the replicas' CPU time, kernel included."""
+    with start_cluster() as cluster:
+        profile_path = cluster.directory / "perf.data"
+        pids = ",".join(str(replica["pid"]) for replica in cluster.get_replicas())
+        run = cluster.start_bench(Load(options.rate, options.duration))
+        run.wait_for_load()
+        subprocess.run(["perf", "record", "--quiet", "--event=cpu-clock", "--freq=499", "--call-graph=dwarf",
+                        f"--pid={pids}", f"--output={profile_path}", "sleep", str(options.duration - 2)],
+                       check=True)
+        report = run.wait_for_report()
+        command = ["perf", "script", "--no-inline", "--fields=comm,ip,sym", f"--input={profile_path}"]
+        output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
+    samples = output.strip().split("\n\n")
+    counts = Counter(
+        next((part for part, pattern in CHECK_PARTS.items() if re.search(pattern, sample)), "other")
+        for sample in samples)
+    counts["total"] = len(samples) - counts["other"]
+    return report | {"sample_count": len(samples)} | {
+        f"{part}_percent": round(100 * counts[part] / len(samples), 2) for part in (*CHECK_PARTS, "total")}
+
+
 def main() -> None:
     parser = create_parser(__doc__, 10)
-    parser.add_argument("case", choices=["speed", *COMPARISONS])
+    parser.add_argument("case", choices=["speed", "check-profile", *COMPARISONS])
     parser.add_argument("--rate", type=int, default=25_000, help="transfers per second")
     parser.add_argument("--transfers-per-signature", type=int, default=8, help="and per frame, for speed")
     parser.add_argument("--read-fraction", type=float, default=0.86, help="share of reads, for speed")
     options = parser.parse_args()
     if options.case in COMPARISONS:
         return print_summary(options, {"rate": options.rate, "median_and_worst": compare_settings(options)})
+    maximized = ["transfers_per_second", "validator_events_per_second"]
+    minimized = ["validator_lag_p99_ms"]
+    if options.case == "speed":
+        measure_run = measure_speed
+        maximized.append("offline_events_per_second")
+        minimized.append("validator_peak_memory_mb")
+    else:
+        measure_run = profile_checks
+        minimized += [f"{part}_percent" for part in (*CHECK_PARTS, "total")]
     runs = []
     for _ in range(options.runs):
-        runs.append(measure_speed(options))
-        print_run("speed", runs[-1])
-    maximized = ["transfers_per_second", "validator_events_per_second", "offline_events_per_second"]
-    summary = summarize_runs(runs, maximized, ["validator_lag_p99_ms", "validator_peak_memory_mb"])
+        runs.append(measure_run(options))
+        print_run(options.case, runs[-1])
+    summary = summarize_runs(runs, maximized, minimized)
     print_summary(options, {"rate": options.rate, "median_and_worst": summary})
 
 
