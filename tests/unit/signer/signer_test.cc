@@ -113,13 +113,13 @@ TEST_F(SignerTest, KeepsTheLatestAttachmentsDespiteOneCorruptByte) {
     {
       Signer signer(file_system_, "/signer");
       for (uint64_t number = 1; number <= 9; ++number)
-        signer.save_state(make_state(Term(number)), make_attachment(number));
+        signer.save_state(make_state(number), make_attachment(number));
     }
     file_system_.corrupt_byte("/signer/state", offset);
     const auto attachments = load_attachments(file_system_).value();
     ASSERT_THAT(std::vector(attachments.end() - 2, attachments.end()),
                 testing::ElementsAre(make_attachment(8).content, make_attachment(9).content));
-    ASSERT_EQ(load_state(file_system_), make_state(Term(9))) << offset;
+    ASSERT_EQ(load_state(file_system_), make_state(9)) << offset;
   }
   EXPECT_TRUE(Signer(file_system_, "/signer").has_attachments());
   file_system_.restore_directory("/signer", file_system_.copy_directory("/signer"));
@@ -130,7 +130,7 @@ TEST_F(SignerTest, TruncatedFileWithAttachmentsIsLost) {
   {
     Signer signer(file_system_, "/signer");
     for (uint64_t number = 1; number <= 3; ++number)
-      signer.save_state(make_state(Term(number)), make_attachment(number));
+      signer.save_state(make_state(number), make_attachment(number));
   }
   file_system_.open_file("/signer/state", OpenMode::read_write)->truncate_to(16384);
   EXPECT_EQ(load_state(file_system_), std::nullopt);
@@ -143,7 +143,7 @@ struct AttachmentScenario {
   void run() {
     Signer signer(file_system, "/signer");
     for (; saved_count < 8; ++saved_count)
-      signer.save_state(make_state(Term(saved_count + 1)), make_attachment(saved_count + 1));
+      signer.save_state(make_state(saved_count + 1), make_attachment(saved_count + 1));
   }
   void check() {
     const auto attachments = load_attachments(file_system);
@@ -155,7 +155,7 @@ struct AttachmentScenario {
     const uint64_t number = attachments->back()[0];
     EXPECT_THAT(number, testing::AnyOf(saved_count, saved_count + 1));
     EXPECT_EQ(attachments->back(), make_attachment(number).content);
-    EXPECT_EQ(load_state(file_system), make_state(Term(number)));
+    EXPECT_EQ(load_state(file_system), make_state(number));
   }
 
   SimulatedFileSystem& file_system;

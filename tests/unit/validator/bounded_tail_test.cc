@@ -73,8 +73,8 @@ TEST_F(BoundedTailTest, ChargesASecondVoteInTheTail) {
   run_.elect_leader(0, 1, {1});
   run_[2].start_election();
   run_[2].save_signer();
-  run_[2].send_vote(2, {});
-  run_[1].send_vote(2, {});
+  run_[2].send_vote({1, 2, {}});
+  run_[1].send_vote({1, 2, {}});
   run_[2].become_leader(0b110, run_.cite_latest_event(1));
   cut_power(1, 1);
   expect_charge(1, "was_voted");
