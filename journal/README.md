@@ -93,4 +93,5 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [trace-anchor](trace-anchor.md) | Anchoring traces in the signer directory |
 | [lost-trace-tails](lost-trace-tails.md) | Checking traces whose tails were lost to power |
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |
+| [bounded-tails](bounded-tails.md) | A power loss that keeps the verdict |
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |

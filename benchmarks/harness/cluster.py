@@ -38,7 +38,7 @@ def check_report(report: Report, *, allow_silent_replicas: bool) -> None:
 
 def validate_traces(cluster_directory: Path) -> None:
     verdict = run_json_command(LEMARK, "trace", "validate", cluster_directory / "traces", "--json")
-    if not verdict["valid"] or verdict["lost_event_count"] != 0:
+    if not verdict["valid"] or verdict["lost_event_count"] != 0 or verdict["lost_windows"]:
         raise RuntimeError(f"the traces do not validate: {verdict}")
 
 
