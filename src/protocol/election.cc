@@ -44,7 +44,7 @@ void Election::acknowledge_leader() {
   unused_vote_counts_ = {};
   large_step_counts_ = {};
   postpone_election();
-  heartbeat_deadline_ = runtime_.get_time() + runtime_.options.election_timeout;
+  heartbeat_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * 3 / 4;
 }
 
 // A claim needs no disk write, so it would otherwise always arrive before the votes.

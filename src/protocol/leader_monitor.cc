@@ -81,10 +81,10 @@ void LeaderMonitor::handle_disconnect(ReplicaId peer) {
   forget_leader(runtime_.options.election_timeout / 8);
 }
 
-// The leader counts as live for less than the election timeout, so that the first follower to time
-// out finds the others willing to vote.
+// The leader counts as live for less time than the first follower waits before it stands, so that this one
+// finds the others willing to vote.
 void LeaderMonitor::handle_tick() {
-  if (runtime_.get_time() - last_heartbeat_time_ > runtime_.options.election_timeout * 3 / 4) {
+  if (runtime_.get_time() - last_heartbeat_time_ > runtime_.options.election_timeout * 2 / 3) {
     is_leader_live_ = false;
   }
   const ReplicaId leader = get_leader();

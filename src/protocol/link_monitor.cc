@@ -6,8 +6,8 @@ namespace lemark {
 namespace {
 
 // In heartbeat intervals. The leader is probed in every one.
-constexpr int probe_interval = 4;
-constexpr int report_lifetime = 3 * probe_interval;
+constexpr int probe_interval = 3;
+constexpr int report_lifetime = 4 * probe_interval;
 constexpr int high_load_duration = 50;
 
 constexpr Duration max_usual_timer_delay = std::chrono::milliseconds(2);

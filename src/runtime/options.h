@@ -24,7 +24,7 @@ struct ReplicaOptions {
   HistoryOptions history;
 
   Duration heartbeat_interval = std::chrono::milliseconds(40);
-  // A follower stands for election after 1 to 1.5 times this long without its leader.
+  // A follower stands for election after 0.75 to 1.5 times this long without its leader.
   Duration election_timeout = std::chrono::milliseconds(300);
   // The least time between checkpoints, each of which costs every replica two syncs.
   Duration checkpoint_interval = std::chrono::milliseconds(3);
