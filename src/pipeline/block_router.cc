@@ -25,21 +25,17 @@ ReplicaId BlockRouter::select_relay(const std::vector<ReplicaId>& receivers) con
 }
 
 void BlockRouter::share_block(const SharedBlock& block) {
-  if (!consensus_.is_leader()) block_cache_.add_own_block(block);
+  block_cache_.add_own_block(block);
   ++block_count_;
-  // Half the limit, so that a leader's own blocks go through relays before its frames do.
-  const bool uses_relays =
-      direct_rate_.get_bytes_per_second() >= runtime_.options.max_direct_bytes_per_second / 2;
   const auto configuration = configurations_.get_latest();
   for (const auto& [site, receivers] : list_receivers(*configuration, runtime_.get_self())) {
-    direct_bytes_ += receivers.size() * block->compressed.size();
-    if (const ReplicaId relay = uses_relays ? select_relay(receivers) : no_replica; relay != no_replica) {
+    if (const ReplicaId relay = runtime_.options.relays_blocks ? select_relay(receivers) : no_replica;
+        relay != no_replica) {
       messenger_.send_message(relay, BlockDelivery{block->compressed, /*should_relay=*/true});
       continue;
     }
     for (const ReplicaId peer : receivers) messenger_.send_message(peer, BlockDelivery{block->compressed});
   }
-  direct_rate_.record_total(direct_bytes_, runtime_.get_time());
 }
 
 // The cache's quotas also bound what a bad origin can make this replica forward.

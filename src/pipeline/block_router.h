@@ -1,7 +1,6 @@
 #pragma once
 
 #include "pipeline/block_cache.h"
-#include "pipeline/rate_estimator.h"
 #include "protocol/link_monitor.h"
 
 namespace lemark {
@@ -41,8 +40,6 @@ class BlockRouter {
   const LinkMonitor& link_monitor_;
   BlockCache& block_cache_;
   uint64_t block_count_ = 0;
-  uint64_t direct_bytes_ = 0;  // What this replica would have sent without relays.
-  RateEstimator direct_rate_{std::chrono::milliseconds(100)};
 };
 
 }  // namespace lemark

@@ -9,8 +9,6 @@ static_assert(group_target_bytes + max_batch_bytes <= max_frame_batch_bytes,
 // Each group costs the leader a message and a job, and nothing commits before the next checkpoint. A shared
 // group costs that on every voter and is stored as it is, so there is one per checkpoint.
 constexpr int groups_per_checkpoint = 3;
-// A leader's frames carry its own batches sooner than blocks would, so it shares only for the relays.
-constexpr int leader_sharing_divisor = 8;
 
 }  // namespace
 
@@ -54,25 +52,17 @@ void GroupSender::probe_stream() {
 }
 
 bool GroupSender::is_sharing() const {
-  if (leader_ != runtime_.get_self())
-    return rate_.get_bytes_per_second() >= runtime_.options.min_sharing_bytes_per_second;
-  return conditions_.get_format_version() > initial_format_version &&
-         rate_.get_bytes_per_second() > runtime_.options.max_direct_bytes_per_second / leader_sharing_divisor;
+  return rate_.get_bytes_per_second() >= runtime_.options.min_sharing_bytes_per_second;
 }
 
 void GroupSender::send_group(OutgoingGroup& group) {
-  if (leader_ != runtime_.get_self()) {
-    messenger_.send_message(leader_, std::move(group.message));
-  } else {
-    proposer_.enqueue_group({leader_, group.block->batches, std::move(group.message.lookup_indexes),
-                             group.block->compressed, group.block->digest, group.byte_count});
-  }
+  messenger_.send_message(leader_, std::move(group.message));
   if (group.block) block_router_.share_block(group.block);
 }
 
 void GroupSender::close_group() {
   rate_.record_total(total_bytes_ += byte_count_, runtime_.get_time());
-  if (is_local()) {
+  if (leader_ == runtime_.get_self()) {
     return proposer_.enqueue_group({.sender = leader_,
                                     .batches = std::exchange(batches_, {}),
                                     .lookup_indexes = std::exchange(lookup_indexes_, {}),
@@ -80,8 +70,8 @@ void GroupSender::close_group() {
   }
   const auto group = closed_groups_.emplace_back(std::make_shared<OutgoingGroup>());
   group->message = {stream_id_, next_sequence_++, std::exchange(lookup_indexes_, {}),
-                    (is_sharing() || leader_ == runtime_.get_self()) && !batches_.empty()};
-  group->byte_count = std::exchange(byte_count_, 0);
+                    is_sharing() && !batches_.empty()};
+  byte_count_ = 0;
   last_close_time_ = runtime_.get_time();
   runtime_.submit_job(JobQueue::pool, [group, batches = std::exchange(batches_, {})]() -> Completion {
     const SharedBytes compressed = compress_batches(batches);
@@ -100,7 +90,7 @@ void GroupSender::make_progress() {
   if (batches_.empty()) return;
   const Duration close_time =
       last_close_time_ + runtime_.options.checkpoint_interval / (is_sharing() ? 1 : groups_per_checkpoint);
-  if (is_local() || runtime_.get_time() >= close_time) return close_group();
+  if (leader_ == runtime_.get_self() || runtime_.get_time() >= close_time) return close_group();
   timer_.schedule_wakeup(runtime_, close_time);
 }
 

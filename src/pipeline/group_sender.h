@@ -49,14 +49,11 @@ class GroupSender : public Component {
  private:
   struct OutgoingGroup {
     BatchGroup message;
-    size_t byte_count = 0;
     bool is_compressed = false;
     SharedBlock block;  // Null unless the group is shared.
   };
 
   bool is_sharing() const;
-  // Whether the open group can go straight to this replica's own proposer.
-  bool is_local() const { return leader_ == runtime_.get_self() && !is_sharing() && closed_groups_.empty(); }
   void close_group();
   void send_group(OutgoingGroup& group);
 

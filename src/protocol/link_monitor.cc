@@ -102,7 +102,7 @@ void LinkMonitor::sample_load() {
   const uint64_t direct_bytes = (appended_bytes - std::exchange(load_sample_bytes_, appended_bytes)) *
                                 (configurations_.get_latest()->replicas.size() - 1);
   if (static_cast<double>(direct_bytes) >
-      static_cast<double>(runtime_.options.max_direct_bytes_per_second) * elapsed_time.count()) {
+      static_cast<double>(runtime_.options.max_direct_bytes_per_second) / 2 * elapsed_time.count()) {
     high_load_deadline_ = now + runtime_.options.heartbeat_interval * high_load_duration;
   }
 }

@@ -36,7 +36,7 @@ class LinkMonitor : public Component {
 
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
   bool is_draining() const { return is_draining_; }
-  // Whether the log has recently grown faster than a leader can send it to every follower.
+  // Whether the frames to all followers have recently needed over half of a leader's uplink.
   bool is_load_high() const { return runtime_.get_time() < high_load_deadline_; }
   // The age of the first probe since the last reply of `peer`, or zero.
   Duration get_silence_duration(ReplicaId peer) const;

@@ -47,11 +47,15 @@ struct ReplicaOptions {
   uint64_t min_available_disk_bytes = uint64_t{512} << 20;
   Topology topology = Topology::adaptive;
   // With Topology::adaptive, the leader sends up to this much itself.
-  uint64_t max_direct_bytes_per_second = 160'000'000;
+  uint64_t max_direct_bytes_per_second = 320'000'000;
 
   // An origin above this rate sends its blocks to every voter itself. Below it, blocks would be too small to
   // compress well.
   uint64_t min_sharing_bytes_per_second = 2'000'000;
+  // Sends each block to one relay per site, which cuts the copies between sites from 4.6 to 2.9. It is off
+  // because a slow relay delays its whole site. Turn it on if the links between sites are the limit
+  // (journal/shared-blocks.md).
+  bool relays_blocks = false;
 
   // For test programs only. A random order shows that no component depends on running before another.
   bool shuffles_components = false;

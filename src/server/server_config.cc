@@ -109,6 +109,7 @@ void read_replica_options(TomlReader& file, ReplicaOptions& options) {
   read_integer(file, "max_member_queue_bytes", max_batch_bytes, max_size, options.max_member_queue_bytes);
   read_integer(file, "min_available_disk_bytes", 0, INT64_MAX, options.min_available_disk_bytes);
   read_integer(file, "min_sharing_bytes_per_second", 0, max_size, options.min_sharing_bytes_per_second);
+  options.relays_blocks = file.get_boolean("relay_blocks", options.relays_blocks);
   read_integer(file, "max_direct_bytes_per_second", 0, max_size, options.max_direct_bytes_per_second);
   const std::map<std::string, Topology> topologies = {{"direct", Topology::direct},
                                                       {"remote_relays", Topology::remote_relays},

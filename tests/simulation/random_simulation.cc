@@ -24,6 +24,7 @@ void draw_replica_options(RandomSource& random, ReplicaOptions& options) {
   options.shuffles_components = random.draw_percent(50);
   options.min_sharing_bytes_per_second = random.draw_log_uniform(100, 100'000);
   options.topology = static_cast<Topology>(random.draw_in_range(0, 4));
+  options.relays_blocks = random.draw_percent(30);
   options.max_direct_bytes_per_second = random.draw_log_uniform(10'000, 1'000'000);
 }
 

@@ -14,7 +14,7 @@ void start_sharing_cluster(Script& script) {
 
 // Site 0 has the leader, r3 and r6; site 1 the origin r1 and r4; site 2 has r2 and r5.
 void start_relaying_cluster(Script& script) {
-  script.get_options().replica.max_direct_bytes_per_second = 0;
+  script.get_options().replica.relays_blocks = true;
   start_sharing_cluster(script);
   script.run_for(500ms);
 }
@@ -69,7 +69,7 @@ LEMARK_SCENARIO(leader_and_relays_send_no_shared_block, 3) {
   LEMARK_REQUIRE(script.read_settled_count(script.get_cluster().find_leader()) == 1002);
 }
 
-LEMARK_SCENARIO(busy_origin_sends_one_copy_per_site, 3) {
+LEMARK_SCENARIO(relaying_origin_sends_one_copy_per_site, 3) {
   start_relaying_cluster(script);
   for (int count = 0; count < 10; ++count) commit_through_origin(script, script.make_batch(100));
   require_undisturbed_convergence(script);
@@ -93,20 +93,6 @@ LEMARK_SCENARIO(forged_block_is_not_held_against_relay_or_its_other_origins, 2) 
   require_undisturbed_convergence(script);
   LEMARK_REQUIRE(script.get_step_count(2, Step::reject_message) == 0 &&
                  script.get_counter("block_relayed") == 9 && script.get_counter("block_requested") == 0);
-}
-
-LEMARK_SCENARIO(busy_leader_shares_its_own_blocks_in_order, 3) {
-  start_relaying_cluster(script);
-  std::vector<std::shared_ptr<const SubmitRecord>> records;
-  for (int count = 0; count < 20; ++count) {
-    records.push_back(script.submit_batch(0, script.make_batch(10)));
-    script.run_for(1ms);
-  }
-  script.wait_until([&] { return std::ranges::all_of(records, &SubmitRecord::has_receipts); });
-  require_undisturbed_convergence(script);
-  LEMARK_REQUIRE(script.get_counter("block_relayed") > 0);
-  LEMARK_REQUIRE(std::ranges::is_sorted(
-      records, {}, [](const auto& record) { return get_first_leaf(*record->final_update).id; }));
 }
 
 LEMARK_SCENARIO(withholding_origin_costs_one_round_trip, 3) {
