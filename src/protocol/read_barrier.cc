@@ -11,8 +11,11 @@ constexpr int silence_expiry_duration = 4;
 // Concurrent barriers start at least this far apart, and further if the oldest is overdue.
 constexpr Duration min_start_interval = std::chrono::milliseconds(1);
 constexpr int starts_per_barrier_age = 12;
-// A barrier costs two messages per peer, so on average one starts per checkpoint interval, with this burst.
+// A barrier costs two messages per peer, so a token bucket limits their rate.
 constexpr int max_start_burst_count = 8;
+// With this many uncommitted entries, the writes need the processors and the network.
+constexpr LogIndex busy_entry_count = 256;
+constexpr Duration busy_start_interval = std::chrono::milliseconds(3);
 
 }  // namespace
 
@@ -26,13 +29,15 @@ void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action)
       {min_commit_index, runtime_.get_time() + runtime_.options.read_timeout, std::move(action)});
 }
 
+bool ReadBarrier::is_ledger_busy() const {
+  return consensus_.get_last_checkpoint().id.index - consensus_.get_commit_id().index >= busy_entry_count;
+}
+
 // Under frequent reads, barriers would cause more packets than writes do (journal/packet-rate.md).
 Duration ReadBarrier::get_max_send_delay() const {
-  const Duration interval = runtime_.options.checkpoint_interval;
   const bool are_reads_frequent =
-      start_repayment_time_ - runtime_.get_time() > interval * max_start_burst_count * 3 / 4;
-  const bool is_cosignature_due = consensus_.get_last_checkpoint().id > consensus_.get_commit_id();
-  return are_reads_frequent && is_cosignature_due ? interval * 3 / 2 : Duration::zero();
+      start_repayment_time_ - runtime_.get_time() > busy_start_interval * max_start_burst_count * 3 / 4;
+  return are_reads_frequent && is_ledger_busy() ? busy_start_interval * 3 / 2 : Duration::zero();
 }
 
 void ReadBarrier::handle_message(const Cause& cause, const BarrierRequest& message) {
@@ -107,14 +112,14 @@ void ReadBarrier::restart_barriers() {
 
 void ReadBarrier::start_barrier() {
   const Duration now = runtime_.get_time();
+  Duration start_time = start_repayment_time_ - busy_start_interval * max_start_burst_count;
   if (!barriers_.empty()) {
     const Duration age = last_start_time_ - barriers_.front().start_time;
     const Duration interval = std::max(min_start_interval, age / starts_per_barrier_age);
-    const Duration start_time =
-        std::max(last_start_time_ + std::min(interval, runtime_.options.heartbeat_interval / 2),
-                 start_repayment_time_ - runtime_.options.checkpoint_interval * max_start_burst_count);
-    if (now < start_time) return start_timer_.schedule_wakeup(runtime_, start_time);
+    start_time =
+        std::max(start_time, last_start_time_ + std::min(interval, runtime_.options.heartbeat_interval / 2));
   }
+  if (now < start_time) return start_timer_.schedule_wakeup(runtime_, start_time);
   const LogIndex commit_index = consensus_.get_commit_id().index;
   // A read that has waited this long may name an index that a disaster recovery revoked. A barrier decides.
   const Duration overdue_deadline =
@@ -127,8 +132,8 @@ void ReadBarrier::start_barrier() {
   if (now - std::exchange(last_start_time_, now) >
       runtime_.options.election_timeout * silence_expiry_duration)
     silence_start_times_ = {};
-  if (!barriers_.empty())
-    start_repayment_time_ = std::max(start_repayment_time_, now) + runtime_.options.checkpoint_interval;
+  start_repayment_time_ =
+      std::max(start_repayment_time_, now) + (is_ledger_busy() ? busy_start_interval : min_start_interval);
   suspend_newest_barrier();
   Barrier& barrier = barriers_.emplace_back(Barrier{++last_nonce_, now});
   for (Read& read : std::exchange(waiting_reads_, {})) {

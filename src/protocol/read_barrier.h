@@ -62,6 +62,7 @@ class ReadBarrier : public Component {
   };
 
   void fail_reads(Duration deadline, const std::string& reason);
+  bool is_ledger_busy() const;
   Duration get_max_send_delay() const;
   void restart_barriers();
   void start_barrier();
@@ -93,7 +94,7 @@ class ReadBarrier : public Component {
   // A new commit or a tick makes every barrier need a check.
   std::optional<EntryId> checked_commit_id_;
   Duration last_start_time_{};
-  Duration start_repayment_time_{};  // Of the token bucket of concurrent barriers.
+  Duration start_repayment_time_{};  // Of the token bucket of barriers.
   Duration next_request_time_{};
   WakeupTimer start_timer_;
   // The time of each peer's oldest request without a later reply, during a series of barriers.
