@@ -1644,7 +1644,7 @@ ruleset self: Replica; reference: Reference do
 end;
 
 -- Receipts for entries through last_index leave. Their certificate is that of `signers` for the checkpoint
--- (term, index, root), and proves_root says that their leaves and proofs hash to that root.
+-- (term, index, root), and proves_root says that their leaves, proofs and signatures verify against it.
 ruleset self: Replica; term: Term; index: Index; root: Root; signers: ReplicaSet; last_index: Index;
         proves_root: boolean; matches_request: boolean do
   rule "send_receipts"

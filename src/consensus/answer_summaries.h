@@ -28,17 +28,10 @@ struct PendingSummary {
 };
 
 struct ReceiptSummary {
-  Checkpoint checkpoint;
-  ReplicaSet signers = 0;
+  std::shared_ptr<const CommitCertificate> certificate;
   LogIndex last_index = 0;
   bool proves_root = true;
   bool matches_request = true;
-
-  // True if the two differ at most in last_index.
-  bool can_merge_with(const ReceiptSummary& other) const {
-    return checkpoint == other.checkpoint && signers == other.signers && proves_root == other.proves_root &&
-           matches_request == other.matches_request;
-  }
 };
 
 }  // namespace lemark

@@ -80,10 +80,10 @@ ExpiryToken Consensus::answer_expired(uint64_t reference) {
 }
 
 ReceiptToken Consensus::send_receipts(const ReceiptSummary& summary) {
-  const Checkpoint& checkpoint = summary.checkpoint;
-  record_step(Step::send_receipts,
-              {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root), summary.signers,
-               summary.last_index, summary.proves_root, summary.matches_request});
+  const Checkpoint& checkpoint = summary.certificate->checkpoint;
+  record_step(Step::send_receipts, {checkpoint.id.term, checkpoint.id.index, to_trace_root(checkpoint.root),
+                                    collect_replicas(summary.certificate->signatures), summary.last_index,
+                                    summary.proves_root, summary.matches_request});
   return ReceiptToken(summary);
 }
 

@@ -153,7 +153,7 @@ struct ReplicaComponents final : LocalConditions {
   LogReplay log_replay{runtime,   ledger,     consensus, signatures,   log,
                        certifier, log_writer, frame_log, replay_check, snapshotter};
 
-  AnswerGate answer_gate{runtime, ledger, consensus, answer_steps, log, frame_log};
+  AnswerGate answer_gate{runtime, ledger, consensus, configurations, answer_steps, log, frame_log};
   ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
                                log,     read_barrier, frame_log, history_queries};
   Queries queries{runtime,      *this,     ledger,          consensus,

@@ -112,7 +112,8 @@ void Replica::read_signed_transfer(SignedTransferQuery query, Callback<SignedTra
 }
 
 void Replica::submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback) {
-  components_->proposal_intake.submit_proposal(signed_proposal, callback);
+  components_->proposal_intake.submit_proposal(signed_proposal,
+                                               components_->answer_gate.guard_callback(callback));
   components_->runtime.make_progress();
 }
 

@@ -8,6 +8,7 @@ namespace {
 
 // Verifying a range proof costs about as much as hashing this many leaves.
 constexpr size_t range_overhead_leaf_count = 5;
+constexpr Duration signature_check_interval = std::chrono::milliseconds(20);
 
 EntryStatus to_entry_status(TransferStatus status) {
   switch (status) {
@@ -35,14 +36,28 @@ uint64_t compute_trace_reference(const TransferFields& fields) {
 
 }  // namespace
 
+bool AnswerGate::passes_signature_check(const CommitCertificate& certificate) {
+  const Configuration* configuration =
+      configurations_.get_configurations()->find_configuration(certificate.checkpoint.configuration_number);
+  if (configuration == nullptr) return false;
+  if (runtime_.get_time() < next_signature_check_time_) return true;
+  next_signature_check_time_ = runtime_.get_time() + signature_check_interval;
+  return describe_failure([&] { verify_commit_certificate(*configuration, certificate); }).empty();
+}
+
+ReceiptToken AnswerGate::record_summary(ReceiptSummary summary) {
+  summary.proves_root &= passes_signature_check(*summary.certificate);
+  return answer_steps_.send_receipts(summary);
+}
+
 std::optional<Error> AnswerGate::record_receipts(const ReceiptSummaries& summaries) {
   // After a restart, the history can be ahead of the commit index.
   const auto is_ahead = [this](const ReceiptSummary& summary) {
-    return summary.checkpoint.id.index > consensus_.get_commit_id().index;
+    return summary.certificate->checkpoint.id.index > consensus_.get_commit_id().index;
   };
   if (consensus_.is_recovering() || std::ranges::any_of(summaries, is_ahead))
     return Error(ErrorCode::unavailable, format_replica_name(runtime_.get_self()) + " is recovering");
-  for (const ReceiptSummary& summary : summaries) answer_steps_.send_receipts(summary);
+  for (const ReceiptSummary& summary : summaries) record_summary(summary);
   return std::nullopt;
 }
 
@@ -115,7 +130,7 @@ Callback<WatchAnswer> AnswerGate::guard_callback(WatchQuery query, Callback<Watc
     for (const ReceiptRange& range : answer->ranges) leaf_count += range.leaves.size();
     run_inspection(answer->ranges.size(), leaf_count, [this, watch, answer]() -> Completion {
       return [this, watch, answer, summaries = summarize_receipts(watch->query, *answer)] {
-        const QuerySummary summary{answer->commit_index, answer->next_cursor <= answer->commit_index};
+        const QuerySummary summary = inspector_.summarize_answer(watch->query, *answer);
         if (auto error = record_answer(*watch->group, watch->query.min_commit_index, summary, summaries))
           return watch->callback(*error);
         watch->callback(std::move(*answer));
@@ -143,13 +158,23 @@ Callback<SignedTransferAnswer> AnswerGate::guard_callback(SignedTransferQuery qu
 
 Callback<ConsistencyAnswer> AnswerGate::guard_callback(const ConsistencyQuery& query,
                                                        Callback<ConsistencyAnswer> callback) {
-  return [this, group = answer_steps_.get_read_group(), min_index = query.min_commit_index,
+  return [this, group = answer_steps_.get_read_group(), query,
           callback = std::move(callback)](Result<ConsistencyAnswer> result) {
     if (const auto* answer = std::get_if<ConsistencyAnswer>(&result)) {
-      const LogIndex certified_index = answer->certificate.checkpoint.id.index;
-      const QuerySummary summary{certified_index, answer->commit_index == certified_index};
-      if (auto error =
-              record_answer(*group, min_index, summary, {summarize_certificate(answer->certificate)}))
+      const ReceiptSummary certificate =
+          summarize_certificate(std::make_shared<CommitCertificate>(answer->certificate));
+      if (auto error = record_answer(*group, query.min_commit_index,
+                                     inspector_.summarize_answer(query, *answer), {certificate}))
+        return callback(*error);
+    }
+    callback(std::move(result));
+  };
+}
+
+Callback<std::string> AnswerGate::guard_callback(Callback<std::string> callback) {
+  return [this, callback = std::move(callback)](Result<std::string> result) {
+    if (const auto* link = std::get_if<std::string>(&result)) {
+      if (auto error = record_receipts(summarize_link(*configurations_.get_configurations(), *link)))
         return callback(*error);
     }
     callback(std::move(result));
@@ -204,12 +229,12 @@ void AnswerGate::send_final_update(Submission submission, SubmitUpdate update,
 }
 
 AnswerGate::ReceiptGroup AnswerGate::open_receipt_group() {
-  return {*this, answer_steps_.send_receipts(summarize_certificate(*log_.get_certificate()))};
+  return {*this, record_summary(summarize_certificate(log_.get_certificate()))};
 }
 
 void AnswerGate::ReceiptGroup::send_update(const Submission& submission, SubmitUpdate update) {
   const auto is_covered = [&recorded = token_.get_statement()](const ReceiptSummary& summary) {
-    return summary.can_merge_with(recorded) && summary.last_index <= recorded.last_index;
+    return can_merge_summaries(summary, recorded) && summary.last_index <= recorded.last_index;
   };
   if (update.pending.empty() && update.expired_offsets.empty() &&
       std::ranges::all_of(summarize_receipts(*submission.batch, update), is_covered)) {

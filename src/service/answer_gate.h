@@ -41,10 +41,12 @@ class AnswerGate {
     std::vector<PendingRun> runs;
   };
 
-  AnswerGate(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerSteps& answer_steps,
-             const ProtocolLog& log, const FrameLog& frame_log)
+  AnswerGate(Runtime& runtime, const Ledger& ledger, const Consensus& consensus,
+             const ConfigurationChain& configurations, AnswerSteps& answer_steps, const ProtocolLog& log,
+             const FrameLog& frame_log)
       : runtime_(runtime),
         consensus_(consensus),
+        configurations_(configurations),
         answer_steps_(answer_steps),
         log_(log),
         inspector_(ledger, frame_log) {}
@@ -57,6 +59,8 @@ class AnswerGate {
                                                 Callback<SignedTransferAnswer> callback);
   Callback<ConsistencyAnswer> guard_callback(const ConsistencyQuery& query,
                                              Callback<ConsistencyAnswer> callback);
+  // For the link that answers a proposal.
+  Callback<std::string> guard_callback(Callback<std::string> callback);
 
   // Takes one answer_pending step per term.
   void send_pending_updates(std::vector<PendingUpdate> updates);
@@ -68,6 +72,9 @@ class AnswerGate {
                          std::span<const ExpiryToken> expiries = {});
 
  private:
+  // Every certificate was verified when it arrived, so this checks only a sample, at a bounded rate.
+  bool passes_signature_check(const CommitCertificate& certificate);
+  ReceiptToken record_summary(ReceiptSummary summary);
   // Takes the send_receipts steps, or else returns the error that replaces the answer.
   std::optional<Error> record_receipts(const ReceiptSummaries& summaries);
   // The same, with the answer_query step.
@@ -79,9 +86,11 @@ class AnswerGate {
 
   Runtime& runtime_;
   const Consensus& consensus_;
+  const ConfigurationChain& configurations_;
   AnswerSteps& answer_steps_;
   const ProtocolLog& log_;
   AnswerInspector inspector_;
+  Duration next_signature_check_time_{};
 };
 
 }  // namespace lemark

@@ -1,9 +1,14 @@
 #include "service/answer_inspector.h"
 
+#include <algorithm>
+
+#include "common/codec.h"
 #include "io/checksum.h"
 
 namespace lemark {
 namespace {
+
+constexpr LogIndex feed_sample_entry_count = 16;
 
 const TransferFields* find_fields(const Leaf& leaf) {
   const auto* body = std::get_if<TransferBody>(&leaf.body);
@@ -31,7 +36,8 @@ bool has_time_of_key(const Leaf& leaf, const ReferenceKey& key) {
 
 // `is_requested` takes each leaf of `range` and its offset there.
 void add_summary(ReceiptSummaries& summaries, const ReceiptRange& range, const auto& is_requested) {
-  ReceiptSummary summary = range.certificate ? summarize_certificate(*range.certificate) : ReceiptSummary{};
+  ReceiptSummary summary =
+      summarize_certificate(range.certificate ? range.certificate : std::make_shared<CommitCertificate>());
   summary.last_index = range.first_index + range.leaves.size() - 1;
   try {
     verify_receipt_range(range);
@@ -40,14 +46,32 @@ void add_summary(ReceiptSummaries& summaries, const ReceiptRange& range, const a
   } catch (const Error&) {
     summary.proves_root = false;
   }
-  if (summaries.empty() || !summaries.back().can_merge_with(summary)) return summaries.push_back(summary);
+  if (summaries.empty() || !can_merge_summaries(summaries.back(), summary))
+    return summaries.push_back(summary);
   summaries.back().last_index = std::max(summaries.back().last_index, summary.last_index);
 }
 
 }  // namespace
 
-ReceiptSummary summarize_certificate(const CommitCertificate& certificate) {
-  return {certificate.checkpoint, collect_replicas(certificate.signatures), certificate.checkpoint.id.index};
+bool can_merge_summaries(const ReceiptSummary& left, const ReceiptSummary& right) {
+  return left.proves_root == right.proves_root && left.matches_request == right.matches_request &&
+         (left.certificate == right.certificate ||
+          encode_fields(*left.certificate) == encode_fields(*right.certificate));
+}
+
+ReceiptSummary summarize_certificate(SharedCertificate certificate) {
+  const LogIndex last_index = certificate->checkpoint.id.index;
+  return {std::move(certificate), last_index};
+}
+
+ReceiptSummaries summarize_link(const ConfigurationHistory& configurations, std::string_view link) {
+  if (!link.starts_with(receipt_header)) return {};  // Governors alone sign the link of a disaster recovery.
+  try {
+    return {summarize_certificate(
+        std::make_shared<CommitCertificate>(verify_receipt(configurations, link).certificate))};
+  } catch (const Error&) {
+    return {{.certificate = std::make_shared<CommitCertificate>(), .proves_root = false}};
+  }
 }
 
 ReceiptSummaries summarize_receipts(const SignedBatch& batch, const SubmitUpdate& update) {
@@ -146,6 +170,48 @@ bool AnswerInspector::matches_ledger(const ReferenceKey& key, const StatusAnswer
   if (answer.status == TransferStatus::pending) return answer.id && answer.id->index > answer.commit_index;
   return answer.status == TransferStatus::unknown ||
          (answer.status == TransferStatus::expired && key.created_at);
+}
+
+bool AnswerInspector::omits_entry(const WatchQuery& query, const WatchAnswer& answer, LogIndex index) const {
+  if (!query.cursor || index <= query.cursor || index > answer.next_cursor) return false;
+  const auto get_end_index = [](const ReceiptRange& range) {
+    return range.first_index + range.leaves.size();
+  };
+  const auto range = std::ranges::upper_bound(answer.ranges, index, {}, get_end_index);
+  if (range != answer.ranges.end() && range->first_index <= index) return false;
+  const std::optional<Leaf> leaf = find_leaf(index);
+  return leaf && is_in_feed(query, *leaf);
+}
+
+QuerySummary AnswerInspector::summarize_answer(const WatchQuery& query, const WatchAnswer& answer) const {
+  const LogIndex end_index =
+      answer.ranges.empty() ? 0 : answer.ranges.back().first_index + answer.ranges.back().leaves.size();
+  QuerySummary summary{answer.commit_index, answer.next_cursor <= answer.commit_index};
+  for (LogIndex offset = 0; offset < feed_sample_entry_count; ++offset) {
+    for (const LogIndex index :
+         {query.cursor.value_or(0) + 1 + offset, end_index + offset, answer.next_cursor - offset})
+      summary.matches_ledger &= !omits_entry(query, answer, index);
+  }
+  return summary;
+}
+
+QuerySummary AnswerInspector::summarize_answer(const ConsistencyQuery& query,
+                                               const ConsistencyAnswer& answer) const {
+  const LogIndex certified_index = answer.certificate.checkpoint.id.index;
+  QuerySummary summary{certified_index, answer.commit_index == certified_index};
+  if (!query.old_checkpoint || !query.new_checkpoint) return summary;
+  const uint64_t old_size = query.old_checkpoint->get_tree_size();
+  const uint64_t new_size = query.new_checkpoint->get_tree_size();
+  const MerkleTree& tree = ledger_.get_tree();
+  summary.matches_ledger &= new_size <= certified_index + 1;
+  if (old_size <= tree.get_base_size() || old_size > new_size || new_size > tree.get_size()) return summary;
+  const NodeReader read_node = tree.get_node_reader();
+  const auto verify_proof = [&] {
+    verify_consistency(old_size, compute_root(read_node, old_size), new_size,
+                       compute_root(read_node, new_size), answer.proof);
+  };
+  summary.matches_ledger &= describe_failure(verify_proof).empty();
+  return summary;
 }
 
 PendingSummary AnswerInspector::summarize_run(const SignedBatch& batch, const PendingRun& run) const {

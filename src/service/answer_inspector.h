@@ -15,7 +15,11 @@ namespace lemark {
 // One for each run of receipts with the same certificate.
 using ReceiptSummaries = std::vector<ReceiptSummary>;
 
-ReceiptSummary summarize_certificate(const CommitCertificate& certificate);
+// True if the two differ at most in last_index.
+bool can_merge_summaries(const ReceiptSummary& left, const ReceiptSummary& right);
+ReceiptSummary summarize_certificate(SharedCertificate certificate);
+// `link` answers a proposal. Unlike the others, this summary covers the signatures.
+ReceiptSummaries summarize_link(const ConfigurationHistory& configurations, std::string_view link);
 ReceiptSummaries summarize_receipts(const SignedBatch& batch, const SubmitUpdate& update);
 ReceiptSummaries summarize_receipts(const StatusQuery& query, const StatusAnswer& answer);
 ReceiptSummaries summarize_receipts(const WatchQuery& query, const WatchAnswer& answer);
@@ -31,6 +35,10 @@ class AnswerInspector {
 
   QuerySummary summarize_answer(const BalanceQuery& query, const BalanceAnswer& answer) const;
   QuerySummary summarize_answer(const StatusQuery& query, const StatusAnswer& answer) const;
+  // Looks for an omitted entry only next to the cursors and after the last entry.
+  QuerySummary summarize_answer(const WatchQuery& query, const WatchAnswer& answer) const;
+  // Verifies the proof only if the tree in memory has the old root.
+  QuerySummary summarize_answer(const ConsistencyQuery& query, const ConsistencyAnswer& answer) const;
   // These two are for Error(not_found).
   QuerySummary summarize_absence(const BalanceQuery& query, LogIndex commit_index) const;
   QuerySummary summarize_absence(const SignedTransferQuery& query, LogIndex commit_index) const;
@@ -42,6 +50,7 @@ class AnswerInspector {
  private:
   std::optional<Leaf> find_leaf(std::optional<LogIndex> index) const;
   bool matches_ledger(const ReferenceKey& key, const StatusAnswer& answer) const;
+  bool omits_entry(const WatchQuery& query, const WatchAnswer& answer, LogIndex index) const;
 
   const Ledger& ledger_;
   const FrameLog& frame_log_;

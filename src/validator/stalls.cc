@@ -10,6 +10,16 @@ constexpr uint64_t preceding_step_count_per_replica = 16;
 
 const TraceRecord& get_next_record(const ReplicaTrace& trace) { return trace.queue.get_next_event().record; }
 
+bool is_state_comparison(Step step) { return step == Step::report_state || step == Step::attest_snapshot; }
+
+// The order of the replay decides which digest comes second, so it does not show which one is wrong.
+Violation describe_disagreement(ReplicaId replica, const TraceEvent& event,
+                                const model::ConditionFailure& failure) {
+  Violation violation{no_replica, no_replica, std::nullopt, failure.what(), failure.observations};
+  violation.values.push_back(fmt::format("event of r{} = {}", replica, format_event(event)));
+  return violation;
+}
+
 // A vote answers its candidate's request, but leaves after a sync, so its event cites no message.
 ReplicaId get_sender(const TraceEvent& event) {
   constexpr size_t candidate_index = 1;
@@ -224,7 +234,11 @@ void Validator::reject_next_event(ReplicaTrace& trace) {
     try {
       model::check_global_guard(global_state_, record.event.step, trace.id, record.event.arguments.data());
     } catch (const model::ConditionFailure& failure) {
-      add_violation(trace.id, find_sender_to_charge(trace), record, failure);
+      if (is_state_comparison(record.event.step)) {
+        violations_.push_back(describe_disagreement(trace.id, record.event, failure));
+      } else {
+        add_violation(trace.id, find_sender_to_charge(trace), record, failure);
+      }
       if (try_rebuild(trace)) return;
     }
   }

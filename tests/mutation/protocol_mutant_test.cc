@@ -73,6 +73,11 @@ TEST_P(ProtocolMutantTest, IsDetected) {
   SimulatedCluster& cluster = mutated.get_script().get_cluster();
   ASSERT_THAT(mutated.get_failures(), Contains(StartsWith("P6")));
   const Violation violation = cluster.get_trace_monitor().get_validator().get_violations().at(0);
+  if (mutant.detector == "comparison") {
+    EXPECT_TRUE(violation.is_unattributed());
+    EXPECT_THAT(violation.values, Contains(HasSubstr(mutant.rule + "(")));
+    return;
+  }
   const TraceEvent& event = violation.record.value().event;
   ASSERT_EQ(format_step_name(event.step), mutant.rule) << format_violation(violation);
 

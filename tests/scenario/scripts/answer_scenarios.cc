@@ -1,0 +1,88 @@
+// Every kind of answer, in the states where a wrong one differs from the right one. Mutants use these
+// scenarios.
+
+#include "scenario/scripts/script.h"
+
+namespace lemark::simulation {
+namespace {
+
+template <typename Answer>
+using SharedResult = std::shared_ptr<std::optional<Result<Answer>>>;
+
+template <typename Query, typename Answer>
+SharedResult<Answer> start_read(Script& script, ReplicaId replica,
+                                void (Replica::*read)(Query, Callback<Answer>),
+                                const std::remove_cvref_t<Query>& query) {
+  auto result = std::make_shared<std::optional<Result<Answer>>>();
+  script.get_host(replica).post_call([=](Replica& target) {
+    (target.*read)(query, [result](Result<Answer> answer) { *result = std::move(answer); });
+  });
+  return result;
+}
+
+template <typename Answer>
+Answer wait_for_answer(Script& script, const SharedResult<Answer>& result) {
+  script.wait_until([&] { return result->has_value(); });
+  LEMARK_REQUIRE(std::holds_alternative<Answer>(result->value()));
+  return std::get<Answer>(result->value());
+}
+
+}  // namespace
+
+LEMARK_SCENARIO(lagging_replica_answers_from_state_after_barrier, 3) {
+  script.start_cluster(3);
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  const SharedBatch batch = script.make_batch();
+  const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
+  const auto balance = start_read(script, 2, &Replica::read_balance, {"bank02", "EUR"});
+  const auto status = start_read(script, 2, &Replica::read_status, {get_reference_key(batch)});
+  const auto page = start_read(script, 2, &Replica::read_feed, {.member = "bank02", .cursor = id.index - 1});
+  const auto checkpoint = start_read(script, 2, &Replica::read_consistency, {});
+  const auto transfer = start_read(script, 2, &Replica::read_signed_transfer, {id.index});
+  script.run_for(20ms);
+  script.heal_network();
+  LEMARK_REQUIRE(wait_for_answer(script, balance).balance_minor == 2);
+  LEMARK_REQUIRE(wait_for_answer(script, status).id == id);
+  LEMARK_REQUIRE(wait_for_answer(script, page).ranges.at(0).first_index == id.index);
+  LEMARK_REQUIRE(wait_for_answer(script, checkpoint).certificate.checkpoint.id > id);
+  LEMARK_REQUIRE(wait_for_answer(script, transfer).receipt.first_index == id.index);
+}
+
+LEMARK_SCENARIO(answers_exclude_uncommitted_transfers, 3) {
+  script.start_cluster(5);
+  script.drop_messages<FrameDelivery>(all_replicas);
+  const SharedBatch batch = script.make_batch();
+  script.append_batch(0, batch);
+  LEMARK_REQUIRE(script.read_settled_count(0) == 1);
+  LEMARK_REQUIRE(script.read_status(0, get_reference_key(batch)) == TransferStatus::pending);
+}
+
+// The batches share a frame, and are large enough for a pool thread to build their receipts.
+LEMARK_SCENARIO(each_batch_of_frame_gets_its_own_answers, 3) {
+  constexpr size_t transfer_count = 30;
+  script.start_cluster(3);
+  const auto read_checkpoint = [&] {
+    return wait_for_answer(script, start_read(script, 0, &Replica::read_consistency, {}))
+        .certificate.checkpoint;
+  };
+  const Checkpoint old_checkpoint = read_checkpoint();
+  const std::array batches{script.make_batch(transfer_count), script.make_batch(transfer_count),
+                           script.make_batch(transfer_count)};
+  std::vector<std::shared_ptr<const SubmitRecord>> records;
+  records.reserve(batches.size());
+  for (const SharedBatch& batch : batches) records.push_back(script.submit_batch(0, batch));
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const SubmitRecord& record = *records[index];
+    script.wait_until([&] { return record.has_receipts(); });
+    const EntryId id = get_first_leaf(record.final_update.value()).id;
+    LEMARK_REQUIRE(record.pending.at(0).first_id == id);
+    LEMARK_REQUIRE(get_first_leaf(script.commit_batch(batches[index])).id == id);
+    LEMARK_REQUIRE(script.read_status(1, id) == TransferStatus::committed);
+  }
+  const Checkpoint new_checkpoint = read_checkpoint();
+  const auto proof = start_read(script, 1, &Replica::read_consistency, {old_checkpoint, new_checkpoint});
+  verify_consistency(old_checkpoint.get_tree_size(), old_checkpoint.root, new_checkpoint.get_tree_size(),
+                     new_checkpoint.root, wait_for_answer(script, proof).proof);
+}
+
+}  // namespace lemark::simulation
