@@ -1477,6 +1477,15 @@ ruleset self: Replica; term: Term; index: Index; digest: Root do
   end;
 end;
 
+-- The replica signs the digest of a catalog of the archived entries through last_index.
+ruleset self: Replica; last_index: Index; digest: Root do
+  rule "attest_catalog"
+    is_explored_feature(ENABLE_STATE_DIGESTS)
+    & last_index <= replicas[self].commit_index
+  ==> begin
+  end;
+end;
+
 ----------------------------------------------------------------------------------------------------
 -- Reads and answers to clients
 ----------------------------------------------------------------------------------------------------

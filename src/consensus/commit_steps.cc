@@ -49,4 +49,13 @@ AttestationToken Consensus::attest_snapshot(const SnapshotId& snapshot) {
   return AttestationToken(snapshot);
 }
 
+bool Consensus::can_attest_catalog(const CatalogVersion& version) const {
+  return version.last_index <= get_commit_id().index;
+}
+
+CatalogToken Consensus::attest_catalog(const CatalogVersion& version) {
+  record_step(Step::attest_catalog, {version.last_index, to_trace_root(version.digest)});
+  return CatalogToken(version);
+}
+
 }  // namespace lemark

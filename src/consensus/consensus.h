@@ -128,6 +128,8 @@ class Consensus {
   void advance_commit(const Checkpoint& checkpoint, ReplicaSet signers, const Cause& cause);
   void report_state(LogIndex index, uint64_t executed_digest, uint64_t digest);
   AttestationToken attest_snapshot(const SnapshotId& snapshot);
+  bool can_attest_catalog(const CatalogVersion& version) const;
+  CatalogToken attest_catalog(const CatalogVersion& version);
 
   // Reads and answers.
   bool can_answer() const {

@@ -2,6 +2,7 @@
 
 #include "consensus/answer_summaries.h"
 #include "trace/steps.h"
+#include "wire/catalog_messages.h"
 #include "wire/election.h"
 #include "wire/snapshot_entry.h"
 
@@ -25,6 +26,7 @@ using VoteToken = StepToken<Step::send_vote, Ballot>;
 using ProposalToken = StepToken<Step::append_frame, Checkpoint>;
 using CosignatureToken = StepToken<Step::cosign_checkpoint, Checkpoint>;
 using AttestationToken = StepToken<Step::attest_snapshot, SnapshotId>;
+using CatalogToken = StepToken<Step::attest_catalog, CatalogVersion>;
 using ReceiptToken = StepToken<Step::send_receipts, ReceiptSummary>;
 using ExpiryToken = StepToken<Step::answer_expired, uint64_t>;
 

@@ -41,8 +41,10 @@ void CatalogCertifier::handle_message(const Cause& cause, const CatalogProposal&
     proposer.next_verification_time =
         start_time + (runtime_.get_time() - start_time) * proposer_share_divisor;
     if (const auto* version = std::get_if<CatalogVersion>(&result)) {
+      const std::optional<Signature> signature = signer_.attest_catalog(*version);
+      if (!signature) return;
       proposer.signed_proposal_digest = digest;
-      proposer.signature = {*version, signer_.sign_catalog(*version)};
+      proposer.signature = {*version, *signature};
       return messenger_.send_message(peer, proposer.signature);
     }
     const auto& error = std::get<Error>(result);
@@ -109,7 +111,9 @@ void CatalogCertifier::start_proposal() {
         return spdlog::debug("cannot propose a catalog: {}", error->what());
       proposal_ = std::get<0>(result);
       next_send_time_ = {};
-      if (proposal_) add_signature({runtime_.get_self(), signer_.sign_catalog(proposal_->version)});
+      if (!proposal_) return;
+      if (const auto signature = signer_.attest_catalog(proposal_->version))
+        add_signature({runtime_.get_self(), *signature});
     };
   });
 }

@@ -13,7 +13,7 @@ namespace lemark {
 class CatalogCertifier : public Component {
  public:
   CatalogCertifier(Runtime& runtime, const ConfigurationChain& configurations, Messenger& messenger,
-                   const DurableSigner& signer, const SharedCatalog& shared_catalog, CatalogAdopter& adopter)
+                   DurableSigner& signer, const SharedCatalog& shared_catalog, CatalogAdopter& adopter)
       : Component(runtime),
         configurations_(configurations),
         messenger_(messenger),
@@ -47,7 +47,7 @@ class CatalogCertifier : public Component {
 
   const ConfigurationChain& configurations_;
   Messenger& messenger_;
-  const DurableSigner& signer_;
+  DurableSigner& signer_;
   const SharedCatalog& shared_catalog_;
   CatalogAdopter& adopter_;
 

@@ -54,8 +54,11 @@ Signature DurableSigner::sign_statement(const CosignatureToken& token) const {
       to_byte_view(format_checkpoint_text(runtime_.get_origin(), token.get_statement())));
 }
 
-Signature DurableSigner::sign_catalog(const CatalogVersion& version) const {
-  return signer_.get_key().sign_message(encode_catalog_statement(runtime_.get_origin(), version));
+std::optional<Signature> DurableSigner::attest_catalog(const CatalogVersion& version) {
+  if (!consensus_.can_attest_catalog(version)) return std::nullopt;
+  const CatalogToken token = consensus_.attest_catalog(version);
+  return signer_.get_key().sign_message(
+      encode_catalog_statement(runtime_.get_origin(), token.get_statement()));
 }
 
 SnapshotSignature DurableSigner::attest_snapshot(const SnapshotId& snapshot) {

@@ -23,8 +23,8 @@ class DurableSigner : public Component {
   Signature sign_statement(const CosignatureToken& token) const;
   // Takes the attest_snapshot step first.
   SnapshotSignature attest_snapshot(const SnapshotId& snapshot);
-  // It promises nothing about the log or a later signature, so it takes no step.
-  Signature sign_catalog(const CatalogVersion& version) const;
+  // Takes the attest_catalog step first. Returns nothing until the commit covers the catalog.
+  std::optional<Signature> attest_catalog(const CatalogVersion& version);
   bool is_saving() const { return is_saving_; }
   // How long the save in progress has taken so far, or zero.
   Duration get_save_duration() const {

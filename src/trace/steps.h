@@ -49,6 +49,7 @@ enum class Step : uint8_t {
   send_receipts,
   report_state,
   attest_snapshot,
+  attest_catalog,
 };
 
 }  // namespace lemark

@@ -91,7 +91,9 @@ TEST_P(ProtocolMutantTest, IsDetected) {
                                                                        << *rejected;
 
   if (mutant.detector != "in_process") {
-    EXPECT_TRUE(cluster.get_host(violation.replica).is_running());
+    // The replica passes that event, although a consequence of the bug may halt it later.
+    EXPECT_THAT(mutated.get_failures(),
+                testing::Not(Contains(HasSubstr("halted at an illegal step: " + format_event(event)))));
     return;
   }
   EXPECT_THAT(mutated.get_failures(), ElementsAre(StartsWith("P6"), HasSubstr("halted at an illegal step")));

@@ -84,8 +84,9 @@ void TraceMonitor::finish_validation() {
 void TraceMonitor::report_violations() {
   const std::vector<Violation>& violations = validator_.get_violations();
   for (; reported_violation_count_ < violations.size(); ++reported_violation_count_) {
-    if (violations[reported_violation_count_].charged_replica == excused_replica_) continue;
-    context_.report_failure("P6: {}", format_violation(violations[reported_violation_count_]));
+    const Violation& violation = violations[reported_violation_count_];
+    if (excused_replica_ != no_replica && violation.charged_replica == excused_replica_) continue;
+    context_.report_failure("P6: {}", format_violation(violation));
   }
 }
 
