@@ -33,7 +33,8 @@ CHECK_PARTS = {
     "streaming": r"\Atrace-",
     "recording": r"TraceWriter::",
     "step_checks": r"TraceRecorder::|CheckedTraceSink::|ReplicaChecker::|lemark::model::",
-    "answer_checks": r"AnswerInspector::|summarize_receipts|sample_executed_state|report_committed_state",
+    "answer_checks": r"AnswerInspector::|summarize_receipts|passes_signature_check|AnswerGate::record_"
+    r"|sample_executed_state|report_committed_state",
 }
 
 
