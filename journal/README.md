@@ -10,6 +10,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [origins](origins.md) | Taking writes on every replica |
 | [shared-blocks](shared-blocks.md) | Spreading batches from their origins, to relieve the leader's uplink |
 | [overload](overload.md) | Goodput and latency beyond capacity |
+| [packet-rate](packet-rate.md) | What sets the p99 on three sites, and how replicas send fewer packets |
 | [data-path-review](data-path-review.md) | Defects that a review found in origins, blocks and shared co-signatures |
 | [replication-topology](replication-topology.md) | The routes of frames between sites |
 | [rpc-server](rpc-server.md) | Replacing gRPC's C++ library by nghttp2 on event loops |

@@ -66,5 +66,7 @@ serve Python and payment files too.
 
 - Seed 68908: a replica that had just installed a snapshot answered a status by reference with an earlier use, because the later one lay in a gap of its history.
   A search now fails if it skipped a gap before its match.
-- Seeds 26026, 39640, 47224 and 58432 still fail with `leader_ignored_clients`. In the two that I read, a correct leader committed nothing for several seconds after faults,
-  until the followers' complaints replaced it. In 47224 it had just staged a change of voters that excludes it. The cause is not isolated.
+- Seeds 26026, 39640, 47224 and 58432: a correct leader was deposed after committing nothing for seconds. I suspected the voter change that one of them had staged.
+  In all four, the followers had committed and the leader had missed their co-signatures. A replica repeats only its own uncommitted co-signature, so nothing told a leader that
+  had not signed and could append nothing further. A follower now answers the second heartbeat with a stale certificate by sending its own (28d10fb).
+- A bad leader that withholds certificates survived if the followers behind relays timed out later than the others. A stalled follower now keeps complaining (aed5054).

@@ -11,9 +11,9 @@ puts the frame together before it appends (c432f3e). A stored frame holds its bl
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| A block that has not arrived | The follower asks the frame's sender after 4 ms | Availability certificates before ordering: a further round trip for every transfer |
+| A block that has not arrived | The follower asks the frame's sender after 10 ms | Availability certificates before ordering: a further round trip for every transfer |
 | When to share | Above `min_sharing_bytes_per_second` for each origin | Always. A small block compresses badly, is stored as it is, and costs six packets |
-| Blocks through site relays | Not built | It would cut an origin's six copies to three or four, and is the first thing to try for `batched` |
+| The route | Direct | Site relays; see below |
 
 ## Measured
 
@@ -28,9 +28,34 @@ Single runs of 12 s on three sites, `bank`, 100,000 accounts, leader in site a.
 
 The last two rows differ in nothing that matters, so they show the noise of a p99. The default became 2 MB/s, for the leader's output.
 
-## The next limit
+## Direct blocks against site relays
 
-`batched` saturates near 250,000/s: 400,000/s offered gave 259,000/s. No replica had more than 5.6 busy cores. In four runs at 250,000/s, three had one site with a p99
-over 1.3 s, and it was not the same site each time. The origins' output is uneven, since a large member has one connection and the largest sends 23% of the load. With incompressible
-payloads at 100,000/s offered, the two replicas of site b sent 207 and 22 MB/s, and those of site c 143 and 40. A site's replicas should share the copies of each block.
-`BlockCache` and `FrameAssembler` assume that a block comes from its origin, so both need the relay's name.
+`batched` saturated near 250,000/s with no replica above 5.6 busy cores. The origins' output is uneven, since a large member has one connection and the largest sends
+23% of the load. With incompressible payloads at 100,000/s offered, the two replicas of site b sent 207 and 22 MB/s. I expected relays to fix that.
+
+16b06ed built them. Above 80 MB/s of copies, an origin sent one per site, the replicas there took turns to forward it unverified, and a leader shared its own batches in the same way.
+The busiest origin then sends four copies instead of six. Alternating runs of 10 s, with the leader in site a; each cell is one run's p99 in ms:
+
+| Traffic | Offered/s | Relays | Direct |
+|---|---|---|---|
+| `bank` | 60,000 | 112 | 199 |
+| `bank` | 80,000 | 285, 371 | 149, 246 |
+| `batched` | 200,000 | 235 | 91 |
+| `batched` | 250,000 | 959, 192 | 247, 266 |
+| Incompressible | 80,000 | Timeout, at 72,000 receipts/s | 140 |
+
+The echo's p99 was 24 to 206 ms in these runs, so only the last row is outside the noise. In that column the frames could go through relays too, so the row does not separate the two.
+A frame needs the blocks of all origins. With relays, each follower therefore depends on its neighbour for half of them, and the quorum no longer hides a slow machine.
+Followers also requested 250 to 670 blocks in 20 s at 300,000/s, and each reply loads the leader.
+
+So e8c26c8 made blocks direct, removed the leader's sharing, and doubled `max_direct_bytes_per_second`. `relay_blocks` remains for sites whose links are the limit.
+
+## Smaller changes
+
+| Change | Reason |
+|---|---|
+| Sharing starts after 200 KB, not after the first 100 ms sample (ca07209) | At a step to 250,000/s, the leader sent six copies of everything for that sample: 34 MB by calculation. The first second is 1.7% of a run of 60 s, so it sets the p99 |
+| A request waits 10 ms, and the late copy is discarded | Late copies from a congested origin filled its quota, which dropped its next blocks and caused more requests: about 850 of each in 16 s |
+| One shared block per checkpoint interval, up to 256 KB | A busy origin closed one per millisecond, and each costs every voter a message and a job |
+
+The noise between runs was larger than any of their separate gains.
