@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t group_leaf_count = 1024;
 constexpr size_t max_task_count = 16;
+// Each holds one partition of the references in memory.
+constexpr size_t partition_thread_count = 4;
 
 // The views point into the leaves.
 struct NamedUse {
@@ -33,9 +35,8 @@ std::vector<NamedUse> check_frames(ExecutionModel& model, const std::vector<Shar
 
 }  // namespace
 
-ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start)
-    : pool_(pool),
-      model_(start ? start->get_configurations().get_latest() : genesis,
+ModelCheck::ModelCheck(const Configuration& genesis, const SharedStoredSnapshot& start)
+    : model_(start ? start->get_configurations().get_latest() : genesis,
              start ? start->manifest.summary.retention_horizon : 0) {
   if (!start) return;
   tasks_.push_back(run_on_pool(account_thread_, [this, start] { restore_accounts(*start); }));
@@ -99,7 +100,8 @@ void ModelCheck::finish_check() {
   std::iota(numbers.begin(), numbers.end(), 0);
   std::mutex mutex;
   std::optional<ModelViolation> first_violation;
-  visit_on_pool(pool_, numbers, [&](size_t number) {
+  WorkerPool pool(partition_thread_count);
+  visit_on_pool(pool, numbers, [&](size_t number) {
     try {
       references_.check_partition(number);
     } catch (const ModelViolation& violation) {
