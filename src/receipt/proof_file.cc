@@ -20,8 +20,9 @@ std::string format_proof_line(std::string_view name, ByteView value) {
 }
 
 std::string ConfigurationProofFormatter::format_header(std::string_view format_name,
-                                                       const ConfigurationHistory& history) {
-  uses_shortcuts_ = history.get_latest().number > max_link_count;
+                                                       const ConfigurationHistory& history,
+                                                       bool requires_version_2) {
+  uses_shortcuts_ = requires_version_2 || history.get_latest().number > max_link_count;
   return fmt::format("{}/v{}\n", format_name, uses_shortcuts_ ? 2 : 1);
 }
 

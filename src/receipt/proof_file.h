@@ -18,7 +18,8 @@ std::string format_proof_line(std::string_view name, ByteView value);
 class ConfigurationProofFormatter {
  public:
   // `format_name` is the header without its version.
-  std::string format_header(std::string_view format_name, const ConfigurationHistory& history);
+  std::string format_header(std::string_view format_name, const ConfigurationHistory& history,
+                            bool requires_version_2 = false);
   // The lines that must precede a use of configuration `number`, apart from those of earlier calls.
   std::string format_lines(const ConfigurationHistory& history, uint64_t number);
 
@@ -40,6 +41,7 @@ class ProofFileReader {
   std::optional<Bytes> read_optional_value(std::string_view name);
   Bytes read_value(std::string_view name);
   void expect_end();
+  bool is_version_2() const { return uses_shortcuts_; }
   // Of the line that was read last.
   uint64_t get_line_number() const { return line_number_; }
 

@@ -1,6 +1,7 @@
 #include "receipt/statement.h"
 
 #include "common/codec.h"
+#include "common/text.h"
 #include "receipt/certified_leaf.h"
 
 namespace lemark {
@@ -15,6 +16,18 @@ struct EntryRange {
 
   static auto tie_fields(auto& self) { return std::tie(self.first_index, self.leaves, self.range_proof); }
 };
+
+struct StatedBalance {
+  std::string account;
+  int64_t balance_minor = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.account, self.balance_minor); }
+};
+
+uint64_t get_account_sequence(const TransferBody& body, std::string_view account) {
+  return body.fields.creditor_account == account ? body.result.creditor_sequence
+                                                 : body.result.debtor_sequence;
+}
 
 }  // namespace
 
@@ -36,16 +49,44 @@ BalanceEntry verify_balance_entry(const ConfigurationHistory& history, std::stri
           std::string(receipt_text)};
 }
 
+BalanceEntry verify_closing_transfer(const ConfigurationHistory& history, std::string_view receipt_text,
+                                     std::string_view account, int64_t balance_minor) {
+  const VerifiedReceipt receipt = verify_receipt(history, receipt_text);
+  const Leaf leaf = parse_leaf(receipt.leaf);
+  const auto* body = std::get_if<TransferBody>(&leaf.body);
+  if (!is_settled_transfer(leaf) || !names_account(body->fields, account, body->fields.currency)) {
+    throw_error(ErrorCode::invalid_argument, "transaction {} is not a settled transfer of {}",
+                format_transaction_id(leaf.id), quote_text(account));
+  }
+  return {std::string(account),
+          std::string(body->fields.currency),
+          leaf.id,
+          leaf.ledger_time,
+          balance_minor,
+          get_account_sequence(*body, account),
+          std::string(receipt_text),
+          /*is_after_transfer=*/true};
+}
+
+int64_t apply_transfer_amount(int64_t balance_minor, std::string_view account, const TransferFields& fields) {
+  // Unsigned arithmetic has no undefined overflow.
+  const uint64_t change = fields.creditor_account == account ? fields.amount_minor : -fields.amount_minor;
+  return static_cast<int64_t>(static_cast<uint64_t>(balance_minor) + change);
+}
+
 std::string StatementFormatter::format_header(const ConfigurationHistory& history,
                                               const BalanceEntry& opening, const BalanceEntry& closing) {
-  std::string text = configurations_.format_header(statement_format_name, history);
+  std::string text = configurations_.format_header(statement_format_name, history, closing.is_after_transfer);
   for (const BalanceEntry* entry : {&opening, &closing}) {
     if (entry->receipt_text.empty()) continue;
     const Checkpoint checkpoint = verify_receipt(history, entry->receipt_text).certificate.checkpoint;
     text += configurations_.format_lines(history, checkpoint.configuration_number);
   }
   if (!opening.receipt_text.empty()) text += format_proof_line("opening", to_byte_view(opening.receipt_text));
-  return text + format_proof_line("closing", to_byte_view(closing.receipt_text));
+  text += format_proof_line("closing", to_byte_view(closing.receipt_text));
+  if (!closing.is_after_transfer) return text;
+  return text +
+         format_proof_line("balance", encode_fields(StatedBalance{closing.account, closing.balance_minor}));
 }
 
 std::string StatementFormatter::format_entries(const ConfigurationHistory& history,
@@ -65,7 +106,13 @@ std::string StatementFormatter::format_entries(const ConfigurationHistory& histo
 StatementVerifier::StatementVerifier(std::istream& input, ConfigurationHistory& history)
     : history_(history), reader_(input, statement_format_name, history) {
   const std::optional<Bytes> opening_text = reader_.read_optional_value("opening");
-  closing_ = verify_balance_entry(history, to_string_view(reader_.read_value("closing")));
+  const Bytes closing_text = reader_.read_value("closing");
+  if (const auto balance = reader_.is_version_2() ? reader_.read_optional_value("balance") : std::nullopt) {
+    const auto [account, balance_minor] = decode_value<StatedBalance>(*balance);
+    closing_ = verify_closing_transfer(history, to_string_view(closing_text), account, balance_minor);
+  } else {
+    closing_ = verify_balance_entry(history, to_string_view(closing_text));
+  }
   if (!opening_text) return;
   opening_ = verify_balance_entry(history, to_string_view(*opening_text));
   if (opening_.account != closing_.account || opening_.currency != closing_.currency ||
@@ -109,28 +156,28 @@ void StatementVerifier::verify_range_line(ByteView encoded, const CommitCertific
   for (const ByteView leaf : range.leaves) {
     advance_position(parse_certified_leaf(leaf));
     handler(position_);
+    // The leaves after a closing transfer only complete the proof.
+    if (position_.id.index == closing_.id.index) return;
   }
 }
 
 void StatementVerifier::advance_position(const Leaf& leaf) {
   const auto* body = std::get_if<TransferBody>(&leaf.body);
   if (!is_settled_transfer(leaf) || !names_account(body->fields, closing_.account, closing_.currency) ||
-      leaf.id.index <= position_.id.index || leaf.id.index >= closing_.id.index) {
+      leaf.id.index <= position_.id.index || leaf.id.index > closing_.id.index) {
     throw_error(ErrorCode::bad_signature,
                 "transaction {} is repeated, or is not a settled transfer of this account and period",
                 format_transaction_id(leaf.id));
   }
   const bool is_credit = body->fields.creditor_account == closing_.account;
-  const uint64_t sequence = is_credit ? body->result.creditor_sequence : body->result.debtor_sequence;
+  const uint64_t sequence = get_account_sequence(*body, closing_.account);
   if (sequence != position_.sequence + 1) {
     throw_error(ErrorCode::bad_signature, "the statement is incomplete: sequence number {} follows {}",
                 sequence, position_.sequence);
   }
-  // Unsigned arithmetic has no undefined overflow.
-  const uint64_t change = is_credit ? body->fields.amount_minor : -body->fields.amount_minor;
   position_ = {leaf.id,      leaf.ledger_time,
                body->fields, is_credit,
-               sequence,     static_cast<int64_t>(static_cast<uint64_t>(position_.balance_minor) + change)};
+               sequence,     apply_transfer_amount(position_.balance_minor, closing_.account, body->fields)};
 }
 
 }  // namespace lemark

@@ -1,6 +1,6 @@
 #pragma once
 
-// A statement proves every settled transfer of one account between two of its balance entries.
+// A statement proves every settled transfer of one account between two of its balances.
 
 #include <functional>
 
@@ -9,7 +9,8 @@
 
 namespace lemark {
 
-// A close_statement entry. The default is the state of any account before its first transfer.
+// The balance at a close_statement entry or after a settled transfer. The default is the state of any account
+// before its first transfer.
 struct BalanceEntry {
   std::string account;
   std::string currency;
@@ -18,10 +19,19 @@ struct BalanceEntry {
   int64_t balance_minor = 0;
   uint64_t sequence = 0;
   std::string receipt_text;  // Empty for the default.
+  // Only a statement's entries prove the balance after a transfer, so it cannot open another statement.
+  bool is_after_transfer = false;
 };
 
 // Throws an Error unless `receipt_text` is a valid receipt of a settled close_statement.
 BalanceEntry verify_balance_entry(const ConfigurationHistory& history, std::string_view receipt_text);
+
+// Throws an Error unless `receipt_text` is a valid receipt of a settled transfer of `account`. It does not
+// verify `balance_minor`.
+BalanceEntry verify_closing_transfer(const ConfigurationHistory& history, std::string_view receipt_text,
+                                     std::string_view account, int64_t balance_minor);
+// The balance of `account` after it has paid or received the amount of `fields`.
+int64_t apply_transfer_amount(int64_t balance_minor, std::string_view account, const TransferFields& fields);
 
 // Returns a statement file in parts, which the caller concatenates.
 class StatementFormatter {

@@ -8,7 +8,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from lemark import Operation, Transfer
+from lemark import Operation, Transfer, Verifier, verify_statement
 from support.payments import create_transfers, format_pacs008, load_bics
 from support.programs import run_lemark, run_lemark_json
 
@@ -181,8 +181,35 @@ def test_auditor_exports_by_dates_without_the_owner(shared_cluster, statement_di
     assert export_period("--previous", statement_directory / "first") == (4, second)
     options = ("--account", "bank02", "--currency", "EUR", "--output", tmp_path / "late", "--as", "auditor")
     last_date = second["ledger_time"][:10]
-    result = shared_cluster.run_command("statement", "export", *options, "--to", last_date, check=False)
-    assert result.returncode and f"no balance in EUR after {second['ledger_time']}" in result.stderr
+    result = shared_cluster.run_command("statement", "export", *options, "--to", last_date)
+    assert f"ends before --to, at the account's latest entry of {second['ledger_time']}" in result.stderr
+
+
+def test_auditor_exports_an_account_whose_owner_has_recorded_no_balance(cluster, tmp_path):
+    path = tmp_path / "statement"
+    options = ("--account", "bank02", "--currency", "EUR", "--output", path, "--as", "auditor")
+    assert "no settled transfer" in cluster.run_command("statement", "export", *options, check=False).stderr
+    payer, owner = cluster.connect_client("bank01"), cluster.connect_client("bank02")
+    payer.submit_transfer(Transfer("early", "bank01", "bank02", 100, "EUR"))
+    answers = payer.submit_transfers([Transfer(name, "bank01", "bank02", 10, "EUR") for name in "abc"])
+    owner.submit_transfer(Transfer("late", "bank02", "bank01", 1, "EUR"))
+    owner.submit_transfer(Transfer("rejected", "bank02", "nobody", 1, "EUR"))
+
+    def export_period(*period):
+        report = cluster.run_json("statement", "export", *options, *period, "--csv", tmp_path / "csv")
+        statement = verify_statement(Verifier.load_files(cluster.genesis_path), path.read_text())
+        assert len((tmp_path / "csv").read_text().splitlines()) - 1 == report["entry_count"]
+        assert report["closing"]["balance_minor"] == statement.closing_balance_minor
+        return [leaf.body.reference for leaf in statement.entries], statement.closing_balance_minor
+
+    assert export_period() == (["early", "a", "b", "c", "late"], 129)
+    end_time = answers[0].receipt.leaf.ledger_time.isoformat()
+    assert export_period("--from", "2001-01-31", "--to", end_time) == (["early", "a"], 110)
+    result = cluster.run_command("statement", "export", *options, "--previous", path, check=False)
+    assert "does not end at a recorded balance" in result.stderr
+    export_statement(cluster, tmp_path / "recorded")
+    payer.submit_transfer(Transfer("next", "bank01", "bank02", 1, "EUR"))
+    assert export_period("--previous", tmp_path / "recorded") == (["next"], 130)
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,7 @@ from interop.receipt_vectors import (
 )
 from lemark import EntryKind, Operation, Outcome, Transfer
 from lemark.certificate import Checkpoint
-from lemark.encoding import encode_integer, encode_list, to_base64
+from lemark.encoding import encode_integer, encode_list, encode_string, to_base64
 from lemark.merkle import RangeTree, compute_root, hash_leaf
 from lemark.transfer import encode_transfer
 
@@ -42,7 +42,8 @@ def encode_credit(sequence=3, creditor="bank01", currency="EUR", **result):
     return encode_entry(3, Transfer("<b>Rent-1", "bank02", creditor, 700, currency), 9, sequence, **result)
 
 
-def format_statement(changed_leaves=None, signers=MAJORITY, configuration_number=0):
+def format_statement(changed_leaves=None, signers=MAJORITY, configuration_number=0, closing=None):
+    """`closing` is the index of a closing transfer, the account and its balance."""
     leaves_by_index = {
         0: b"genesis",
         1: encode_balance(1, 1, -100),
@@ -65,13 +66,15 @@ def format_statement(changed_leaves=None, signers=MAJORITY, configuration_number
     encoded_leaves = encode_list(leaves[2:5], lambda leaf: encode_integer(len(leaf), 4) + leaf)
     lines = {
         "opening": encode_receipt(1),
-        "closing": encode_receipt(5),
+        "closing": encode_receipt(closing[0] if closing else 5),
+        **({"balance": encode_string(closing[1]) + struct.pack("<q", closing[2])} if closing else {}),
         "checkpoint": note.encode(),
         "entries": encode_integer(2, 8)
         + encoded_leaves
         + encode_list([compute_root(hashes[:2]), hashes[5]], bytes),
     }
-    return "lemark/statement/v1\n" + "".join(f"{name} {to_base64(value)}\n" for name, value in lines.items())
+    header = f"lemark/statement/v{2 if closing else 1}\n"
+    return header + "".join(f"{name} {to_base64(value)}\n" for name, value in lines.items())
 
 
 def list_statement_vectors():
@@ -81,12 +84,21 @@ def list_statement_vectors():
     cases = {
         "complete": {
             "plain": statement,
+            "closed_by_debit": format_statement(closing=(4, "bank01", 300)),
+            "closed_by_credit_inside_a_range": format_statement(closing=(3, "bank01", 350)),
             "saved_on_windows": "\ufeff\r\n" + statement.replace("\n", "\r\n") + " ",
             "with_link": edit_line(
                 format_statement(configuration_number=1), 0, lambda line: line + link_line
             ),
         },
         "invalid": {
+            "other_balance_after_transfer": format_statement(closing=(3, "bank01", 300)),
+            "closed_for_the_counterparty": format_statement(closing=(4, "bank02", 300)),
+            "closing_is_no_transfer": format_statement(closing=(5, "bank01", 300)),
+            "closed_after_a_gap": format_statement({3: encode_credit(4)}, closing=(3, "bank01", 350)),
+            "closing_transfer_in_version_1": edit_line(
+                format_statement(closing=(4, "bank01", 300)), 0, lambda line: line.replace("v2", "v1")
+            ),
             "link_after_its_use": format_statement(configuration_number=1) + link_line,
             "minority": format_statement(signers=MAJORITY[:3]),
             **{f"line_{index}_missing": edit_line(statement, index, lambda _: "") for index in range(1, 5)},

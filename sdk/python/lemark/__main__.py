@@ -35,9 +35,10 @@ def describe_receipt(receipt: Receipt) -> str:
 
 def describe_statement(statement: Statement) -> str:
     configuration = statement.closing.certificate.configuration
+    opening_minor = statement.opening.transfer.detail if statement.opening else 0
     opening, closing = (
-        configuration.format_amount(balance.transfer.detail if balance else 0, statement.currency)
-        for balance in (statement.opening, statement.closing)
+        configuration.format_amount(balance_minor, statement.currency)
+        for balance_minor in (opening_minor, statement.closing_balance_minor)
     )
     return (
         f"COMPLETE: {len(statement.entries)} settled transfers of {statement.account!r} "

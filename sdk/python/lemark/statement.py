@@ -7,7 +7,7 @@ from .encoding import DIGEST_SIZE, ByteReader, LineReader
 from .errors import InvalidArgumentError, VerificationError
 from .leaf import ExecutedTransfer, Leaf, Outcome, parse_leaf
 from .merkle import RangeTree, hash_leaf
-from .proof_file import ProofFileReader
+from .proof_file import ProofFileReader, get_header_line
 from .receipt import Receipt
 from .transfer import Operation
 from .verifier import Verifier
@@ -17,13 +17,14 @@ STATEMENT_HEADERS = ("lemark/statement/v1", "lemark/statement/v2")
 
 @dataclass(frozen=True)
 class Statement:
-    """Every settled transfer of an account between two balances, each a receipt's `transfer.detail`."""
+    """Every settled transfer of an account between two balances. The first is `opening.transfer.detail`."""
 
     account: str
     currency: str
     opening: Receipt | None  # None if the statement starts before the account's first transfer.
-    closing: Receipt
+    closing: Receipt  # A recorded balance, or the last of `entries`.
     entries: list[Leaf]
+    closing_balance_minor: int
 
 
 def _verify_balance(verifier: Verifier, receipt_bytes: bytes) -> Receipt:
@@ -33,7 +34,34 @@ def _verify_balance(verifier: Verifier, receipt_bytes: bytes) -> Receipt:
     return receipt
 
 
-def _read_entries(verifier: Verifier, lines: ProofFileReader) -> Iterator[Leaf]:
+def _read_closing(verifier: Verifier, lines: ProofFileReader, header: str) -> tuple[Receipt, str, int]:
+    """Returns the receipt, the account and its balance."""
+    receipt_bytes = lines.read_value("closing")
+    encoded_balance = None if header == STATEMENT_HEADERS[0] else lines.read_optional_value("balance")
+    if encoded_balance is None:
+        receipt = _verify_balance(verifier, receipt_bytes)
+        return receipt, receipt.transfer.debtor_account, receipt.transfer.detail
+    reader = ByteReader(encoded_balance)
+    account, balance_minor = reader.read_string(), reader.read_integer(8, signed=True)
+    reader.expect_end()
+    receipt = verifier.verify_receipt(receipt_bytes.decode(errors="replace"))
+    if not (receipt.is_settled and _is_payment_of(receipt.transfer, account)):
+        raise InvalidArgumentError(
+            f"transaction {receipt.leaf.transaction_id} is not a settled transfer of {account!r}"
+        )
+    return receipt, account, balance_minor
+
+
+def _is_payment_of(transfer: ExecutedTransfer, account: str) -> bool:
+    is_settled = (transfer.operation, transfer.outcome) == (Operation.TRANSFER, Outcome.SETTLED)
+    return is_settled and account in (transfer.debtor_account, transfer.creditor_account)
+
+
+def _get_sequence(transfer: ExecutedTransfer, account: str) -> int:
+    return transfer.creditor_sequence if transfer.creditor_account == account else transfer.debtor_sequence
+
+
+def _read_entries(verifier: Verifier, lines: ProofFileReader, closing_index: int) -> Iterator[Leaf]:
     while (note := lines.read_optional_value("checkpoint")) is not None:
         checkpoint = verifier.read_certificate(LineReader(note.decode(errors="replace"))).checkpoint
         while (encoded := lines.read_optional_value("entries")) is not None:
@@ -44,7 +72,10 @@ def _read_entries(verifier: Verifier, lines: ProofFileReader) -> Iterator[Leaf]:
             tree = RangeTree(list(map(hash_leaf, leaves)), first_index, checkpoint.tree_size, proof)
             if tree.root != checkpoint.root:
                 raise VerificationError(f"the entries from index {first_index} are not in the signed ledger")
-            yield from map(parse_leaf, leaves)
+            for leaf in map(parse_leaf, leaves):
+                yield leaf
+                if leaf.transaction_id.log_index == closing_index:
+                    break  # The leaves after a closing transfer only complete the proof.
     lines.expect_end()
 
 
@@ -61,32 +92,31 @@ def _check_completeness(statement: Statement) -> None:
         transfer = leaf.body
         if not (
             isinstance(transfer, ExecutedTransfer)
-            and (transfer.operation, transfer.outcome) == (Operation.TRANSFER, Outcome.SETTLED)
+            and _is_payment_of(transfer, statement.account)
             and transfer.currency == statement.currency
-            and statement.account in (transfer.debtor_account, transfer.creditor_account)
-            and index < leaf.transaction_id.log_index < closing.index
+            and index < leaf.transaction_id.log_index <= closing.index
         ):
             raise VerificationError(
                 f"transaction {leaf.transaction_id} is repeated, "
                 "or is not a settled transfer of this account and period"
             )
         is_credit = transfer.creditor_account == statement.account
-        next_sequence = transfer.creditor_sequence if is_credit else transfer.debtor_sequence
+        next_sequence = _get_sequence(transfer, statement.account)
         if next_sequence != sequence + 1:
             raise VerificationError(
                 f"the statement is incomplete: sequence number {next_sequence} follows {sequence}"
             )
         index, sequence = leaf.transaction_id.log_index, next_sequence
         balance_minor += transfer.amount_minor if is_credit else -transfer.amount_minor
-    if sequence != closing.transfer.debtor_sequence:
+    if sequence != (closing_sequence := _get_sequence(closing.transfer, statement.account)):
         raise VerificationError(
             f"the statement is incomplete: it ends with sequence number {sequence}, "
-            f"but the closing balance follows number {closing.transfer.debtor_sequence}"
+            f"but the closing balance follows number {closing_sequence}"
         )
-    if (balance_minor - closing.transfer.detail) % 2**64:
+    if (balance_minor - statement.closing_balance_minor) % 2**64:
         raise VerificationError(
             f"the entries give balance_minor {balance_minor}, "
-            f"but the closing balance is {closing.transfer.detail}"
+            f"but the closing balance is {statement.closing_balance_minor}"
         )
 
 
@@ -95,14 +125,15 @@ def verify_statement(verifier: Verifier, text: str) -> Statement:
     verifier = verifier.copy_history()
     lines = ProofFileReader(verifier, text, STATEMENT_HEADERS)
     opening_bytes = lines.read_optional_value("opening")
-    closing = _verify_balance(verifier, lines.read_value("closing"))
-    account, currency = closing.transfer.debtor_account, closing.transfer.currency
+    closing, account, balance_minor = _read_closing(verifier, lines, get_header_line(text))
+    currency = closing.transfer.currency
     opening = None if opening_bytes is None else _verify_balance(verifier, opening_bytes)
     if opening and (
         (opening.transfer.debtor_account, opening.transfer.currency) != (account, currency)
         or opening.index >= closing.index
     ):
         raise InvalidArgumentError(f"the opening balance is not an earlier one of {account} in {currency}")
-    statement = Statement(account, currency, opening, closing, list(_read_entries(verifier, lines)))
+    entries = list(_read_entries(verifier, lines, closing.index))
+    statement = Statement(account, currency, opening, closing, entries, balance_minor)
     _check_completeness(statement)
     return statement

@@ -19,6 +19,11 @@ BalanceEntry load_opening_balance(ConfigurationHistory history, const StatementR
     throw_error(ErrorCode::invalid_argument, "{} is a statement of {} in {}", request.previous_path.string(),
                 opening.account, opening.currency);
   }
+  if (opening.is_after_transfer) {
+    throw_error(ErrorCode::invalid_argument,
+                "{} does not end at a recorded balance; use --from instead of --previous",
+                request.previous_path.string());
+  }
   return opening;
 }
 
@@ -51,29 +56,39 @@ BalanceEntry obtain_closing_balance(Client& client, const StatementRequest& requ
 }
 
 struct RecordedBalances {
-  std::optional<Receipt> opening;     // The last one before start_time.
-  std::optional<Receipt> closing;     // The first one at or after end_time, or else the last one.
-  uint64_t later_transfer_count = 0;  // The settled transfers after `closing`, if that is the last one.
+  std::optional<Receipt> opening;  // The last one before start_time.
+  // The first balance entry or settled transfer at or after end_time, or else the last one.
+  std::optional<Receipt> closing;
+  int64_t closing_balance_minor = 0;
   bool spans_end_time = false;
 };
 
-RecordedBalances find_recorded_balances(Client& client, const StatementRequest& request, FeedCursor cursor) {
+// Reads the account's entries after `start`. A transfer closes the statement only with
+// `may_close_at_transfer`.
+RecordedBalances find_recorded_balances(Client& client, const StatementRequest& request,
+                                        const BalanceEntry& start, bool may_close_at_transfer) {
+  const FeedCursor cursor =
+      CursorCodec(*client.get_context().get_configurations()).encode_index(start.id.index);
   FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
                            .cursor = cursor,
                            .account = request.account,
                            .currency = request.currency});
-  RecordedBalances balances;
+  RecordedBalances balances{.closing_balance_minor = start.balance_minor};
   for (;;) {
     const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       const Leaf leaf = receipt.get_leaf();
       const auto& transfer = std::get<TransferBody>(leaf.body);
       if (transfer.result.outcome != Outcome::settled) continue;
-      if (transfer.fields.operation == Operation::transfer) ++balances.later_transfer_count;
-      if (transfer.fields.operation != Operation::close_statement) continue;
-      if (leaf.ledger_time < request.start_time.value_or(0)) balances.opening = receipt;
+      if (transfer.fields.operation == Operation::close_statement) {
+        if (leaf.ledger_time < request.start_time.value_or(0)) balances.opening = receipt;
+      } else if (transfer.fields.operation == Operation::transfer && may_close_at_transfer) {
+        balances.closing_balance_minor =
+            apply_transfer_amount(balances.closing_balance_minor, request.account, transfer.fields);
+      } else {
+        continue;
+      }
       balances.closing = receipt;
-      balances.later_transfer_count = 0;
       balances.spans_end_time = request.end_time && leaf.ledger_time >= *request.end_time;
       if (balances.spans_end_time) return balances;
     }
@@ -86,22 +101,23 @@ BalanceEntry verify_balance(const Client& client, const Receipt& receipt) {
 }
 
 // The closing balance of an auditor, who cannot record one.
-BalanceEntry select_latest_balance(const Client& client, const StatementRequest& request,
-                                   const RecordedBalances& balances, const BalanceEntry& opening) {
-  if (!balances.closing || request.end_time || balances.closing->get_index() == opening.id.index) {
-    throw_error(
-        ErrorCode::not_found,
-        "the owner of {} has recorded no balance in {}{}, and only the owner can; `lemark watch --account` "
-        "lists the later transfers",
-        request.account, request.currency,
-        balances.closing ? " after " + format_timestamp(balances.closing->get_leaf().ledger_time) : "");
+BalanceEntry select_existing_balance(const Client& client, const StatementRequest& request,
+                                     const RecordedBalances& balances, const BalanceEntry& opening) {
+  if (!balances.closing || balances.closing->get_index() == opening.id.index) {
+    throw_error(ErrorCode::not_found, "{} has no settled transfer or recorded balance in {}{}",
+                request.account, request.currency,
+                opening.receipt_text.empty() ? "" : " after " + format_timestamp(opening.ledger_time));
   }
-  if (balances.later_transfer_count > 0) {
+  const Leaf leaf = balances.closing->get_leaf();
+  if (request.end_time && !balances.spans_end_time) {
     fmt::print(stderr,
-               "warning: the statement ends at the latest recorded balance, and {} transfers settled later\n",
-               balances.later_transfer_count);
+               "warning: the statement ends before --to, at the account's latest entry of {}. Only a balance "
+               "that the owner records can prove that no transfer followed\n",
+               format_timestamp(leaf.ledger_time));
   }
-  return verify_balance(client, *balances.closing);
+  if (!is_settled_transfer(leaf)) return verify_balance(client, *balances.closing);
+  return verify_closing_transfer(*client.get_context().get_configurations(), balances.closing->format_text(),
+                                 request.account, balances.closing_balance_minor);
 }
 
 // Returns the opening and the closing balance.
@@ -112,12 +128,11 @@ std::pair<BalanceEntry, BalanceEntry> select_balances(Client& client, const Stat
       !request.closing_id.empty() || get_account_owner(request.account) == client.get_name();
   RecordedBalances balances;
   if (request.start_time || request.end_time || !has_closing_source)
-    balances = find_recorded_balances(client, request, CursorCodec(*history).encode_index(opening.id.index));
+    balances = find_recorded_balances(client, request, opening, !has_closing_source);
   if (balances.opening) opening = verify_balance(client, *balances.opening);
-  if (balances.closing && balances.spans_end_time)
-    return {opening, verify_balance(client, *balances.closing)};
-  return {opening, has_closing_source ? obtain_closing_balance(client, request)
-                                      : select_latest_balance(client, request, balances, opening)};
+  return {opening, has_closing_source && !balances.spans_end_time
+                       ? obtain_closing_balance(client, request)
+                       : select_existing_balance(client, request, balances, opening)};
 }
 
 }  // namespace
@@ -141,7 +156,6 @@ void export_statement(Client& client, const StatementRequest& request) {
        scanned_index < closing.id.index && opening.sequence + entry_count < closing.sequence;) {
     const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
-      // No range spans the closing entry, since that is not a transfer.
       const ReceiptRange& range = receipt.get_range().receipts;
       if (receipt.get_index() != range.first_index || range.first_index > closing.id.index) continue;
       output.write_text(formatter.format_entries(*context.get_configurations(), range));

@@ -18,7 +18,7 @@ struct StatementRequest {
 };
 
 // Writes a statement file. Only the account's owner records a new balance; an auditor's statement ends at an
-// existing one.
+// existing one, or after a transfer.
 void export_statement(Client& client, const StatementRequest& request);
 
 }  // namespace lemark

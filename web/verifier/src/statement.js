@@ -4,10 +4,11 @@ import { computeRootFromRange, hashLeaf } from "./crypto.js";
 import * as codec from "./encoding.js";
 import { LineReader, areBytesEqual, decodeText, decodeValue } from "./encoding.js";
 import { operationNames, parseLeaf } from "./leaf.js";
-import { ProofFileReader } from "./proof_file.js";
+import { ProofFileReader, getHeaderLine } from "./proof_file.js";
 
 export const statementHeaders = ["lemark/statement/v1", "lemark/statement/v2"];
 
+const statedBalanceCodec = codec.defineRecord({ account: codec.string, balanceMinor: codec.i64 });
 const entryRangeCodec = codec.defineRecord({
   firstIndex: codec.u64,
   leaves: codec.defineList(codec.bytes),
@@ -29,6 +30,25 @@ async function verifyBalance(verifier, receiptBytes) {
   return { ...receipt, account, currency, sequence: body.debtorSequence, balanceMinor: body.detail };
 }
 
+const isPaymentOf = (leaf, account) =>
+  isSettled(leaf, "transfer") &&
+  [leaf.body.fields.debtorAccount, leaf.body.fields.creditorAccount].includes(account);
+
+const getSequence = ({ body }, account) =>
+  body.fields.creditorAccount === account ? body.creditorSequence : body.debtorSequence;
+
+// Only the statement's entries prove the balance.
+async function verifyClosingTransfer(verifier, receiptBytes, encodedBalance) {
+  const { account, balanceMinor } = decodeValue(statedBalanceCodec, encodedBalance);
+  const receipt = await verifier.verifyReceipt(decodeText(receiptBytes));
+  const { leaf } = receipt;
+  if (!isPaymentOf(leaf, account)) {
+    throw new Error(`transaction ${leaf.term}.${leaf.index} is not a settled transfer of this account`);
+  }
+  const { currency } = leaf.body.fields;
+  return { ...receipt, account, currency, sequence: getSequence(leaf, account), balanceMinor };
+}
+
 async function verifyEntryRange(checkpoint, encoded) {
   const { firstIndex, leaves, proof } = decodeValue(entryRangeCodec, encoded);
   const leafHashes = await Promise.all(leaves.map(hashLeaf));
@@ -43,20 +63,19 @@ async function verifyEntryRange(checkpoint, encoded) {
 
 // `previous` is the preceding entry or the opening balance.
 function createEntry(previous, closing, leaf) {
-  const { fields, debtorSequence, creditorSequence } = leaf.body;
+  const { fields } = leaf.body;
   if (
-    !isSettled(leaf, "transfer") ||
+    !isPaymentOf(leaf, closing.account) ||
     fields.currency !== closing.currency ||
-    ![fields.debtorAccount, fields.creditorAccount].includes(closing.account) ||
     leaf.index <= (previous.leaf?.index ?? 0n) ||
-    leaf.index >= closing.leaf.index
+    leaf.index > closing.leaf.index
   ) {
     throw new Error(
       `transaction ${leaf.term}.${leaf.index} is repeated, or is not a settled transfer of this account and period`,
     );
   }
   const isCredit = fields.creditorAccount === closing.account;
-  const sequence = isCredit ? creditorSequence : debtorSequence;
+  const sequence = getSequence(leaf, closing.account);
   if (sequence !== previous.sequence + 1n) {
     throw new Error(`the statement is incomplete: sequence number ${sequence} follows ${previous.sequence}`);
   }
@@ -69,7 +88,12 @@ function createEntry(previous, closing, leaf) {
 export async function verifyStatement(verifier, text) {
   const reader = new ProofFileReader(verifier, text);
   const openingBytes = await reader.readOptionalValue("opening");
-  const closing = await verifyBalance(verifier, await reader.readValue("closing"));
+  const closingBytes = await reader.readValue("closing");
+  const encodedBalance =
+    getHeaderLine(text) !== statementHeaders[0] && (await reader.readOptionalValue("balance"));
+  const closing = encodedBalance
+    ? await verifyClosingTransfer(verifier, closingBytes, encodedBalance)
+    : await verifyBalance(verifier, closingBytes);
   const opening = openingBytes ? await verifyBalance(verifier, openingBytes) : initialBalance;
   if (
     openingBytes &&
@@ -87,6 +111,8 @@ export async function verifyStatement(verifier, text) {
     for (let range; (range = await reader.readOptionalValue("entries"));) {
       for (const leaf of await verifyEntryRange(checkpoint, range)) {
         entries.push(createEntry(entries.at(-1) ?? opening, closing, leaf));
+        // The leaves after a closing transfer only complete the proof.
+        if (leaf.index === closing.leaf.index) break;
       }
     }
   }
