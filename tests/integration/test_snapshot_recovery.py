@@ -6,7 +6,7 @@ import pytest
 
 from support.audit import copy_directory, flip_byte, run_audit, submit_archived_history
 from support.history import SMALL_HISTORY, check_receipts, format_directories_option, submit_history
-from support.programs import run_lemark
+from support.programs import run_lemark, wait_until
 from support.recovery import prepare_recovery, recover_ledger
 
 NEW_NAMES = ["r3", "r4", "r5"]
@@ -42,6 +42,7 @@ def check_recovered_ledger(cluster, archive, history):
 def test_recovery_copies_the_snapshot_and_what_no_archive_has(archived_cluster, archives):
     cluster = archived_cluster
     history = submit_archived_history(cluster, "archived")
+    wait_until((cluster.directory / "data/r2/history/certified-catalog").exists, "r2 has a certified catalog")
     for archive in archives:
         archive.rename(archive.with_suffix(".offline"))
     history += submit_history(cluster.connect_client("bank01"), "unarchived", batch_count=24)
@@ -51,6 +52,7 @@ def test_recovery_copies_the_snapshot_and_what_no_archive_has(archived_cluster, 
 
     output = recover_ledger(cluster, [disks[2], archives[0]], NEW_NAMES).stdout
     assert "Copied the snapshot" in output and "stay in the archives" in output
+    assert "archived segments from the certified catalog" in cluster.read_log("r3")
     check_recovered_ledger(cluster, archives[0], history)
 
 

@@ -3,9 +3,11 @@
 #include <thread>
 
 #include "common/error.h"
+#include "history/certified_catalog.h"
 #include "history/ledger_match.h"
 #include "receipt/merkle.h"
 #include "tools/audit/discarded_entries.h"
+#include "tools/recovery/unarchived_history.h"
 
 namespace lemark {
 namespace {
@@ -157,11 +159,20 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
     certified_index = std::max(certified_index, find_certified_index(selected, other));
   }
   const auto base = replayed.bases.find(selected.directory);
-  return {base == replayed.bases.end() ? std::nullopt : std::optional(base->second),
-          {selected.directory, sources, context.known_recoveries, selected.get_checkpoint(0).id},
-          *selected.history,
-          selected.last_index,
-          certified_index};
+  SalvagedLedger salvaged{
+      base == replayed.bases.end() ? std::nullopt : std::optional(base->second),
+      {selected.directory, sources, context.known_recoveries, selected.get_checkpoint(0).id},
+      *selected.history,
+      selected.last_index,
+      certified_index};
+  if (const LogIndex first_index = salvaged.get_first_copied_index(); first_index > 1) {
+    salvaged.certified_catalog = select_certified_catalog(context, selected, first_index);
+    if (salvaged.certified_catalog.empty())
+      report_warning(
+          "no source has a usable certified catalog, so the new replicas are healthy only once they have "
+          "read the archives");
+  }
+  return salvaged;
 }
 
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
@@ -173,6 +184,11 @@ void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data
     read_ledger_frames(ledger.base->unarchived_history, ledger.source.start_id.index, append_frame);
   }
   read_ledger_frames(ledger.source, ledger.last_index, append_frame);
+  if (!ledger.certified_catalog.empty()) {
+    get_posix_file_system().create_directories(data_directory / "history");
+    replace_file(get_posix_file_system(), data_directory / "history" / certified_catalog_file_name,
+                 ledger.certified_catalog);
+  }
   const Checkpoint resume = copy.close_log(ledger.history.get_latest().number);
   proposal.recovery = resume;
   if (ledger.certified_index + 1 < resume.id.index)

@@ -21,6 +21,8 @@ struct SalvagedLedger {
   LogIndex certified_index =
       0;  // The highest that a certificate in any source, or an earlier recovery, covers.
 
+  Bytes certified_catalog;  // With it, the new replicas adopt the archived entries instead of reading them.
+
   // The earlier entries stay in the archives.
   LogIndex get_first_copied_index() const { return base ? base->unarchived_history.start_id.index + 1 : 1; }
 };

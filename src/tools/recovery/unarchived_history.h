@@ -11,4 +11,10 @@ namespace lemark {
 LedgerSource find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot,
                                      const std::filesystem::path& owner);
 
+// Returns the content of the latest certified catalog in the sources that belongs to `ledger`, or empty
+// bytes. A catalog is left out if the archives lack one of its segments from `first_copied_index` on, because
+// the new replicas would then drop the only copy.
+Bytes select_certified_catalog(const AuditContext& context, const AuditedLedger& ledger,
+                               LogIndex first_copied_index);
+
 }  // namespace lemark
