@@ -99,7 +99,7 @@ def test_tampered_result_is_refused(ledger, tmp_path):
         expect_refusal(ledger, "does not match its digest", *options)
         flip_byte(path)
     text = (result / "result").read_text()
-    encoded = text.split()[2]
+    encoded = text.split()[1]
     content = base64.b64decode(encoded)
     for offset in range(0, len(content), 8):
         edited = content[:offset] + bytes([content[offset] ^ 1]) + content[offset + 1 :]

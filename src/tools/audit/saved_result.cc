@@ -3,7 +3,7 @@
 #include "common/codec.h"
 #include "common/file.h"
 #include "common/text.h"
-#include "receipt/proof_file.h"
+#include "receipt/line_reader.h"
 
 namespace lemark {
 namespace {
@@ -41,10 +41,9 @@ void save_audit_result(WorkerPool& pool, const std::filesystem::path& directory,
   const std::filesystem::path state_directory = std::filesystem::absolute(directory / state_directory_name);
   if (saved.snapshot) copy_pieces(pool, *saved.snapshot, state_directory);
   const Bytes encoded = encode_fields(saved.result);
-  replace_file(
-      directory / result_file_name,
-      fmt::format("{}\n{}{}", result_header, format_proof_line("result", encoded),
-                  format_proof_line("signature", key.sign_message(encode_result_statement(encoded)))));
+  replace_file(directory / result_file_name,
+               fmt::format("{}\n{}\n{}\n", result_header, to_base64(encoded),
+                           to_base64(key.sign_message(encode_result_statement(encoded)))));
   if (saved.snapshot)
     PieceStore(get_posix_file_system(), state_directory)
         .remove_other_pieces(saved.snapshot->list_all_pieces());
@@ -52,12 +51,12 @@ void save_audit_result(WorkerPool& pool, const std::filesystem::path& directory,
 
 SavedResult load_audit_result(WorkerPool& pool, const std::filesystem::path& directory,
                               const Configuration& genesis, const PublicKey& signer) {
-  std::ifstream input = open_input_file(directory / result_file_name);
-  ConfigurationHistory configurations(genesis);
-  ProofFileReader reader(input, result_header, configurations);
-  const Bytes encoded = reader.read_value("result");
-  const auto signature = to_byte_array<Signature>("signature", reader.read_value("signature"));
-  reader.expect_end();
+  const std::string text =
+      normalize_text_file(read_text_file(directory / result_file_name, max_result_bytes));
+  LineReader reader(text);
+  reader.expect_line("result header", result_header);
+  const Bytes encoded = parse_base64(reader.read_line("result"));
+  const auto signature = to_byte_array<Signature>("signature", parse_base64(reader.read_line("signature")));
   if (!is_signature_valid(signer, encode_result_statement(encoded), signature))
     throw_error(ErrorCode::bad_signature, "the result was altered, or signed with another key");
   const auto result = decode_value<AuditResult>(encoded);
