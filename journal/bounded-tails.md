@@ -42,6 +42,9 @@ anchor both survived, the machine had power, and the tail stays `partial`. A tra
 - A process could be cited although none of its events was durable, so after one power loss any unknown process was excused. The first event is now synced at once.
 - My first test of live delivery removed the lost events from the recording, and failed in 4 of 30 seeds. The test was wrong: a poll before the
   power loss does see them.
+- 4 of 8,800 seeds had a kill, and then a power loss between the renewal of the state file and the next first event. `lemarkd` syncs its
+  predecessor's trace before that renewal, which the simulator did not model.
+- As a check of the simulator, a backup that lacked its last event failed 34 of 200 seeds.
 
 ## Measurements
 

@@ -83,6 +83,8 @@ class SimulatedCluster final : private HostObserver {
   void handle_sent_message(ReplicaId sender, ReplicaId receiver, Channel channel, SharedBytes bytes) override;
   void handle_trace_event(ReplicaId replica, const TraceEvent& event) override;
   void handle_finished_task(ReplicaId replica) override;
+  // lemarkd syncs its predecessor's trace before it replaces the signer's state file.
+  void handle_process_start(ReplicaId replica) override { trace_monitor_.flush_events(replica); }
   void handle_process_end(ReplicaId replica, CrashKind kind) override;
   void handle_halt(ReplicaId replica, const Error& error) override;
 

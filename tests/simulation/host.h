@@ -17,6 +17,7 @@ class HostObserver {
                                    SharedBytes bytes) = 0;
   virtual void handle_trace_event(ReplicaId replica, const TraceEvent& event) = 0;
   virtual void handle_finished_task(ReplicaId replica) = 0;
+  virtual void handle_process_start(ReplicaId replica) = 0;
   virtual void handle_process_end(ReplicaId replica, CrashKind kind) = 0;
   // An Error stopped the process, although the disk had no fault.
   virtual void handle_halt(ReplicaId replica, const Error& error) = 0;

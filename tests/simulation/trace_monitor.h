@@ -22,6 +22,8 @@ class TraceMonitor {
       : context_(context), loses_trace_tails_(loses_trace_tails) {}
 
   void record_event(ReplicaId replica, const TraceEvent& event);
+  // Makes the replica's events durable, and passes them to the validator.
+  void flush_events(ReplicaId replica);
   // The replica has lost power. `backup_stamp` is from SimulatedHost::load_backup_stamp.
   void lose_tail(ReplicaId replica, const std::optional<Stamp>& backup_stamp);
   // The replica's next process starts a new trace directory.
@@ -38,7 +40,6 @@ class TraceMonitor {
   Stamp get_last_stamp(ReplicaId replica) const { return last_stamps_.at(replica); }
 
  private:
-  void flush_events(ReplicaId replica);
   void report_violations();
 
   SimulationContext& context_;
