@@ -13,7 +13,8 @@ namespace lemark {
 #ifdef __x86_64__
 namespace {
 
-constexpr size_t wide_lane_count = 16;
+// Of the 16 lanes of AVX-512.
+constexpr size_t min_busy_lane_count = 10;
 
 bool has_parallel_size(ByteView message) { return message.size() >= 128 && message.size() <= 16'384; }
 
@@ -47,16 +48,18 @@ IMB_MGR* select_job_manager(std::span<const ByteView> messages) {
     total_bytes += message.size();
     max_bytes = std::max(max_bytes, message.size());
   }
-  if (count < 4 || !is_cpu_supported()) return nullptr;
+  if (count < 2 || !is_cpu_supported()) return nullptr;
+  // With the SHA extensions, the SSE code interleaves two messages. Only AVX-512 is faster than that.
+  thread_local const JobManager narrow_manager = create_job_manager(false);
+  const bool has_sha_extensions = (narrow_manager->features & IMB_FEATURE_SHANI) != 0;
   // The widest code wins only if the longest message leaves few of its lanes idle.
-  if (total_bytes >= max_bytes * (wide_lane_count - 2)) {
+  if (total_bytes >= max_bytes * min_busy_lane_count &&
+      (!has_sha_extensions || __builtin_cpu_supports("avx512bw"))) {
     // The library's own detection would use AVX although the kernel has disabled it.
     thread_local const JobManager wide_manager = create_job_manager(__builtin_cpu_supports("avx"));
     return wide_manager.get();
   }
-  // With the SHA extensions, the SSE code interleaves two messages.
-  thread_local const JobManager narrow_manager = create_job_manager(false);
-  return (narrow_manager->features & IMB_FEATURE_SHANI) != 0 ? narrow_manager.get() : nullptr;
+  return has_sha_extensions && 2 * total_bytes >= 3 * max_bytes ? narrow_manager.get() : nullptr;
 }
 
 void check_job(const IMB_JOB* job) {
