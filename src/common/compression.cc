@@ -53,4 +53,19 @@ size_t get_first_frame_size(ByteView compressed) {
   return size;
 }
 
+double estimate_random_fraction(ByteView content) {
+  constexpr size_t target_sample_count = 512;
+  // Text has none of the control characters from 0x0e to 0x1f, and UTF-8 has no byte from 0xfa to 0xfe.
+  constexpr double non_text_probability = (18 + 5) / 256.0;
+  size_t sample_count = 0;
+  size_t non_text_count = 0;
+  for (size_t offset = 0; offset < content.size(); offset += content.size() / target_sample_count | 1) {
+    const uint8_t byte = content[offset];
+    ++sample_count;
+    non_text_count += (byte >= 0x0e && byte <= 0x1f) || (byte >= 0xfa && byte <= 0xfe) ? 1 : 0;
+  }
+  return static_cast<double>(non_text_count) / static_cast<double>(std::max<size_t>(sample_count, 1)) /
+         non_text_probability;
+}
+
 }  // namespace lemark

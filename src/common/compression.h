@@ -10,5 +10,8 @@ SharedBytes compress_bytes(ByteView content, int level);
 SharedBytes decompress_bytes(ByteView compressed, size_t max_bytes);
 // Returns the size of the zstd frame at the start of `compressed`. Throws Error(invalid_argument).
 size_t get_first_frame_size(ByteView compressed);
+// Estimates from a sample which fraction of `content` is encrypted or already compressed: about 0 for UTF-8
+// text, and about 1 for random bytes.
+double estimate_random_fraction(ByteView content);
 
 }  // namespace lemark

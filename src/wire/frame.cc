@@ -13,7 +13,10 @@
 namespace lemark {
 namespace {
 
-constexpr int compression_level = 1;
+constexpr int text_compression_level = 1;
+// This level omits the entropy coding of literals, which saves under 1% if most of them are random.
+constexpr int binary_compression_level = -1;
+constexpr double max_text_random_fraction = 0.35;
 // An encoded transfer has more than 16 bytes.
 constexpr size_t max_frame_transfer_count = max_frame_batch_bytes / 16;
 // Keeps the index arithmetic on a forged header from overflowing.
@@ -123,7 +126,8 @@ SharedBytes compress_batches(std::span<const SharedBatch> batches) {
   thread_local Bytes input;
   input.clear();
   for (const SharedBatch& batch : batches) ByteWriter(input).write_fields(batch->encoded);
-  return compress_bytes(input, compression_level);
+  const bool is_text = estimate_random_fraction(input) <= max_text_random_fraction;
+  return compress_bytes(input, is_text ? text_compression_level : binary_compression_level);
 }
 
 std::vector<SharedBatch> decompress_batches(const SharedBytes& compressed) {
