@@ -112,16 +112,19 @@ void FrameExecutor::finish_frame() {
 void FrameExecutor::execute_transfers() {
   const std::span<const PreparedTransfer> transfers = prepared_->transfers;
   const std::span<const RecordKey> keys = lookup_->identity_keys;
+  prefetch_bytes(get_object_bytes(keys));
+  prefetch_bytes(get_object_bytes(prepared_->texts));
   std::array<uint64_t, prefetch_group_size> key_hashes{};
   for (size_t begin = 0; begin < transfers.size(); begin += prefetch_group_size) {
     const size_t end = std::min(begin + prefetch_group_size, transfers.size());
+    prefetch_bytes(
+        get_object_bytes(transfers.subspan(end, std::min(prefetch_group_size, transfers.size() - end))));
     for (size_t offset = begin; offset < end; ++offset) {
       const OperationFields& fields = transfers[offset].fields;
       key_hashes[offset - begin] = state_.references.hash_key(keys[offset]);
       state_.references.prefetch_slot(key_hashes[offset - begin]);
       state_.accounts.prefetch_slot(fields.debtor_hash);
       state_.accounts.prefetch_slot(fields.creditor_hash);
-      prefetch_address(fields.currency.data());
     }
     for (size_t offset = begin; offset < end; ++offset) {
       state_.accounts.prefetch_account(transfers[offset].fields.debtor_hash);

@@ -1,10 +1,12 @@
 #include "ledger/hashed_leaves.h"
 
 #include "common/error.h"
+#include "ledger/batch_prefetch.h"
 
 namespace lemark {
 
 SharedHashedLeaves hash_stated_leaves(const FrameContent& frame, std::span<const SharedBatch> batches) {
+  prefetch_batches(batches);
   Result<LeafList> result = capture_error([&] { return build_frame_leaves(frame, batches); });
   auto* leaves = std::get_if<LeafList>(&result);
   if (leaves == nullptr) return nullptr;

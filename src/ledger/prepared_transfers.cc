@@ -1,10 +1,12 @@
 #include "ledger/prepared_transfers.h"
 
+#include "ledger/batch_prefetch.h"
 #include "ledger/reference_record.h"
 
 namespace lemark {
 
 SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<const SharedBatch> batches) {
+  prefetch_batches(batches);
   size_t transfer_count = 0;
   size_t text_bytes = 0;
   for (const SharedBatch& batch : batches) {

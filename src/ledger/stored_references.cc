@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/batch_prefetch.h"
+
 namespace lemark {
 namespace {
 
@@ -28,6 +30,7 @@ BatchLookup look_up_reference(SharedStoredReferences source, std::string_view me
 
 BatchLookup look_up_batches(SharedStoredReferences source, std::span<const SharedBatch> batches) {
   BatchLookup lookup{std::move(source)};
+  prefetch_batches(batches);
   for (const SharedBatch& batch : batches) {
     for (const BatchItem& item : batch->items) {
       lookup.identity_keys.push_back(compute_identity_key(item.fields.member, item.fields.reference));
