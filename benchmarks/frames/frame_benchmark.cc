@@ -7,7 +7,7 @@
 #include <ctime>
 
 #include "common/compression.h"
-#include "crypto/known_keys.h"
+#include "crypto/key_table_cache.h"
 #include "ledger/frame_check.h"
 #include "receipt/batch_list.h"
 #include "receipt/batch_signatures.h"
@@ -40,6 +40,8 @@ class FrameBenchmark {
       register_known_key(
           keys_.emplace_back(make_test_key(format_member_name(member_index))).get_public_key());
       open_accounts(member_index);
+      const SharedBatch batch = make_test_batch(format_member_name(member_index), {{.reference = "warmup"}});
+      verify_batch_signatures(test_origin, std::vector(KeyTableCache::uses_per_admission, batch));
     }
   }
 
