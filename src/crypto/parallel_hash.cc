@@ -99,27 +99,4 @@ void compute_each_sha256(std::span<const ByteView> messages, std::span<Digest> d
                          [](ByteView message) { return compute_sha256({message}); });
 }
 
-void HashQueue::add_message(std::initializer_list<ByteView> parts, Digest& digest) {
-  size_t size = 0;
-  for (const ByteView part : parts) size += part.size();
-  if (size > bytes_.size()) {
-    digest = compute_sha256(parts);
-    return;
-  }
-  if (message_count_ == max_message_count || size > bytes_.size() - byte_count_) flush_messages();
-  uint8_t* next_byte = bytes_.data() + byte_count_;
-  messages_[message_count_] = {next_byte, size};
-  outputs_[message_count_++] = &digest;
-  byte_count_ += size;
-  for (const ByteView part : parts) next_byte = std::copy_n(part.data(), part.size(), next_byte);
-}
-
-void HashQueue::flush_messages() {
-  std::array<Digest, max_message_count> digests;  // NOLINT(*-member-init)
-  compute_each_sha256(std::span(messages_).first(message_count_), digests);
-  for (size_t index = 0; index < message_count_; ++index) *outputs_[index] = digests[index];
-  message_count_ = 0;
-  byte_count_ = 0;
-}
-
 }  // namespace lemark

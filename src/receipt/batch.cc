@@ -5,7 +5,6 @@
 #include "crypto/parallel_hash.h"
 #include "receipt/batch_list.h"
 #include "receipt/configuration.h"
-#include "receipt/leaf_hashes.h"
 #include "receipt/merkle.h"
 
 namespace lemark {
@@ -63,12 +62,6 @@ std::shared_ptr<SignedBatch> decode_batch(SharedBytes encoded) {
   return batch;
 }
 
-FixedBuffer<max_encoded_fields_bytes> encode_transfer_fields(const TransferFields& fields) {
-  FixedBuffer<max_encoded_fields_bytes> buffer;
-  BasicByteWriter(buffer).write_fields(transfer_tag, fields);
-  return buffer;
-}
-
 void set_transfer_digests(std::span<const std::shared_ptr<SignedBatch>> batches) {
   std::vector<ByteView> payloads;
   payloads.reserve(batches.size() == 1 ? batches.front()->items.size() : batches.size());
@@ -78,14 +71,12 @@ void set_transfer_digests(std::span<const std::shared_ptr<SignedBatch>> batches)
   std::vector<Digest> digests(payloads.size());
   compute_each_sha256(payloads, digests);
   auto digest = digests.begin();
-  HashQueue queue;
   for (const auto& batch : batches) {
     for (BatchItem& item : batch->items) {
       item.fields.payload_digest = *digest++;
-      queue.add_message({leaf_prefix, encode_transfer_fields(item.fields).get_view()}, item.transfer_digest);
+      item.transfer_digest = compute_transfer_digest(item.fields);
     }
   }
-  queue.flush_messages();
 }
 
 void set_tree_root(SignedBatch& batch) {
@@ -203,7 +194,9 @@ void validate_transfer(const Transfer& transfer) {
 }
 
 Digest compute_transfer_digest(const TransferFields& fields) {
-  return hash_leaf(encode_transfer_fields(fields).get_view());
+  FixedBuffer<max_encoded_fields_bytes> buffer;
+  BasicByteWriter(buffer).write_fields(transfer_tag, fields);
+  return hash_leaf(buffer.get_view());
 }
 
 std::vector<Digest> compute_tree_leaves(const SignedBatch& batch) {

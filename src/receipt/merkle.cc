@@ -5,12 +5,11 @@
 
 #include "common/error.h"
 #include "common/text.h"
-#include "crypto/parallel_hash.h"
-#include "receipt/leaf_hashes.h"
 
 namespace lemark {
 namespace {
 
+constexpr std::array<uint8_t, 1> leaf_prefix = {0};
 constexpr uint8_t node_prefix = 1;
 
 // The leaves [begin, end).
@@ -142,15 +141,6 @@ class RangeEvaluator {
 }  // namespace
 
 Digest hash_leaf(ByteView leaf) { return compute_sha256({leaf_prefix, leaf}); }
-
-std::vector<Digest> hash_leaves(const LeafList& leaves) {
-  std::vector<Digest> hashes(leaves.size());
-  HashQueue queue;
-  for (size_t offset = 0; offset < leaves.size(); ++offset)
-    queue.add_message({leaf_prefix, leaves.get_leaf(offset)}, hashes[offset]);
-  queue.flush_messages();
-  return hashes;
-}
 
 Digest hash_node(const Digest& left, const Digest& right) {
   std::array<uint8_t, 1 + 2 * sizeof(Digest)> input;

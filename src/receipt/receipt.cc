@@ -2,11 +2,17 @@
 
 #include "common/text.h"
 #include "receipt/certified_leaf.h"
-#include "receipt/leaf_hashes.h"
 #include "receipt/line_reader.h"
 
 namespace lemark {
 namespace {
+
+std::vector<Digest> hash_leaves(const LeafList& leaves) {
+  std::vector<Digest> leaf_hashes(leaves.size());
+  for (size_t offset = 0; offset < leaves.size(); ++offset)
+    leaf_hashes[offset] = hash_leaf(leaves.get_leaf(offset));
+  return leaf_hashes;
+}
 
 // The part of a receipt before its signed note.
 std::string format_proof(const ReceiptRange& range, LogIndex index, const MerkleProof& proof) {
