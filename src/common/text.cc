@@ -5,7 +5,9 @@
 #include <absl/time/time.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <charconv>
+#include <cstring>
 
 namespace lemark {
 namespace {
@@ -104,6 +106,20 @@ std::string normalize_text_file(std::string_view text) {
 std::string quote_text(std::string_view text) {
   return fmt::format("\"{}\"{}", absl::CHexEscape(std::string(text.substr(0, max_quoted_bytes))),
                      text.size() > max_quoted_bytes ? "..." : "");
+}
+
+bool is_printable_ascii(std::string_view text) {
+  uint64_t word = 0;
+  if (text.size() < sizeof word)
+    return std::ranges::all_of(text, [](char character) { return character >= ' ' && character <= '~'; });
+  // In a word, the lowest invalid byte gets no carry, and so sets its top bit in one of the two terms.
+  constexpr uint64_t ones = 0x0101'0101'0101'0101;
+  uint64_t invalid_bits = 0;
+  for (size_t offset = 0; offset < text.size(); offset += sizeof word) {
+    std::memcpy(&word, &text[std::min(offset, text.size() - sizeof word)], sizeof word);
+    invalid_bits |= (word - ' ' * ones) | (word + ones);
+  }
+  return (invalid_bits & 0x80 * ones) == 0;
 }
 
 }  // namespace lemark

@@ -40,13 +40,7 @@ std::string format_timestamp(Timestamp timestamp);
 // RFC 3339 with any UTC offset, from 1970 to 9999. Digits beyond microseconds are dropped.
 Timestamp parse_timestamp(std::string_view text);
 
-inline bool is_printable_ascii(std::string_view text) {
-  // No early exit, so that the loop vectorizes.
-  unsigned invalid_count = 0;
-  for (const char character : text)
-    invalid_count += static_cast<uint8_t>(character - ' ') > '~' - ' ' ? 1 : 0;
-  return invalid_count == 0;
-}
+bool is_printable_ascii(std::string_view text);
 
 // Removes surrounding spaces, tabs, line ends, no-break spaces and byte order marks.
 std::string_view strip_white_space(std::string_view text);

@@ -71,5 +71,20 @@ TEST(CodecTest, RejectsMalformedInput) {
   EXPECT_ERROR(decode_value<Variant>(Bytes(2, 2)), invalid_argument, "type tag");
 }
 
+TEST(TextTest, FindsEveryUnprintableByteAtEveryOffset) {
+  for (const char filler : {' ', '~'}) {
+    for (size_t size = 1; size <= 25; ++size) {
+      for (size_t offset = 0; offset < size; ++offset) {
+        for (int byte = 0; byte < 256; ++byte) {
+          std::string text(size, filler);
+          text[offset] = static_cast<char>(byte);
+          ASSERT_EQ(is_printable_ascii(text), byte >= ' ' && byte <= '~') << byte << " at offset " << offset;
+          ASSERT_EQ(is_printable_ascii(std::string(size, text[offset])), is_printable_ascii(text));
+        }
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace lemark
