@@ -19,7 +19,7 @@ struct UncheckedOutput {
     for (; value >= 0x80; value >>= 7) *next++ = static_cast<uint8_t>(value | 0x80);
     *next++ = static_cast<uint8_t>(value);
   }
-  void append_bytes(ByteView bytes) { next = std::ranges::copy(bytes, next).out; }
+  void append_bytes(ByteView bytes) { next = std::copy_n(bytes.data(), bytes.size(), next); }
 
   uint8_t* next;
 };

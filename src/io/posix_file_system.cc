@@ -120,7 +120,7 @@ class PosixFile final : public File {
     const auto block = std::make_unique_for_overwrite<Block>();
     ::fcntl(descriptor_, F_SETFL, O_DIRECT);
     for (size_t offset = 0; offset < data.size(); offset += block->size()) {
-      std::ranges::copy(data.subspan(offset, block->size()), block->begin());
+      std::copy_n(data.data() + offset, block->size(), block->data());
       write_at(offset, *block);
     }
     ::fcntl(descriptor_, F_SETFL, 0);

@@ -13,7 +13,7 @@ size_t SimulatedInode::read_at(uint64_t offset, std::span<uint8_t> output) const
   if (offset >= content_.size) return 0;
   output = output.first(std::min<uint64_t>(output.size(), content_.size - offset));
   const Bytes stored = copy_prefix_range(offset, output.size());
-  std::fill(std::ranges::copy(stored, output.begin()).out, output.end(), 0);
+  std::fill(std::copy(stored.begin(), stored.end(), output.begin()), output.end(), 0);
   return output.size();
 }
 
@@ -66,7 +66,7 @@ void SimulatedInode::apply_write(uint64_t offset, ByteView data) {
   if (data.empty()) return;
   const uint64_t end = offset + data.size();
   if (content_.prefix.size() < end) content_.prefix.resize(end);
-  std::ranges::copy(data, content_.prefix.data() + offset);
+  std::copy(data.begin(), data.end(), content_.prefix.data() + offset);
   content_.size = std::max(content_.size, end);
 }
 

@@ -23,7 +23,8 @@ SharedPreparedTransfers prepare_transfers(PreparationBasis basis, std::span<cons
   char* next_text = prepared->texts.data();
   const auto copy_text = [&](std::string_view text) {
     const std::string_view copy(next_text, text.size());
-    next_text = std::ranges::copy(text, next_text).out;
+    // In GCC 12, std::ranges::copy from constant elements copies one at a time.
+    next_text = std::copy_n(text.data(), text.size(), next_text);
     return copy;
   };
   for (const SharedBatch& batch : batches) {

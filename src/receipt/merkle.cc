@@ -145,7 +145,8 @@ Digest hash_leaf(ByteView leaf) { return compute_sha256({leaf_prefix, leaf}); }
 Digest hash_node(const Digest& left, const Digest& right) {
   std::array<uint8_t, 1 + 2 * sizeof(Digest)> input;
   input[0] = node_prefix;
-  std::ranges::copy(right, std::ranges::copy(left, input.begin() + 1).out);
+  std::memcpy(&input[1], left.data(), left.size());
+  std::memcpy(&input[1 + left.size()], right.data(), right.size());
   return compute_sha256({input});
 }
 

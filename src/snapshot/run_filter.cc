@@ -53,7 +53,7 @@ RunFilter::RunFilter(uint8_t level, std::span<const ReferenceRecord> records,
 RunFilter::RunFilter(uint8_t level, size_t record_count, ByteView encoded) : RunFilter(level, record_count) {
   ByteReader reader(encoded);
   const auto read_bytes = [&](std::span<uint8_t> output) {
-    std::ranges::copy(reader.read_raw(output.size()), output.begin());
+    std::copy_n(reader.read_raw(output.size()).data(), output.size(), output.data());
   };
   buckets_.visit_chunks(read_bytes);
   fingerprints_.visit_chunks(read_bytes);
