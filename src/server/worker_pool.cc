@@ -1,5 +1,6 @@
 #include "server/worker_pool.h"
 
+#include <algorithm>
 #include <atomic>
 #include <latch>
 #include <utility>
@@ -40,9 +41,10 @@ class LoopState {
 
 }  // namespace
 
-WorkerPool::WorkerPool(std::string_view name, size_t thread_count, ThreadClass thread_class) {
-  for (size_t index = 0; index < thread_count; ++index) {
-    threads_.push_back(start_named_thread(name, thread_class, [this] { run_tasks(); }));
+WorkerPool::WorkerPool(std::string_view name, size_t thread_count, ThreadClass thread_class)
+    : wakeups_(thread_count) {
+  for (std::condition_variable& wakeup : wakeups_) {
+    threads_.push_back(start_named_thread(name, thread_class, [this, &wakeup] { run_tasks(wakeup); }));
   }
 }
 
@@ -51,7 +53,7 @@ WorkerPool::~WorkerPool() {
     const std::scoped_lock lock(mutex_);
     is_stopping_ = true;
   }
-  task_condition_.notify_all();
+  for (std::condition_variable& wakeup : wakeups_) wakeup.notify_one();
 }
 
 void WorkerPool::submit_task(Task task) {
@@ -77,19 +79,20 @@ void WorkerPool::run_parallel_loop(size_t count, size_t helper_count, const Loop
 }
 
 void WorkerPool::wake_thread(std::unique_lock<std::mutex>& lock) {
-  const bool should_wake =
-      !tasks_by_start_time_.empty() && idle_thread_count_ > 0 && !std::exchange(is_waking_, true);
+  if (tasks_by_start_time_.empty() || idle_wakeups_.empty() || std::exchange(is_waking_, true))
+    return lock.unlock();
+  std::condition_variable* wakeup = idle_wakeups_.back();
+  idle_wakeups_.pop_back();
   lock.unlock();
-  if (should_wake) task_condition_.notify_one();
+  wakeup->notify_one();
 }
 
-void WorkerPool::run_tasks() {
+void WorkerPool::run_tasks(std::condition_variable& wakeup) {
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
     if (tasks_by_start_time_.empty()) {
-      ++idle_thread_count_;
-      task_condition_.wait(lock);
-      --idle_thread_count_;
+      idle_wakeups_.push_back(&wakeup);
+      wakeup.wait(lock, [&] { return is_stopping_ || std::ranges::count(idle_wakeups_, &wakeup) == 0; });
       is_waking_ = false;
       continue;
     }

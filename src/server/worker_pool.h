@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <map>
 #include <mutex>
@@ -35,15 +36,16 @@ class WorkerPool {
   void run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body);
 
  private:
-  void run_tasks();
+  void run_tasks(std::condition_variable& wakeup);
   // Unlocks `lock`.
   void wake_thread(std::unique_lock<std::mutex>& lock);
 
   std::mutex mutex_;
-  std::condition_variable task_condition_;
   std::multimap<uint64_t, Task> tasks_by_start_time_;
   uint64_t virtual_time_ = 0;
-  size_t idle_thread_count_ = 0;
+  std::deque<std::condition_variable> wakeups_;  // One per thread.
+  // Those of the idle threads. The last one is woken first, since its caches and buffers are warm.
+  std::vector<std::condition_variable*> idle_wakeups_;
   // One thread is woken at a time, and it wakes the next, so a burst costs its submitter one wakeup.
   bool is_waking_ = false;
   bool is_stopping_ = false;
