@@ -6,7 +6,7 @@
 namespace lemark {
 namespace {
 
-constexpr size_t min_window_batch_count = 2;
+constexpr size_t min_window_batch_count = 4;
 constexpr size_t max_window_batch_count = 4096;
 constexpr Duration min_target_latency = std::chrono::milliseconds(120);
 constexpr int target_latency_factor = 3;
