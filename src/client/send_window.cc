@@ -7,6 +7,8 @@ namespace lemark {
 namespace {
 
 constexpr size_t min_window_batch_count = 4;
+// An unused window shrinks to this, or thousands of clients would start a surge with seconds of work.
+constexpr size_t idle_window_batch_count = 12;
 constexpr size_t max_window_batch_count = 4096;
 constexpr Duration min_target_latency = std::chrono::milliseconds(120);
 constexpr int target_latency_factor = 3;
@@ -39,6 +41,8 @@ void SendWindow::record_response(uint64_t request_id, bool has_committed, TimePo
   if (latency <= get_target_latency()) {
     if (!has_committed) return;
     congestion_start_time_.reset();
+    if (max_batch_count_ > idle_window_batch_count && 2 * target_batch_count < max_batch_count_)
+      --max_batch_count_;
     max_batch_count_ = std::clamp(target_batch_count, max_batch_count_, max_window_batch_count);
   } else if (!congestion_start_time_) {
     congestion_start_time_ = now;

@@ -41,8 +41,9 @@ void CongestionWindow::update_limit(const Sample& sample) {
 
   if (limit_bytes_ == min_bytes) {
     if (now - period_start_time_ < latency_period) return;
-    // A larger window could itself have raised the latency.
-    if (period_latency_) base_latency_ = period_latency_;
+    // A larger window could itself have raised the latency, and a full one could have raised it a little.
+    if (period_latency_ && (mean_demand_ratio_ < 1 || *period_latency_ > max_queueing_delay))
+      base_latency_ = period_latency_;
   }
   period_latency_.reset();
   period_start_time_ = now;

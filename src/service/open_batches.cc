@@ -89,6 +89,7 @@ void OpenBatches::adopt_originals(const SharedOpenBatch& open, std::vector<Trans
 // The members in debt share the allowance, so that together they cannot get this origin throttled.
 void OpenBatches::charge_wasted_bytes(MemberUsage& usage, size_t byte_count) {
   const Duration now = runtime_.get_time();
+  runtime_.environment.increment_counter("batch_sent_in_vain");
   if (usage.repayment_time <= now) ++indebted_member_count_;
   usage.repayment_time = std::max(usage.repayment_time, now) +
                          Duration(byte_count * indebted_member_count_ * waste_allowance_interval.count() /
