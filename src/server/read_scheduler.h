@@ -27,7 +27,7 @@ class ReadScheduler {
   };
 
   static constexpr size_t slice_read_count = 128;
-  static constexpr size_t paced_read_count = 16;
+  static constexpr size_t paced_read_count = 8;
   static constexpr Duration pacing_interval = std::chrono::milliseconds(4);
 
   // A read that has waited for `timeout` fails with `overloaded`.
