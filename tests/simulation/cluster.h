@@ -70,7 +70,8 @@ class SimulatedCluster final : private HostObserver {
 
   // Client requests. A request arrives after a network delay, and its callback may never run.
   void submit_batch(ReplicaId replica, const SharedBatch& batch, SubmitCallback callback,
-                    bool may_forward = false, std::optional<LogIndex> lookup_index = {});
+                    bool may_forward = false, std::optional<LogIndex> lookup_index = {},
+                    const std::shared_ptr<const std::atomic<bool>>& is_cancelled = {});
   void read_balance(ReplicaId replica, const BalanceQuery& query, Callback<BalanceAnswer> callback);
   void read_status(ReplicaId replica, const StatusQuery& query, Callback<StatusAnswer> callback);
   void read_feed(ReplicaId replica, const WatchQuery& query, Callback<WatchAnswer> callback);

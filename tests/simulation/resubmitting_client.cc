@@ -45,9 +45,18 @@ void ResubmittingClient::submit_transfer(size_t number, bool is_resubmission) {
   if (is_resubmission) context_.increment_counter("client.resubmission");
   const auto self = shared_from_this();
   const SubmitCallback callback = [self, number](const SubmitUpdate& update) {
-    if (!update.receipts.empty()) self->unresolved_batches_.erase(number);
+    if (update.receipts.empty()) return;
+    if (const auto resolved = self->unresolved_batches_.extract(number)) {
+      const Duration latency(self->context_.get_wall_time() -
+                             resolved.mapped()->items.front().fields.created_at);
+      self->max_latency_ = std::max(self->max_latency_, latency);
+    }
   };
-  cluster_.submit_batch(select_origin(is_resubmission), entry->second, callback, /*may_forward=*/true);
+  const auto is_cancelled = std::make_shared<std::atomic<bool>>();
+  if (options_.attempt_timeout)
+    context_.schedule_event(*options_.attempt_timeout, [is_cancelled] { *is_cancelled = true; });
+  cluster_.submit_batch(select_origin(is_resubmission), entry->second, callback, /*may_forward=*/true,
+                        /*lookup_index=*/{}, is_cancelled);
   context_.schedule_event(options_.resubmission_interval,
                           [self, number] { self->submit_transfer(number, /*is_resubmission=*/true); });
 }

@@ -7,6 +7,7 @@ namespace lemark::simulation {
 struct ResubmissionOptions {
   Duration resubmission_interval = 300ms;
   Duration poll_interval = 500ms;
+  std::optional<Duration> attempt_timeout;  // An attempt is cancelled after this time.
   size_t payload_bytes = 0;
   bool changes_origin = false;  // Each resubmission goes to a random replica.
 };
@@ -21,6 +22,9 @@ class ResubmittingClient : public std::enable_shared_from_this<ResubmittingClien
   // With 0, the client only finishes its transfers.
   void set_transfers_per_second(int64_t rate);
   size_t get_unresolved_count() const { return unresolved_batches_.size(); }
+  size_t get_receipt_count() const { return transfer_count_ - unresolved_batches_.size(); }
+  // Of the receipted transfers.
+  Duration get_max_latency() const { return max_latency_; }
 
  private:
   void create_transfer();
@@ -36,6 +40,7 @@ class ResubmittingClient : public std::enable_shared_from_this<ResubmittingClien
   int64_t transfers_per_second_ = 0;
   bool is_creating_ = false;
   size_t transfer_count_ = 0;
+  Duration max_latency_{};
   std::map<size_t, SharedBatch> unresolved_batches_;  // By the number of their only transfer.
 };
 

@@ -2,6 +2,7 @@
 // requests. With even seeds, resubmissions go to random replicas.
 
 #include "scenario/scripts/script.h"
+#include "service/congestion_window.h"
 #include "simulation/resubmitting_client.h"
 
 namespace lemark::simulation {
@@ -14,16 +15,22 @@ constexpr size_t payload_bytes = size_t{32} << 10;
 constexpr int64_t peak_rate = 1s / costs.signature_check;
 constexpr int64_t base_rate = peak_rate / 4;
 constexpr int64_t member_count = 3;
+constexpr int64_t replica_count = 5;
+// The work of a burst at every origin.
+constexpr Duration max_small_member_latency =
+    replica_count * int64_t{2 * CongestionWindow::min_bytes / payload_bytes} * costs.signature_check;
 // The transfers of 200 ms.
 constexpr int64_t max_steady_backlog = base_rate / 5;
 
 class Workload {
  public:
-  explicit Workload(Script& script) : script_(script) {
-    script.start_cluster(5);
+  explicit Workload(Script& script, std::optional<Duration> attempt_timeout = {}) : script_(script) {
+    script.start_cluster(replica_count);
     for (const ReplicaId replica : list_replica_ids(script.get_cluster().get_replicas()))
       script.get_host(replica).set_operation_costs(costs);
-    const ResubmissionOptions options{.payload_bytes = payload_bytes, .changes_origin = changes_origin()};
+    const ResubmissionOptions options{.attempt_timeout = attempt_timeout,
+                                      .payload_bytes = payload_bytes,
+                                      .changes_origin = changes_origin()};
     for (size_t index = 0; index < member_count; ++index)
       clients_.push_back(std::make_shared<ResubmittingClient>(script.get_cluster(), index, options));
     offer_load(base_rate, 500ms);
@@ -38,8 +45,8 @@ class Workload {
 
   // Offers base_rate. After `grace_period`, receipts must come at min_rate until no backlog remains.
   void require_drain(Duration grace_period = {}) {
-    // A batch that several origins send at once is verified and stored once for each.
-    const int64_t min_rate = peak_rate * 4 / 5 / (changes_origin() ? 2 : 1);
+    // A batch that several origins share at the same time is verified once for each.
+    const int64_t min_rate = peak_rate * (changes_origin() ? 7 : 8) / 10;
     const int64_t backlog = count_backlog();
     LEMARK_REQUIRE(backlog > 4 * max_steady_backlog && script_.get_counter("client.poll") > 0 &&
                    script_.get_counter("client.resubmission") > 0);
@@ -52,11 +59,34 @@ class Workload {
                       "a backlog of {} transfers took {} ms to drain", backlog, duration / 1ms);
   }
 
+  // The last member keeps its rate, which is within its share.
+  void require_service_under_overload() {
+    constexpr Duration duration = 3s;
+    const Term term = script_.get_status(0).term;
+    const int64_t initial_count = count_receipts();
+    for (const auto& client : std::span(clients_).first(member_count - 1))
+      client->set_transfers_per_second(3 * peak_rate / (member_count - 1));
+    script_.run_for(duration);
+    const int64_t goodput = (count_receipts() - initial_count) * Duration(1s) / duration;
+    require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
+    const Duration latency = clients_.back()->get_max_latency();
+    require_condition(
+        latency < max_small_member_latency && clients_.back()->get_unresolved_count() <= max_steady_backlog,
+        "the small member has waited {} ms", latency / 1ms);
+    LEMARK_REQUIRE(script_.get_status(0).term == term);
+  }
+
  private:
   bool changes_origin() const { return script_.get_options().seed % 2 == 0; }
 
   void set_rate(int64_t rate) {
     for (const auto& client : clients_) client->set_transfers_per_second(rate / member_count);
+  }
+
+  int64_t count_receipts() const {
+    size_t receipt_count = 0;
+    for (const auto& client : clients_) receipt_count += client->get_receipt_count();
+    return static_cast<int64_t>(receipt_count);
   }
 
   int64_t count_backlog() const {
@@ -77,6 +107,13 @@ LEMARK_SCENARIO(backlog_drains_after_every_burst, 2) {
     workload.offer_load(10 * base_rate, duration);
     workload.require_drain();
   }
+}
+
+// From seed 3 on, the clients abandon each attempt after four resubmissions.
+LEMARK_SCENARIO(overload_keeps_goodput_and_spares_small_member, 4) {
+  Workload workload(script, script.get_options().seed > 2 ? std::optional<Duration>(1200ms) : std::nullopt);
+  workload.require_service_under_overload();
+  workload.require_drain();
 }
 
 LEMARK_SCENARIO(backlog_drains_after_leader_kill, 2) {

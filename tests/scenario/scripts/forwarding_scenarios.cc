@@ -140,21 +140,33 @@ LEMARK_SCENARIO(leader_that_ignores_cancelled_batches_is_replaced, 2) {
   script.drop_messages<ForwardedBatch>(all_replicas, make_set({0}));
   script.hold_messages<BatchGroup>(all_replicas, make_set({0}));
   for (int round = 0; round < 30; ++round) {
-    const auto is_cancelled = std::make_shared<std::atomic<bool>>();
-    script.get_host(1).post_call([&](Replica& origin) {
-      origin.submit_batch({.batch = script.make_batch(),
-                           .callback = [](const SubmitUpdate&) {},
-                           .may_forward = true,
-                           .is_cancelled = is_cancelled});
-    });
+    const auto record = forward_batch(script, 1, script.make_batch());
     script.run_for(300ms);
-    *is_cancelled = true;
+    record->cancel_request();
     for (const Packet& packet : script.get_network().take_held_packets()) {
       const auto group = std::get<BatchGroup>(decode_envelope(packet.bytes).message);
       script.forge_message(0, packet.sender, GroupRequest{group.stream_id});
     }
   }
   LEMARK_REQUIRE(script.get_counter("leader_ignored_clients") > 0 && script.get_status(0).role != "leader");
+}
+
+// The leader gets only the oldest batch, every 2 s.
+LEMARK_SCENARIO(leader_that_orders_one_batch_per_timeout_is_replaced, 2) {
+  script.start_cluster(5);
+  script.drop_messages<BatchGroup, ForwardedBatch>(all_replicas, make_set({0}));
+  std::vector<SharedBatch> batches(30);
+  std::shared_ptr<const SubmitRecord> last_record;
+  for (SharedBatch& batch : batches) {
+    batch = script.make_batch();
+    for (const ReplicaId follower : list_replica_ids(followers))
+      last_record = forward_batch(script, follower, batch);
+  }
+  for (const SharedBatch& batch : std::span(batches).first(10)) {
+    script.run_for(2s);
+    script.submit_batch(0, batch);
+  }
+  LEMARK_REQUIRE(script.get_counter("leader_ignored_clients") > 0 && last_record->has_receipts());
 }
 
 // Otherwise each follower would store the replays in the log, and use up its own allowance of skipped bytes.

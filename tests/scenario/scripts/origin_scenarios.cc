@@ -1,6 +1,7 @@
 // Every replica takes writes, and forms certificates itself.
 
 #include "scenario/scripts/script.h"
+#include "testing/test_genesis.h"
 
 namespace lemark::simulation {
 namespace {
@@ -30,6 +31,15 @@ size_t count_stored_copies(Script& script, const SharedBatch& batch) {
   for (const auto& [id, frame] : frames)
     copy_count += std::ranges::count(decompress_batches(frame->batches), batch->root, &SignedBatch::root);
   return copy_count;
+}
+
+// As the C++ library does, with a random salt.
+SharedBatch sign_first_transfer_again(const SignedBatch& batch) {
+  const auto& [fields, payload, digest] = batch.items.front();
+  BatchBuilder builder(batch.member, 0);
+  builder.add_transfer({fields.operation, fields.reference, fields.created_at, fields.debtor_account,
+                        fields.creditor_account, fields.amount_minor, fields.currency, payload});
+  return std::move(builder).sign_batch(test_origin, make_test_key(batch.member), max_format_version);
 }
 
 }  // namespace
@@ -78,14 +88,7 @@ LEMARK_SCENARIO(origin_offers_new_leader_only_what_its_log_lacks, 5) {
 LEMARK_SCENARIO(batch_of_departed_client_reaches_no_new_leader, 3) {
   script.start_cluster(3);
   script.crash_replicas(make_set({0}));
-  const auto is_cancelled = std::make_shared<std::atomic<bool>>();
-  script.get_host(1).post_call([&](Replica& origin) {
-    origin.submit_batch({.batch = script.make_batch(),
-                         .callback = [](const SubmitUpdate&) {},
-                         .may_forward = true,
-                         .is_cancelled = is_cancelled});
-  });
-  *is_cancelled = true;
+  submit_to_origin(script, 1, script.make_batch())->cancel_request();
   script.commit_transfer();
   script.run_for(1s);
   LEMARK_REQUIRE(script.get_counter("cancelled_batch_dropped") == 1 && script.read_settled_count(1) == 2);
@@ -109,6 +112,83 @@ LEMARK_SCENARIO(retries_are_answered_without_being_ordered, 3) {
     LEMARK_REQUIRE(record->final_update->receipts.front().is_replay == (record != records.front()));
   }
   LEMARK_REQUIRE(count_stored_copies(script, batch) == 1);
+}
+
+// The follower r2 has also got the batch from its origin.
+LEMARK_SCENARIO(passed_on_batch_of_departed_client_reaches_no_new_leader, 2) {
+  script.start_cluster(3);
+  script.drop_messages<BatchGroup, ForwardedBatch>(all_replicas, make_set({0}));
+  const auto record = submit_to_origin(script, 1, script.make_batch());
+  script.run_for(3s);
+  record->cancel_request();
+  script.wait_until([&] { return script.get_status(0).role != "leader"; });
+  script.clear_message_rules();
+  script.run_for(3s);
+  LEMARK_REQUIRE(record->final_update && script.read_settled_count(1) == 1);
+}
+
+// The retry has the same bytes with seed 1, another signature with seed 2, and one of two transfers with
+// seed 3.
+LEMARK_SCENARIO(retry_of_pending_transfer_at_other_origin_is_not_ordered, 3) {
+  script.start_cluster(3);
+  script.drop_messages<CoSignature>(all_replicas);
+  const uint64_t seed = script.get_options().seed;
+  const SharedBatch batch = script.make_batch(seed == 3 ? 2 : 1);
+  const SharedBatch retry = seed == 1 ? batch : sign_first_transfer_again(*batch);
+  const auto original = submit_to_origin(script, 1, batch);
+  script.run_for(50ms);
+  const auto record = submit_to_origin(script, 2, retry);
+  script.run_for(50ms);
+  LEMARK_REQUIRE(!record->final_update);
+  script.clear_message_rules();
+  LEMARK_REQUIRE(wait_for_receipt(script, record) == wait_for_receipt(script, original));
+  LEMARK_REQUIRE(record->final_update->receipts.front().is_replay &&
+                 count_stored_copies(script, retry) == (seed == 1 ? 1 : 0));
+}
+
+// Only r0 and r1 have the original, which the election of r2 discards.
+LEMARK_SCENARIO(retry_executes_if_its_pending_original_is_rolled_back, 3) {
+  script.start_cluster(5);
+  script.drop_messages<FrameDelivery>(make_set({0, 1}), make_set({2, 3, 4}));
+  const SharedBatch batch = script.make_batch();
+  const EntryId discarded_id = script.append_batch(0, batch);
+  script.wait_until([&] { return script.get_status(1).last_checkpoint_index > discarded_id.index; });
+  const auto record = submit_to_origin(script, 1, sign_first_transfer_again(*batch));
+  script.wait_until([&] { return !record->pending.empty(); });
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(2);
+  LEMARK_REQUIRE(wait_for_receipt(script, record).term > discarded_id.term &&
+                 !record->final_update->receipts.front().is_replay && script.read_settled_count(1) == 2);
+}
+
+LEMARK_SCENARIO(concurrent_signatures_of_one_transfer_have_one_original, 3) {
+  script.start_cluster(3);
+  const SharedBatch batch = script.make_batch();
+  const std::array records{
+      submit_to_origin(script, 1, batch),
+      submit_to_origin(script, script.get_options().seed - 1, sign_first_transfer_again(*batch))};
+  LEMARK_REQUIRE(wait_for_receipt(script, records[0]) == wait_for_receipt(script, records[1]));
+  LEMARK_REQUIRE(records[0]->final_update->receipts.front().is_replay !=
+                 records[1]->final_update->receipts.front().is_replay);
+}
+
+// The expired transfers would use up the origin's allowance at the leader twice.
+LEMARK_SCENARIO(skipped_batches_of_one_member_do_not_throttle_its_origin, 2) {
+  script.get_options().replica.max_uncommitted_bytes = 32 << 20;
+  script.start_cluster(3);
+  SharedRecord expired;
+  for (int number = 0; number < 100; ++number) {
+    const TestTransfer transfer{
+        .reference = std::to_string(number), .created_at = 1, .payload = std::string(max_payload_bytes, 'x')};
+    expired = submit_to_origin(script, 1, make_test_batch("bank01", {transfer}));
+  }
+  script.run_for(500ms);
+  const auto record = submit_to_origin(script, 1, make_test_batch("bank03", {{.debtor_account = "bank03"}}));
+  script.run_for(50ms);
+  LEMARK_REQUIRE(record->has_receipts());
+  script.run_for(30s);
+  LEMARK_REQUIRE(expired->final_update && expired->final_update->expired_offsets.size() == 1 &&
+                 script.get_counter("origin_throttled") == 0);
 }
 
 // A relay could have forged the unsigned tail.

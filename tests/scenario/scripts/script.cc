@@ -125,7 +125,8 @@ std::shared_ptr<const SubmitRecord> Script::submit_batch(ReplicaId replica, cons
       record->pending = update.pending;
     }
   };
-  get_cluster().submit_batch(replica, batch, callback, may_forward);
+  get_cluster().submit_batch(replica, batch, callback, may_forward, /*lookup_index=*/{},
+                             record->is_cancelled);
   return record;
 }
 

@@ -32,7 +32,9 @@ constexpr ReplicaSet make_set(std::initializer_list<ReplicaId> replicas) {
 struct SubmitRecord {
   std::vector<PendingRun> pending;
   std::optional<SubmitUpdate> final_update;
+  std::shared_ptr<std::atomic<bool>> is_cancelled = std::make_shared<std::atomic<bool>>();
 
+  void cancel_request() const { *is_cancelled = true; }
   bool has_receipts() const { return final_update && !final_update->receipts.empty(); }
 };
 
