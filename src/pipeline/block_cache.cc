@@ -1,7 +1,5 @@
 #include "pipeline/block_cache.h"
 
-#include "receipt/batch_signatures.h"
-
 namespace lemark {
 namespace {
 
@@ -15,11 +13,11 @@ constexpr size_t overhead_bytes = 512;
 // In election timeouts.
 constexpr int block_lifetime = 2;
 
-SharedBlock verify_block(std::string_view origin, const SharedBytes& compressed) {
+SharedBlock verify_block(SignatureCache& signatures, const SharedBytes& compressed) {
   std::vector<SharedBatch> batches = decompress_block(compressed.get_view());
   if (batches.size() > max_group_batch_count)
     throw_error(ErrorCode::invalid_argument, "the block has {} batches", batches.size());
-  verify_batch_signatures(origin, batches);
+  signatures.verify_signatures(batches);
   return make_verified_block(compressed, std::move(batches));
 }
 
@@ -75,7 +73,7 @@ void BlockCache::start_verifications(Route& route) {
   while (route.started_count < std::min(queue.size(), max_started_count)) {
     ReceivedBlock& received = queue[route.started_count++];
     runtime_.submit_job(JobQueue::pool, [this, &route, &received]() -> Completion {
-      auto result = capture_error([&] { return verify_block(runtime_.get_origin(), received.compressed); });
+      auto result = capture_error([&] { return verify_block(signatures_, received.compressed); });
       return [this, &route, &received, result = std::move(result)] {
         if (const auto* error = std::get_if<Error>(&result)) {
           route.resume_time = runtime_.get_time() + runtime_.options.election_timeout;

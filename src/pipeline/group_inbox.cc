@@ -1,7 +1,5 @@
 #include "pipeline/group_inbox.h"
 
-#include "receipt/batch_signatures.h"
-
 namespace lemark {
 namespace {
 
@@ -15,7 +13,8 @@ constexpr size_t max_started_group_count = 8;
 constexpr Duration skipped_allowance_interval = std::chrono::seconds(32);
 constexpr Duration max_skipped_burst_duration = std::chrono::seconds(3);
 
-QueuedGroup verify_group(const Configuration& configuration, ReplicaId sender, const BatchGroup& message) {
+QueuedGroup verify_group(const Configuration& configuration, SignatureCache& signatures, ReplicaId sender,
+                         const BatchGroup& message) {
   QueuedGroup group{sender, decompress_block(message.tail.get_view()), message.lookup_indexes};
   for (const SharedBatch& batch : group.batches) group.byte_count += batch->encoded.size();
   if (group.batches.empty() || group.batches.size() != group.lookup_indexes.size() ||
@@ -31,7 +30,7 @@ QueuedGroup verify_group(const Configuration& configuration, ReplicaId sender, c
   for (auto offset = std::ssize(group.batches) - 1; offset >= 0; --offset) {
     if (!is_batch_authorized(configuration, *group.batches[offset])) group.remove_batch(offset);
   }
-  verify_batch_signatures(configuration.origin, group.batches);
+  signatures.verify_signatures(group.batches);
   return group;
 }
 
@@ -78,11 +77,12 @@ bool GroupInbox::may_start_verification(ReplicaId origin, Stream& stream) {
 }
 
 void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
-  runtime_.submit_job(JobQueue::pool, [group, configuration = ledger_.get_configuration()]() -> Completion {
-    auto result =
-        capture_error([&] { return verify_group(*configuration, group->cause.sender, group->message); });
-    return [group, result = std::move(result)]() mutable { group->verified = std::move(result); };
-  });
+  runtime_.submit_job(
+      JobQueue::pool, [this, group, configuration = ledger_.get_configuration()]() -> Completion {
+        auto result = capture_error(
+            [&] { return verify_group(*configuration, signatures_, group->cause.sender, group->message); });
+        return [group, result = std::move(result)]() mutable { group->verified = std::move(result); };
+      });
 }
 
 void GroupInbox::queue_batches(Stream& stream, ReceivedGroup& group) {

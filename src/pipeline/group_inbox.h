@@ -4,6 +4,7 @@
 #include <map>
 
 #include "pipeline/proposer.h"
+#include "pipeline/signature_cache.h"
 #include "protocol/leadership.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
@@ -59,6 +60,7 @@ class GroupInbox : public Component {
   Leadership& leadership_;
   Proposer& proposer_;
 
+  SignatureCache signatures_{runtime_.get_origin(), SignatureCache::copy_slot_count};
   std::map<ReplicaId, Stream> streams_;
 };
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "pipeline/signature_cache.h"
 #include "server/read_scheduler.h"
 #include "server/replica_host.h"
-#include "server/signature_cache.h"
 
 namespace lemark {
 
@@ -15,7 +15,7 @@ struct ServiceContext {
   // Verifies large batches and builds large responses, shared fairly between callers.
   WorkerPool& workers;
   SubmitCredits submit_credits{config.limits.max_submit_bytes};
-  SignatureCache signature_cache{config.replica.genesis.origin};
+  SignatureCache signature_cache{config.replica.genesis.origin, SignatureCache::retry_slot_count};
   std::atomic<bool> is_draining = false;
   // Batches and reads that were accepted and are not yet answered.
   std::atomic<size_t> active_request_count = 0;

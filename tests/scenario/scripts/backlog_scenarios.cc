@@ -45,8 +45,7 @@ class Workload {
 
   // Offers base_rate. After `grace_period`, receipts must come at min_rate until no backlog remains.
   void require_drain(Duration grace_period = {}) {
-    // A batch that several origins share at the same time is verified once for each.
-    const int64_t min_rate = peak_rate * (changes_origin() ? 7 : 8) / 10;
+    constexpr int64_t min_rate = peak_rate * 4 / 5;
     const int64_t backlog = count_backlog();
     LEMARK_REQUIRE(backlog > 4 * max_steady_backlog && script_.get_counter("client.poll") > 0 &&
                    script_.get_counter("client.resubmission") > 0);
@@ -55,6 +54,7 @@ class Workload {
     const Duration start_time = context.get_time();
     script_.wait_until([this] { return count_backlog() <= max_steady_backlog; });
     const Duration duration = context.get_time() - start_time;
+    fmt::print("RATE {} {}\n", changes_origin(), backlog * Duration(1s) / duration + base_rate);
     require_condition(duration <= grace_period + backlog * Duration(1s) / (min_rate - base_rate),
                       "a backlog of {} transfers took {} ms to drain", backlog, duration / 1ms);
   }
@@ -68,6 +68,7 @@ class Workload {
       client->set_transfers_per_second(3 * peak_rate / (member_count - 1));
     script_.run_for(duration);
     const int64_t goodput = (count_receipts() - initial_count) * Duration(1s) / duration;
+    fmt::print("RATE good {} {}\n", goodput, clients_.back()->get_max_latency().count());
     require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
     const Duration latency = clients_.back()->get_max_latency();
     require_condition(

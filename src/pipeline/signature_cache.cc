@@ -1,4 +1,4 @@
-#include "server/signature_cache.h"
+#include "pipeline/signature_cache.h"
 
 #include <cstring>
 
@@ -31,6 +31,12 @@ std::vector<std::optional<Error>> SignatureCache::find_signature_errors(
     errors[missing_indexes[index]] = std::move(missing_errors[index]);
   }
   return errors;
+}
+
+void SignatureCache::verify_signatures(std::span<const SharedBatch> batches) {
+  for (const std::optional<Error>& error : find_signature_errors(batches)) {
+    if (error) throw Error(*error);
+  }
 }
 
 }  // namespace lemark

@@ -11,10 +11,16 @@ namespace lemark {
 // whether a key is authorised. Thread-safe.
 class SignatureCache {
  public:
-  explicit SignatureCache(std::string origin) : origin_(std::move(origin)) {}
+  // Enough for the copies of a batch that several origins send at about the same time.
+  static constexpr size_t copy_slot_count = 4096;
+  static constexpr size_t retry_slot_count = size_t{1} << 17;
+
+  SignatureCache(std::string_view origin, size_t slot_count) : origin_(origin), commitments_(slot_count) {}
 
   // As find_batch_signature_errors.
   std::vector<std::optional<Error>> find_signature_errors(std::span<const SharedBatch> batches);
+  // Throws one of those errors.
+  void verify_signatures(std::span<const SharedBatch> batches);
   uint64_t get_hit_count() const { return hit_count_; }
 
  private:
@@ -22,7 +28,7 @@ class SignatureCache {
 
   const std::string origin_;
   std::mutex mutex_;
-  std::vector<Digest> commitments_ = std::vector<Digest>(size_t{1} << 17);  // Direct-mapped.
+  std::vector<Digest> commitments_;  // Direct-mapped.
   std::atomic<uint64_t> hit_count_ = 0;
 };
 
