@@ -59,13 +59,14 @@ class Workload {
                       "a backlog of {} transfers took {} ms to drain", backlog, duration / 1ms);
   }
 
-  // The last member keeps its rate, which is within its share.
+  // The last member uses half of its share of its origin.
   void require_service_under_overload() {
-    constexpr Duration duration = 3s;
+    constexpr Duration duration = 2s;
     const Term term = script_.get_status(0).term;
     const int64_t initial_count = count_receipts();
     for (const auto& client : std::span(clients_).first(member_count - 1))
       client->set_transfers_per_second(3 * peak_rate / (member_count - 1));
+    clients_.back()->set_transfers_per_second(peak_rate / replica_count / member_count / 2);
     script_.run_for(duration);
     const int64_t goodput = (count_receipts() - initial_count) * Duration(1s) / duration;
     fmt::print("RATE good {} {}\n", goodput, clients_.back()->get_max_latency().count());
