@@ -73,7 +73,8 @@ void BlockCache::start_verifications(Route& route) {
   while (route.started_count < std::min(queue.size(), max_started_count)) {
     ReceivedBlock& received = queue[route.started_count++];
     runtime_.submit_job(JobQueue::pool, [this, &route, &received]() -> Completion {
-      auto result = capture_error([&] { return verify_block(signatures_, received.compressed); });
+      auto result =
+          capture_error([&] { return verify_block(runtime_.batch_signatures, received.compressed); });
       return [this, &route, &received, result = std::move(result)] {
         if (const auto* error = std::get_if<Error>(&result)) {
           route.resume_time = runtime_.get_time() + runtime_.options.election_timeout;

@@ -3,7 +3,6 @@
 #include <deque>
 #include <map>
 
-#include "pipeline/signature_cache.h"
 #include "protocol/local_conditions.h"
 #include "protocol/messenger.h"
 
@@ -76,7 +75,6 @@ class BlockCache : public Component {
 
   const LocalConditions& conditions_;
   Messenger& messenger_;
-  SignatureCache signatures_{runtime_.get_origin(), SignatureCache::copy_slot_count};
   std::array<std::map<ReplicaId, Route>, max_replica_count> routes_;  // By origin and sender.
   std::map<Digest, CachedBlock> blocks_;
   // With their expiry times. No frame would take them, so they would fill a slow origin's quota.

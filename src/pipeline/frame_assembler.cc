@@ -52,6 +52,8 @@ void FrameAssembler::fill_slots(IncompleteFrame& frame) {
           now - block_cache_.get_last_use_time(reference.origin) > runtime_.options.election_timeout / 2;
       messenger_.send_message(frame.cause.sender, BlockRequest{message.subscription_id, message.first_index,
                                                                reference.digest, is_origin_silent});
+    } else if (!slot.is_requested && &frame == &frames_.front()) {
+      frame_receiver_.observe_local_delay();
     }
   }
 }

@@ -61,6 +61,8 @@ class FrameReceiver : public Component {
   void enqueue_frame(const Cause& cause, SharedFrame frame, KnownBlocks known_blocks);
   // Notes that a frame of an earlier subscription has arrived from `sender`.
   void observe_stale_frame(ReplicaId sender);
+  // Notes that the next frame waits for this replica's own pool, which is no stall of its source.
+  void observe_local_delay() { subscription_.last_progress_time = runtime_.get_time(); }
   // True if received frames have waited to be appended for a while, without a break.
   bool is_backlogged() const;
 

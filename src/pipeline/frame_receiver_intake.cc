@@ -1,7 +1,6 @@
 // The frames of a subscription: queueing, verifying on the pool, resolving a divergence, and appending.
 
 #include "pipeline/frame_receiver.h"
-#include "receipt/batch_signatures.h"
 #include "replication/send_window.h"
 
 namespace lemark {
@@ -19,7 +18,7 @@ constexpr uint64_t uncommitted_limit_factor = 4;
 constexpr size_t signature_groups_per_thread = 4;
 
 // A known block counts only where a reader of the log finds a block with the same bounds.
-std::vector<SharedBatch> verify_unknown_blocks(std::string_view origin, const Frame& frame,
+std::vector<SharedBatch> verify_unknown_blocks(SignatureCache& signatures, const Frame& frame,
                                                const KnownBlocks& known) {
   size_t next_offset = 0;
   return read_blocks(frame.batches.get_view(), [&](ByteView block) {
@@ -28,20 +27,21 @@ std::vector<SharedBatch> verify_unknown_blocks(std::string_view origin, const Fr
       return *known.batches[next_offset++];
     }
     std::vector<SharedBatch> batches = decompress_block(block);
-    verify_batch_signatures(origin, batches);
+    signatures.verify_signatures(batches);
     return batches;
   });
 }
 
-FramePreparation prepare_frame(Environment& environment, std::string_view origin, const Frame& frame,
+FramePreparation prepare_frame(Environment& environment, SignatureCache& signatures, const Frame& frame,
                                const KnownBlocks& known, const PreparationBasis& basis) {
   const auto run_loop = [&](size_t count, const LoopBody& body) {
     environment.run_parallel_loop(count, count / signature_groups_per_thread, body);
   };
   FramePreparation preparation{.batches = known.references.empty()
-                                              ? verify_frame_batches(origin, frame, run_loop)
-                                              : verify_unknown_blocks(origin, frame, known),
+                                              ? decompress_batches(frame.batches)
+                                              : verify_unknown_blocks(signatures, frame, known),
                                .block_references = known.references};
+  if (known.references.empty()) signatures.verify_signatures(preparation.batches, run_loop);
   preparation.transfers = prepare_transfers(basis, preparation.batches);
   preparation.stated_leaves = hash_stated_leaves(frame, preparation.batches);
   return preparation;
@@ -134,7 +134,7 @@ void FrameReceiver::start_verification(const std::shared_ptr<IncomingFrame>& inc
                        basis = ledger_.get_preparation_basis()]() -> Completion {
                         if (!was_verified) {
                           incoming->preparation = capture_error([&] {
-                            return prepare_frame(runtime_.environment, runtime_.get_origin(),
+                            return prepare_frame(runtime_.environment, runtime_.batch_signatures,
                                                  *incoming->frame, incoming->known_blocks, basis);
                           });
                         }

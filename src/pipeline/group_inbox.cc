@@ -79,8 +79,9 @@ bool GroupInbox::may_start_verification(ReplicaId origin, Stream& stream) {
 void GroupInbox::start_verification(const std::shared_ptr<ReceivedGroup>& group) {
   runtime_.submit_job(
       JobQueue::pool, [this, group, configuration = ledger_.get_configuration()]() -> Completion {
-        auto result = capture_error(
-            [&] { return verify_group(*configuration, signatures_, group->cause.sender, group->message); });
+        auto result = capture_error([&] {
+          return verify_group(*configuration, runtime_.batch_signatures, group->cause.sender, group->message);
+        });
         return [group, result = std::move(result)]() mutable { group->verified = std::move(result); };
       });
 }

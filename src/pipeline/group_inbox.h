@@ -4,7 +4,6 @@
 #include <map>
 
 #include "pipeline/proposer.h"
-#include "pipeline/signature_cache.h"
 #include "protocol/leadership.h"
 #include "protocol/messenger.h"
 #include "runtime/runtime.h"
@@ -60,7 +59,6 @@ class GroupInbox : public Component {
   Leadership& leadership_;
   Proposer& proposer_;
 
-  SignatureCache signatures_{runtime_.get_origin(), SignatureCache::copy_slot_count};
   std::map<ReplicaId, Stream> streams_;
 };
 

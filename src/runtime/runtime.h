@@ -5,6 +5,7 @@
 #include "runtime/environment.h"
 #include "runtime/options.h"
 #include "runtime/running_clock.h"
+#include "runtime/signature_cache.h"
 
 namespace lemark {
 
@@ -63,6 +64,9 @@ class Runtime final : public TraceSink {
 
   const ReplicaOptions options;
   Environment& environment;
+  // For the batches from peers. Several origins can send one, and a lagging follower can receive it
+  // repeatedly.
+  SignatureCache batch_signatures{get_origin(), /*slot_count=*/size_t{1} << 15};
 
  private:
   friend class Component;

@@ -54,7 +54,6 @@ class Workload {
     const Duration start_time = context.get_time();
     script_.wait_until([this] { return count_backlog() <= max_steady_backlog; });
     const Duration duration = context.get_time() - start_time;
-    fmt::print("RATE {} {}\n", changes_origin(), backlog * Duration(1s) / duration + base_rate);
     require_condition(duration <= grace_period + backlog * Duration(1s) / (min_rate - base_rate),
                       "a backlog of {} transfers took {} ms to drain", backlog, duration / 1ms);
   }
@@ -69,7 +68,6 @@ class Workload {
     clients_.back()->set_transfers_per_second(peak_rate / replica_count / member_count / 2);
     script_.run_for(duration);
     const int64_t goodput = (count_receipts() - initial_count) * Duration(1s) / duration;
-    fmt::print("RATE good {} {}\n", goodput, clients_.back()->get_max_latency().count());
     require_condition(goodput >= peak_rate * 9 / 10, "the goodput is {} a second", goodput);
     const Duration latency = clients_.back()->get_max_latency();
     require_condition(

@@ -11,16 +11,13 @@ namespace lemark {
 // whether a key is authorised. Thread-safe.
 class SignatureCache {
  public:
-  // Enough for the copies of a batch that several origins send at about the same time.
-  static constexpr size_t copy_slot_count = 4096;
-  static constexpr size_t retry_slot_count = size_t{1} << 17;
-
   SignatureCache(std::string_view origin, size_t slot_count) : origin_(origin), commitments_(slot_count) {}
 
   // As find_batch_signature_errors.
   std::vector<std::optional<Error>> find_signature_errors(std::span<const SharedBatch> batches);
-  // Throws one of those errors.
-  void verify_signatures(std::span<const SharedBatch> batches);
+  // As verify_batch_signatures.
+  void verify_signatures(std::span<const SharedBatch> batches,
+                         const ParallelLoop& run_loop = run_serial_loop);
   uint64_t get_hit_count() const { return hit_count_; }
 
  private:

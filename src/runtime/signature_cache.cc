@@ -1,4 +1,4 @@
-#include "pipeline/signature_cache.h"
+#include "runtime/signature_cache.h"
 
 #include <cstring>
 
@@ -33,10 +33,17 @@ std::vector<std::optional<Error>> SignatureCache::find_signature_errors(
   return errors;
 }
 
-void SignatureCache::verify_signatures(std::span<const SharedBatch> batches) {
-  for (const std::optional<Error>& error : find_signature_errors(batches)) {
-    if (error) throw Error(*error);
+void SignatureCache::verify_signatures(std::span<const SharedBatch> batches, const ParallelLoop& run_loop) {
+  std::vector<SharedBatch> missing_batches;
+  for (const SharedBatch& batch : batches) __builtin_prefetch(&get_slot(*batch));
+  std::unique_lock lock(mutex_);
+  for (const SharedBatch& batch : batches) {
+    if (get_slot(*batch) != batch->signature_commitment) missing_batches.push_back(batch);
   }
+  lock.unlock();
+  verify_batch_signatures(origin_, missing_batches, run_loop);
+  lock.lock();
+  for (const SharedBatch& batch : missing_batches) get_slot(*batch) = batch->signature_commitment;
 }
 
 }  // namespace lemark
