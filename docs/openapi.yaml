@@ -216,7 +216,7 @@ components:
           type: string
           format: date-time
           description: >-
-            Defaults to the time of the reference's latest use, which costs a lookup, or else to now. Required if that
+            Defaults to the time of the reference's latest use, or else to now. Required if that
             use precedes the duplicate window
         debtor_account: {type: string, description: Defaults to the settlement account}
         creditor_account: {type: string, examples: [bank02]}

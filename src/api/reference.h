@@ -19,6 +19,12 @@ inline bool is_uuid(std::string_view text) {
   });
 }
 
+// True if normalize_reference certainly returns `text`. It is exact for printable ASCII.
+inline bool is_normalized_reference(std::string_view text) {
+  return !text.empty() && absl::ascii_isgraph(text.front()) && absl::ascii_isgraph(text.back()) &&
+         !(std::ranges::any_of(text, absl::ascii_isupper) && is_uuid(text));
+}
+
 // Returns the spelling under which a new transfer is stored: without surrounding white space or zero-width
 // characters, and in lower case if it is a UUID.
 inline std::string normalize_reference(std::string_view text) {
@@ -28,6 +34,7 @@ inline std::string normalize_reference(std::string_view text) {
        "\u1680", "\u2000", "\u2001", "\u2002", "\u2003", "\u2004", "\u2005", "\u2006",
        "\u2007", "\u2008", "\u2009", "\u200a", "\u2028", "\u2029", "\u202f", "\u205f",
        "\u3000", "\u200b", "\u200c", "\u200d", "\u200e", "\u200f", "\u2060", "\ufeff"});
+  if (is_normalized_reference(text)) return std::string(text);
   while (!text.empty() && !(absl::ascii_isgraph(text.front()) && absl::ascii_isgraph(text.back()))) {
     const size_t previous_size = text.size();
     for (const std::string_view blank : blanks) {

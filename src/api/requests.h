@@ -50,6 +50,19 @@ struct ReceiptRun {
   }
 };
 
+// What the origin confirms about a transfer's normalised reference before it orders the batch.
+enum class ReferenceCheck : uint8_t {
+  none,
+  spellings,  // The duplicate window has no other spelling of it.
+  any_age,    // The member has never used any spelling of it, except for exactly this transfer.
+};
+
+// A transfer whose ReferenceCheck the origin cannot confirm.
+struct UsedReference {
+  uint32_t offset = 0;
+  std::string spelling;  // Empty for the transfer's own.
+};
+
 // A batch gets at most one update with `pending`, and then one with is_final. After that, a transfer
 // with neither a receipt nor an `expired` answer is unresolved, and `error` says why.
 struct SubmitUpdate {
@@ -61,6 +74,7 @@ struct SubmitUpdate {
   bool is_final = false;
   // The batch was refused, because a reference may have been used after the request's lookup_index.
   bool is_lookup_stale = false;
+  std::vector<UsedReference> used_references;  // The batch was refused because of these.
 };
 using SubmitCallback = std::function<void(SubmitUpdate)>;
 

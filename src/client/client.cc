@@ -71,9 +71,11 @@ TransferAnswer Client::submit_by_reference(TransferRequest transfer) {
       [&](auto callback) { submit_by_reference_async(std::move(transfer), std::move(callback)); });
 }
 
-void Client::submit_unused_reference_async(const TransferRequest& transfer, LogIndex lookup_index,
+void Client::submit_unused_reference_async(const TransferRequest& transfer,
+                                           std::optional<LogIndex> lookup_index,
                                            Callback<TransferAnswer> callback) {
-  submitter_->submit_transfer(transfer, std::move(callback), lookup_index);
+  submitter_->submit_transfer(transfer, std::move(callback),
+                              SendCondition::require_unused_reference(lookup_index));
 }
 
 std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<TransferRequest>& transfers) {

@@ -35,8 +35,8 @@ class Client {
   // Transfers are sent in the order of the calls, but a retry can reorder them. Fails at once with
   // `invalid_argument`, or with `overloaded` above max_queue_bytes. After a timeout (`unavailable`)
   // the outcome is unknown: submit the same transfer again, or query its reference.
-  // A UUID, or a reference that normalize_reference changes, is looked up first. A UUID executes once at any
-  // age, whatever its created_at.
+  // A UUID executes once at any age, whatever its created_at. A reference that normalize_reference changes is
+  // looked up first.
   void submit_transfer_async(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_transfer(const TransferRequest& transfer);
   // The same for a caller that has no created_at: `transfer` gets that of its reference's first use, or the
@@ -44,9 +44,9 @@ class Client {
   // If that use precedes the duplicate window, the call fails with `invalid_argument`, and names it.
   void submit_by_reference_async(TransferRequest transfer, Callback<TransferAnswer> callback);
   TransferAnswer submit_by_reference(TransferRequest transfer);
-  // Submits `transfer` as it is, after a status query with the commit_index `lookup_index` has found its
-  // reference unused. If another attempt may have used it since, the answer is `unknown`: query it again.
-  void submit_unused_reference_async(const TransferRequest& transfer, LogIndex lookup_index,
+  // Submits `transfer` as it is, unless its reference may have been used: at any age or, if a status query
+  // has found it unused, after that answer's commit_index `lookup_index`. The answer is then `unknown`.
+  void submit_unused_reference_async(const TransferRequest& transfer, std::optional<LogIndex> lookup_index,
                                      Callback<TransferAnswer> callback);
   // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
   std::vector<Result<TransferAnswer>> submit_transfers(const std::vector<TransferRequest>& transfers);

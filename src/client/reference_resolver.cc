@@ -61,45 +61,58 @@ void ReferenceResolver::find_original(std::string reference, Callback<TransferAn
 }
 
 void ReferenceResolver::submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback) {
-  if (send_order_.is_empty() && !is_uuid(transfer.reference) &&
-      normalize_reference(transfer.reference) == transfer.reference) {
-    return submitter_.submit_transfer(transfer, std::move(callback));
-  }
+  if (send_order_.is_empty() && is_normalized_reference(transfer.reference))
+    return send_first_attempt(transfer, std::move(callback));
   try {
     validate_normalized_transfer(transfer.get_view());
   } catch (const Error& error) {
     return callback(error);
   }
+  create_ordered_call(transfer, std::move(callback), 0);
+}
+
+void ReferenceResolver::send_first_attempt(const TransferRequest& transfer,
+                                           Callback<TransferAnswer> callback) {
+  submitter_.submit_transfer(transfer, [this, callback = std::move(callback)](Result<TransferAnswer> result) {
+    const auto* answer = std::get_if<TransferAnswer>(&result);
+    if (answer == nullptr || !answer->unsent_transfer) return callback(std::move(result));
+    create_ordered_call(*answer->unsent_transfer, callback, 1);
+  });
+}
+
+void ReferenceResolver::create_ordered_call(const TransferRequest& transfer,
+                                            Callback<TransferAnswer> callback, size_t attempt_count) {
   const ClientOptions& options = connections_.get_options();
   const size_t byte_count = estimate_transfer_bytes(transfer.get_view());
   if (waiting_bytes_ + byte_count > options.max_queue_bytes) {
-    return callback(Error(ErrorCode::overloaded,
+    // Only a transfer that was never sent is certain not to execute.
+    return callback(Error(attempt_count == 0 ? ErrorCode::overloaded : ErrorCode::unavailable,
                           fmt::format("the transfers that wait for a lookup exceed max_queue_bytes {}",
                                       options.max_queue_bytes)));
   }
   start_ordered_call(std::make_shared<OrderedCall>(
-      OrderedCall{transfer, std::move(callback), Clock::now() + options.timeout, byte_count}));
+      OrderedCall{transfer, std::move(callback), Clock::now() + options.timeout, byte_count, attempt_count}));
 }
 
 void ReferenceResolver::start_ordered_call(const SharedOrderedCall& call) {
   waiting_bytes_ += call->byte_count;
-  call->slot = send_order_.reserve_slot();
+  call->slot = get_send_order(*call).reserve_slot();
   // Filling a slot can run the callbacks of other calls, which must not happen inside this one.
   connections_.get_executor().post_task([this, call] { look_up_ordered_call(call); });
 }
 
 void ReferenceResolver::look_up_ordered_call(const SharedOrderedCall& call) {
   auto handle_lookup = [this, call](Result<TransferAnswer> result) {
-    send_order_.fill_slot(call->slot,
-                          [this, call, result = std::move(result)] { send_ordered_call(call, result); });
+    get_send_order(*call).fill_slot(
+        call->slot, [this, call, result = std::move(result)] { send_ordered_call(call, result); });
   };
   const std::string& spelling = call->transfer.reference;
   const std::string reference = normalize_reference(spelling);
   // The ledger refuses the transfer if the reference was used after the lookup's commit_index. That check
   // covers no other spelling.
-  if (is_uuid(reference))
+  if (is_uuid(reference) && call->attempt_count > 0)
     return find_original(spelling, std::move(handle_lookup),
-                         std::exchange(call->is_first_lookup, false) && reference == spelling);
+                         call->attempt_count == 1 && reference == spelling);
   if (reference == spelling || !is_storable(spelling)) return handle_lookup(TransferAnswer{});
   reader_.read_status({.key = ReferenceKey{connections_.get_name(), spelling}, .include_receipt = true},
                       {.wait_while_pending = true}, std::move(handle_lookup));
@@ -112,21 +125,23 @@ void ReferenceResolver::send_ordered_call(const SharedOrderedCall& call,
   const auto& answer = std::get<TransferAnswer>(lookup_result);
   if (answer.receipt) return submit_used_reference(*call, *answer.receipt);
   call->transfer.reference = normalize_reference(call->transfer.reference);
+  if (call->attempt_count == 0) return send_first_attempt(call->transfer, std::move(call->callback));
   if (is_uuid(call->transfer.reference)) return submit_unused_uuid(call, answer.commit_index);
-  submitter_.submit_transfer(call->transfer, std::move(call->callback));
+  submitter_.submit_transfer(call->transfer, std::move(call->callback), SendCondition{});
 }
 
 // If a concurrent call uses the reference first, the next lookup finds its transfer.
 void ReferenceResolver::submit_unused_uuid(const SharedOrderedCall& call, LogIndex lookup_index) {
   auto handle_result = [this, call](Result<TransferAnswer> result) {
     const auto* answer = std::get_if<TransferAnswer>(&result);
-    if (answer == nullptr || (answer->status != TransferStatus::unknown && !is_rejected_as_duplicate(result)))
-      return call->callback(std::move(result));
+    if (answer == nullptr || !answer->unsent_transfer) return call->callback(std::move(result));
+    ++call->attempt_count;
     if (Clock::now() < call->deadline) return start_ordered_call(call);
     call->callback(
         create_timeout_error(connections_.get_options().timeout, "the lookup of its reference was outdated"));
   };
-  submitter_.submit_transfer(call->transfer, std::move(handle_result), lookup_index);
+  submitter_.submit_transfer(call->transfer, std::move(handle_result),
+                             SendCondition::require_unused_reference(lookup_index));
 }
 
 void ReferenceResolver::submit_used_reference(OrderedCall& call, const Receipt& original) {
@@ -148,7 +163,7 @@ void ReferenceResolver::submit_used_reference(OrderedCall& call, const Receipt& 
     }
   }
   transfer.reference = fields.reference;
-  submitter_.submit_transfer(transfer, std::move(call.callback));
+  submitter_.submit_transfer(transfer, std::move(call.callback), SendCondition{});
 }
 
 void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback) {
@@ -157,8 +172,10 @@ void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<T
   } catch (const Error& error) {
     return callback(error);
   }
-  start_lookup(std::make_shared<Call>(
-      Call{std::move(transfer), std::move(callback), Clock::now() + connections_.get_options().timeout}));
+  const auto call = std::make_shared<Call>(Call{std::move(transfer), std::move(callback),
+                                                Clock::now() + connections_.get_options().timeout,
+                                                get_current_timestamp()});
+  is_normalized_reference(call->transfer.reference) ? submit_as_new(call, std::nullopt) : start_lookup(call);
 }
 
 void ReferenceResolver::start_lookup(const SharedCall& call) {
@@ -166,7 +183,8 @@ void ReferenceResolver::start_lookup(const SharedCall& call) {
     if (const auto* error = std::get_if<Error>(&result)) return call->callback(*error);
     const auto& answer = std::get<TransferAnswer>(result);
     if (answer.receipt) return submit_as_retry(call, *answer.receipt);
-    if (std::exchange(call->was_unused, true) && Clock::now() >= call->deadline) {
+    if (call->is_first_attempt) return submit_as_new(call, std::nullopt);
+    if (Clock::now() >= call->deadline) {
       return call->callback(create_timeout_error(connections_.get_options().timeout,
                                                  "the transfer reached the leader too late to execute"));
     }
@@ -174,32 +192,34 @@ void ReferenceResolver::start_lookup(const SharedCall& call) {
   });
 }
 
-// A concurrent call can use the reference first, with another time. This attempt then gets AM05, `unknown` or
-// `expired`, none of which is the answer to the call.
-void ReferenceResolver::submit_as_new(const SharedCall& call, LogIndex lookup_index) {
-  TransferRequest transfer = call->transfer;
+// Another call can have used the reference with another time, so `expired` is no answer to this one.
+void ReferenceResolver::submit_as_new(const SharedCall& call, std::optional<LogIndex> lookup_index) {
+  call->is_first_attempt = false;
+  TransferRequest& transfer = call->transfer;
   transfer.reference = normalize_reference(transfer.reference);
   transfer.created_at = get_current_timestamp();
   auto handle_result = [this, call](Result<TransferAnswer> result) {
     const auto* answer = std::get_if<TransferAnswer>(&result);
-    if (answer == nullptr || (answer->receipt && !is_rejected_as_duplicate(result)) ||
+    if (answer == nullptr || answer->receipt ||
         (answer->status == TransferStatus::expired && std::exchange(call->has_expired, true))) {
       return call->callback(std::move(result));
     }
+    if (answer->unsent_transfer) call->transfer.reference = answer->unsent_transfer->reference;
     start_lookup(call);
   };
-  submitter_.submit_transfer(transfer, std::move(handle_result), lookup_index);
+  submitter_.submit_transfer(transfer, std::move(handle_result),
+                             SendCondition::require_unused_reference(lookup_index));
 }
 
 void ReferenceResolver::submit_as_retry(const SharedCall& call, const Receipt& original) {
   const TransferFields fields = original.get_transfer().fields;
   const std::chrono::seconds window(connections_.get_context().get_configuration()->duplicate_window_seconds);
   // The caller may as well mean a new payment, such as the next month's rent.
-  if (!call->was_unused && fields.created_at + Duration(window).count() < get_current_timestamp())
+  if (fields.created_at + Duration(window).count() < call->start_time)
     return call->callback(create_reused_reference_error(original.get_leaf()));
   call->transfer.reference = fields.reference;
   call->transfer.created_at = fields.created_at;
-  submitter_.submit_transfer(call->transfer, std::move(call->callback));
+  submitter_.submit_transfer(call->transfer, std::move(call->callback), SendCondition{});
 }
 
 }  // namespace lemark

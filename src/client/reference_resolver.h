@@ -10,6 +10,8 @@ namespace lemark {
 //
 // New transfers are stored under normalize_reference. Replicas accept any spelling, so a transfer that is
 // stored under exactly the caller's spelling takes precedence. A UUID names one payment at any age.
+//
+// A first attempt lets the origin check the reference. Only if that finds a possible use is it looked up.
 class ReferenceResolver {
  public:
   ReferenceResolver(Connections& connections, Reader& reader, Submitter& submitter)
@@ -28,7 +30,8 @@ class ReferenceResolver {
     TransferRequest transfer;
     Callback<TransferAnswer> callback;
     TimePoint deadline;
-    bool was_unused = false;   // A lookup of this call has found no use of the reference.
+    Timestamp start_time = 0;
+    bool is_first_attempt = true;
     bool has_expired = false;  // If a second attempt expires too, the clock is wrong.
   };
   using SharedCall = std::shared_ptr<Call>;
@@ -39,24 +42,31 @@ class ReferenceResolver {
     Callback<TransferAnswer> callback;
     TimePoint deadline;
     size_t byte_count = 0;
+    size_t attempt_count = 0;
     SendOrder::Slot slot = nullptr;
-    bool is_first_lookup = true;
   };
   using SharedOrderedCall = std::shared_ptr<OrderedCall>;
 
+  void send_first_attempt(const TransferRequest& transfer, Callback<TransferAnswer> callback);
+  void create_ordered_call(const TransferRequest& transfer, Callback<TransferAnswer> callback,
+                           size_t attempt_count);
+  SendOrder& get_send_order(const OrderedCall& call) {
+    return call.attempt_count == 0 ? send_order_ : retry_order_;
+  }
   void start_ordered_call(const SharedOrderedCall& call);
   void look_up_ordered_call(const SharedOrderedCall& call);
   void send_ordered_call(const SharedOrderedCall& call, const Result<TransferAnswer>& lookup_result);
   void submit_unused_uuid(const SharedOrderedCall& call, LogIndex lookup_index);
   void submit_used_reference(OrderedCall& call, const Receipt& original);
   void start_lookup(const SharedCall& call);
-  void submit_as_new(const SharedCall& call, LogIndex lookup_index);
+  void submit_as_new(const SharedCall& call, std::optional<LogIndex> lookup_index);
   void submit_as_retry(const SharedCall& call, const Receipt& original);
 
   Connections& connections_;
   Reader& reader_;
   Submitter& submitter_;
   SendOrder send_order_;
+  SendOrder retry_order_;  // These lookups can wait for an archive, so no new transfer waits for them.
   std::atomic<size_t> waiting_bytes_ = 0;
 };
 

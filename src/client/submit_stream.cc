@@ -70,10 +70,13 @@ void SubmitStream::write_message() {
   for (int count = 0;
        count < max_submit_group_count && byte_count < submit_group_bytes && !write_queue_.empty();
        ++count, write_queue_.pop_front()) {
-    const auto& [request_id, batch, lookup_index, deadline, may_forward] = write_queue_.front();
+    const auto& [request_id, batch, lookup_index, deadline, may_forward, reference_checks] =
+        write_queue_.front();
     v1::SubmitRequest& request = count == 0 ? message : *message.add_further_requests();
     request.set_request_id(request_id);
     if (lookup_index) request.set_lookup_index(*lookup_index);
+    for (const ReferenceCheck check : reference_checks)
+      request.add_reference_checks(static_cast<v1::SubmitRequest::ReferenceCheck>(check));
     request.set_compact_receipts(true);
     request.set_forward(may_forward);
     if (deadline)

@@ -15,6 +15,7 @@ class SubmitStream final : public StreamCall<v1::SubmitResponse> {
     std::optional<LogIndex> lookup_index;
     std::optional<TimePoint> deadline;
     bool may_forward = false;
+    std::vector<ReferenceCheck> reference_checks;
   };
   struct Handlers {
     std::function<void(const v1::SubmitResponse&)> on_response;

@@ -1,5 +1,6 @@
 #include "client/submitter.h"
 
+#include "api/reference.h"
 #include "rpc/compact_receipts.h"
 
 namespace lemark {
@@ -22,6 +23,13 @@ Transfer to_transfer(const BatchItem& item) {
   const TransferFields& fields = item.fields;
   return {fields.operation,        fields.reference,    fields.created_at, fields.debtor_account,
           fields.creditor_account, fields.amount_minor, fields.currency,   item.payload};
+}
+
+// Ignores a `spelling` that is not one of the transfer's reference.
+TransferAnswer create_unsent_answer(const BatchItem& item, std::string_view spelling = {}) {
+  TransferRequest transfer = TransferRequest::from_view(to_transfer(item));
+  if (normalize_reference(spelling) == transfer.reference) transfer.reference = spelling;
+  return {.unsent_transfer = std::make_shared<TransferRequest>(std::move(transfer))};
 }
 
 void check_offsets(uint64_t first_offset, uint64_t count, size_t batch_size) {
@@ -76,28 +84,31 @@ Submitter::Submitter(Connections& connections, Reader& reader)
       queue_(connections.get_name(), options_),
       merger_(options_.max_queue_bytes,
               [this](const TransferRequest& request, Callback<TransferAnswer> callback, TimePoint deadline) {
-                enqueue_transfer(request, std::move(callback), deadline, {});
+                enqueue_transfer(
+                    request, std::move(callback), deadline,
+                    {is_uuid(request.reference) ? ReferenceCheck::any_age : ReferenceCheck::spellings});
               }),
       stream_(connections, {.on_ready = [this] { resend_batches(); },
                             .on_update = std::bind_front(&Submitter::handle_update, this),
                             .on_failure = [this](const Error& error) { handle_stream_failure(error); }}) {}
 
+void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback) {
+  merger_.submit_transfer(request, std::move(callback), Clock::now() + options_.timeout);
+}
+
 void Submitter::submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
-                                std::optional<LogIndex> lookup_index) {
+                                SendCondition condition) {
+  enqueue_transfer(request, std::move(callback), Clock::now() + options_.timeout, condition);
+}
+
+void Submitter::enqueue_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
+                                 TimePoint deadline, SendCondition condition) {
   try {
     validate_transfer(request.get_view());
   } catch (const Error& error) {
     return callback(error);
   }
-  const TimePoint deadline = Clock::now() + options_.timeout;
-  if (lookup_index) return enqueue_transfer(request, std::move(callback), deadline, lookup_index);
-  merger_.submit_transfer(request, std::move(callback), deadline);
-}
-
-void Submitter::enqueue_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
-                                 TimePoint deadline, std::optional<LogIndex> lookup_index) {
-  const Result<bool> needs_wakeup =
-      queue_.push_transfer(request.get_view(), callback, deadline, lookup_index);
+  const Result<bool> needs_wakeup = queue_.push_transfer(request.get_view(), callback, deadline, condition);
   if (const auto* error = std::get_if<Error>(&needs_wakeup)) return callback(*error);
   if (std::get<bool>(needs_wakeup)) connections_.get_executor().post_task([this] { advance_state(); });
 }
@@ -168,8 +179,8 @@ void Submitter::drop_late_batches(TimePoint now) {
 
 void Submitter::check_deadlines(TimePoint now) {
   fail_overdue_batches(now);
-  for (auto position = batches_.begin(); position != batches_.end() && stream_.accepts_batches();
-       ++position) {
+  for (auto next = batches_.begin(); next != batches_.end() && stream_.accepts_batches();) {
+    const auto position = next++;
     if (now >= position->second.retry_time.value_or(TimePoint::max())) send_batch(position);
   }
 }
@@ -199,7 +210,7 @@ void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
                            .sign_batch(connections_.get_context().get_configuration()->origin,
                                        connections_.get_key(), batch.format_version);
   batch.callbacks = std::move(queued.callbacks);
-  batch.condition = std::move(queued.condition);
+  batch.conditions = std::move(queued.conditions);
   batch.deadline = queued.deadline;
   batch.byte_count = queued.byte_count;
   in_flight_bytes_ += batch.byte_count;
@@ -207,22 +218,33 @@ void Submitter::sign_queued_batch(Batch& batch, QueuedBatch queued) {
 
 void Submitter::send_batch(BatchMap::iterator position) {
   Batch& batch = position->second;
-  if (batch.format_version != stream_.get_format_version() && has_unanswered_transfer(batch.callbacks)) {
-    sign_unanswered_transfers(batch);
+  bool has_changed = batch.format_version != stream_.get_format_version();
+  // A replica of the initial format version ignores the checks.
+  for (size_t offset = 0; !stream_.has_origins() && offset < batch.conditions.size(); ++offset) {
+    if (batch.conditions[offset].check != ReferenceCheck::any_age) continue;
+    return_transfer(batch, offset);
+    has_changed = true;
   }
+  if (has_changed && !has_unanswered_transfer(batch.callbacks)) return erase_batch(position);
+  if (has_changed) sign_unanswered_transfers(batch);
   batch.attempt_commitments.push_back(batch.signed_batch->signature_commitment);
   batch.retry_time.reset();
   batch.send_time = Clock::now();
   window_.record_request(position->first, batch.send_time);
-  stream_.send_batch({position->first, batch.signed_batch, batch.condition.lookup_index, batch.deadline});
+  SubmitStream::Request request{position->first, batch.signed_batch, std::nullopt, batch.deadline};
+  request.reference_checks.reserve(batch.conditions.size());
+  for (const auto& [check, lookup_index] : batch.conditions) {
+    request.reference_checks.push_back(check);
+    if (lookup_index)
+      request.lookup_index = std::min(request.lookup_index.value_or(*lookup_index), *lookup_index);
+  }
+  stream_.send_batch(std::move(request));
 }
 
 void Submitter::resend_batches() {
   window_.clear_requests();
   fail_overdue_batches(Clock::now());
-  for (auto position = batches_.begin(); position != batches_.end(); ++position) {
-    send_batch(position);
-  }
+  for (auto next = batches_.begin(); next != batches_.end();) send_batch(next++);
   schedule_wakeup({});
 }
 
@@ -252,10 +274,7 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
   for (ReceiptRun& run : update.receipts) deliver_receipts(batch, std::move(run));
   for (const uint32_t offset : update.expired_offsets) confirm_expiry(batch, offset);
   if (!update.is_final) return;
-  if (update.is_lookup_stale) {
-    for (const uint32_t offset : std::exchange(batch.condition, {}).offsets)
-      run_callback(batch.callbacks[offset], TransferAnswer{});
-  }
+  const bool has_returned_transfer = return_refused_transfers(batch, update);
 
   if (!has_unanswered_transfer(batch.callbacks)) {
     const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
@@ -266,6 +285,9 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
     erase_batch(position);
   } else if (!update.error) {
     throw_error(ErrorCode::invalid_argument, "final response has an unanswered transfer and no error");
+  } else if (has_returned_transfer) {
+    sign_unanswered_transfers(batch);
+    send_batch(position);
   } else if (is_retryable(*update.error)) {
     prepare_retry(batch, *update.error, retry_delay);
   } else {
@@ -273,6 +295,26 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
   }
   if (!queue_.is_empty()) return schedule_wakeup({});
   if (batches_.empty()) cancel_wakeup();
+}
+
+void Submitter::return_transfer(Batch& batch, size_t offset, std::string_view spelling) {
+  run_callback(batch.callbacks[offset], create_unsent_answer(batch.signed_batch->items[offset], spelling));
+}
+
+bool Submitter::return_refused_transfers(Batch& batch, const SubmitUpdate& update) {
+  bool has_returned = false;
+  for (const auto& [offset, spelling] : update.used_references) {
+    check_offsets(offset, 1, batch.callbacks.size());
+    if (batch.conditions[offset].check == ReferenceCheck::none) continue;
+    return_transfer(batch, offset, spelling);
+    has_returned = true;
+  }
+  for (size_t offset = 0; update.is_lookup_stale && offset < batch.conditions.size(); ++offset) {
+    if (!batch.conditions[offset].lookup_index) continue;
+    return_transfer(batch, offset);
+    has_returned = true;
+  }
+  return has_returned;
 }
 
 void Submitter::report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const {
@@ -296,6 +338,11 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
     const Leaf leaf = receipt.get_leaf();
     if (check_leaf_fields(leaf, batch.signed_batch->items[batch_offset].fields)) {
       if (batch.callbacks[batch_offset]) stream_.record_receipt();
+      if (std::get<TransferBody>(leaf.body).result.outcome == Outcome::duplicate &&
+          batch.conditions[batch_offset].requires_unused_reference()) {
+        return_transfer(batch, batch_offset);
+        continue;
+      }
       // To the caller, the library's own retry is no replay.
       const bool is_own_entry =
           batch.attempt_commitments.size() > 1 &&
@@ -319,10 +366,11 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
   const ReferenceKey key{std::string(fields.member), std::string(fields.reference), fields.created_at};
   reader_.read_status(
       {.key = key, .include_receipt = true}, {.unconfirmed_replica = stream_.get_replica()},
-      [signed_batch = batch.signed_batch, offset, has_lookup = batch.condition.contains_offset(offset),
+      [signed_batch = batch.signed_batch, offset, condition = batch.conditions[offset],
        callback = std::exchange(batch.callbacks[offset], nullptr)](Result<TransferAnswer> result) {
         const auto* answer = std::get_if<TransferAnswer>(&result);
-        if (has_lookup && answer != nullptr && answer->receipt) return callback(TransferAnswer{});
+        if (condition.requires_unused_reference() && answer != nullptr && answer->receipt)
+          return callback(create_unsent_answer(signed_batch->items[offset]));
         callback(capture_error(
             [&] { return check_expiry_answer(std::move(result), signed_batch->items[offset].fields); }));
       });
@@ -334,8 +382,7 @@ void Submitter::sign_unanswered_transfers(Batch& batch) {
     if (!batch.callbacks[offset]) continue;
     const Transfer transfer = to_transfer(batch.signed_batch->items[offset]);
     remainder.builder.add_transfer(transfer);
-    if (batch.condition.contains_offset(offset))
-      remainder.condition.add_transfer(remainder.callbacks.size(), batch.condition.lookup_index.value_or(0));
+    remainder.conditions.push_back(batch.conditions[offset]);
     remainder.callbacks.push_back(std::move(batch.callbacks[offset]));
     remainder.byte_count += estimate_transfer_bytes(transfer);
   }

@@ -19,10 +19,11 @@ class Submitter {
  public:
   Submitter(Connections& connections, Reader& reader);
 
-  // Thread-safe. `lookup_index` is the commit index at which the reference was unused. If it may have been
-  // used since, the answer has the status `unknown`.
+  // Both are thread-safe. If the condition may not hold, the answer is `unknown`, with an unsent_transfer.
+  // The first checks a UUID at any age, and the spellings of any other reference.
+  void submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback);
   void submit_transfer(const TransferRequest& request, Callback<TransferAnswer> callback,
-                       std::optional<LogIndex> lookup_index = {});
+                       SendCondition condition);
   // Fails every unanswered transfer.
   void fail_transfers(const Error& error);
   void close_stream() { stream_.close_stream(); }
@@ -38,13 +39,13 @@ class Submitter {
     std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
     std::string failure_message;
-    LookupCondition condition;
+    std::vector<SendCondition> conditions;    // One per transfer.
     std::vector<Digest> attempt_commitments;  // The signature commitment of each attempt.
   };
   using BatchMap = std::map<uint64_t, Batch>;
 
   void enqueue_transfer(const TransferRequest& request, Callback<TransferAnswer> callback, TimePoint deadline,
-                        std::optional<LogIndex> lookup_index);
+                        SendCondition condition);
   void advance_state();
   void schedule_wakeup(TimePoint time);
   void cancel_wakeup();
@@ -62,6 +63,9 @@ class Submitter {
   void handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay);
   void report_pending_runs(const Batch& batch, const std::vector<PendingRun>& runs) const;
   void deliver_receipts(Batch& batch, ReceiptRun run);
+  static void return_transfer(Batch& batch, size_t offset, std::string_view spelling = {});
+  // Returns true if it has answered a transfer.
+  static bool return_refused_transfers(Batch& batch, const SubmitUpdate& update);
   void confirm_expiry(Batch& batch, uint32_t offset);
   // Drops the answered transfers of `batch`, and sets the time to send the others again.
   void prepare_retry(Batch& batch, const Error& error, Duration retry_delay);

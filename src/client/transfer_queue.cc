@@ -20,7 +20,7 @@ size_t estimate_transfer_bytes(const Transfer& transfer) {
 }
 
 Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback,
-                                          TimePoint deadline, std::optional<LogIndex> lookup_index) {
+                                          TimePoint deadline, SendCondition condition) {
   const size_t byte_count = estimate_transfer_bytes(transfer);
   std::unique_lock lock(mutex_);
   if (unanswered_bytes_ > 0 && unanswered_bytes_ + byte_count > options_.max_queue_bytes) {
@@ -39,7 +39,7 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<Tra
   }
   QueuedBatch& batch = batches_.back();
   batch.builder.add_transfer(transfer);
-  if (lookup_index) batch.condition.add_transfer(batch.callbacks.size(), *lookup_index);
+  batch.conditions.push_back(condition);
   batch.callbacks.push_back(std::move(callback));
   batch.byte_count += byte_count;
   batch.deadline = std::max(batch.deadline, deadline);

@@ -12,16 +12,15 @@ namespace lemark {
 // The size that a transfer counts for in a batch and in the client's limits. At least its encoded size.
 size_t estimate_transfer_bytes(const Transfer& transfer);
 
-// The transfers of a batch whose created_at rests on a lookup that found no use of the reference.
-struct LookupCondition {
-  std::vector<uint32_t> offsets;         // In increasing order.
-  std::optional<LogIndex> lookup_index;  // The lowest commit index of the lookups.
+// What must hold of a transfer's reference for the ledger to order it.
+struct SendCondition {
+  ReferenceCheck check = ReferenceCheck::none;
+  std::optional<LogIndex> lookup_index;  // The commit index at which a lookup found it unused.
 
-  bool contains_offset(size_t offset) const { return std::ranges::binary_search(offsets, offset); }
-  void add_transfer(size_t offset, LogIndex commit_index) {
-    offsets.push_back(static_cast<uint32_t>(offset));
-    lookup_index = std::min(lookup_index.value_or(commit_index), commit_index);
+  static SendCondition require_unused_reference(std::optional<LogIndex> lookup_index) {
+    return {lookup_index ? ReferenceCheck::none : ReferenceCheck::any_age, lookup_index};
   }
+  bool requires_unused_reference() const { return lookup_index || check == ReferenceCheck::any_age; }
 };
 
 // A batch that is not signed yet.
@@ -30,8 +29,8 @@ struct QueuedBatch {
   std::vector<Callback<TransferAnswer>> callbacks;  // One per transfer.
   size_t byte_count = 0;                            // The sum of estimate_transfer_bytes.
   TimePoint first_deadline;
-  TimePoint deadline;  // That of the last transfer.
-  LookupCondition condition;
+  TimePoint deadline;                     // That of the last transfer.
+  std::vector<SendCondition> conditions;  // One per transfer.
 };
 
 // The transfers of one client that are not sent yet. A transfer is encoded into its batch on the submitting
@@ -45,7 +44,7 @@ class TransferQueue {
   // batch has become ready. At max_queue_bytes it changes nothing and returns Error(overloaded), which is
   // much quicker than throwing it.
   Result<bool> push_transfer(const Transfer& transfer, Callback<TransferAnswer>& callback, TimePoint deadline,
-                             std::optional<LogIndex> lookup_index = {});
+                             SendCondition condition = {});
   // Removes the first batch, if it is large enough to be sent without pacing, or if `accept_partial`.
   std::optional<QueuedBatch> take_batch(bool accept_partial);
   // Removes the first batch, if its deadline is at or before `time`.

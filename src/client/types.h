@@ -20,6 +20,16 @@ struct TransferRequest {
   std::string currency;
   std::string payload;
 
+  static TransferRequest from_view(const Transfer& transfer) {
+    return {transfer.operation,
+            std::string(transfer.reference),
+            transfer.created_at,
+            std::string(transfer.debtor_account),
+            std::string(transfer.creditor_account),
+            transfer.amount_minor,
+            std::string(transfer.currency),
+            std::string(to_string_view(transfer.payload))};
+  }
   Transfer get_view() const {
     return {operation,        reference,    created_at, debtor_account,
             creditor_account, amount_minor, currency,   to_byte_view(payload)};
@@ -35,6 +45,8 @@ struct TransferAnswer {
   // Of a submission: an earlier call has executed the transfer, and this one has moved no money.
   bool is_replay = false;
   LogIndex commit_index = 0;  // Of a status query: the state that it has read.
+  // Of submit_unused_reference_async, with `unknown`: the transfer, with the spelling to look up.
+  std::shared_ptr<const TransferRequest> unsent_transfer;
 };
 
 inline bool is_rejected_as_duplicate(const Result<TransferAnswer>& result) {

@@ -33,7 +33,10 @@ History::History(FileSystem& file_system, const std::filesystem::path& directory
       log_(log),
       store_(file_system, directory, derive_catalog_key(genesis_leaf_hash_, replica_key), options, log),
       reference_tree_(file_system, directory / "references",
-                      derive_catalog_key(genesis_leaf_hash_, replica_key), options, store_, log) {}
+                      derive_catalog_key(genesis_leaf_hash_, replica_key), options, store_, log),
+      reference_filter_(file_system, directory / "filter",
+                        derive_catalog_key(genesis_leaf_hash_, replica_key)),
+      spellings_(file_system, directory / "spellings", derive_catalog_key(genesis_leaf_hash_, replica_key)) {}
 
 History::UnsealedSegments History::get_unsealed_segments() const {
   const std::lock_guard lock(mutex_);
@@ -100,7 +103,7 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
   const UnsealedSegments unsealed = get_unsealed_segments();
   // Read before the records, so that a range that is filled meanwhile is either searched or reported.
   std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
-  ReferenceFinder finder(search);
+  ReferenceFinder finder(search, options_.run_archive_loop);
   const auto search_unsealed = [&] {
     return std::ranges::any_of(
         search.is_forward() ? unsealed.builders : reverse_order(unsealed.builders), [&](const auto& builder) {
@@ -108,7 +111,9 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
                  finder.search_segment(*builder->open_reader(unsealed.certificate, log_));
         });
   };
-  const auto search_sealed = [&] { return finder.search_sealed_segments(store_, reference_tree_); };
+  const auto search_sealed = [&] {
+    return finder.search_sealed_segments(store_, reference_tree_, reference_filter_);
+  };
   const bool is_found =
       search.is_forward() ? search_sealed() || search_unsealed() : search_unsealed() || search_sealed();
   std::optional<ReceiptRange> result = finder.take_result();
@@ -127,6 +132,38 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
     throw_error(ErrorCode::unavailable, "the catalog lost a page during the search");
   }
   return result;
+}
+
+std::vector<bool> History::match_references(std::span<const ReferenceName> names, TimeRange created_at,
+                                            LogIndex last_index) const {
+  ReferenceMatches matches(names, created_at, last_index);
+  if (names.empty() || last_index == 0) return matches.take_matches();
+  const uint64_t loss_count = store_.get_catalog().get_loss_count();
+  const bool has_last_index = get_last_index() >= last_index;
+  const UnsealedSegments unsealed = get_unsealed_segments();
+  const bool is_complete = has_last_index && find_missing_ranges(unsealed).empty() &&
+                           matches.add_sealed_segments(store_, reference_filter_) &&
+                           store_.get_catalog().get_loss_count() == loss_count;
+  if (!is_complete) matches.add_all_names();
+  for (const auto& builder : unsealed.builders) matches.add_unsealed_segment(*builder);
+  return matches.take_matches();
+}
+
+bool History::index_references(bool may_merge) const {
+  // The archiver's step, which follows this one, can take many times as long as sealing a segment.
+  constexpr size_t max_step_segment_count = 16;
+  bool has_progressed = false;
+  for (size_t count = 0; count < max_step_segment_count; ++count) {
+    has_progressed |= may_merge && reference_filter_.advance_merge();
+    const auto record = reference_filter_.find_uncovered_segment(store_.get_catalog());
+    if (!record) break;
+    if (record->state != SegmentState::evicted && record->range.first_index < first_appended_index_)
+      spellings_.add_leaves(store_.open_reader(*record)->read_leaves(record->range));
+    spellings_.save_patterns();
+    reference_filter_.add_segment(store_, *record);
+    has_progressed = true;
+  }
+  return has_progressed;
 }
 
 std::optional<Timestamp> History::find_latest_created_at(TimeRange range) const {
@@ -169,7 +206,9 @@ void History::append_commit(const std::optional<MerkleFrontier>& start,
                             std::shared_ptr<const CommitCertificate> certificate) {
   std::vector builders{start ? std::make_shared<SegmentBuilder>(*start)
                              : get_unsealed_segments().builders.back()};
+  if (start) first_appended_index_ = start->tree_size;
   for (const CommittedFrame& committed : frames) {
+    spellings_.add_leaves(*committed.leaves);
     builders.back()->append_frame(committed);
     if (is_segment_end(options_, *committed.frame, builders.back()->get_frame_bytes())) {
       builders.push_back(std::make_shared<SegmentBuilder>(builders.back()->get_end_frontier()));

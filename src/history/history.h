@@ -1,6 +1,8 @@
 #pragma once
 
 #include "history/reference_finder.h"
+#include "history/reference_matches.h"
+#include "history/spelling_index.h"
 
 namespace lemark {
 
@@ -34,6 +36,10 @@ class History {
   // of the first match.
   // Returns nothing only if no entry through get_last_index matches.
   std::optional<ReceiptRange> find_reference(const ReferenceSearch& search) const;
+  // An element is false only if no transfer through `last_index` has that name and a time in `created_at`.
+  // It reads no archive and throws no Error.
+  std::vector<bool> match_references(std::span<const ReferenceName> names, TimeRange created_at,
+                                     LogIndex last_index) const;
 
   // Returns the latest created_at in `range` of any transfer. It reads every segment that may have one.
   std::optional<Timestamp> find_latest_created_at(TimeRange range) const;
@@ -54,6 +60,9 @@ class History {
   size_t get_closed_segment_count() const;
   // Writes the oldest of them to the disk. Calls must not overlap.
   void seal_segment();
+  // Takes a bounded step in building the reference filter and the spelling index. Returns false if both are
+  // complete. Calls must not overlap.
+  bool index_references(bool may_merge) const;
   // The ranges before the unsealed entries that no segment holds, in index order.
   std::vector<IndexRange> get_missing_ranges() const;
 
@@ -61,6 +70,7 @@ class History {
   const HistoryOptions& get_options() const { return options_; }
   const LogStore& get_log() const { return log_; }
   ReferenceTree& get_reference_tree() const { return reference_tree_; }
+  const SpellingIndex& get_spellings() const { return spellings_; }
 
  private:
   struct UnsealedSegments {
@@ -76,6 +86,9 @@ class History {
   const LogStore& log_;
   mutable SegmentStore store_;
   mutable ReferenceTree reference_tree_;
+  mutable ReferenceFilter reference_filter_;
+  mutable SpellingIndex spellings_;
+  std::atomic<LogIndex> first_appended_index_ = UINT64_MAX;  // spellings_ has had every leaf from it on.
 
   mutable std::mutex mutex_;
   UnsealedSegments unsealed_;

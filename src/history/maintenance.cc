@@ -26,7 +26,8 @@ ArchiveVerifier bind_archive_verifier(const History& history, ArchiveRegistry& r
 
 HistoryMaintenance::HistoryMaintenance(const History& history, ArchiveRegistry& registry,
                                        uint64_t local_retention_bytes, uint64_t seed)
-    : reference_tree_(history.get_reference_tree()),
+    : history_(history),
+      reference_tree_(history.get_reference_tree()),
       segment_archiver_(history.get_store(), bind_archive_verifier(history, registry),
                         local_retention_bytes - local_retention_bytes / table_share_divisor, seed),
       table_archiver_(reference_tree_.get_store(), bind_archive_verifier(history, registry),
@@ -38,6 +39,7 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low, const CheckRotation&
   if (!is_disk_low) {
     total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
   }
+  merge_step([&] { return ArchiverStep{.has_progressed = history_.index_references(!is_disk_low)}; }, total);
   merge_step([&] { return table_archiver_.run_step(is_disk_low, rotation); }, total);
   merge_step([&] { return segment_archiver_.run_step(is_disk_low, rotation); }, total);
   return total;

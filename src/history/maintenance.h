@@ -24,6 +24,7 @@ class HistoryMaintenance {
   LogIndex get_first_resident_index() const { return segment_archiver_.get_first_resident_index(); }
 
  private:
+  const History& history_;
   ReferenceTree& reference_tree_;
   Archiver segment_archiver_;
   Archiver table_archiver_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/archive.h"
+#include "common/parallel_loop.h"
 #include "common/types.h"
 
 namespace lemark {
@@ -20,6 +21,8 @@ struct HistoryOptions {
   uint64_t local_retention_bytes = uint64_t{16} << 30;
   // A lookup spends most of its time waiting for about four reads, so slow archives need more threads.
   size_t lookup_thread_count = 24;
+  // Runs the archive reads of one search by reference alone.
+  ParallelLoop run_archive_loop = run_serial_loop;
   // The catalog folds this many entries into a page. Only tests change it.
   size_t catalog_page_entry_count = 256;
   // One sealed segment is checked, with all its copies, per interval.

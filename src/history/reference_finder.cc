@@ -8,14 +8,55 @@ namespace lemark {
 namespace {
 
 constexpr size_t max_searched_segment_count = 4096;
+// Ten years have at most 15 tables in each of 6 levels, and 16 further segments.
+constexpr size_t max_parallel_part_count = 128;
 
 }  // namespace
 
-bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree& tree) {
+bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree& tree,
+                                             const ReferenceFilter& filter) {
   const std::optional<IndexRange> range = store.get_catalog().find_range_created_in(search_.created_at);
-  return range && tree.visit_candidates(key_, *range, search_.is_forward(), [&](const auto& candidate) {
-    return search_candidate(store, candidate);
-  });
+  if (!range) return false;
+  std::vector<IndexRange> ranges = filter.find_candidate_ranges(key_, *range);
+  if (search_.is_forward())
+    return std::ranges::any_of(ranges, [&](IndexRange part) { return search_range(store, tree, part); });
+  while (!ranges.empty()) {
+    if (search_last_parts(store, tree, ranges)) return true;
+  }
+  return false;
+}
+
+bool ReferenceFinder::search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range) {
+  return tree.visit_candidates(key_, range, search_.is_forward(),
+                               [&](const auto& candidate) { return search_candidate(store, candidate); });
+}
+
+bool ReferenceFinder::search_last_parts(SegmentStore& store, ReferenceTree& tree,
+                                        std::vector<IndexRange>& ranges) {
+  std::vector<IndexRange> parts;
+  while (!ranges.empty() && parts.size() < max_parallel_part_count) {
+    ranges.back().last_index = parts.emplace_back(tree.find_last_part(ranges.back())).first_index - 1;
+    if (ranges.back().get_entry_count() == 0) ranges.pop_back();
+  }
+  std::vector finders(parts.size(), ReferenceFinder(search_, run_loop_));
+  std::vector<Result<bool>> outcomes(parts.size());
+  const LoopBody search_part = [&](size_t index) {
+    finders[index].searched_segment_count_ = searched_segment_count_;
+    outcomes[index] = capture_error([&] { return finders[index].search_range(store, tree, parts[index]); });
+  };
+  const bool is_parallel = parts.size() > 1 && store.get_catalog().get_totals().evicted_count > 0;
+  if (is_parallel) run_loop_(parts.size(), search_part);
+  size_t segment_count = 0;
+  for (size_t index = 0; index < parts.size(); ++index) {
+    if (!is_parallel) search_part(index);
+    if (const auto* error = std::get_if<Error>(&outcomes[index])) throw *error;
+    const bool is_final = std::get<bool>(outcomes[index]);
+    if (is_final || !result_) result_ = finders[index].take_result();
+    if (is_final) return true;
+    segment_count += finders[index].searched_segment_count_ - searched_segment_count_;
+  }
+  searched_segment_count_ += segment_count;
+  return false;
 }
 
 bool ReferenceFinder::search_candidate(SegmentStore& store, const ReferenceCandidate& candidate) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/reference_filter.h"
 #include "history/reference_tree.h"
 
 namespace lemark {
@@ -19,20 +20,24 @@ struct ReferenceSearch {
 // The state of one search. The search methods return true if the result is final.
 class ReferenceFinder {
  public:
-  explicit ReferenceFinder(const ReferenceSearch& search)
-      : search_(search), key_(compute_reference_key(search.member, search.reference)) {}
+  ReferenceFinder(const ReferenceSearch& search, const ParallelLoop& run_loop)
+      : search_(search), run_loop_(run_loop), key_(compute_reference_key(search.member, search.reference)) {}
 
   bool search_segment(SegmentReader& segment) { return search_segment(segment, segment.get_range()); }
-  bool search_sealed_segments(SegmentStore& store, ReferenceTree& tree);
+  bool search_sealed_segments(SegmentStore& store, ReferenceTree& tree, const ReferenceFilter& filter);
   std::optional<ReceiptRange> take_result() { return std::move(result_); }
 
  private:
+  bool search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range);
+  // Searches the last tables and segments of `ranges` at once, and removes them from it.
+  bool search_last_parts(SegmentStore& store, ReferenceTree& tree, std::vector<IndexRange>& ranges);
   bool search_candidate(SegmentStore& store, const ReferenceCandidate& candidate);
   bool search_segment(SegmentReader& segment, IndexRange range);
   bool search_leaves(SegmentReader& segment, IndexRange range);
   bool is_match(const TransferFields& fields) const;
 
   const ReferenceSearch& search_;
+  const ParallelLoop& run_loop_;
   const SearchKey key_;
   size_t searched_segment_count_ = 0;
   std::optional<ReceiptRange> result_;

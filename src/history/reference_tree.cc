@@ -84,6 +84,17 @@ bool ReferenceTree::visit_candidates(SearchKey key, IndexRange range, bool is_fo
   return visit_spans(max_level, range, {key, is_forward, visit_candidate});
 }
 
+IndexRange ReferenceTree::find_last_part(IndexRange range) const {
+  for (unsigned level = max_level; level > 0; --level) {
+    const uint64_t span = range.last_index / (get_span_block_count(level) << block_level);
+    // The last partition of a span is built last.
+    if (find_table({level, span, get_partition(level, UINT64_MAX)}))
+      return intersect_ranges(range, get_span_range(level, span));
+  }
+  const auto record = segments_.get_catalog().find_record_through(range.last_index);
+  return {std::max(range.first_index, record ? record->range.first_index : 0), range.last_index};
+}
+
 bool ReferenceTree::visit_spans(unsigned level, IndexRange range, const Search& search) {
   // A table costs one read, as a segment does.
   if (level == 0 || range.get_entry_count() <= 2 * get_span_block_count(0) << block_level) {

@@ -32,6 +32,8 @@ class ReferenceTree {
   // `visit_candidate` has ended the search. Thread-safe.
   bool visit_candidates(SearchKey key, IndexRange range, bool is_forward,
                         const CandidateVisitor& visit_candidate);
+  // Returns the longest suffix of `range` that one table or one segment covers.
+  IndexRange find_last_part(IndexRange range) const;
   // Builds one table that is damaged, or absent with complete inputs. Returns false if there is none.
   // Calls must not overlap.
   bool build_next_table();

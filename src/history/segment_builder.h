@@ -46,6 +46,10 @@ class SegmentBuilder : public std::enable_shared_from_this<SegmentBuilder> {
   TimeRange get_created_at_range() const;
   uint64_t get_frame_bytes() const;
   MerkleFrontier get_end_frontier() const;
+  void visit_key_entries(const auto& visit_entry) const {
+    const std::lock_guard lock(mutex_);
+    for (const uint64_t entry : key_entries_) visit_entry(entry);
+  }
   // `certificate` bounds the reader of an unclosed segment, and must be for one of its tree sizes.
   // The reader takes frames from `log`.
   std::unique_ptr<SegmentReader> open_reader(std::shared_ptr<const CommitCertificate> certificate,

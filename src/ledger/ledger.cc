@@ -226,14 +226,30 @@ std::optional<std::vector<TransferResult>> Ledger::find_originals(const SignedBa
 }
 
 // The tables in memory keep expired records, and the stored references do not.
-bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index) const {
-  if (lookup_index < state_->table_start_indexes.front()) return true;
-  return std::ranges::any_of(batch.items, [&](const BatchItem& item) {
-    const RecordKey key = compute_identity_key(item.fields.member, item.fields.reference);
-    const ReferenceRecord* record = state_->references.find_record({}, state_->references.hash_key(key), key);
-    return record != nullptr && record->index > lookup_index && record->created_at < item.fields.created_at;
-  });
+bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
+                             std::span<const RecordKey> identity_keys) const {
+  if (lookup_index < get_stored_index()) return true;
+  const BatchLookup empty_lookup;
+  for (size_t offset = 0; offset < batch.items.size(); ++offset) {
+    constexpr size_t prefetch_distance = 8;
+    if (offset + prefetch_distance < identity_keys.size())
+      state_->references.prefetch_slot(
+          state_->references.hash_key(identity_keys[offset + prefetch_distance]));
+    const TransferFields& fields = batch.items[offset].fields;
+    const ReferenceRecord* record = find_record(
+        identity_keys.empty() ? compute_identity_key(fields.member, fields.reference) : identity_keys[offset],
+        empty_lookup);
+    if (record != nullptr && record->index > lookup_index && record->created_at < fields.created_at)
+      return true;
+  }
+  return false;
 }
+
+const ReferenceRecord* Ledger::find_record(const RecordKey& key, const BatchLookup& lookup) const {
+  return state_->references.find_record(lookup, state_->references.hash_key(key), key);
+}
+
+LogIndex Ledger::get_stored_index() const { return state_->table_start_indexes.front(); }
 
 std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::string_view reference,
                                                BatchLookup lookup) const {

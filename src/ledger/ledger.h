@@ -109,7 +109,14 @@ class Ledger {
                                                             LogIndex last_index) const;
   // True if an entry after `lookup_index` may have used a reference of `batch` with an earlier created_at.
   // That use leaves the duplicate window first, after which the batch's transfer would execute too.
-  bool is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index) const;
+  // `identity_keys` are those of the batch, if the caller has them.
+  bool is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
+                       std::span<const RecordKey> identity_keys = {}) const;
+  // Returns the newest record of `key`, expired or not, or nullptr. `lookup` is in the current stored
+  // references.
+  const ReferenceRecord* find_record(const RecordKey& key, const BatchLookup& lookup) const;
+  // The tables in memory have the record of every entry after this one.
+  LogIndex get_stored_index() const;
 
   const SharedConfigurationState& get_committed_configuration_state() const;
   // A transfer whose created_at precedes this can never execute.

@@ -58,11 +58,16 @@ void QueuedGroup::remove_batch(ptrdiff_t offset) {
   shared_block = {};
 }
 
-bool QueuedGroup::remove_stale_batches(const Ledger& ledger) {
+bool QueuedGroup::remove_stale_batches(const Ledger& ledger, std::span<const RecordKey>* identity_keys) {
   const size_t batch_count = batches.size();
-  for (auto offset = std::ssize(batches) - 1; offset >= 0; --offset) {
+  for (ptrdiff_t offset = 0; offset < std::ssize(batches); ++offset) {
+    std::span<const RecordKey> keys;
+    if (identity_keys != nullptr) {
+      keys = identity_keys->first(batches[offset]->items.size());
+      *identity_keys = identity_keys->subspan(keys.size());
+    }
     const std::optional<LogIndex> lookup_index = lookup_indexes[offset];
-    if (lookup_index && ledger.is_lookup_stale(*batches[offset], *lookup_index)) remove_batch(offset);
+    if (lookup_index && ledger.is_lookup_stale(*batches[offset], *lookup_index, keys)) remove_batch(offset--);
   }
   return batches.size() < batch_count;
 }
@@ -168,7 +173,8 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
 
 bool Proposer::drop_stale_batches(PendingFrame& frame) {
   bool has_dropped = false;
-  for (QueuedGroup& group : frame.groups) has_dropped |= group.remove_stale_batches(ledger_);
+  std::span<const RecordKey> identity_keys = frame.preparation.lookup.value().identity_keys;
+  for (QueuedGroup& group : frame.groups) has_dropped |= group.remove_stale_batches(ledger_, &identity_keys);
   std::erase_if(frame.groups, [](const QueuedGroup& group) { return group.batches.empty(); });
   return has_dropped;
 }

@@ -27,8 +27,8 @@ struct QueuedGroup {
 
   // Its origin answers the client, and notices by itself why the batch is dropped.
   void remove_batch(ptrdiff_t offset);
-  // Returns true if there was one.
-  bool remove_stale_batches(const Ledger& ledger);
+  // Returns true if there was one. With `identity_keys`, takes those of its transfers from their front.
+  bool remove_stale_batches(const Ledger& ledger, std::span<const RecordKey>* identity_keys = nullptr);
 };
 
 // The leader's write pipeline: gives the origins equal shares, queues their groups, closes them into frames,

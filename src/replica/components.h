@@ -54,6 +54,7 @@
 #include "service/proposal_intake.h"
 #include "service/queries.h"
 #include "service/receipt_lookup.h"
+#include "service/reference_checker.h"
 
 namespace lemark {
 
@@ -164,6 +165,7 @@ struct ReplicaComponents final : LocalConditions {
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,
                 commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};
+  ReferenceChecker reference_checker{runtime, ledger, consensus, history, history_indexer, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
 };
 

@@ -71,7 +71,7 @@ void Replica::submit_batches(std::span<Submission> submissions) {
   const auto& interceptor = components_->runtime.options.interceptor;
   for (Submission& submission : submissions) {
     if (interceptor && interceptor->intercept_batch(*components_, submission.callback.send_update_)) continue;
-    components_->intake.submit_batch(std::move(submission));
+    components_->reference_checker.submit_batch(std::move(submission));
   }
   components_->runtime.make_progress();
 }

@@ -178,6 +178,11 @@ v1::SubmitResponse to_proto(const SubmitUpdate& update) {
   }
   message.set_is_final(update.is_final);
   message.set_is_lookup_stale(update.is_lookup_stale);
+  for (const auto& [offset, spelling] : update.used_references) {
+    auto* used = message.add_used_references();
+    used->set_offset(offset);
+    used->set_spelling(spelling);
+  }
   return message;
 }
 
@@ -203,6 +208,8 @@ SubmitUpdate from_proto(const v1::SubmitResponse& message) {
   }
   update.is_final = message.is_final();
   update.is_lookup_stale = message.is_lookup_stale();
+  for (const auto& used : message.used_references())
+    update.used_references.push_back({used.offset(), used.spelling()});
   return update;
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <future>
 #include <mutex>
 #include <random>
 
@@ -12,6 +13,13 @@
 
 namespace lemark {
 namespace {
+
+// Each call waits for an archive, which takes far longer than starting its thread.
+void run_loop_on_new_threads(size_t count, const LoopBody& body) {
+  std::vector<std::future<void>> calls(count);
+  for (size_t index = 0; index < count; ++index) calls[index] = std::async(body, index);
+  for (std::future<void>& call : calls) call.get();
+}
 
 constexpr uint64_t default_timeout_seconds = 10;
 constexpr auto credentials_reload_interval = std::chrono::seconds(1);
@@ -115,6 +123,7 @@ std::shared_ptr<Archive> read_s3_archive(TomlReader& table, const std::filesyste
 void read_history_options(TomlReader& file, const std::filesystem::path& base_directory,
                           ReplicaOptions& options) {
   HistoryOptions& history = options.history;
+  history.run_archive_loop = run_loop_on_new_threads;
   TomlReader table = file.get_table("history");
   read_integer(table, "segment_entry_count", 1, max_segment_entry_count, history.segment_entry_count);
   read_integer(table, "segment_bytes", 1, max_segment_frame_bytes, history.segment_bytes);

@@ -35,6 +35,16 @@ BatchResult classify_result(const SubmitUpdate& update) {
   return is_invalid ? BatchResult::invalid : BatchResult::refused;
 }
 
+// An unknown value gets the strictest check.
+std::vector<ReferenceCheck> parse_reference_checks(const v1::SubmitRequest& request) {
+  std::vector<ReferenceCheck> checks(request.reference_checks_size());
+  std::ranges::transform(request.reference_checks(), checks.begin(), [](int value) {
+    return v1::SubmitRequest::ReferenceCheck_IsValid(value) ? static_cast<ReferenceCheck>(value)
+                                                            : ReferenceCheck::any_age;
+  });
+  return checks;
+}
+
 // Consecutive responses mostly have the same certificate.
 const std::string& encode_certificate(const std::shared_ptr<const CommitCertificate>& certificate) {
   thread_local std::shared_ptr<const CommitCertificate> cached_certificate;
@@ -185,7 +195,8 @@ void SubmitSession::handle_checked_job(SubmitJob& job, const std::optional<Error
          .may_forward = request.forward(),
          .lookup_index = request.has_lookup_index() ? std::optional(request.lookup_index()) : std::nullopt,
          .omits_pending = request.omit_pending(),
-         .is_cancelled = {next, &next->is_cancelled}},
+         .is_cancelled = {next, &next->is_cancelled},
+         .reference_checks = parse_reference_checks(request)},
         next->arrival_time);
   }
 }

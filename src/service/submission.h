@@ -35,6 +35,7 @@ struct Submission {
   bool omits_pending = false;
   // Any thread sets it once the client has gone. The batch is then sent to no further leader.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
+  std::vector<ReferenceCheck> reference_checks;  // Empty, or one per transfer.
 };
 
 }  // namespace lemark

@@ -14,6 +14,8 @@ from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
 from support.gateway import Gateway
 from support.governance import run_transfer
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
+from support.programs import wait_until
 from support.raw_client import RawClient
 
 WINDOW_SECONDS = 5
@@ -129,6 +131,64 @@ def test_reference_stored_under_another_spelling_is_found(shared_cluster, interf
     assert interface.find_transaction(reference) == transaction_id
     for created_at in (None, original.transfer.created_at):
         assert interface.submit_transfer(reference, created_at) == (transaction_id, True)
+
+
+def submit_with_check(raw_client, batch):
+    request = ledger_pb2.SubmitRequest(batch=batch, forward=True, reference_checks=["ANY_AGE"])
+    return list(raw_client.send_requests([request]))[-1]
+
+
+@pytest.mark.parametrize("pattern", ["{} ", "  {} ", "{:50}", "{:>40}", "UUID"])
+def test_normalized_retry_of_a_reference_in_another_spelling_is_a_replay(shared_cluster, interface, pattern):
+    reference = str(uuid.uuid4()) if pattern == "UUID" else uuid.uuid4().hex
+    spelling = reference.upper() if pattern == "UUID" else pattern.format(reference)
+    raw_client = RawClient(shared_cluster, shared_cluster.wait_for_leader(), "bank01")
+    assert raw_client.submit_batches(raw_client.sign_transfer(spelling, amount_minor=100))[0].receipts
+    original = shared_cluster.connect_client("bank01").get_status(spelling).receipt
+    for text in (reference, f"{reference}   "):
+        for created_at in (None, original.transfer.created_at):
+            assert interface.submit_transfer(text, created_at) == (str(original.leaf.transaction_id), True)
+
+
+def test_origin_refuses_only_a_batch_whose_reference_has_another_use(shared_cluster):
+    for name in shared_cluster.get_replica_names():
+        raw_client, reference = RawClient(shared_cluster, name, "bank01"), str(uuid.uuid4())
+        batch = raw_client.sign_transfer(reference)
+        assert [submit_with_check(raw_client, batch).receipts[0].is_replay for _ in range(2)] == [False, True]
+        response = submit_with_check(raw_client, raw_client.sign_transfer(reference))
+        assert [used.offset for used in response.used_references] == [0] and not response.receipts
+    request = ledger_pb2.SubmitRequest(batch=batch, forward=True, reference_checks=["NONE"] * 2)
+    assert "2 elements for 1 transfers" in next(raw_client.send_requests([request])).error.message
+
+
+def test_new_payments_need_no_archive_and_archived_ones_pay_once(start_cluster, archives, tmp_path):
+    cluster = start_cluster(
+        format_directories_option(archives), "--duplicate-window", 2 * WINDOW_SECONDS, settings=SMALL_HISTORY
+    )
+    client, old_reference = cluster.connect_client("bank01"), str(uuid.uuid4())
+    interfaces = [kind(cluster, tmp_path) for kind in INTERFACE_TYPES]
+    old_id, _ = interfaces[0].submit_transfer(old_reference)
+    submit_history(client, "old")
+    time.sleep(2 * WINDOW_SECONDS + 1)
+    submit_history(client, "recent")
+    wait_until_evicted(cluster)
+    wait_until(lambda: not [*cluster.directory.glob(f"data/*/log/{1:020}.log")], "the first logs are removed")
+    payment_count = count_payments(cluster)
+
+    for archive in archives:
+        archive.rename(archive.with_suffix(".offline"))
+    for interface in interfaces:
+        for reference in (uuid.uuid4().hex, str(uuid.uuid4())):
+            assert not interface.submit_transfer(reference)[1]
+        assert not interface.submit_transfer(str(uuid.uuid4()), datetime.now(timezone.utc))[1]
+    options = ("--reference", old_reference, "--created-at", datetime.now(timezone.utc).isoformat())
+    assert run_transfer(cluster, "bank01", "bank02", *options, "--timeout", 1).returncode != 0
+
+    for archive in archives:
+        archive.with_suffix(".offline").rename(archive)
+    for interface in interfaces:
+        assert interface.submit_transfer(old_reference, datetime.now(timezone.utc)) == (old_id, True)
+    assert count_payments(cluster) == payment_count + 3 * len(interfaces)
 
 
 def test_reference_from_before_the_window_is_an_error_with_both_ways_forward(start_cluster, tmp_path):

@@ -1,6 +1,7 @@
 """A resent payment gets the original's status, through `lemark submit` and through the gateway."""
 
 import csv
+import re
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from xml.etree import ElementTree
@@ -40,6 +41,9 @@ class Sender:
         text = format_pacs008(bics["bank01"], bics["bank02"], amounts_by_reference)
         text = text.replace("TxId", identifier).replace(">M1<", f">{uuid.uuid4().hex}<")
         text = header + text.replace("<Cdtr/>", f"<Cdtr><Nm>{payee}</Nm></Cdtr>")
+        return self.send_xml(text)
+
+    def send_xml(self, text):
         report = ElementTree.fromstring(self.send_file(text, "application/xml"))
         return [
             (status.findtext(".//{*}Cd") or status.findtext("{*}TxSts"))
@@ -109,6 +113,63 @@ def test_flagged_resend_finds_an_original_under_another_reference(cluster, tmp_p
     assert raw_client.submit_batches(raw_client.sign_transfer(uetr.upper(), amount_minor=100))[0].receipts
     assert sender.send_message({uetr: "1"}, POSSIBLE_DUPLICATE) == ["AM05"]
     assert sender.get_paid_minor() == 600
+
+
+def format_with_new_uetr(cluster, transaction_id, message_id, header="", amount="1"):
+    bics = load_bics(cluster)
+    text = format_pacs008(bics["bank01"], bics["bank02"], {transaction_id: amount})
+    text = text.replace("</TxId>", f"</TxId><UETR>{uuid.uuid4()}</UETR>")
+    return header + text.replace(">M1<", f">{message_id}<")
+
+
+def remove_element(text, name):
+    return re.sub(f"<{name}>.*?</{name}>", "", text)
+
+
+@pytest.mark.parametrize("interfaces", [("submit", "gateway"), ("gateway", "submit")])
+def test_message_with_another_uetr_or_none_is_a_replay(start_cluster, tmp_path, interfaces):
+    cluster = start_cluster("--duplicate-window", 10)
+    first, second = (Sender(cluster, interface, tmp_path) for interface in interfaces)
+    assert first.send_xml(format_with_new_uetr(cluster, "T1", "M")) == ["ACSC"]
+    assert first.send_xml(remove_element(format_with_new_uetr(cluster, "T2", "M"), "UETR")) == ["ACSC"]
+    for is_after_window in (False, True):
+        if is_after_window:
+            wait_for_window_to_pass(cluster)
+        for transaction_id in ("T1", "T2"):
+            text = format_with_new_uetr(cluster, transaction_id, "M")
+            assert second.send_xml(text) == second.send_xml(remove_element(text, "UETR")) == ["ACSC replay"]
+            assert second.send_xml(text.replace("<Cdtr/>", "<Cdtr><Nm>Other</Nm></Cdtr>")) == ["AM05"]
+    assert first.get_paid_minor() == 200
+    assert second.send_xml(format_with_new_uetr(cluster, "T1", "M", amount="2")) == ["ACSC"]
+    assert second.send_xml(format_with_new_uetr(cluster, "T1", "next month")) == ["ACSC"]
+
+
+@pytest.mark.parametrize("interface", ["submit", "gateway"])
+def test_flagged_resend_in_a_new_message_with_another_uetr_or_none_is_a_replay(cluster, tmp_path, interface):
+    sender = Sender(cluster, interface, tmp_path)
+    assert sender.send_xml(format_with_new_uetr(cluster, "T1", "M")) == ["ACSC"]
+    for header in (POSSIBLE_DUPLICATE, DUPLICATE):
+        texts = [format_with_new_uetr(cluster, "T1", uuid.uuid4().hex, header) for _ in range(3)]
+        assert sender.send_xml(texts[0]) == ["ACSC replay"]
+        assert sender.send_xml(remove_element(texts[1], "UETR")) == ["ACSC replay"]
+        date_element = f"<IntrBkSttlmDt>{get_current_time().date()}</IntrBkSttlmDt>"
+        assert sender.send_xml(texts[2].replace("<ChrgBr>", date_element + "<ChrgBr>")) == ["AM05"]
+    assert sender.send_xml(format_with_new_uetr(cluster, "T2", "N", POSSIBLE_DUPLICATE)) == ["ACSC"]
+    assert sender.get_paid_minor() == 200
+
+
+def test_transactions_of_one_message_that_differ_only_in_their_uetr_each_pay_once(cluster, tmp_path):
+    senders = [Sender(cluster, interface, tmp_path) for interface in ("submit", "gateway")] * 2
+    bics = load_bics(cluster)
+
+    def send_with_new_uetrs(sender):
+        text = format_pacs008(bics["bank01"], bics["bank02"], {str(uuid.uuid4()): "1" for _ in range(3)})
+        return sender.send_xml(text.replace("TxId", "UETR"))
+
+    with ThreadPoolExecutor(len(senders)) as executor:
+        assert list(executor.map(send_with_new_uetrs, senders)).count(["ACSC"] * 3) == 1
+    assert send_with_new_uetrs(senders[0]) == ["ACSC replay"] * 3
+    assert senders[0].get_paid_minor() == 300
 
 
 @pytest.mark.sanitizer

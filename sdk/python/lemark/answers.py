@@ -29,6 +29,13 @@ class Answer:
         return self.receipt is not None and self.receipt.is_settled
 
 
+@dataclass(slots=True)
+class OtherSpelling(Answer):
+    """Internal: the transfer was not ordered, because `reference` may hold its original."""
+
+    reference: str = ""
+
+
 @dataclass(frozen=True)
 class Balance:
     balance_minor: int

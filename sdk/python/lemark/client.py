@@ -4,14 +4,16 @@ import time
 import tomllib
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
-from datetime import datetime
+from dataclasses import replace
+from datetime import datetime, timezone
+from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
-from .answers import Answer, Balance, Status
+from .answers import Answer, Balance, OtherSpelling, Status
 from .configuration import Configuration
 from .connections import Connections
 from .encoding import parse_decimal, to_microseconds
@@ -19,10 +21,10 @@ from .errors import InvalidArgumentError, LemarkError, PermissionDeniedError, Un
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .keys import load_signing_key
 from .leaf import TransactionId
-from .lookup_queue import AsyncCall, LookupQueue
+from .lookup_queue import LookupQueue
 from .reader import read_balance, read_status
 from .receipt import Receipt
-from .references import ResolvedTransfer, list_spellings, needs_lookup, resolve_transfers
+from .references import ResolvedTransfer, list_spellings, resolve_transfers, resolve_without_lookup
 from .submitter import ResultCallback, Submission, Submitter
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
 from .v1 import ledger_pb2
@@ -35,6 +37,10 @@ _WATCH_WAIT_MS = 1000
 def _check_deadline(deadline: float) -> None:
     if time.monotonic() >= deadline:
         raise UnavailableError("the request timed out; it reached the leader too late to execute")
+
+
+def _respell_transfer(transfer: Transfer, answer: Answer) -> Transfer:
+    return replace(transfer, reference=answer.reference) if isinstance(answer, OtherSpelling) else transfer
 
 
 class Client:
@@ -56,7 +62,9 @@ class Client:
         self._timeout = timeout
         self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
         self._submitter = Submitter(self._connections, name, key, timeout)
-        self._lookup_queue = LookupQueue(self._send_async_calls)
+        self._lookup_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=True))
+        # These lookups can wait for an archive, so no new transfer waits for them.
+        self._retry_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=False))
 
     @classmethod
     def from_directory(
@@ -97,6 +105,7 @@ class Client:
         self._connections.close_channels()
         self._submitter.join_workers()
         self._lookup_queue.join_worker()
+        self._retry_queue.join_worker()
 
     @property
     def configuration(self) -> Configuration:
@@ -123,13 +132,14 @@ class Client:
         """
         if transfer.created_at is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
-        validate_transfer(transfer)
+        reference = validate_transfer(transfer)
         future = AnswerFuture()
-        if self._lookup_queue.unsent_count or needs_lookup(transfer):
-            self._lookup_queue.add_call(AsyncCall(transfer, future, self._get_deadline()), may_block=True)
+        future.transfer, future.deadline = transfer, self._get_deadline()
+        if self._lookup_queue.unsent_count or reference != transfer.reference:
+            self._lookup_queue.add_call(future, may_block=True)
         else:
-            submission = self._create_submission((transfer, None), AnswerFuture.set_outcome, future)
-            self._submitter.add_submissions([submission])
+            resolved = resolve_without_lookup(transfer, transfer.created_at)
+            self._submitter.add_submissions([self._create_submission(resolved, self._finish_call, future)])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -140,9 +150,10 @@ class Client:
         transfers = list(transfers)
         for transfer in transfers:
             validate_transfer(transfer)
-        answers = self._send_transfers(transfers, were_unused=False)
+        call_time = datetime.now(timezone.utc)
+        answers = self._send_transfers(transfers, call_time, is_first_attempt=True)
         deadline = self._get_deadline()
-        # A concurrent call has used the reference first, or the time that this call chose has expired.
+        # The reference may have been used, or the time that this call chose has expired.
         indexes = [
             index
             for index, answer in enumerate(answers)
@@ -151,8 +162,11 @@ class Client:
         ]
         while indexes:
             _check_deadline(deadline)
+            for index in indexes:
+                transfers[index] = _respell_transfer(transfers[index], answers[index])
             repeated_transfers = [transfers[index] for index in indexes]
-            for index, answer in zip(indexes, self._send_transfers(repeated_transfers, were_unused=True)):
+            repeated_answers = self._send_transfers(repeated_transfers, call_time, is_first_attempt=False)
+            for index, answer in zip(indexes, repeated_answers):
                 answers[index] = answer
             indexes = [index for index in indexes if answers[index].status == Status.UNKNOWN]
         return answers
@@ -229,13 +243,15 @@ class Client:
     def _start_transfers(
         self,
         transfers: list[Transfer],
-        were_unused: bool,
+        call_time: datetime,
+        is_first_attempt: bool,
         deliver_result: ResultCallback,
         keys: Iterable[object],
     ) -> None:
         """Either raises an error, or delivers one result per key."""
-        deadline = self._get_deadline()
-        resolutions = resolve_transfers(self._connections, self.name, transfers, deadline, were_unused)
+        resolutions = resolve_transfers(
+            self._connections, self.name, transfers, self._get_deadline(), call_time, is_first_attempt
+        )
         submissions, results = [], []
         for key, resolution in zip(keys, resolutions):
             if isinstance(resolution, tuple):
@@ -246,33 +262,33 @@ class Client:
         for key, result in results:
             deliver_result(key, result)
 
-    def _send_async_calls(self, calls: list[AsyncCall]) -> None:
-        self._start_transfers([call.transfer for call in calls], False, self._finish_async_call, calls)
+    def _send_async_calls(self, calls: list[AnswerFuture], is_first_attempt: bool) -> None:
+        transfers, now = [call.transfer for call in calls], datetime.now(timezone.utc)
+        self._start_transfers(transfers, now, is_first_attempt, self._finish_call, calls)
 
-    def _finish_async_call(self, call: AsyncCall, result: Answer | Exception) -> None:
+    def _finish_call(self, call: AnswerFuture, result: Answer | Exception) -> None:
         if isinstance(result, Exception) or result.status != Status.UNKNOWN:
-            return call.future.set_outcome(result)
+            del call.transfer  # A caller can keep millions of futures.
+            return call.set_outcome(result)
         try:
             _check_deadline(call.deadline)
-            self._lookup_queue.add_call(call, may_block=False)
+            call.transfer = _respell_transfer(call.transfer, result)
+            self._retry_queue.add_call(call, may_block=False)
         except UnavailableError as error:
-            call.future.set_exception(error)
+            call.set_outcome(error)
 
     def _create_submission(
         self, resolved: ResolvedTransfer, deliver_result: ResultCallback, key: object
     ) -> Submission:
-        transfer, lookup_index = resolved
-        assert transfer.created_at is not None
+        transfer, created_at, reference_check, lookup_index = resolved
+        record, fields = encode_transfer(self.name, transfer, created_at)
         return Submission(
-            transfer.reference,
-            transfer.created_at,
-            *encode_transfer(self.name, transfer, transfer.created_at),
-            deliver_result,
-            key,
-            lookup_index,
+            transfer.reference, created_at, record, fields, deliver_result, key, reference_check, lookup_index
         )
 
-    def _send_transfers(self, transfers: list[Transfer], were_unused: bool) -> list[Answer]:
+    def _send_transfers(
+        self, transfers: list[Transfer], call_time: datetime, is_first_attempt: bool
+    ) -> list[Answer]:
         answers = [Answer(Status.UNKNOWN)] * len(transfers)
         errors: list[Exception] = []
         completions: SimpleQueue[None] = SimpleQueue()
@@ -288,7 +304,8 @@ class Client:
         while sent_count < len(transfers) and not errors:
             group = transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT]
             try:
-                self._start_transfers(group, were_unused, deliver_result, range(sent_count, len(transfers)))
+                keys = range(sent_count, len(transfers))
+                self._start_transfers(group, call_time, is_first_attempt, deliver_result, keys)
             except LemarkError as error:
                 errors.append(error)
                 break

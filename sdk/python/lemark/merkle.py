@@ -20,7 +20,8 @@ def compute_root(leaf_hashes: Sequence[bytes]) -> bytes:
     nodes = list(leaf_hashes)
     while len(nodes) > 1:
         unpaired = nodes[-1:] if len(nodes) % 2 else []
-        nodes = list(map(hash_node, nodes[0::2], nodes[1::2])) + unpaired
+        pairs = zip(nodes[0::2], nodes[1::2])
+        nodes = [sha256(b"\x01" + left + right).digest() for left, right in pairs] + unpaired
     return nodes[0]
 
 

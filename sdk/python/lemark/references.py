@@ -2,6 +2,8 @@
 
 New transfers are stored under normalize_reference. Replicas accept any spelling, so a transfer that is stored
 under exactly the caller's spelling takes precedence. A UUID names one payment at any age.
+
+A first attempt lets the replica check the reference. Only if that finds a possible use is it looked up.
 """
 
 from collections.abc import Iterable
@@ -16,18 +18,22 @@ from .errors import InvalidArgumentError, ReusedReferenceError
 from .reader import MAX_QUERY_COUNT, read_references
 from .receipt import Receipt
 from .transfer import Transfer, is_uuid, is_valid_name, normalize_reference
+from .v1.ledger_pb2 import SubmitRequest
 
-# A transfer as it is sent and, if it requires that its reference is unused, the commit index of the lookup.
-ResolvedTransfer = tuple[Transfer, int | None]
+# A transfer as it is sent, its created_at, the replica's check of its reference, and the commit index of a
+# lookup that has found the reference unused.
+ResolvedTransfer = tuple[Transfer, datetime, int, int | None]
 # The lookup can also end a call, without a submission.
 Resolution = ResolvedTransfer | Answer | InvalidArgumentError
 
 _get_money_fields = attrgetter("operation", "debtor_account", "creditor_account", "amount_minor", "currency")
 
 
-def needs_lookup(transfer: Transfer) -> bool:
-    reference = transfer.reference
-    return transfer.created_at is None or is_uuid(reference) or normalize_reference(reference) != reference
+def resolve_without_lookup(transfer: Transfer, default_time: datetime) -> ResolvedTransfer:
+    """Requires a normalised reference."""
+    if transfer.created_at is None or is_uuid(transfer.reference):
+        return transfer, transfer.created_at or default_time, SubmitRequest.ANY_AGE, None
+    return transfer, transfer.created_at, SubmitRequest.SPELLINGS, None
 
 
 def list_spellings(reference: str) -> list[str]:
@@ -52,10 +58,10 @@ def _find_originals(
     return answers
 
 
-def _require_inside_window(original: Receipt, window: timedelta) -> None:
+def _require_inside_window(original: Receipt, window_start: datetime) -> None:
     """Beyond it, the caller may as well mean a new payment, such as the next month's rent."""
     transfer = original.transfer
-    if datetime.now(timezone.utc) - transfer.created_at > window:
+    if transfer.created_at < window_start:
         raise ReusedReferenceError(
             f"reference {transfer.reference!r} was already used before the duplicate window, by the "
             f"{'settled' if original.is_settled else 'rejected'} transaction {original.leaf.transaction_id}, "
@@ -83,19 +89,29 @@ def _resolve_used_reference(transfer: Transfer, original: Receipt, window: timed
                 f"reference {fields.reference!r} belongs to transaction {original.leaf.transaction_id}, "
                 "with other content; a UUID cannot be reused"
             )
-    return replace(transfer, reference=fields.reference, created_at=created_at), None
+    return replace(transfer, reference=fields.reference), created_at, SubmitRequest.NONE, None
+
+
+def _list_lookups(transfer: Transfer, is_first_attempt: bool) -> list[str]:
+    spellings = list_spellings(transfer.reference)
+    if is_first_attempt or (transfer.created_at and not is_uuid(spellings[-1])):
+        spellings.pop()
+    return spellings
 
 
 def resolve_transfers(
-    connections: Connections, member: str, transfers: list[Transfer], deadline: float, were_unused: bool
+    connections: Connections,
+    member: str,
+    transfers: list[Transfer],
+    deadline: float,
+    call_time: datetime,
+    is_first_attempt: bool,
 ) -> list[Resolution]:
-    """With `were_unused`, an earlier lookup of the same call has found no use, so any use is a retry's."""
-    if not any(map(needs_lookup, transfers)):
-        return [(transfer, None) for transfer in transfers]
-    spellings = [list_spellings(item.reference) for item in transfers]
-    for item, texts in zip(transfers, spellings):
-        if item.created_at and not is_uuid(texts[-1]):
-            texts.pop()
+    """A use that was inside the duplicate window at `call_time` is that of an earlier attempt."""
+    if is_first_attempt and all(normalize_reference(item.reference) == item.reference for item in transfers):
+        now = datetime.now(timezone.utc)
+        return [resolve_without_lookup(transfer, now) for transfer in transfers]
+    spellings = [_list_lookups(transfer, is_first_attempt) for transfer in transfers]
     answers = _find_originals(connections, member, (text for texts in spellings for text in texts), deadline)
     now = datetime.now(timezone.utc)
     window = timedelta(seconds=connections.verifier.configuration.duplicate_window_seconds)
@@ -103,12 +119,15 @@ def resolve_transfers(
     def resolve_transfer(transfer: Transfer, texts: list[str]) -> Resolution:
         for text in texts:
             if original := answers[text].receipt:
-                if transfer.created_at is None and not were_unused:
-                    _require_inside_window(original, window)
+                if transfer.created_at is None:
+                    _require_inside_window(original, call_time - window)
                 return _resolve_used_reference(transfer, original, window)
         reference = normalize_reference(transfer.reference)
-        if reference != transfer.reference or transfer.created_at is None:
-            transfer = replace(transfer, reference=reference, created_at=transfer.created_at or now)
-        return transfer, answers[reference].commit_index if reference in texts else None
+        if reference != transfer.reference:
+            transfer = replace(transfer, reference=reference)
+        if is_first_attempt:
+            return resolve_without_lookup(transfer, now)
+        lookup_index = answers[reference].commit_index if reference in texts else None
+        return transfer, transfer.created_at or now, SubmitRequest.NONE, lookup_index
 
     return list(map(resolve_transfer, transfers, spellings))

@@ -12,7 +12,7 @@ from typing import Any
 import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .answers import Answer, Status
+from .answers import Answer, OtherSpelling, Status
 from .configuration import Replica
 from .connections import Connections, RetrySchedule
 from .encoding import to_microseconds
@@ -23,10 +23,10 @@ from .errors import (
     UnavailableError,
     VerificationError,
 )
-from .leaf import BODY_OFFSET, LEAF_TAG, EntryKind, Outcome
+from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
-from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, sign_batch
+from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, normalize_reference, sign_batch
 from .v1 import ledger_pb2
 
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
@@ -40,6 +40,7 @@ _BATCH_HEADER_BYTES = 256
 _STALL_SECONDS = 3.0
 _BYPASS_SECONDS = 10.0
 _TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
+_DUPLICATE_OUTCOME = Outcome.DUPLICATE.value
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
     ledger_pb2.SubmitError.BAD_SIGNATURE: PermissionDeniedError,
@@ -55,8 +56,9 @@ class Submission:
     fields: bytes
     deliver_result: ResultCallback
     key: object
-    # The commit index at which the reference was unused. After a possible later use, the answer is UNKNOWN.
-    lookup_index: int | None = None
+    # If either of these two finds a possible use of the reference, the answer is UNKNOWN.
+    reference_check: int
+    lookup_index: int | None  # The commit index at which the reference was unused.
     deadline: float = 0.0
     is_answered: bool = False
 
@@ -65,10 +67,33 @@ class Submission:
             self.is_answered = True
             self.deliver_result(self.key, result)
 
+    def requires_unused_reference(self) -> bool:
+        return self.lookup_index is not None or self.reference_check == ledger_pb2.SubmitRequest.ANY_AGE
+
     def matches_receipt(self, receipt: Receipt) -> bool:
         return receipt.leaf_bytes.startswith(_TRANSFER_LEAF_PREFIX) and receipt.leaf_bytes.startswith(
             self.fields, BODY_OFFSET
         )
+
+
+def _refuse_unchecked_submissions(batch: list[Submission]) -> list[Submission]:
+    """For format version 1, whose replicas may ignore reference_checks. Returns the other submissions."""
+    for submission in batch:
+        if submission.reference_check == ledger_pb2.SubmitRequest.ANY_AGE:
+            submission.set_result(Answer(Status.UNKNOWN))
+    return [submission for submission in batch if not submission.is_answered]
+
+
+def _report_used_references(batch: list[Submission], response: ledger_pb2.SubmitResponse) -> None:
+    for used in response.used_references:
+        if used.offset < len(batch):
+            is_spelling = normalize_reference(used.spelling) == batch[used.offset].reference
+            answer = OtherSpelling(Status.UNKNOWN, reference=used.spelling)
+            batch[used.offset].set_result(answer if is_spelling else Answer(Status.UNKNOWN))
+    if response.is_lookup_stale:
+        for submission in batch:
+            if submission.lookup_index is not None:
+                submission.set_result(Answer(Status.UNKNOWN))
 
 
 class _SendTurn:
@@ -197,6 +222,8 @@ class Submitter:
                 continue
             configuration_number = self._connections.verifier.configuration.number
             version = self._connections.format_version
+            if version <= 1 and not (batch := _refuse_unchecked_submissions(batch)):
+                return
             is_unchanged = (version, len(batch)) == (first_version, transfer_count)
             encoded = first_encoding if is_unchanged else self._sign_batch(batch, version, commitments)
             try:
@@ -256,6 +283,7 @@ class Submitter:
             lookup_index=min(
                 (item.lookup_index for item in batch if item.lookup_index is not None), default=None
             ),
+            reference_checks=[item.reference_check for item in batch],  # type: ignore[misc]
             batch=encoded,
         )
         submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
@@ -285,7 +313,8 @@ class Submitter:
             for submission, receipt in zip(
                 batch[run.first_offset :], self._connections.verify_range(source, run.receipts)
             ):
-                if submission.lookup_index is not None and receipt.transfer.outcome == Outcome.DUPLICATE:
+                is_duplicate = receipt.leaf_bytes[OUTCOME_OFFSET] == _DUPLICATE_OUTCOME
+                if is_duplicate and submission.requires_unused_reference():
                     submission.set_result(Answer(Status.UNKNOWN))
                 elif submission.matches_receipt(receipt):
                     # To the caller, the library's own retry is no replay.
@@ -303,10 +332,7 @@ class Submitter:
         for offset in response.expired_offsets:
             if offset < len(batch):
                 self._confirm_expiry(source, batch[offset], deadline)
-        if response.is_lookup_stale:
-            for submission in batch:
-                if submission.lookup_index is not None:
-                    submission.set_result(Answer(Status.UNKNOWN))
+        _report_used_references(batch, response)
 
     def _confirm_expiry(self, source: Replica, submission: Submission, deadline: float) -> None:
         request = ledger_pb2.GetStatusRequest(
@@ -318,7 +344,7 @@ class Submitter:
         )
         answer = read_status(self._connections, request, deadline, source)
         answer.is_replay = answer.receipt is not None
-        if answer.receipt and submission.lookup_index is not None:
+        if answer.receipt and submission.requires_unused_reference():
             submission.set_result(Answer(Status.UNKNOWN))
         elif answer.receipt and not submission.matches_receipt(answer.receipt):
             submission.set_result(

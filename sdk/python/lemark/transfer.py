@@ -52,7 +52,7 @@ class Transfer:
     creditor_account: str
     amount_minor: int
     currency: str
-    # If None, the client looks the reference up, and uses the time of the original or the current time.
+    # If None, it is the time of the original, or the current time for a new reference.
     created_at: datetime | None = None
     payload: bytes = b""
     operation: Operation = Operation.TRANSFER
@@ -90,11 +90,13 @@ def is_uuid(text: str) -> bool:
 def normalize_reference(reference: str) -> str:
     """Returns the spelling under which a new transfer is stored: trimmed, and in lower case if a UUID."""
     reference = reference.strip(_BLANKS)
-    return reference.lower() if is_uuid(reference) else reference
+    return reference.lower() if not reference.islower() and is_uuid(reference) else reference
 
 
-def validate_transfer(transfer: Transfer) -> None:
-    _validate_name("reference", normalize_reference(transfer.reference))
+def validate_transfer(transfer: Transfer) -> str:
+    """Returns the normalised reference."""
+    reference = normalize_reference(transfer.reference)
+    _validate_name("reference", reference)
     _encode_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account)
     if not transfer.creditor_account and transfer.amount_minor:
         raise InvalidArgumentError(f"{transfer.operation.name} requires amount_minor 0")
@@ -112,6 +114,7 @@ def validate_transfer(transfer: Transfer) -> None:
         raise InvalidArgumentError(
             f"payload has {len(transfer.payload)} bytes, the limit is {MAX_PAYLOAD_BYTES}"
         )
+    return reference
 
 
 def encode_transfer(member: str, transfer: Transfer, created_at: datetime) -> EncodedTransfer:

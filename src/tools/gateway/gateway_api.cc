@@ -148,8 +148,12 @@ void respond_with_error(const HttpResponder& respond, HttpStatus status, const s
 
 }  // namespace
 
-GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, PaymentFileOptions file_options)
-    : client_(client), monitor_(monitor), file_options_(std::move(file_options)) {
+GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, SentMessages& sent_messages,
+                       PaymentFileOptions file_options)
+    : client_(client),
+      monitor_(monitor),
+      sent_messages_(sent_messages),
+      file_options_(std::move(file_options)) {
   file_options_.member = client.get_name();
 }
 
@@ -281,6 +285,8 @@ void GatewayApi::post_payment_file(const Call& call) const {
                                 instructions](const InstructionAnswers& answers) {
     return format_status_report(*configuration, format, *instructions, answers);
   };
+  SentMessages::Run run;
+  sent_messages_.record_instructions(run, *instructions);
   InstructionSubmitter submitter(client_);
   const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
     submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));

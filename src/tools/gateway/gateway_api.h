@@ -1,15 +1,16 @@
 #pragma once
 
 #include "tools/gateway/gateway_monitor.h"
-#include "tools/payments/instruction.h"
+#include "tools/payments/sent_messages.h"
 
 namespace lemark {
 
 // The routes of docs/openapi.yaml, for the member of `client`. Thread-safe.
 class GatewayApi {
  public:
-  // `client` and `monitor` must outlive the API.
-  GatewayApi(Client& client, const GatewayMonitor& monitor, PaymentFileOptions file_options);
+  // `client`, `monitor` and `sent_messages` must outlive the API.
+  GatewayApi(Client& client, const GatewayMonitor& monitor, SentMessages& sent_messages,
+             PaymentFileOptions file_options);
 
   void handle_request(HttpRequest request, const HttpResponder& respond) const;
 
@@ -37,6 +38,7 @@ class GatewayApi {
 
   Client& client_;
   const GatewayMonitor& monitor_;
+  SentMessages& sent_messages_;
   PaymentFileOptions file_options_;
 };
 

@@ -38,6 +38,7 @@ struct MessageIdentifiers {
 struct PaymentInstruction {
   TransferRequest transfer;
   MessageIdentifiers identifiers;
+  std::string earlier_reference;  // Another one, under which SentMessages has the same transaction.
 };
 
 struct InstructionAnswer {

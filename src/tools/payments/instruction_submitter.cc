@@ -2,20 +2,15 @@
 
 #include <absl/strings/ascii.h>
 
-#include <deque>
-#include <mutex>
-
 #include "api/reference.h"
 #include "client/original_transfer.h"
 #include "client/send_order.h"
 #include "common/text.h"
-#include "tools/payments/payment_payload.h"
+#include "tools/payments/original_search.h"
 
 namespace lemark {
 namespace {
 
-// Each is a call of its own that reads a whole frame.
-constexpr size_t max_concurrent_payload_read_count = 16;
 constexpr size_t max_send_count = 10;
 
 // The original of a flagged resend can have had no UETR yet, or a client can have stored that in upper case.
@@ -27,6 +22,12 @@ std::vector<std::string> list_other_references(const MessageIdentifiers& identif
   return references;
 }
 
+// True if the origin's check of the reference suffices, unless that finds a possible use.
+bool is_probably_new(const PaymentInstruction& instruction) {
+  return instruction.identifiers.resend_flag == ResendFlag::none && instruction.earlier_reference.empty() &&
+         is_normalized_reference(instruction.transfer.reference);
+}
+
 }  // namespace
 
 class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipeline> {
@@ -36,6 +37,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   struct Call {
     std::shared_ptr<const PaymentInstruction> instruction;
     Callback<InstructionAnswer> callback;
+    std::string spelling;  // If set, the origin has reported it as possibly used.
+    bool requires_unused_reference = false;
     std::optional<LogIndex> lookup_index;  // A commit index at which the reference was unused.
     std::optional<Receipt> original;       // The use of the reference that is being compared.
     bool is_lookup_by_time = false;
@@ -46,11 +49,16 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   using SharedCall = std::shared_ptr<Call>;
 
   void start_call(const SharedCall& call) {
-    const auto& [transfer, identifiers] = *call->instruction;
+    const PaymentInstruction& instruction = *call->instruction;
+    const std::string& reference = instruction.transfer.reference;
     call->slot = send_order_.reserve_slot();
-    if (identifiers.message_name.empty() && !is_uuid(normalize_reference(transfer.reference)))
+    if (instruction.identifiers.message_name.empty() && !is_uuid(reference) &&
+        !is_uuid(normalize_reference(reference))) {
       return release_call(call);
-    look_up_reference(call, transfer.reference);
+    }
+    call->requires_unused_reference = call->send_count == 0 && is_probably_new(instruction);
+    if (call->requires_unused_reference) return release_call(call);
+    look_up_reference(call, call->spelling.empty() ? reference : call->spelling);
   }
 
  private:
@@ -73,16 +81,52 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     const std::vector<std::string> references = list_other_references(identifiers);
     if (call->other_lookup_count < references.size())
       return look_up_reference(call, references[call->other_lookup_count++]);
-    if (identifiers.resend_flag != ResendFlag::duplicate) return release_call(call);
-    finish_unsent_call(*call,
-                       InstructionAnswer{.reason_code = "NOOR",
-                                         .reason = "CpyDplct is DUPL, but the ledger has no original"});
+    if (const std::string& reference = call->instruction->earlier_reference; !reference.empty())
+      return client_.find_original_async(reference, bind_step(call, &Pipeline::handle_earlier_status));
+    if (identifiers.resend_flag == ResendFlag::none) return release_call(call);
+    search_->find_original(call->instruction, bind_step(call, &Pipeline::handle_search_answer));
+  }
+
+  void handle_earlier_status(const SharedCall& call, const TransferAnswer& answer) {
+    if (answer.receipt)
+      return payloads_->read_payload(answer.receipt->get_index(),
+                                     bind_step(call, &Pipeline::compare_identities));
+    refuse_call(*call, "AM05",
+                fmt::format("it was sent as {}, which has no entry; repeat that, or use a new MsgId",
+                            call->instruction->earlier_reference));
+  }
+
+  void compare_identities(const SharedCall& call, const SignedTransfer& original) {
+    const TransferRequest& transfer = call->instruction->transfer;
+    const auto identity = find_payment_identity(transfer.payload);
+    const auto original_identity = find_payment_identity(to_string_view(original.payload));
+    const bool is_same = moves_same_money(transfer, original.receipt.get_transfer().fields) && identity &&
+                         original_identity &&
+                         compare_payments(*identity, *original_identity) == PaymentMatch::same;
+    handle_search_answer(call, {is_same ? PaymentMatch::same : PaymentMatch::uncertain, original.receipt});
+  }
+
+  void handle_search_answer(const SharedCall& call, const OriginalSearch::Answer& answer) {
+    call->original = answer.original;
+    if (answer.match == PaymentMatch::same) return answer_with_original(*call);
+    if (answer.original) {
+      return refuse_call(*call, "AM05",
+                         fmt::format("it may repeat transaction {}, with the reference {}",
+                                     format_transaction_id(answer.original->get_leaf().id),
+                                     answer.original->get_transfer().fields.reference));
+    }
+    if (call->instruction->identifiers.resend_flag == ResendFlag::duplicate)
+      return refuse_call(*call, "NOOR", "CpyDplct is DUPL, but no original was found");
+    if (answer.match == PaymentMatch::different) return release_call(call);
+    refuse_call(*call, "NOOR",
+                "PssblDplct is set, and an original under another UETR cannot be excluded; clear it to pay");
   }
 
   void handle_status(const SharedCall& call, const TransferAnswer& answer) {
     if (!answer.receipt) {
       if (call->is_lookup_by_time) return reject_as_duplicate(call);
       if (!call->lookup_index) call->lookup_index = answer.commit_index;
+      call->requires_unused_reference = true;
       return handle_unused_reference(call);
     }
     call->original = answer.receipt;
@@ -90,39 +134,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     const TransferFields original = answer.receipt->get_transfer().fields;
     if (!moves_same_money(transfer, original)) return handle_other_payment(call);
     if (has_same_payload(transfer, original)) return answer_with_original(*call);
-    std::unique_lock lock(mutex_);
-    if (payload_read_count_ == max_concurrent_payload_read_count)
-      return waiting_payload_reads_.push_back(call);
-    ++payload_read_count_;
-    lock.unlock();
-    read_original_payload(call);
-  }
-
-  void read_original_payload(const SharedCall& call) {
-    client_.get_signed_transfer_async(
-        call->original->get_index(),
-        [self = shared_from_this(),
-         callback = bind_step(call, &Pipeline::compare_payloads)](Result<SignedTransfer> result) {
-          self->finish_payload_read(std::get_if<Error>(&result));
-          callback(std::move(result));
-        });
-  }
-
-  // Starts the next waiting read. An error fails all of them, so that their timeouts do not add up.
-  void finish_payload_read(const Error* error) {
-    std::unique_lock lock(mutex_);
-    if (error != nullptr || waiting_payload_reads_.empty()) {
-      --payload_read_count_;
-      const auto failed_calls = std::exchange(waiting_payload_reads_, {});
-      lock.unlock();
-      if (error == nullptr) return;
-      for (const SharedCall& call : failed_calls) finish_unsent_call(*call, *error);
-      return;
-    }
-    const SharedCall call = std::move(waiting_payload_reads_.front());
-    waiting_payload_reads_.pop_front();
-    lock.unlock();
-    read_original_payload(call);
+    payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_payloads));
   }
 
   void compare_payloads(const SharedCall& call, const SignedTransfer& original) {
@@ -151,11 +163,13 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     // The ledger's rejection is preferable, since it has a receipt.
     if (!call->lookup_index && is_safely_retained(original, *client_.get_context().get_configuration()))
       return release_call(call);
-    finish_unsent_call(
-        *call, InstructionAnswer{
-                   .reason_code = get_reason_code(Outcome::duplicate),
-                   .reason = fmt::format("the reference is that of transaction {}, which has other content",
-                                         format_transaction_id(call->original->get_leaf().id))});
+    refuse_call(*call, "AM05",
+                fmt::format("the reference is that of transaction {}, which has other content",
+                            format_transaction_id(call->original->get_leaf().id)));
+  }
+
+  void refuse_call(Call& call, std::string_view reason_code, std::string reason) {
+    finish_unsent_call(call, InstructionAnswer{.reason_code = reason_code, .reason = std::move(reason)});
   }
 
   void answer_with_original(Call& call) {
@@ -178,21 +192,27 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
       self->handle_submission_answer(*call, std::get<TransferAnswer>(result));
     };
     const TransferRequest& transfer = call->instruction->transfer;
-    if (!call->lookup_index) return client_.submit_transfer_async(transfer, std::move(callback));
+    if (!call->requires_unused_reference) return client_.submit_transfer_async(transfer, std::move(callback));
+    if (is_normalized_reference(transfer.reference))
+      return client_.submit_unused_reference_async(transfer, call->lookup_index, std::move(callback));
     TransferRequest normalized = transfer;
     normalized.reference = normalize_reference(transfer.reference);
-    client_.submit_unused_reference_async(normalized, *call->lookup_index, std::move(callback));
+    client_.submit_unused_reference_async(normalized, call->lookup_index, std::move(callback));
   }
 
   void handle_submission_answer(Call& call, const TransferAnswer& answer) {
-    // Another submission has used the reference since the lookup, or may have.
-    if (call.lookup_index && (answer.status == TransferStatus::unknown || is_rejected_as_duplicate(answer))) {
+    // Another submission has used the reference, or may have.
+    if (call.requires_unused_reference &&
+        (answer.status == TransferStatus::unknown || is_rejected_as_duplicate(answer))) {
       if (++call.send_count == max_send_count) {
         return call.callback(
             Error(ErrorCode::unavailable, "the lookup of its reference was repeatedly outdated"));
       }
       return start_call(std::make_shared<Call>(
-          Call{.instruction = call.instruction, .callback = call.callback, .send_count = call.send_count}));
+          Call{.instruction = call.instruction,
+               .callback = call.callback,
+               .spelling = answer.unsent_transfer ? answer.unsent_transfer->reference : "",
+               .send_count = call.send_count}));
     }
     if (!answer.receipt) {
       return call.callback(InstructionAnswer{.is_expired = true,
@@ -204,9 +224,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
 
   Client& client_;
   SendOrder send_order_;
-  std::mutex mutex_;
-  std::deque<SharedCall> waiting_payload_reads_;
-  size_t payload_read_count_ = 0;
+  const std::shared_ptr<PayloadReadQueue> payloads_ = std::make_shared<PayloadReadQueue>(client_);
+  const std::shared_ptr<OriginalSearch> search_ = std::make_shared<OriginalSearch>(client_, payloads_);
 };
 
 InstructionSubmitter::InstructionSubmitter(Client& client) : pipeline_(std::make_shared<Pipeline>(client)) {}

@@ -5,9 +5,8 @@
 
 namespace lemark {
 
-// Sends the instructions of one file in order. An ISO 20022 payment, or a row whose reference is a UUID, is
-// first looked up at any age, since a resend has a new created_at and the ledger could take it for a new
-// payment.
+// Sends the instructions of one file in order. An ISO 20022 payment, or a row whose reference is a UUID,
+// executes only if its reference is unused at any age, since a resend has a new created_at.
 class InstructionSubmitter {
  public:
   // `client` must outlive the callbacks. The submitter need not.

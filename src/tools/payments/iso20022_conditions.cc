@@ -1,6 +1,7 @@
 #include "tools/payments/iso20022_conditions.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include "common/text.h"
@@ -45,6 +46,7 @@ void check_absence(const XmlNode& section, std::span<const RefusedElement> refus
   }
 }
 
+// With INDA, as with CLRG, the money has yet to move from the instructing to the instructed agent.
 void check_settlement_method(const XmlNode& group) {
   const XmlNode* method = group.find_element("SttlmInf/SttlmMtd");
   if (method == nullptr || method->text == "CLRG" || method->text == "INDA") return;
@@ -52,6 +54,20 @@ void check_settlement_method(const XmlNode& group) {
   if (method->text == "COVE") reason = "its cover payment moves the money, so submit that pacs.009 instead";
   if (method->text == "INGA") reason = "the instructing agent has settled the payment on its own books";
   throw_error(ErrorCode::invalid_argument, "SttlmMtd is {}: {}", quote_text(method->text), reason);
+}
+
+// ClrSys/Cd is from ISO's list of other systems, so only ClrSys/Prtry can name this ledger.
+void check_clearing_system(const XmlNode& group, const std::string& origin) {
+  const XmlNode* system = group.find_element("SttlmInf/ClrSys");
+  if (system == nullptr) return;
+  const std::string& code = system->get_text("Cd");
+  const std::string& name = system->get_text("Prtry");
+  if (code.empty() && (absl::EqualsIgnoreCase(name, "LEMARK") || absl::EqualsIgnoreCase(name, origin)))
+    return;
+  throw_error(ErrorCode::invalid_argument,
+              "ClrSys {} asks for settlement in another system, expected the Prtry value LEMARK or {}; "
+              "--ignore-element ClrSys settles it on this ledger regardless",
+              quote_text(code.empty() ? name : code), origin);
 }
 
 void check_payment_type(const XmlNode& payment_type) {
@@ -125,6 +141,7 @@ SettlementConditions::SettlementConditions(const XmlNode& group, uint64_t line_n
   created_at_ = parse_localized_time(creation_time, options.date_order, options.time_zone, "CreDtTm");
   time_zone_ = get_sender_time_zone(creation_time, options.time_zone);
   check_settlement_method(group);
+  check_clearing_system(group, checker.get_configuration().origin);
   check_absence(group, refused_group_elements);
   check_common_elements(group, line_number);
 }

@@ -33,13 +33,6 @@ const std::string& read_identifier(const XmlNode& section, std::string_view path
   return text;
 }
 
-// Two payments of the same amount and parties under such a TxId would be taken for one.
-bool is_placeholder(const std::string& identifier) {
-  return std::ranges::any_of(
-      std::array{"NOTPROVIDED", "NOT PROVIDED", "NONREF", "NOREF", "N/A"},
-      [&](const char* placeholder) { return absl::EqualsIgnoreCase(identifier, placeholder); });
-}
-
 // Follows one message from its root element to its end.
 class MessageReader {
  public:
@@ -132,6 +125,7 @@ class MessageReader {
                   quote_text(identifiers.uetr));
     }
     const std::string& reference = identifiers.uetr.empty() ? identifiers.transaction_id : identifiers.uetr;
+    // Two payments of the same amount and parties under a placeholder would be taken for one.
     if (reference.empty() || is_placeholder(reference)) {
       throw_error(ErrorCode::invalid_argument, "PmtId has no UETR and no TxId");
     }

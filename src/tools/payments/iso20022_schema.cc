@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 
 #include <algorithm>
 
@@ -166,6 +167,12 @@ bool is_valid_uetr(std::string_view text) {
 
 size_t count_characters(std::string_view text) {
   return std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+}
+
+bool is_placeholder(const std::string& identifier) {
+  return std::ranges::any_of(
+      std::array{"NOTPROVIDED", "NOT PROVIDED", "NONREF", "NOREF", "N/A"},
+      [&](const char* placeholder) { return absl::EqualsIgnoreCase(identifier, placeholder); });
 }
 
 }  // namespace lemark

@@ -31,4 +31,7 @@ size_t count_characters(std::string_view text);
 // The limit of the type Max35Text.
 constexpr size_t max_identifier_length = 35;
 
+// True for a value such as NOTPROVIDED, which identifies nothing.
+bool is_placeholder(const std::string& identifier);
+
 }  // namespace lemark

@@ -30,8 +30,8 @@ class SectionReader {
     const NameSet* child_names;      // nullptr if the element is omitted from the tree.
   };
 
-  // Returns false if the element is omitted from the tree.
-  bool check_element(const XmlElement& element);
+  // Returns the element's child names, or nullptr if it is omitted from the tree.
+  const NameSet* check_element(const XmlElement& element);
   void append_start_tag(const XmlElement& element);
 
   InstructionChecker& checker_;

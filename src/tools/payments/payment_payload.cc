@@ -1,5 +1,6 @@
 #include "tools/payments/payment_payload.h"
 
+#include <absl/hash/hash.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -83,6 +84,36 @@ bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_v
   } catch (const Error&) {
     return instruction.transfer.payload == original_payload;
   }
+}
+
+std::optional<PaymentIdentity> find_payment_identity(std::string_view payload) {
+  try {
+    const PaymentPayload parsed(payload);
+    const XmlNode& transaction = parsed.get_transaction();
+    const auto read_identifier = [&](std::string_view path) {
+      const std::string& text = transaction.get_text(path);
+      return is_placeholder(text) ? "" : text;
+    };
+    return PaymentIdentity{absl::HashOf(collect_identifying_values(parsed, false)),
+                           absl::HashOf(collect_identifying_values(parsed, true)),
+                           read_identifier("PmtId/TxId"), read_identifier("PmtId/InstrId"),
+                           !read_identifier("PmtId/EndToEndId").empty()};
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+// A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
+PaymentMatch compare_payments(const PaymentIdentity& left, const PaymentIdentity& right) {
+  const bool has_transaction_ids = !left.transaction_id.empty() && !right.transaction_id.empty();
+  if (left.value_hash != right.value_hash ||
+      (has_transaction_ids && left.transaction_id != right.transaction_id))
+    return PaymentMatch::different;
+  const bool has_same_identifier =
+      has_transaction_ids || (left.instruction_id == right.instruction_id &&
+                              (left.has_end_to_end_id || !left.instruction_id.empty()));
+  return has_same_identifier && left.dated_value_hash == right.dated_value_hash ? PaymentMatch::same
+                                                                                : PaymentMatch::uncertain;
 }
 
 }  // namespace lemark

@@ -29,4 +29,21 @@ class PaymentPayload {
 // the fields of the two transfers.
 bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_view original_payload);
 
+// What identifies a transaction apart from its UETR, its MsgId and its transfer's fields.
+struct PaymentIdentity {
+  size_t value_hash = 0;  // Of the values that no resend changes.
+  size_t dated_value_hash = 0;
+  std::string transaction_id;
+  std::string instruction_id;
+  bool has_end_to_end_id = false;
+};
+
+// Returns nothing unless `payload` is that of a PaymentPayload.
+std::optional<PaymentIdentity> find_payment_identity(std::string_view payload);
+
+enum class PaymentMatch : uint8_t { different, uncertain, same };
+
+// Compares two payments that move the same money under different references.
+PaymentMatch compare_payments(const PaymentIdentity& left, const PaymentIdentity& right);
+
 }  // namespace lemark

@@ -109,8 +109,9 @@ class DocumentParser {
       }
       self.check_limit(self.context_->nsNr / 2, max_namespace_count, "namespace declarations in scope");
       self.check_limit(attribute_count, max_attribute_count, "attributes in one tag");
-      self.check_limit(to_text(uri).size(), max_namespace_bytes, "bytes in a namespace name");
-      if (!absl::StripAsciiWhitespace(self.text_).empty()) {
+      if (reinterpret_cast<const char*>(uri) != self.last_uri_.data()) self.last_uri_ = to_text(uri);
+      self.check_limit(self.last_uri_.size(), max_namespace_bytes, "bytes in a namespace name");
+      if (!self.text_.empty() && !absl::StripAsciiWhitespace(self.text_).empty()) {
         self.diagnostics_.record_error(self.last_tag_line_number_,
                                        fmt::format("unexpected text {} before element {}",
                                                    quote_text(self.text_), quote_text(to_text(name))));
@@ -129,7 +130,7 @@ class DocumentParser {
              !attribute_namespace.empty()});
       }
       self.handler_.start_element(
-          {to_text(name), to_text(uri), self.attributes_, self.last_tag_line_number_});
+          {to_text(name), self.last_uri_, self.attributes_, self.last_tag_line_number_});
       self.text_.clear();
       self.bytes_since_tag_ = 0;
     });
@@ -185,6 +186,7 @@ class DocumentParser {
   std::unique_ptr<xmlParserCtxt, decltype(&xmlFreeParserCtxt)> context_{nullptr, xmlFreeParserCtxt};
   std::vector<XmlAttribute> attributes_;
   std::string text_;
+  std::string_view last_uri_;  // libxml2 stores each namespace name once.
   size_t depth_ = 0;
   size_t bytes_since_tag_ = 0;
   bool is_root_closed_ = false;

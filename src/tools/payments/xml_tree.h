@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <span>
 #include <string>
 #include <vector>
@@ -8,12 +9,20 @@
 
 namespace lemark {
 
+// Distinguishes most element names of the schemas, and costs a few instructions.
+constexpr uint8_t hash_element_name(std::string_view name) {
+  if (name.empty()) return 0;
+  return name.size() * 29 + name.front() * size_t{11} + name[name.size() / 2] * size_t{5} + name.back();
+}
+
 // An element of an XmlTree. Its descendants follow it in memory, in document order.
 struct XmlNode {
   std::string name;
   std::string text;
   std::string currency;  // The attribute Ccy, which is the only attribute in the supported schemas.
   size_t descendant_count = 0;
+  uint8_t name_hash = 0;
+  std::bitset<256> child_name_hashes;  // Most searches are for an absent element.
 
   std::span<const XmlNode> get_descendants() const { return {this + 1, descendant_count}; }
   template <typename Visitor>
@@ -43,7 +52,8 @@ class XmlTree final : public XmlHandler {
   }
 
  private:
-  std::vector<XmlNode> nodes_;
+  std::vector<XmlNode> nodes_;  // Those from node_count_ on are kept for their allocations.
+  size_t node_count_ = 0;
   std::vector<size_t> open_indexes_;
 };
 

@@ -170,7 +170,10 @@ void run_submit(SubmitCommandOptions& options) {
   ResultDirectory directory(submission.output_directory, submission.input_path);
   SubmissionSummary summary;
   try {
-    summary = submit_payment_file(submission, directory, *connect_submitter(options));
+    const auto client = connect_submitter(options);
+    SentMessages sent_messages(std::bind_front(get_state_directory, options.connection),
+                               client->get_context().get_configurations()->get_genesis());
+    summary = submit_payment_file(submission, directory, *client, sent_messages);
   } catch (...) {
     directory.move_previous_receipts();
     throw;

@@ -17,6 +17,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t transfers_per_progress_update = 1024;
+constexpr size_t instructions_per_chunk = 256;
 constexpr size_t max_listed_failure_count = 10;
 
 // Percent-encodes the characters of a reference that are unsafe in a file name.
@@ -124,9 +125,14 @@ void withdraw_revoked_receipts(ReceiptJournal& journal, SubmissionSummary& summa
   });
 }
 
+bool has_same_reference(const Receipt& receipt, const PaymentInstruction& instruction) {
+  return normalize_reference(receipt.get_transfer().fields.reference) ==
+         normalize_reference(instruction.transfer.reference);
+}
+
 // Returns the number of transfers that the journal answered.
 size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Client& client,
-                         ResultWriter& results) {
+                         SentMessages& sent_messages, ResultWriter& results) {
   OrderedSubmitter submitter(client,
                              [&](const PaymentInstruction& instruction, const InstructionAnswer& answer) {
                                if (answer.receipt && journal.peek_receipt() == nullptr)
@@ -135,12 +141,18 @@ size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Clien
                              });
   size_t resumed_count = 0;
   spool.rewind_spool();
+  SentMessages::Run run;
+  std::vector<PaymentInstruction> chunk;
   for (size_t index = 0; index < spool.get_instruction_count(); ++index) {
-    PaymentInstruction instruction = spool.read_instruction();
+    if (index % instructions_per_chunk == 0) {
+      chunk.resize(std::min(instructions_per_chunk, spool.get_instruction_count() - index));
+      std::ranges::generate(chunk, [&spool] { return spool.read_instruction(); });
+      sent_messages.record_instructions(run, chunk);
+    }
+    PaymentInstruction& instruction = chunk[index % instructions_per_chunk];
     // The journal omits expired transfers, so those are submitted again.
     const Receipt* receipt = journal.peek_receipt();
-    if (receipt == nullptr || normalize_reference(receipt->get_transfer().fields.reference) !=
-                                  normalize_reference(instruction.transfer.reference)) {
+    if (receipt == nullptr || !has_same_reference(*receipt, instruction)) {
       submitter.submit_instruction(std::move(instruction));
       continue;
     }
@@ -178,7 +190,7 @@ PaymentFormat check_payment_file(const SubmissionOptions& options, const Configu
 }
 
 SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
-                                      Client& client) {
+                                      Client& client, SentMessages& sent_messages) {
   const auto configuration = fetch_configuration(client);
   InstructionSpool spool(directory.get_path());
   const PaymentFormat format = check_payment_file(
@@ -200,7 +212,7 @@ SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDi
   directory.keep_receipts();
   ResultWriter results(format, *configuration, summary);
   try {
-    summary.resumed_count = send_instructions(spool, journal, client, results);
+    summary.resumed_count = send_instructions(spool, journal, client, sent_messages, results);
   } catch (const Error& error) {
     journal.sync_journal();
     throw_error(error.get_code(), "{}\nRun the same command again to resume; no transfer is paid twice.",

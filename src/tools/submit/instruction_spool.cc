@@ -32,12 +32,7 @@ PaymentInstruction InstructionSpool::read_instruction() {
   const auto record = file_.read_record();
   if (!record) throw_error(ErrorCode::io_failure, "the spool file is truncated");
   ByteReader reader(*record);
-  const auto transfer = reader.read_value<Transfer>();
-  return {
-      {transfer.operation, std::string(transfer.reference), transfer.created_at,
-       std::string(transfer.debtor_account), std::string(transfer.creditor_account), transfer.amount_minor,
-       std::string(transfer.currency), std::string(to_string_view(transfer.payload))},
-      reader.read_value<MessageIdentifiers>()};
+  return {TransferRequest::from_view(reader.read_value<Transfer>()), reader.read_value<MessageIdentifiers>()};
 }
 
 }  // namespace lemark

@@ -47,7 +47,7 @@ TEST_F(ArchiverTest, KeepsLocalCopiesUpToTheRetentionLimitUnlessTheDiskIsLow) {
   EXPECT_EQ(replica_.get_totals().unarchived_count, 0);
   replica_.archive_segments(UINT64_MAX, true);
   EXPECT_EQ(replica_.get_totals().resident_bytes, 0);
-  EXPECT_THAT(file_system_.list_directory("/data/history"), testing::ElementsAre("catalog"));
+  EXPECT_THAT(file_system_.list_directory("/data/history"), testing::ElementsAre("catalog", "filter"));
   EXPECT_FALSE(has_first_log_segment());
   restart_replica();
   replica_.expect_complete_history();
@@ -114,7 +114,7 @@ TEST_F(ArchiverTest, RepairsLocalCopiesFromAnArchive) {
 TEST_F(ArchiverTest, UnreachableArchivesMakeHistoryUnavailableButNotDamaged) {
   replica_.archive_segments(0);
   for (const char* root : {"/archive0", "/archive1"}) file_system_.remove_directory(root);
-  EXPECT_ERROR(replica_.history->find_reference({"bank01", "absent"}), unavailable, "/archive1");
+  EXPECT_ERROR(replica_.history->find_reference({"bank01", "r1"}), unavailable, "/archive1");
   replica_.scrub_all_segments();
   EXPECT_THAT(replica_.history->get_store().get_damaged_ranges(), testing::IsEmpty());
 }

@@ -138,6 +138,15 @@ TEST_F(Iso20022Settlement, RefusesAMessageThatMovesNoMoneyOnTheLedger) {
                    add_to_envelope("Header/Message/NetworkInfo/Service", "swift.finplus")});
 }
 
+TEST_F(Iso20022Settlement, RefusesAnotherClearingSystemUnlessItIsIgnored) {
+  expect_refusals({{add_to_group("SttlmInf/ClrSys/Cd", "TGT"), "ClrSys \"TGT\""},
+                   {add_to_group("SttlmInf/ClrSys/Prtry", "ST2"), "--ignore-element ClrSys"}});
+  expect_payments(
+      {add_to_group("SttlmInf/ClrSys/Prtry", "Lemark"), add_to_group("SttlmInf/SttlmMtd", "INDA")});
+  options.ignored_elements = {"ClrSys"};
+  expect_payments({add_to_group("SttlmInf/ClrSys/Cd", "TGT")});
+}
+
 TEST_F(Iso20022Settlement, NeverSubstitutesAnAgentOrAnAccount) {
   expect_refusals({
       {format_message(format_agent("InstdAgt", "CCCCGB2X123")), "InstdAgt \"CCCCGB2X123\" is not a member"},

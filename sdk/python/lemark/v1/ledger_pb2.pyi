@@ -275,15 +275,21 @@ class SubmitProposalResponse(_message.Message):
     def __init__(self, link: _Optional[str] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "lookup_index", "omit_pending", "request_id", "timeout_ms", "uncompressed_size"]
+    __slots__ = ["batch", "compact_receipts", "forward", "further_requests", "group_responses", "lookup_index", "omit_pending", "reference_checks", "request_id", "timeout_ms", "uncompressed_size"]
+    class ReferenceCheck(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = []
+    ANY_AGE: SubmitRequest.ReferenceCheck
     BATCH_FIELD_NUMBER: _ClassVar[int]
     COMPACT_RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     FORWARD_FIELD_NUMBER: _ClassVar[int]
     FURTHER_REQUESTS_FIELD_NUMBER: _ClassVar[int]
     GROUP_RESPONSES_FIELD_NUMBER: _ClassVar[int]
     LOOKUP_INDEX_FIELD_NUMBER: _ClassVar[int]
+    NONE: SubmitRequest.ReferenceCheck
     OMIT_PENDING_FIELD_NUMBER: _ClassVar[int]
+    REFERENCE_CHECKS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    SPELLINGS: SubmitRequest.ReferenceCheck
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     UNCOMPRESSED_SIZE_FIELD_NUMBER: _ClassVar[int]
     batch: bytes
@@ -293,13 +299,14 @@ class SubmitRequest(_message.Message):
     group_responses: bool
     lookup_index: int
     omit_pending: bool
+    reference_checks: _containers.RepeatedScalarFieldContainer[SubmitRequest.ReferenceCheck]
     request_id: int
     timeout_ms: int
     uncompressed_size: int
-    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[int] = ..., batch: _Optional[bytes] = ..., omit_pending: bool = ..., further_requests: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., group_responses: bool = ..., uncompressed_size: _Optional[int] = ..., forward: bool = ..., compact_receipts: bool = ..., lookup_index: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., reference_checks: _Optional[_Iterable[_Union[SubmitRequest.ReferenceCheck, str]]] = ...) -> None: ...
 
 class SubmitResponse(_message.Message):
-    __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "receipts", "request_id"]
+    __slots__ = ["error", "expired_offsets", "format_version", "further_responses", "is_final", "is_lookup_stale", "pending", "receipts", "request_id", "used_references"]
     class CompactLeaves(_message.Message):
         __slots__ = ["creditor_sequences", "debtor_sequences", "details", "ledger_time", "outcomes", "term"]
         CREDITOR_SEQUENCES_FIELD_NUMBER: _ClassVar[int]
@@ -337,6 +344,13 @@ class SubmitResponse(_message.Message):
         is_replay: bool
         receipts: ReceiptRange
         def __init__(self, first_offset: _Optional[int] = ..., receipts: _Optional[_Union[ReceiptRange, _Mapping]] = ..., compact_leaves: _Optional[_Union[SubmitResponse.CompactLeaves, _Mapping]] = ..., is_replay: bool = ...) -> None: ...
+    class UsedReference(_message.Message):
+        __slots__ = ["offset", "spelling"]
+        OFFSET_FIELD_NUMBER: _ClassVar[int]
+        SPELLING_FIELD_NUMBER: _ClassVar[int]
+        offset: int
+        spelling: str
+        def __init__(self, offset: _Optional[int] = ..., spelling: _Optional[str] = ...) -> None: ...
     ERROR_FIELD_NUMBER: _ClassVar[int]
     EXPIRED_OFFSETS_FIELD_NUMBER: _ClassVar[int]
     FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
@@ -346,6 +360,7 @@ class SubmitResponse(_message.Message):
     PENDING_FIELD_NUMBER: _ClassVar[int]
     RECEIPTS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    USED_REFERENCES_FIELD_NUMBER: _ClassVar[int]
     error: SubmitError
     expired_offsets: _containers.RepeatedScalarFieldContainer[int]
     format_version: int
@@ -355,7 +370,8 @@ class SubmitResponse(_message.Message):
     pending: _containers.RepeatedCompositeFieldContainer[SubmitResponse.PendingRun]
     receipts: _containers.RepeatedCompositeFieldContainer[SubmitResponse.ReceiptRun]
     request_id: int
-    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ..., format_version: _Optional[int] = ..., is_lookup_stale: bool = ...) -> None: ...
+    used_references: _containers.RepeatedCompositeFieldContainer[SubmitResponse.UsedReference]
+    def __init__(self, request_id: _Optional[int] = ..., pending: _Optional[_Iterable[_Union[SubmitResponse.PendingRun, _Mapping]]] = ..., receipts: _Optional[_Iterable[_Union[SubmitResponse.ReceiptRun, _Mapping]]] = ..., expired_offsets: _Optional[_Iterable[int]] = ..., error: _Optional[_Union[SubmitError, _Mapping]] = ..., is_final: bool = ..., further_responses: _Optional[_Iterable[_Union[SubmitResponse, _Mapping]]] = ..., format_version: _Optional[int] = ..., is_lookup_stale: bool = ..., used_references: _Optional[_Iterable[_Union[SubmitResponse.UsedReference, _Mapping]]] = ...) -> None: ...
 
 class TransactionId(_message.Message):
     __slots__ = ["index", "term"]

@@ -1,0 +1,182 @@
+#include "service/reference_checker.h"
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+// Small batches share a job up to this size.
+constexpr size_t max_job_transfer_count = 256;
+
+// One spelling of the reference of the transfer at `offset`.
+struct Probe {
+  uint32_t offset = 0;
+  std::string other_spelling;  // Empty for the transfer's own.
+  bool may_be_in_history = false;
+};
+
+}  // namespace
+
+struct ReferenceChecker::Check {
+  Submission submission;
+  std::deque<SharedCheck>* queue = nullptr;
+  bool is_finished = false;
+  size_t first_probe = 0;  // In its job.
+  size_t end_probe = 0;
+  std::vector<UsedReference> used_references;
+};
+
+// Covers the entries through stored_index. Each of their references is in the stored references, or has a
+// created_at before `horizon`.
+struct ReferenceChecker::CheckJob {
+  BatchLookup lookup;  // It has one identity key per probe.
+  LogIndex stored_index = 0;
+  Timestamp horizon = 0;
+  std::vector<SharedCheck> checks;
+  std::deque<Probe> probes;
+  bool is_lookup_complete = true;
+
+  void run_lookups(const History& history) {
+    std::vector<ReferenceName> old_names;
+    std::vector<Probe*> old_probes;
+    for (const SharedCheck& check : checks) {
+      const SignedBatch& batch = *check->submission.batch;
+      const bool has_patterns = history.get_spellings().has_patterns(batch.member);
+      check->first_probe = probes.size();
+      for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
+        const ReferenceCheck kind = check->submission.reference_checks[offset];
+        if (kind == ReferenceCheck::none || (kind == ReferenceCheck::spellings && !has_patterns)) continue;
+        const TransferFields& fields = batch.items[offset].fields;
+        const auto add_probe = [&](std::string other_spelling, bool includes_history) {
+          Probe& probe = probes.emplace_back(Probe{offset, std::move(other_spelling)});
+          const std::string_view spelling =
+              probe.other_spelling.empty() ? fields.reference : probe.other_spelling;
+          lookup.identity_keys.push_back(compute_identity_key(batch.member, spelling));
+          if (!includes_history) return;
+          old_names.push_back({batch.member, spelling});
+          old_probes.push_back(&probe);
+        };
+        add_probe({}, kind == ReferenceCheck::any_age);
+        if (!has_patterns) continue;
+        for (std::string& spelling : history.get_spellings().list_spellings(batch.member, fields.reference))
+          add_probe(std::move(spelling), kind == ReferenceCheck::any_age || fields.created_at < horizon);
+      }
+      check->end_probe = probes.size();
+    }
+    if (lookup.source != nullptr) {
+      auto records = try_lookup([&] { return lookup.source->find_records(lookup.identity_keys); });
+      is_lookup_complete = records.has_value();
+      if (records) lookup.records = std::move(*records);
+      std::ranges::sort(lookup.records, {}, &ReferenceRecord::key);
+    }
+    const std::vector<bool> matches = history.match_references(old_names, {0, horizon}, stored_index);
+    for (size_t index = 0; index < matches.size(); ++index)
+      old_probes[index]->may_be_in_history = matches[index];
+  }
+};
+
+bool ReferenceChecker::needs_check(const Submission& submission) const {
+  const std::vector<ReferenceCheck>& checks = submission.reference_checks;
+  return !checks.empty() && (std::ranges::find(checks, ReferenceCheck::any_age) != checks.end() ||
+                             history_.get_spellings().has_patterns(submission.batch->member));
+}
+
+void ReferenceChecker::submit_batch(Submission submission) {
+  const SignedBatch& batch = *submission.batch;
+  if (const size_t count = submission.reference_checks.size(); count > 0 && count != batch.items.size()) {
+    const std::string message =
+        fmt::format("reference_checks has {} elements for {} transfers", count, batch.items.size());
+    return submission.callback({.error = Error(ErrorCode::invalid_argument, message), .is_final = true});
+  }
+  const bool is_finished = !needs_check(submission);
+  auto position = queues_.find(batch.member);
+  // Intake redirects a submission that it does not accept.
+  if ((is_finished && (position == queues_.end() || position->second.empty())) ||
+      !intake_.accepts_submissions(submission.may_forward)) {
+    return intake_.submit_batch(std::move(submission));
+  }
+  if (position == queues_.end()) position = queues_.try_emplace(std::string(batch.member)).first;
+  std::deque<SharedCheck>& queue = position->second;
+  queue.push_back(std::make_shared<Check>(Check{std::move(submission), &queue, is_finished}));
+  if (!is_finished) unstarted_checks_.push_back(queue.back());
+}
+
+void ReferenceChecker::make_progress() {
+  while (!unstarted_checks_.empty() && !history_indexer_.is_awaiting_index(ledger_.get_stored_index()))
+    start_job();
+}
+
+void ReferenceChecker::start_job() {
+  const auto job = std::make_shared<CheckJob>(
+      CheckJob{{ledger_.get_stored_references()},
+               ledger_.get_stored_index(),
+               std::max(ledger_.get_retention_horizon(), ledger_.get_committed_retention_horizon())});
+  for (size_t transfer_count = 0; !unstarted_checks_.empty(); unstarted_checks_.pop_front()) {
+    transfer_count += unstarted_checks_.front()->submission.batch->items.size();
+    if (transfer_count > max_job_transfer_count && !job->checks.empty()) break;
+    job->checks.push_back(std::move(unstarted_checks_.front()));
+  }
+  runtime_.submit_job(JobQueue::pool, [this, &history = history_, job]() -> Completion {
+    job->run_lookups(history);
+    return [this, job] { finish_job(*job); };
+  });
+}
+
+void ReferenceChecker::finish_job(const CheckJob& job) {
+  // A snapshot has moved records from the tables in memory to the stored references.
+  if (job.lookup.source != ledger_.get_stored_references() ||
+      job.stored_index != ledger_.get_stored_index()) {
+    unstarted_checks_.insert(unstarted_checks_.begin(), job.checks.begin(), job.checks.end());
+    return;
+  }
+  const LogIndex commit_index = consensus_.get_commit_id().index;
+  for (const SharedCheck& check : job.checks) {
+    Submission& submission = check->submission;
+    check->used_references = find_used_references(job, *check);
+    check->is_finished = true;
+    if (std::ranges::max(submission.reference_checks) == ReferenceCheck::any_age)
+      submission.lookup_index = std::min(submission.lookup_index.value_or(commit_index), commit_index);
+    release_submissions(*check->queue);
+  }
+}
+
+// The tables in memory hold every reference after stored_index, expired or not.
+std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob& job,
+                                                                  const Check& check) const {
+  std::vector<UsedReference> used_references;
+  std::optional<uint32_t> decided_offset;
+  for (size_t index = check.first_probe; index < check.end_probe; ++index) {
+    const auto& [offset, other_spelling, may_be_in_history] = job.probes[index];
+    if (offset == decided_offset) continue;
+    const BatchItem& item = check.submission.batch->items[offset];
+    const ReferenceRecord* record = ledger_.find_record(job.lookup.identity_keys[index], job.lookup);
+    const bool is_any_age = check.submission.reference_checks[offset] == ReferenceCheck::any_age;
+    const bool has_use = record != nullptr &&
+                         (is_any_age || record->created_at >= std::min(job.horizon, item.fields.created_at));
+    if (!has_use && !may_be_in_history && job.is_lookup_complete) continue;
+    // Execution recognises an exact retry, and any retained use of the transfer's own spelling.
+    const bool is_retry = has_use && record->content_tag == get_content_tag(item.transfer_digest);
+    const bool needs_lookup = !is_retry && (is_any_age || !other_spelling.empty());
+    if (needs_lookup) used_references.push_back({offset, other_spelling});
+    if (needs_lookup || has_use) decided_offset = offset;
+  }
+  return used_references;
+}
+
+void ReferenceChecker::release_submissions(std::deque<SharedCheck>& queue) {
+  while (!queue.empty() && queue.front()->is_finished) {
+    const SharedCheck check = std::move(queue.front());
+    queue.pop_front();
+    if (check->used_references.empty()) {
+      intake_.submit_batch(std::move(check->submission));
+      continue;
+    }
+    runtime_.environment.increment_counter("batch_refused_for_used_reference");
+    check->submission.callback(
+        {.error = Error(ErrorCode::unavailable, "a reference of the batch may have been used before"),
+         .is_final = true,
+         .used_references = std::move(check->used_references)});
+  }
+}
+
+}  // namespace lemark

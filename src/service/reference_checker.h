@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "history/history.h"
+#include "ledger/ledger.h"
+#include "maintenance/history_indexer.h"
+#include "runtime/runtime.h"
+#include "service/intake.h"
+
+namespace lemark {
+
+// Runs the reference_checks of each submission, and passes it to Intake or refuses it. One member's batches
+// stay in order.
+//
+// A check reads only this replica's memory and disk. If those cannot exclude an earlier use, the client looks
+// the reference up, so no batch ever waits here for an archive. The leader's check of lookup_index covers the
+// entries that this replica lacks.
+class ReferenceChecker : public Component {
+ public:
+  ReferenceChecker(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, const History& history,
+                   const HistoryIndexer& history_indexer, Intake& intake)
+      : Component(runtime),
+        ledger_(ledger),
+        consensus_(consensus),
+        history_(history),
+        history_indexer_(history_indexer),
+        intake_(intake) {}
+
+  void submit_batch(Submission submission);
+  void make_progress() override;
+
+ private:
+  struct Check;
+  using SharedCheck = std::shared_ptr<Check>;
+  struct CheckJob;
+
+  bool needs_check(const Submission& submission) const;
+  void start_job();
+  void finish_job(const CheckJob& job);
+  std::vector<UsedReference> find_used_references(const CheckJob& job, const Check& check) const;
+  void release_submissions(std::deque<SharedCheck>& queue);
+
+  const Ledger& ledger_;
+  const Consensus& consensus_;
+  const History& history_;
+  const HistoryIndexer& history_indexer_;
+  Intake& intake_;
+
+  std::map<std::string, std::deque<SharedCheck>, std::less<>> queues_;  // By member.
+  std::deque<SharedCheck> unstarted_checks_;
+};
+
+}  // namespace lemark
