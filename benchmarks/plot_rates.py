@@ -4,6 +4,7 @@
 import argparse
 import json
 from collections import defaultdict
+from operator import itemgetter
 from pathlib import Path
 from statistics import median
 
@@ -18,7 +19,7 @@ GOAL_MS = 50
 def plot_series(axes: Axes, runs: list[Report], key: str, label: str, line_style: str) -> None:
     """Draws the median of each rate, and a band from the best to the worst run."""
     samples: dict[float, list[float]] = defaultdict(list)
-    for run in sorted(runs, key=lambda run: run["load"]):
+    for run in sorted(runs, key=itemgetter("load")):
         samples[run["load"] / 1000].append(run[key])
     rates = list(samples)
     line, = axes.plot(rates, [median(samples[rate]) for rate in rates], line_style, label=label)
