@@ -33,6 +33,15 @@ void Consensus::record_step(Step step, std::initializer_list<StepArgument> argum
   trace_sink_.record_event(event);
 }
 
+ReplicaSet Consensus::get_ambiguous_replicas() const {
+  ReplicaSet replicas = 0;
+  for (auto entry = reassigned_ids_.lower_bound(checkpoints_.front().configuration_number);
+       entry != reassigned_ids_.end(); ++entry) {
+    replicas |= entry->second;
+  }
+  return replicas;
+}
+
 bool Consensus::is_signer_unused() const {
   return !is_signer_lost_ && saved_signer_.term == 0 && signer_.vote == no_replica &&
          signer_.highest_signed == EntryId{};

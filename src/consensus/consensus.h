@@ -58,14 +58,22 @@ class Consensus {
 
   // The quorum of the checkpoint at `index`, which is at or above the commit index.
   const Quorum& get_quorum_at(LogIndex index) const { return std::prev(quorums_.upper_bound(index))->second; }
+  // Takes ConfigurationHistory::list_reassigned_ids, before any message of a new holder.
+  void set_reassigned_ids(std::map<uint64_t, ReplicaSet> ids) { reassigned_ids_ = std::move(ids); }
+  // The IDs that a quorum of the log may use for another replica than their present holder. Such a replica
+  // counts toward no quorum here until the removal of the earlier holder has committed.
+  ReplicaSet get_ambiguous_replicas() const;
+  bool is_voter_at(LogIndex index, ReplicaId replica) const {
+    return get_quorum_at(index).has_voter(replica) && !contains_replica(get_ambiguous_replicas(), replica);
+  }
   // These three use the last checkpoint, committed or not.
   const Quorum& get_quorum() const { return quorums_.rbegin()->second; }
-  bool is_voter(ReplicaId replica) const { return get_quorum().has_voter(replica); }
-  bool has_quorum(ReplicaSet replicas) const { return get_quorum().is_met_by(replicas); }
-  // A demoted voter counts until its demotion commits, because it may have the only log that can win.
-  bool is_eligible_to_lead() const {
-    return is_voter(self_) || get_quorum_at(get_commit_id().index).has_voter(self_);
+  bool is_voter(ReplicaId replica) const { return is_voter_at(get_last_id().index, replica); }
+  bool has_quorum(ReplicaSet replicas) const {
+    return get_quorum().is_met_by(replicas & ~get_ambiguous_replicas());
   }
+  // A demoted voter counts until its demotion commits, because it may have the only log that can win.
+  bool is_eligible_to_lead() const { return is_voter(self_) || is_voter_at(get_commit_id().index, self_); }
 
   // The stamp for outgoing messages, and the Lamport clock update for incoming ones.
   const Stamp& get_stamp() const { return stamp_; }
@@ -181,6 +189,7 @@ class Consensus {
   Role role_ = Role::follower;
   std::map<LogIndex, Quorum> quorums_ = {{0, {}}};  // By the index of the first checkpoint that has each.
   Quorum staged_quorum_;
+  std::map<uint64_t, ReplicaSet> reassigned_ids_;
   SignerState signer_;
   SignerState saved_signer_;
   bool is_signer_lost_ = false;

@@ -102,7 +102,8 @@ void Consensus::deny_checkpoint(const Checkpoint& checkpoint, const Cause& cause
 
 bool Consensus::can_abandon_checkpoints(EntryId first, ReplicaSet witnesses) const {
   return !is_recovering() && first.term == get_last_checkpoint().id.term && first.term < signer_.term &&
-         get_quorum_at(first.index) == get_quorum() && !has_quorum(~witnesses);
+         get_quorum_at(first.index) == get_quorum() &&
+         !get_quorum().is_met_by(~witnesses | get_ambiguous_replicas());
 }
 
 void Consensus::abandon_checkpoints(EntryId kept, EntryId first, ReplicaSet witnesses, const Cause& cause) {

@@ -96,10 +96,8 @@ bool ArchiveRegistry::holds_own_ledger(Archive& archive, LogIndex recent_index) 
 }
 
 bool ArchiveRegistry::has_joined_running_ledger() const {
-  uint64_t number = 0;
-  while (number < history_->get_latest().number &&
-         history_->find_configuration(number)->find_replica(replica_) == nullptr)
-    ++number;
+  uint64_t number = history_->get_latest().number;
+  while (number > 0 && history_->find_configuration(number - 1)->find_replica(replica_) != nullptr) --number;
   return number > 0 && history_->find_resume_checkpoint(number - 1) == nullptr;
 }
 

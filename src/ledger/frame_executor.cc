@@ -62,7 +62,7 @@ void FrameExecutor::inspect_control_entry(const ControlEntry& entry) {
   if (const auto attestation = parse_snapshot_entry(entry.body)) {
     verify_snapshot_attestation(get_configuration(), *attestation);
   } else {
-    changes_.end.has_snapshot_marker = true;
+    changes_.end.marker_version = entry.body.empty() ? 1 : entry.body.front();
   }
 }
 
@@ -99,8 +99,9 @@ void FrameExecutor::finish_frame() {
   if (!input_.defers_leaves) append_leaves();
   FrameBoundary& end = changes_.end;
   // A pending configuration change needs tree nodes that a snapshot lacks, so it defers the point.
-  changes_.is_snapshot_point = input_.ends_with_checkpoint && !end.configuration_state->pending &&
-                               std::exchange(end.has_snapshot_marker, false);
+  if (input_.ends_with_checkpoint && !end.configuration_state->pending)
+    changes_.manifest_version = std::exchange(end.marker_version, 0);
+  changes_.is_snapshot_point = changes_.manifest_version != 0;
   if (changes_.is_snapshot_point) state_.references.add_table();
   end.last_id = {input_.term, get_next_index() - 1};
   end.account_count = state_.accounts.get_account_count();

@@ -40,12 +40,16 @@ void undo_last_frame(LedgerState& state) {
   table.truncate_to(previous.record_count);
 }
 
-void close_delta(LedgerState& state) {
+void close_delta(LedgerState& state, uint8_t manifest_version) {
   const FrameBoundary& end = state.committed;
   end.verify_configuration();
   LedgerDelta delta = std::exchange(state.open_delta, {});
-  delta.summary = {end.last_id, build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
-                   end.ledger_time, end.retention_horizon, *end.configuration_state};
+  delta.summary = {end.last_id,
+                   build_frontier(state.tree.get_node_reader(), end.last_id.index + 1),
+                   end.ledger_time,
+                   end.retention_horizon,
+                   *end.configuration_state,
+                   manifest_version};
   delta.references = state.references.share_next_table();
   state.table_start_indexes.push_back(end.last_id.index);
   state.closed_deltas.push_back(std::move(delta));
@@ -67,7 +71,7 @@ void commit_first_frame(LedgerState& state) {
     record_opened_account(state, id);
   }
   state.committed = std::move(changes.end);
-  if (changes.is_snapshot_point) close_delta(state);
+  if (changes.is_snapshot_point) close_delta(state, changes.manifest_version);
   state.uncommitted.pop_front();
 }
 

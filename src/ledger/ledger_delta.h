@@ -16,6 +16,7 @@ struct LedgerSummary {
   Timestamp ledger_time = 0;
   Timestamp retention_horizon = 0;
   ConfigurationState configuration_state;
+  uint8_t manifest_version = 1;  // The marker selects it, and the manifest encodes it.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.last_id, self.frontier, self.ledger_time, self.retention_horizon,

@@ -21,15 +21,15 @@ struct FrameBoundary {
   Timestamp retention_horizon = 0;
   SharedConfigurationState configuration_state;
   size_t account_count = 0;
-  size_t record_count = 0;           // In the newest reference table.
-  bool has_snapshot_marker = false;  // Since the last checkpoint entry.
+  size_t record_count = 0;     // In the newest reference table.
+  uint8_t marker_version = 0;  // Of the last snapshot marker since the last snapshot point, or 0.
   uint64_t configuration_checksum = 0;
   uint64_t checksum = 0;
   StateSample sample;
 
   uint64_t sum_fields() const {
     return sum_words(last_id.term, last_id.index, ledger_time, retention_horizon, account_count, record_count,
-                     has_snapshot_marker);
+                     marker_version);
   }
   void update_checksum() { checksum = sum_fields(); }
   // Both throw MemoryCorruption.
@@ -41,6 +41,7 @@ struct FrameBoundary {
 struct FrameChanges {
   FrameBoundary end;
   bool is_snapshot_point = false;  // Then a new reference table starts after this frame.
+  uint8_t manifest_version = 0;    // Of that snapshot.
   std::vector<Movement> movements;
   std::vector<ReferenceRecord> replaced_records;
   uint64_t movement_checksum = 0;

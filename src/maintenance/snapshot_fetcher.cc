@@ -129,14 +129,17 @@ void SnapshotFetcher::handle_message(const Cause& cause, const SnapshotOffer& me
   if (snapshot.manifest.size == 0 || snapshot.manifest.size > max_manifest_bytes) {
     throw_error(ErrorCode::invalid_argument, "the offered manifest has {} bytes", snapshot.manifest.size);
   }
-  const Snapshotter& keeper = snapshotter_;
+  // The messenger then requests the links, and the request for the offer is repeated.
+  if (snapshot.configuration_number > configurations_.get_latest()->number)
+    throw_error(ErrorCode::not_found, "the offered snapshot has the unknown configuration {}",
+                snapshot.configuration_number);
   download_->is_repair = !lacks_entry(snapshot.last_id);
-  if (download_->is_repair && !keeper.is_repairing()) {
+  if (download_->is_repair && !snapshotter_.is_repairing()) {
     return fail_download(cause.sender, "the log already holds the offered snapshot");
   }
   download_->cause = cause;
   download_->proof = message.proof;
-  if (snapshot.last_id.index <= keeper.get_built_index()) {
+  if (snapshot.last_id.index <= snapshotter_.get_built_index()) {
     request_damaged_pieces();
   } else {
     download_->assembler.add_piece(snapshot.manifest);
@@ -186,9 +189,9 @@ void SnapshotFetcher::submit_download_job(JobQueue queue, ReplicaId source, Down
 void SnapshotFetcher::store_manifest(AssembledPiece piece) {
   submit_download_job(
       JobQueue::snapshot, download_->cause.sender,
-      [this, piece = std::move(piece), proof = *download_->proof](SnapshotStore& store) -> Completion {
-        const CertifiedSnapshot certified =
-            store.add_manifest(runtime_.options.genesis, proof, piece.verify_content());
+      [this, piece = std::move(piece), proof = *download_->proof,
+       known = configurations_.get_configurations()](SnapshotStore& store) -> Completion {
+        const CertifiedSnapshot certified = store.add_manifest(*known, proof, piece.verify_content());
         return [this, certified, missing_pieces = store.list_missing_pieces(*certified.snapshot)] {
           download_->certified = certified;
           partial_snapshot_ = certified.snapshot;

@@ -179,7 +179,8 @@ void Snapshotter::append_marker() {
     return;
   }
   marker_term_ = term;
-  proposer_.append_control_entry({EntryKind::snapshot, {}});
+  const bool is_upgraded = frame_log_.get_format_version() > initial_format_version;
+  proposer_.append_control_entry({EntryKind::snapshot, is_upgraded ? to_bytes(version_2_marker) : Bytes()});
 }
 
 void Snapshotter::append_attestation(Candidate& candidate) {

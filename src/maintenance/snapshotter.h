@@ -49,7 +49,7 @@ class Snapshotter : public Component, public LogObserver {
   Duration get_repair_duration() const;
 
   // Starts from the stored snapshot if there is a valid one. Call it before the log is replayed.
-  void restore_snapshot();
+  void restore_snapshot(const ConfigurationHistory& known);
   // Replaces the ledger and the log. `certified` is saved, and the log lacks its checkpoint.
   void install_snapshot(const CertifiedSnapshot& certified, LoadedSnapshot loaded, const Cause& cause);
   // Uses a peer's certified `snapshot` as the result of the queued builds through it, if it is among them.

@@ -62,11 +62,11 @@ void Snapshotter::replace_builds(const SharedSnapshot& snapshot, LoadedSnapshot 
   runtime_.environment.increment_counter("snapshot_build_replaced");
 }
 
-void Snapshotter::restore_snapshot() {
+void Snapshotter::restore_snapshot(const ConfigurationHistory& known) {
   std::optional<CertifiedSnapshot> certified;
   std::optional<LoadedSnapshot> loaded;
   try {
-    certified = store_.read_certified(runtime_.options.genesis);
+    certified = store_.read_certified(known);
     if (!certified) return;
     loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number());
   } catch (const Error& error) {

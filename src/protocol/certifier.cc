@@ -52,7 +52,7 @@ void Certifier::verify_cosignature(const Cause& cause, const CoSignature& messag
   const Checkpoint* checkpoint = consensus_.find_checkpoint(message.checkpoint);
   if (checkpoint == nullptr || message.checkpoint <= consensus_.get_commit_id()) return;
   if (contains_replica(get_signature_set(*checkpoint).signers, cause.sender)) return;
-  if (!consensus_.get_quorum_at(message.checkpoint.index).has_voter(cause.sender)) return;
+  if (!consensus_.is_voter_at(message.checkpoint.index, cause.sender)) return;
   // A correct peer may be on another branch, so a failure causes a pause and never enough rejections to
   // throttle it.
   Duration& next_verification_time = peers_[cause.sender].next_verification_time;
@@ -132,7 +132,7 @@ void Certifier::cosign_checkpoints() {
   std::vector<Checkpoint> checkpoints;
   for (const Checkpoint& checkpoint : consensus_.get_checkpoints()) {
     if (checkpoint.id > last_cosignature_.checkpoint && consensus_.can_cosign_checkpoint(checkpoint.id) &&
-        consensus_.get_quorum_at(checkpoint.id.index).has_voter(runtime_.get_self())) {
+        consensus_.is_voter_at(checkpoint.id.index, runtime_.get_self())) {
       checkpoints.push_back(checkpoint);
     }
   }

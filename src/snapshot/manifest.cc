@@ -5,7 +5,7 @@
 namespace lemark {
 namespace {
 
-constexpr uint8_t manifest_version = 1;
+constexpr size_t link_piece_target_bytes = size_t{1} << 20;
 
 void verify_proposal_signature(const Manifest& manifest, const Signature& signature) {
   const auto& [checkpoint, election, terms] = manifest.log;
@@ -18,27 +18,77 @@ void verify_proposal_signature(const Manifest& manifest, const Signature& signat
 }  // namespace
 
 std::set<PieceId> Manifest::list_pieces() const {
-  std::set<PieceId> pieces;
+  std::set<PieceId> pieces(link_pieces.begin(), link_pieces.end());
   for (const AccountGroupDescriptor& group : account_groups) pieces.insert({group.names, group.balances});
   for (const RunDescriptor& run : references.runs) pieces.insert({run.records, run.filter});
   return pieces;
 }
 
-Bytes encode_manifest(const Manifest& manifest) { return encode_fields(manifest_version, manifest); }
+Bytes encode_manifest(const Manifest& manifest) {
+  const uint8_t version = manifest.summary.manifest_version;
+  if (version == 1) return encode_fields(version, manifest);
+  Manifest shortened = manifest;
+  ConfigurationHistory& history = shortened.summary.configuration_state.history;
+  history = history.copy_prefix(0);
+  return encode_fields(version, shortened, manifest.link_pieces);
+}
 
 Manifest parse_manifest(ByteView encoded) {
   ByteReader reader(encoded);
-  if (const auto version = reader.read_value<uint8_t>(); version != manifest_version) {
-    throw_error(ErrorCode::invalid_argument, "manifest version is {}, expected {}", version,
-                manifest_version);
-  }
-  auto manifest = decode_value<Manifest>(reader.get_remaining());
+  const auto version = reader.read_value<uint8_t>();
+  if (version != 1 && version != 2)
+    throw_error(ErrorCode::invalid_argument, "manifest version is {}, expected 1 or 2", version);
+  auto manifest = reader.read_value<Manifest>();
+  manifest.summary.manifest_version = version;
+  if (version == 2) reader.read_fields(manifest.link_pieces);
+  reader.expect_end();
+  if (manifest.summary.configuration_state.history.find_configuration(0) == nullptr)
+    throw_error(ErrorCode::invalid_argument, "the manifest has no genesis");
   manifest.log.terms.validate_runs();
   return manifest;
 }
 
-Manifest verify_manifest(const Configuration& genesis, const SnapshotProof& proof,
-                         ByteView encoded_manifest) {
+std::vector<PieceId> write_link_pieces(const PieceStore& store, const ConfigurationHistory& history,
+                                       const std::vector<PieceId>& previous_pieces) {
+  std::vector<PieceId> pieces;
+  for (uint64_t number = 1; number <= history.get_latest().number;) {
+    const LinkPage page = history.get_page(number, link_piece_target_bytes);
+    const Bytes content = encode_fields(page.links);
+    const PieceId& id = pieces.emplace_back(compute_piece_id(content));
+    if (std::ranges::count(previous_pieces, id) == 0) store.write_piece(id, content);
+    number += page.links.size();
+  }
+  return pieces;
+}
+
+void load_links(Manifest& manifest, const ConfigurationHistory& known, const PieceReader& read_piece) {
+  if (manifest.summary.manifest_version == 1) return;
+  ConfigurationState& state = manifest.summary.configuration_state;
+  ConfigurationHistory history = known.copy_prefix(state.configuration.number);
+  uint64_t number = 0;
+  for (const PieceId& piece : read_piece ? manifest.link_pieces : std::vector<PieceId>()) {
+    for (const Bytes& link : decode_value<std::vector<Bytes>>(read_piece(piece))) {
+      // `known` may have a link from an entry that never committed. Later snapshots need the committed one.
+      if (++number <= history.get_latest().number) {
+        history.replace_link(number, link);
+      } else {
+        history.append_link(to_string_view(link));
+      }
+    }
+  }
+  if (history.get_latest().number < state.configuration.number) {
+    throw_error(ErrorCode::not_found, "the snapshot has configuration {}, but the history ends at {}",
+                state.configuration.number, history.get_latest().number);
+  }
+  if (history.get_latest() != state.configuration || state.pending) {
+    throw_error(ErrorCode::bad_signature, "configuration {} does not follow from genesis",
+                state.configuration.number);
+  }
+  state = *make_configuration_state(std::move(history));
+}
+
+Manifest verify_manifest(const ConfigurationHistory& known, const SnapshotProof& proof,
+                         ByteView encoded_manifest, const PieceReader& read_piece) {
   const Leaf leaf = parse_leaf(proof.leaf);
   const SnapshotAttestation attestation = proof.parse_attestation();
   if (compute_piece_id(encoded_manifest) != attestation.snapshot.manifest) {
@@ -46,7 +96,9 @@ Manifest verify_manifest(const Configuration& genesis, const SnapshotProof& proo
                 format_transaction_id(leaf.id));
   }
   Manifest manifest = parse_manifest(encoded_manifest);
-  verify_configuration_state(genesis, manifest.summary.configuration_state);
+  if (manifest.summary.manifest_version == 1)
+    verify_configuration_state(known.get_genesis(), manifest.summary.configuration_state);
+  load_links(manifest, known, read_piece);
   const Configuration& configuration = manifest.summary.configuration_state.configuration;
   const Checkpoint& checkpoint = proof.certificate.checkpoint;
   verify_commit_certificate(

@@ -24,6 +24,8 @@ struct Manifest {
   LedgerSummary summary;
   std::vector<AccountGroupDescriptor> account_groups;
   RunTreeDescriptor references;
+  // Version 2 encodes only genesis of the configuration history. These pieces hold the links.
+  std::vector<PieceId> link_pieces;
 
   // Without the manifest itself.
   std::set<PieceId> list_pieces() const;
@@ -36,8 +38,19 @@ Bytes encode_manifest(const Manifest& manifest);
 // Throws Error(invalid_argument).
 Manifest parse_manifest(ByteView encoded);
 
-// Returns the manifest if it derives from `genesis` and `proof` certifies it. Both inputs are untrusted.
-// Throws Error(bad_signature) or Error(invalid_argument).
-Manifest verify_manifest(const Configuration& genesis, const SnapshotProof& proof, ByteView encoded_manifest);
+// Stores the links of `history`, except in pieces that `previous_pieces` has, and returns all their pieces.
+std::vector<PieceId> write_link_pieces(const PieceStore& store, const ConfigurationHistory& history,
+                                       const std::vector<PieceId>& previous_pieces);
+
+// Returns the content of a piece, verified against its digest.
+using PieceReader = std::function<Bytes(const PieceId&)>;
+// Sets the configuration history of a manifest of version 2. Links beyond `known` are verified. Without
+// `read_piece`, the links are those of `known`, which prove the same configurations.
+void load_links(Manifest& manifest, const ConfigurationHistory& known, const PieceReader& read_piece);
+
+// Returns the manifest if it derives from `known` and `proof` certifies it. Only `known` is trusted. Throws
+// Error(bad_signature) or Error(invalid_argument), or Error(not_found) if it lacks a configuration.
+Manifest verify_manifest(const ConfigurationHistory& known, const SnapshotProof& proof,
+                         ByteView encoded_manifest, const PieceReader& read_piece = {});
 
 }  // namespace lemark

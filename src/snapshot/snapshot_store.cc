@@ -49,10 +49,8 @@ SharedSnapshot SnapshotStore::register_snapshot(const SnapshotId& id, Manifest m
   return snapshot;
 }
 
-CertifiedSnapshot SnapshotStore::register_certified(const Configuration& genesis, SnapshotProof proof,
-                                                    ByteView encoded_manifest) {
-  Manifest manifest = verify_manifest(genesis, proof, encoded_manifest);
-  return {register_snapshot(proof.parse_attestation().snapshot, std::move(manifest)), std::move(proof)};
+CertifiedSnapshot SnapshotStore::register_certified(const SnapshotProof& proof, Manifest manifest) {
+  return {register_snapshot(proof.parse_attestation().snapshot, std::move(manifest)), proof};
 }
 
 BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& delta) {
@@ -63,15 +61,23 @@ BuiltSnapshot SnapshotStore::build_snapshot(LogSummary log, const LedgerDelta& d
   builder_state_.runs = std::move(runs);
   Manifest manifest{std::move(log), summary, builder_state_.accounts.apply_delta(pieces_, delta),
                     builder_state_.runs.get_descriptor()};
+  if (summary.manifest_version > 1) {
+    const Snapshot* previous = builder_state_.snapshot.get();
+    if (previous != nullptr) manifest.link_pieces = previous->manifest.link_pieces;
+    const ConfigurationState& state = summary.configuration_state;
+    if (manifest.link_pieces.empty() || previous == nullptr ||
+        previous->id.configuration_number != state.configuration.number)
+      manifest.link_pieces = write_link_pieces(pieces_, state.history, manifest.link_pieces);
+  }
   const SnapshotId id{summary.last_id, summary.configuration_state.configuration.number,
                       pieces_.write_piece(encode_manifest(manifest))};
   builder_state_.snapshot = register_snapshot(id, std::move(manifest));
   return {builder_state_.snapshot, share_references(builder_state_.snapshot, builder_state_.runs)};
 }
 
-CertifiedSnapshot SnapshotStore::add_manifest(const Configuration& genesis, SnapshotProof proof,
+CertifiedSnapshot SnapshotStore::add_manifest(const ConfigurationHistory& known, const SnapshotProof& proof,
                                               ByteView encoded_manifest) {
-  CertifiedSnapshot certified = register_certified(genesis, std::move(proof), encoded_manifest);
+  CertifiedSnapshot certified = register_certified(proof, verify_manifest(known, proof, encoded_manifest));
   pieces_.write_piece(certified.snapshot->id.manifest, encoded_manifest);
   return certified;
 }
@@ -81,11 +87,12 @@ std::vector<PieceId> SnapshotStore::list_missing_pieces(const Snapshot& snapshot
 }
 
 LoadedSnapshot SnapshotStore::load_snapshot(const SharedSnapshot& snapshot, uint64_t hash_seed) const {
-  const Manifest& manifest = snapshot->manifest;
+  Manifest manifest = snapshot->manifest;
   if (const size_t count = list_missing_pieces(*snapshot).size(); count > 0) {
     throw_error(ErrorCode::not_found, "snapshot at index {} lacks {} pieces", snapshot->id.last_id.index,
                 count);
   }
+  load_links(manifest, snapshot->manifest.summary.configuration_state.history, create_piece_reader());
   // Loading every filter can take longer than the interval between snapshots.
   RunTree runs(pieces_, manifest.references, builder_state_.runs.list_runs());
   Ledger ledger(manifest.summary, share_references(snapshot, runs), hash_seed);
@@ -102,11 +109,12 @@ void SnapshotStore::save_certified(const CertifiedSnapshot& certified) {
   last_saved_ = certified.snapshot;
 }
 
-std::optional<CertifiedSnapshot> SnapshotStore::read_certified(const Configuration& genesis) {
+std::optional<CertifiedSnapshot> SnapshotStore::read_certified(const ConfigurationHistory& known) {
   if (!file_system_.has_path(directory_ / certified_file_name)) return std::nullopt;
-  SnapshotProof proof = read_snapshot_proof(file_system_, directory_);
+  const SnapshotProof proof = read_snapshot_proof(file_system_, directory_);
   const Bytes encoded_manifest = pieces_.read_piece(proof.parse_attestation().snapshot.manifest);
-  CertifiedSnapshot certified = register_certified(genesis, std::move(proof), encoded_manifest);
+  CertifiedSnapshot certified =
+      register_certified(proof, verify_manifest(known, proof, encoded_manifest, create_piece_reader()));
   last_saved_ = certified.snapshot;
   return certified;
 }

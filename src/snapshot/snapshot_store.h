@@ -59,7 +59,7 @@ class SnapshotStore {
   // Protects the pieces of a snapshot that the caller has verified from deletion.
   SharedSnapshot register_snapshot(const SnapshotId& id, Manifest manifest);
   // Verifies and stores a manifest, and protects its pieces, present or not, from deletion.
-  CertifiedSnapshot add_manifest(const Configuration& genesis, SnapshotProof proof,
+  CertifiedSnapshot add_manifest(const ConfigurationHistory& known, const SnapshotProof& proof,
                                  ByteView encoded_manifest);
   std::vector<PieceId> list_missing_pieces(const Snapshot& snapshot) const;
   // Throws an Error if a piece is missing, or one of accounts is corrupt. Runs are verified on use.
@@ -69,13 +69,16 @@ class SnapshotStore {
   // later one. Requires all of its pieces.
   void save_certified(const CertifiedSnapshot& certified);
   // Returns nullopt if no snapshot was saved. Throws an Error if the saved one does not verify.
-  std::optional<CertifiedSnapshot> read_certified(const Configuration& genesis);
+  std::optional<CertifiedSnapshot> read_certified(const ConfigurationHistory& known);
+  std::optional<CertifiedSnapshot> read_certified(const Configuration& genesis) {
+    return read_certified(ConfigurationHistory(genesis));
+  }
 
   void remove_unused_pieces();
 
  private:
-  CertifiedSnapshot register_certified(const Configuration& genesis, SnapshotProof proof,
-                                       ByteView encoded_manifest);
+  CertifiedSnapshot register_certified(const SnapshotProof& proof, Manifest manifest);
+  PieceReader create_piece_reader() const { return std::bind_front(&PieceStore::read_piece, pieces_); }
 
   FileSystem& file_system_;
   std::filesystem::path directory_;

@@ -10,7 +10,7 @@ Bytes encode_snapshot_statement(std::string_view origin, const SnapshotId& snaps
 }
 
 std::optional<SnapshotAttestation> parse_snapshot_entry(ByteView body) {
-  if (body.empty()) return std::nullopt;
+  if (body.empty() || std::ranges::equal(body, version_2_marker)) return std::nullopt;
   return decode_value<SnapshotAttestation>(body);
 }
 

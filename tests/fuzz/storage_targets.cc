@@ -131,7 +131,7 @@ std::vector<Bytes> create_snapshot_seeds() {
 void parse_snapshot(const SharedBytes& input) {
   auto [proof, manifest] = decode_value<SnapshotObjects>(input);
   simulation::replace_attested_manifest(proof, compute_piece_id(manifest));
-  verify_manifest(get_samples().genesis, proof, manifest);
+  verify_manifest(ConfigurationHistory(get_samples().genesis), proof, manifest);
 }
 
 std::vector<Bytes> create_trace_seeds() {

@@ -45,13 +45,19 @@ StoredSnapshot open_snapshot(const SnapshotId& id, const std::filesystem::path& 
     throw_error(ErrorCode::corrupt_data, "the snapshot's manifest has {} bytes", id.manifest.size);
   StoredSnapshot snapshot{{id}, {{id.manifest, piece_directory / to_hex(id.manifest.digest)}}};
   snapshot.manifest = parse_manifest(snapshot.read_piece(id.manifest));
+  for (const PieceId& piece : snapshot.manifest.link_pieces)
+    snapshot.piece_paths[piece] = piece_directory / to_hex(piece.digest);
+  load_links(snapshot.manifest, snapshot.get_configurations(),
+             std::bind_front(&StoredSnapshot::read_piece, &snapshot));
   return snapshot;
 }
 
 StoredSnapshot open_certified_snapshot(const Configuration& genesis, const SnapshotProof& proof,
                                        const std::filesystem::path& piece_directory) {
   StoredSnapshot snapshot = open_snapshot(proof.parse_attestation().snapshot, piece_directory);
-  verify_manifest(genesis, proof, snapshot.read_piece(snapshot.id.manifest));
+  const ConfigurationHistory& history = snapshot.get_configurations();
+  verify_manifest(history.get_genesis() == genesis ? history : ConfigurationHistory(genesis), proof,
+                  snapshot.read_piece(snapshot.id.manifest));
   return snapshot;
 }
 

@@ -26,7 +26,7 @@ using SharedStoredSnapshot = std::shared_ptr<const StoredSnapshot>;
 // compute_piece_id in bounded memory.
 PieceId compute_file_piece_id(const std::filesystem::path& path);
 
-// Both read only the manifest, and throw an Error unless it verifies. Call locate_pieces next.
+// Both read only the manifest and its links, and throw an Error unless it verifies. Call locate_pieces next.
 StoredSnapshot open_snapshot(const SnapshotId& id, const std::filesystem::path& piece_directory);
 StoredSnapshot open_certified_snapshot(const Configuration& genesis, const SnapshotProof& proof,
                                        const std::filesystem::path& piece_directory);

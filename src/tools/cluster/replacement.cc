@@ -12,14 +12,46 @@
 namespace lemark {
 namespace {
 
-ReplicaId find_unused_id(const ClusterDirectory& directory, const ConfigurationHistory& history) {
+// Returns the lowest unused ID, or else the one whose replica left first.
+ReplicaId select_new_id(const ConfigurationHistory& history) {
+  std::array<uint64_t, max_replica_count> end_numbers{};
+  for (const Configuration* configuration : history.list_configurations()) {
+    for (const ReplicaRecord& replica : configuration->replicas)
+      end_numbers.at(replica.id) = configuration->number + 1;
+  }
+  const auto id = static_cast<ReplicaId>(std::ranges::min_element(end_numbers) - end_numbers.begin());
+  if (history.get_latest().find_replica(id) != nullptr)
+    throw_error(ErrorCode::invalid_argument, "all {} replica IDs are in use", max_replica_count);
+  return id;
+}
+
+// Renames the files of an earlier replica with this ID, such as traces/r0 to traces/r0.1.
+void set_aside_files(const ClusterDirectory& directory, ReplicaId id) {
+  const std::string name = format_replica_name(id);
+  const std::filesystem::path& root = directory.get_path();
+  if (!std::filesystem::exists(root / "signers" / name)) return;
+  LocalCluster(directory).stop_processes({name});
+  int number = 1;
+  while (std::filesystem::exists(root / "signers" / fmt::format("{}.{}", name, number))) ++number;
+  for (const std::filesystem::path& path :
+       {directory.get_config_path(name), directory.get_log_path(name), root / "data" / name,
+        root / "traces" / name, root / "signers" / name}) {
+    if (std::filesystem::exists(path))
+      std::filesystem::rename(path, fmt::format("{}.{}", path.string(), number));
+  }
+}
+
+ReplicaId allocate_id(const ClusterDirectory& directory, const ConfigurationHistory& history) {
+  const ReplicaSet used_replicas = history.get_used_replicas();
   for (ReplicaId id = 0; id < max_replica_count; ++id) {
-    if (!contains_replica(history.get_used_replicas(), id) &&
+    if (!contains_replica(used_replicas, id) &&
         !std::filesystem::exists(directory.get_path() / "signers" / format_replica_name(id))) {
       return id;
     }
   }
-  throw_error(ErrorCode::invalid_argument, "all {} replica IDs have been used", max_replica_count);
+  const ReplicaId id = select_new_id(history);
+  set_aside_files(directory, id);
+  return id;
 }
 
 ProposalFile propose_replacement(const ClusterDirectory& directory, const ConfigurationHistory& history,
@@ -28,7 +60,7 @@ ProposalFile propose_replacement(const ClusterDirectory& directory, const Config
   Configuration target = base;
   const ReplicaRecord predecessor = get_replica_record(target, id);
   remove_replica(target, id);
-  target.replicas.push_back(directory.create_successor(predecessor, find_unused_id(directory, history)));
+  target.replicas.push_back(directory.create_successor(predecessor, allocate_id(directory, history)));
   ProposalFile file = make_proposal_file(history, plan_proposals(base, target));
   for (const PartyRecord& governor : base.governors) {
     if (!std::filesystem::exists(directory.get_key_path(governor.name))) continue;

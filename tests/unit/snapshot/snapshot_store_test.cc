@@ -134,21 +134,24 @@ TEST_F(SnapshotStoreTest, AttestationOfAMinorityIsAnInvalidEntry) {
 TEST_F(SnapshotStoreTest, ManifestNeedsACertificateThatCoversItsEntry) {
   const CertifiedSnapshot certified = take_snapshot("a");
   const Bytes encoded = encode_manifest(certified.snapshot->manifest);
-  EXPECT_EQ(verify_manifest(get_genesis(), certified.proof, encoded).summary.last_id.index, 3);
+  EXPECT_EQ(
+      verify_manifest(ConfigurationHistory(get_genesis()), certified.proof, encoded).summary.last_id.index,
+      3);
 
   Manifest forged = certified.snapshot->manifest;
   forged.references.runs.clear();
-  EXPECT_ERROR(verify_manifest(get_genesis(), certified.proof, encode_manifest(forged)), bad_signature,
-               "digest");
-  EXPECT_ERROR(verify_manifest(make_test_genesis(3, 3), certified.proof, encoded), bad_signature, "genesis");
+  EXPECT_ERROR(verify_manifest(ConfigurationHistory(get_genesis()), certified.proof, encode_manifest(forged)),
+               bad_signature, "digest");
+  EXPECT_ERROR(verify_manifest(ConfigurationHistory(make_test_genesis(3, 3)), certified.proof, encoded),
+               bad_signature, "genesis");
   SnapshotProof proof = certified.proof;
   proof.proposal_signature[0] ^= 1;
-  EXPECT_THROW(verify_manifest(get_genesis(), proof, encoded), Error);
+  EXPECT_THROW(verify_manifest(ConfigurationHistory(get_genesis()), proof, encoded), Error);
   proof = certified.proof;
   proof.certificate.signatures.pop_back();
-  EXPECT_THROW(verify_manifest(get_genesis(), proof, encoded), Error);
+  EXPECT_THROW(verify_manifest(ConfigurationHistory(get_genesis()), proof, encoded), Error);
   proof.certificate = take_snapshot("b").proof.certificate;
-  EXPECT_THROW(verify_manifest(get_genesis(), proof, encoded), Error);
+  EXPECT_THROW(verify_manifest(ConfigurationHistory(get_genesis()), proof, encoded), Error);
 }
 
 TEST_F(SnapshotStoreTest, KeepsOnlyThePiecesOfReferencedSnapshots) {
