@@ -7,7 +7,15 @@ install(TARGETS lemark lemarkd)
 install(FILES lemarkd.toml alerts.yml ${PROJECT_SOURCE_DIR}/web/verifier.html
         DESTINATION ${CMAKE_INSTALL_DATADIR}/lemark)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/proto/lemark DESTINATION ${CMAKE_INSTALL_DATADIR}/lemark/proto)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+set(install_root "\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}")
+install(CODE "execute_process(
+  COMMAND /usr/bin/python3 \"${CMAKE_CURRENT_SOURCE_DIR}/generate_documentation.py\"
+          \"${install_root}/${CMAKE_INSTALL_DOCDIR}\" \"${install_root}/${CMAKE_INSTALL_MANDIR}\"
+          \"$<TARGET_FILE:lemark>\" \"$<TARGET_FILE:lemarkd>\"
+  COMMAND_ERROR_IS_FATAL ANY)")
+foreach(program lemark lemarkd)
+  install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME ${program})
+endforeach()
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE TYPE DOC RENAME copyright)
 
 # Component `services` has absolute paths, so only the Debian package installs it.
@@ -15,6 +23,11 @@ install(DIRECTORY systemd/ DESTINATION /lib/systemd/system COMPONENT services EX
         FILES_MATCHING PATTERN *.service)
 install(FILES lemarkd.toml DESTINATION /etc/lemark COMPONENT services EXCLUDE_FROM_ALL)
 install(FILES systemd/lemark.default DESTINATION /etc/default RENAME lemark COMPONENT services EXCLUDE_FROM_ALL)
+
+# Component `python`, and the Debian package python3-lemark.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/sdk/python/lemark DESTINATION lib/python3/dist-packages COMPONENT python
+        EXCLUDE_FROM_ALL PATTERN __pycache__ EXCLUDE)
+install(PROGRAMS lemark-verify TYPE BIN COMPONENT python EXCLUDE_FROM_ALL)
 
 # Component `development`, and the Debian package liblemark-dev.
 set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
@@ -38,7 +51,7 @@ set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Lemark maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Replicated, tamper-evident settlement ledger")
 set(CPACK_STRIP_FILES ON)
-set(CPACK_COMPONENTS_ALL programs services development)
+set(CPACK_COMPONENTS_ALL programs services python development)
 set(CPACK_COMPONENT_PROGRAMS_GROUP runtime)
 set(CPACK_COMPONENT_SERVICES_GROUP runtime)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
@@ -51,6 +64,12 @@ set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The replica, the command line, systemd uni
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS adduser)
 file(GLOB CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
+
+set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-lemark)
+set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
+set(CPACK_DEBIAN_PYTHON_PACKAGE_ARCHITECTURE all)
+set(CPACK_DEBIAN_PYTHON_DESCRIPTION "The Python client and offline verifier.")
+set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3 (>= 3.11), python3-cryptography, python3-grpcio, python3-protobuf")
 
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME liblemark-dev)
 set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)

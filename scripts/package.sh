@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs missing packages, builds, and writes the Debian packages lemark and liblemark-dev to build/packages.
+# Installs missing packages, builds, and writes the Debian packages to build/packages.
 set -euo pipefail
 source "$(dirname "$0")/common.sh"
 

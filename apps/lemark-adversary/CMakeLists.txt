@@ -4,4 +4,4 @@ endif()
 
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(lemark-adversary ${sources})
-target_link_libraries(lemark-adversary PRIVATE lemark_bad_replica lemark_server CLI11::CLI11)
+target_link_libraries(lemark-adversary PRIVATE lemark_adversary_hooks lemark_server CLI11::CLI11)

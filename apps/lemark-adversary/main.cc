@@ -49,7 +49,7 @@ void run_bad_replica(const Options& options) {
   for (const std::string& name : options.attack_names) attacks.push_back(get_attack(name));
   const auto bad_replica = std::make_shared<BadReplica>(config.replica.id, options.seed);
   bad_replica->set_attacks(std::move(attacks));
-  config.replica.interceptor = bad_replica;
+  install_bad_replica(bad_replica);
   run_daemon(config);
 }
 

@@ -151,8 +151,7 @@ void Leadership::send_heartbeats() {
     relay_plan_.set_topology(topology_selector_.select_topology(
         direct_bytes, options.max_direct_bytes_per_second, runtime_.get_time()));
   }
-  relay_plan_.update_relays(*configuration, runtime_.get_self(), measure_lags(options.election_timeout),
-                            runtime_.get_time());
+  relay_plan_.update_relays(*configuration, measure_lags(options.election_timeout), runtime_.get_time());
   Heartbeat heartbeat{election_, log_.copy_certificate(), last_index};
   for (const ReplicaRecord& replica : configuration->replicas) {
     if (replica.id == runtime_.get_self()) continue;

@@ -26,7 +26,6 @@ Channel select_channel(const PeerMessage& message) {
 }
 
 void Messenger::send_message(ReplicaId peer, PeerMessage message, Duration max_delay) {
-  if (filter_ && filter_(peer, true, message)) return;
   const Channel channel = select_channel(message);
   EncodedEnvelope encoded = encode_envelope({consensus_.get_stamp(), std::move(message)});
   if (max_delay > Duration::zero())
@@ -52,7 +51,6 @@ void Messenger::receive_message(ReplicaId sender, const SharedBytes& encoded, co
     consensus_.observe_stamp(envelope.stamp);
     if (!configurations_.has_replica(sender))
       return runtime_.environment.increment_counter("message_from_removed_replica");
-    if (filter_ && filter_(sender, false, envelope.message)) return;
     message_name = std::visit([](const auto& body) { return body.name; }, envelope.message);
     handle_message(cause, envelope.message);
   } catch (const Error& error) {

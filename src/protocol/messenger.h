@@ -16,8 +16,6 @@ Channel select_channel(const PeerMessage& message);
 // Stamps and encodes the messages to peers, and decodes and refuses those from them.
 class Messenger {
  public:
-  // If it returns true, the message is not sent or handled.
-  using Filter = std::function<bool(ReplicaId peer, bool is_outgoing, const PeerMessage& message)>;
   using Handler = std::function<void(const Cause& cause, const PeerMessage& message)>;
 
   Messenger(Runtime& runtime, Consensus& consensus, const ConfigurationChain& configurations,
@@ -26,8 +24,6 @@ class Messenger {
         consensus_(consensus),
         configurations_(configurations),
         peer_throttle_(peer_throttle) {}
-
-  void set_filter(Filter filter) { filter_ = std::move(filter); }
 
   // See Environment::defer_message for `max_delay`, which needs a control message.
   void send_message(ReplicaId peer, PeerMessage message, Duration max_delay = {});
@@ -46,7 +42,6 @@ class Messenger {
   const ConfigurationChain& configurations_;
   PeerThrottle& peer_throttle_;
 
-  Filter filter_;
   Duration next_rejection_log_time_{};
   std::array<Duration, max_replica_count> next_request_times_{};
 };

@@ -9,6 +9,16 @@ constexpr Duration max_healthy_read_duration = std::chrono::seconds(2);
 
 }  // namespace
 
+std::string describe_write_problem(const ReplicaComponents& components) {
+  const Timestamp wall_time = components.runtime.environment.get_wall_time();
+  if (components.ledger.get_retention_horizon() > wall_time) {
+    return fmt::format("ledger time is {} s ahead of this replica's clock, by which new transfers expire",
+                       Duration(components.ledger.get_time() - wall_time) / std::chrono::seconds(1));
+  }
+  if (!components.log_writer.has_space_for_writes()) return "the data directory's disk is nearly full";
+  return "";
+}
+
 std::string describe_health_problem(const ReplicaComponents& components) {
   const Consensus& consensus = components.consensus;
   // This comes first, since a hung read also causes several of the problems below.
@@ -46,14 +56,9 @@ std::string describe_health_problem(const ReplicaComponents& components) {
       lag_entry_count / max_healthy_lag_factor > components.runtime.options.max_uncommitted_entry_count) {
     return fmt::format("the commit index is {} entries behind", lag_entry_count);
   }
-  const Timestamp wall_time = components.runtime.environment.get_wall_time();
-  if (components.ledger.get_retention_horizon() > wall_time) {
-    return fmt::format("ledger time is {} s ahead of this replica's clock, by which new transfers expire",
-                       Duration(components.ledger.get_time() - wall_time) / std::chrono::seconds(1));
-  }
+  if (std::string problem = describe_write_problem(components); !problem.empty()) return problem;
   if (components.snapshotter.is_repairing()) return "repairing the duplicate window from a peer";
   if (!components.replay_check.is_finished()) return "loading the duplicate window";
-  if (!components.log_writer.has_space_for_writes()) return "the data directory's disk is nearly full";
   return components.history_indexer.describe_health_problem();
 }
 

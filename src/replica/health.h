@@ -6,5 +6,7 @@ namespace lemark {
 
 // Returns "" if the replica can serve a new client now.
 std::string describe_health_problem(const ReplicaComponents& components);
+// Returns "" unless a lasting condition keeps the replica from settling any new transfer.
+std::string describe_write_problem(const ReplicaComponents& components);
 
 }  // namespace lemark

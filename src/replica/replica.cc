@@ -2,7 +2,6 @@
 
 #include "replica/components.h"
 #include "replica/health.h"
-#include "replica/message_interceptor.h"
 
 namespace lemark {
 namespace {
@@ -35,10 +34,6 @@ Replica::Replica(ReplicaOptions options, Environment& environment)
   components_->configuration_exchange.make_progress();
   components_->election.postpone_election();
   components_->runtime.start_ticks();
-  if (const auto& interceptor = components_->runtime.options.interceptor) {
-    components_->messenger.set_filter(
-        std::bind_front(&MessageInterceptor::intercept_message, interceptor, std::ref(*components_)));
-  }
 }
 
 Replica::~Replica() = default;
@@ -68,9 +63,7 @@ bool Replica::accepts_batches(bool may_forward) const {
 }
 
 void Replica::submit_batches(std::span<Submission> submissions) {
-  const auto& interceptor = components_->runtime.options.interceptor;
   for (Submission& submission : submissions) {
-    if (interceptor && interceptor->intercept_batch(*components_, submission.callback.send_update_)) continue;
     components_->reference_checker.submit_batch(std::move(submission));
   }
   components_->runtime.make_progress();
@@ -133,6 +126,8 @@ void Replica::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callbac
 }
 
 void Replica::set_draining(bool is_draining) { components_->link_monitor.set_draining(is_draining); }
+
+std::string Replica::get_write_problem() const { return describe_write_problem(*components_); }
 
 ReplicaStatus Replica::get_status() const {
   const Consensus& consensus = components_->consensus;

@@ -52,6 +52,7 @@ class Replica {
   // No leader selects a draining replica as its successor while another is healthy.
   void set_draining(bool is_draining);
   ReplicaStatus get_status() const;
+  std::string get_write_problem() const;
 
  private:
   std::unique_ptr<ReplicaComponents> components_;

@@ -30,15 +30,11 @@ Topology TopologySelector::select_topology(uint64_t direct_bytes, uint64_t max_b
   return now < relay_deadline_ ? Topology::site_relays : Topology::direct;
 }
 
-void RelayPlan::update_relays(const Configuration& configuration, ReplicaId leader, const FollowerLags& lags,
-                              Duration now) {
+void RelayPlan::update_relays(const Configuration& configuration, const FollowerLags& lags, Duration now) {
   if (topology_ == Topology::direct) return;
   std::erase_if(relay_by_site_, [&](const auto& entry) { return !lags.contains(entry.second.id); });
-  const ReplicaRecord* leader_record = configuration.find_replica(leader);
-  leader_site_ = leader_record != nullptr ? leader_record->site : "";
   for (const ReplicaRecord& replica : configuration.replicas) {
-    const bool has_relay = replica.site != leader_site_ || topology_ != Topology::remote_relays;
-    if (!has_relay || !lags.contains(replica.id)) continue;
+    if (!lags.contains(replica.id)) continue;
     Relay& relay = relay_by_site_.try_emplace(replica.site, Relay{replica.id, now}).first->second;
     const FollowerLag& lag = lags.at(replica.id);
     const FollowerLag& relay_lag = lags.at(relay.id);
@@ -50,14 +46,9 @@ void RelayPlan::update_relays(const Configuration& configuration, ReplicaId lead
 }
 
 ReplicaId RelayPlan::get_relay(const ReplicaRecord& follower) const {
-  auto relay = relay_by_site_.find(follower.site);
+  const auto relay = relay_by_site_.find(follower.site);
   if (relay == relay_by_site_.end()) return no_replica;
-  if (relay->second.id != follower.id) return relay->second.id;
-  if (topology_ != Topology::chain || follower.site == leader_site_) return no_replica;
-  while (relay != relay_by_site_.begin()) {
-    if ((--relay)->first != leader_site_) return relay->second.id;
-  }
-  return no_replica;
+  return relay->second.id != follower.id ? relay->second.id : no_replica;
 }
 
 }  // namespace lemark

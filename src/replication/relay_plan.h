@@ -8,15 +8,13 @@
 
 namespace lemark {
 
-// The routes of frames. With sites of 3, 2 and 2 replicas, a leader in the first sends 6, 4, 3 or 2 copies.
+// The routes of frames. With sites of 3, 2 and 2 replicas, a leader in the first sends 6 or 3 copies.
 // Fewer copies raise the throughput that the leader's uplink allows, and each relay on the way to a majority
 // adds latency (journal/replication-topology.md).
 enum class Topology : uint8_t {
-  direct,         // The leader sends to every follower.
-  remote_relays,  // One relay in each other site sends to the followers there.
-  site_relays,    // The leader's own site has a relay too.
-  chain,          // Each remote relay also sends to the next one, in the order of the sites' names.
-  adaptive,       // direct while the leader's uplink has room, and otherwise site_relays.
+  direct,       // The leader sends to every follower.
+  site_relays,  // One relay in each site sends to the other followers there.
+  adaptive,     // direct while the leader's uplink has room, and otherwise site_relays.
 };
 
 // In heartbeats. A smaller lag, or difference of lags, is normal under load.
@@ -51,8 +49,7 @@ class RelayPlan {
 
   // `lags` has the followers that respond. A site keeps its relay unless another replica there would do
   // better, because a change makes its followers subscribe again.
-  void update_relays(const Configuration& configuration, ReplicaId leader, const FollowerLags& lags,
-                     Duration now);
+  void update_relays(const Configuration& configuration, const FollowerLags& lags, Duration now);
   void set_topology(Topology topology) {
     if (std::exchange(topology_, topology) != topology) relay_by_site_.clear();
   }
@@ -67,7 +64,6 @@ class RelayPlan {
 
   Topology topology_;
   Duration min_relay_duration_;
-  std::string leader_site_;
   std::map<std::string, Relay> relay_by_site_;
 };
 

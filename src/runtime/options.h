@@ -10,8 +10,6 @@
 
 namespace lemark {
 
-class MessageInterceptor;
-
 struct ReplicaOptions {
   ReplicaId id = 0;
   Configuration genesis;
@@ -59,7 +57,6 @@ struct ReplicaOptions {
 
   // For test programs only. A random order shows that no component depends on running before another.
   bool shuffles_components = false;
-  std::shared_ptr<MessageInterceptor> interceptor;
 };
 
 }  // namespace lemark

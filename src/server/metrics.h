@@ -43,6 +43,7 @@ class Metrics {
   uint64_t get_receipted_transfer_count() const {
     return static_cast<uint64_t>(receipted_transfers_.Value());
   }
+  uint64_t get_submitted_batch_count() const { return static_cast<uint64_t>(submitted_batches_.Value()); }
   std::vector<prometheus::ClientMetric::Bucket> get_submit_latency() const;
   std::string format_text() const;
 

@@ -37,9 +37,16 @@ void handle_set_draining(ServiceContext& context,
   call.send_response({});
 }
 
-v1::GetStatisticsResponse build_statistics(const ServiceContext& context, const ReplicaStatus& status) {
+struct ReplicaCondition {
+  ReplicaStatus status;
+  std::string write_problem;
+};
+
+v1::GetStatisticsResponse build_statistics(const ServiceContext& context, const ReplicaCondition& condition) {
   v1::GetStatisticsResponse response;
-  *response.mutable_status() = to_proto(status);
+  *response.mutable_status() = to_proto(condition.status);
+  response.set_write_problem(condition.write_problem);
+  response.set_submitted_batch_count(context.metrics.get_submitted_batch_count());
   response.set_version(LEMARK_VERSION);
   response.set_min_peer_protocol_version(min_peer_protocol_version);
   response.set_max_peer_protocol_version(max_peer_protocol_version);
@@ -63,9 +70,11 @@ v1::GetStatisticsResponse build_statistics(const ServiceContext& context, const 
 void handle_get_statistics(ServiceContext& context,
                            UnaryCall<v1::GetStatisticsRequest, v1::GetStatisticsResponse>& call) {
   call.get_caller().require_role(CallerRole::operator_role);
-  auto callback = call.create_callback<ReplicaStatus>(
-      [&context](const ReplicaStatus& status) { return build_statistics(context, status); });
-  call.post_request([callback = std::move(callback)](Replica& replica) { callback(replica.get_status()); });
+  auto callback = call.create_callback<ReplicaCondition>(
+      [&context](const ReplicaCondition& condition) { return build_statistics(context, condition); });
+  call.post_request([callback = std::move(callback)](Replica& replica) {
+    callback(ReplicaCondition{replica.get_status(), replica.get_write_problem()});
+  });
 }
 
 }  // namespace

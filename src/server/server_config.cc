@@ -111,13 +111,10 @@ void read_replica_options(TomlReader& file, ReplicaOptions& options) {
   read_integer(file, "min_sharing_bytes_per_second", 0, max_size, options.min_sharing_bytes_per_second);
   options.relays_blocks = file.get_boolean("relay_blocks", options.relays_blocks);
   read_integer(file, "max_direct_bytes_per_second", 0, max_size, options.max_direct_bytes_per_second);
-  const std::map<std::string, Topology> topologies = {{"direct", Topology::direct},
-                                                      {"remote_relays", Topology::remote_relays},
-                                                      {"site_relays", Topology::site_relays},
-                                                      {"adaptive", Topology::adaptive},
-                                                      {"chain", Topology::chain}};
-  options.topology = topologies.at(
-      read_choice(file, "topology", {"adaptive", "site_relays", "direct", "remote_relays", "chain"}));
+  if (file.has_key("topology")) {
+    file.throw_key_error(
+        "topology", "no longer exists: delete it. The leader uses relays above max_direct_bytes_per_second");
+  }
 }
 
 void read_snapshot_options(TomlReader& file, SnapshotOptions& options) {

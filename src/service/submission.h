@@ -21,7 +21,6 @@ class GuardedSubmitCallback {
 
  private:
   friend class AnswerGate;
-  friend class Replica;  // For its MessageInterceptor.
 
   SubmitCallback send_update_;
 };

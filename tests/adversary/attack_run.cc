@@ -23,7 +23,7 @@ ClusterOptions make_attack_options(uint64_t seed, bool shares_blocks,
   ClusterOptions options = make_cluster_options(7);
   options.seed = seed;
   options.is_verbose = std::getenv("LEMARK_VERBOSE") != nullptr;
-  options.replica.interceptor = std::move(bad_replica);
+  install_bad_replica(std::move(bad_replica));
   options.replica.snapshots = {.interval_entry_count = 600, .catch_up_entry_count = 20};
   options.replica.history.segment_entry_count = 64;
   options.replica.max_uncommitted_bytes = 256 << 10;

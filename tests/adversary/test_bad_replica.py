@@ -143,7 +143,7 @@ def test_every_attack_of_a_follower_at_once(start_cluster):
 
 @pytest.mark.parametrize("attack", ["forge_proposal", "alter_relayed_frame"])
 def test_a_site_leaves_a_relay_that_forges_frames(start_cluster, attack):
-    cluster = start_cluster(replicas=7, settings={"topology": "site_relays"})
+    cluster = start_cluster(replicas=7, settings={"max_direct_bytes_per_second": 0})
     with replace_by_adversary(cluster, [attack]), check_client_history(cluster), Load(cluster) as load:
 
         def start_new_term():

@@ -53,12 +53,21 @@ def test_show_says_what_the_layout_withstands(tmp_path, sites, expected):
         (["a", "b", "c"], ["--debit-cap", "gamma:EUR=1"], "gamma"),
         (["a", "b", "c"], ["--debit-cap", "JPY=1.5"], "decimal places"),
         (["a", "b", "c"], ["--currency", "EUR:3"], "currency EUR appears more than once"),
+        (["a", "b", "c"], ["--currency", "USD:0"], "write USD:2"),
+        (["a", "b", "c"], ["--currency", "KWD:2"], "write KWD:3"),
     ],
 )
 def test_refuses_invalid_genesis(tmp_path, sites, options, message):
     result = assemble_genesis(tmp_path / "genesis", generate_public_files(tmp_path, sites), *options)
     assert result.returncode != 0 and message in result.stderr
     assert not (tmp_path / "genesis").exists()
+
+
+@pytest.mark.parametrize("options", [["USD:4", "--allow-nonstandard-digits"], ["XTS:7"]])
+def test_accepts_chosen_minor_digits(tmp_path, options):
+    assemble_genesis(tmp_path / "genesis", generate_public_files(tmp_path, "abc"), "--currency", *options)
+    currencies = run_lemark_json("genesis", "show", tmp_path / "genesis")["currencies"]
+    assert currencies[options[0][:3]] == {"minor_digits": int(options[0][4])}
 
 
 def test_keygen_never_overwrites_a_key(tmp_path):

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from lemark import Transfer
 from support.cluster import fetch_page
+from support.governance import run_transfer
 from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_ports, wait_until
 
 ALERTS_PATH = SOURCE_DIRECTORY / "packaging/alerts.yml"
@@ -68,12 +69,21 @@ def get_text(browser, selector):
     return browser.execute_script("return document.querySelector(arguments[0])?.innerText ?? ''", selector)
 
 
-def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):
+def open_status_page(cluster, browser):
     address = f"127.0.0.1:{find_free_ports(1)[0]}"
     server = cluster.start_command("status-page", "--listen", address, "--interval", 0.25)
     assert address in server.stderr.readline()
-    bench = cluster.start_command("bench", "--rate", 300, "--duration", 3600, "--accounts", 40)
     browser.get(f"http://{address}/")
+    return server, address
+
+
+def wait_for_card(browser, selector, text):
+    wait_until(lambda: text in get_text(browser, selector), f"{selector} shows {text!r}")
+
+
+def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):
+    server, address = open_status_page(cluster, browser)
+    bench = cluster.start_command("bench", "--rate", 300, "--duration", 3600, "--accounts", 40)
     wait_until(lambda: get_text(browser, "#latency strong").endswith("ms"), "the page shows a latency")
     wait_until(lambda: get_text(browser, "#validator strong") == "valid", "the page shows the verdict")
     wait_until(
@@ -88,9 +98,46 @@ def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):
     cluster.kill_replicas("r0")
     wait_until(lambda: get_text(browser, "#availability strong") == "degraded", "the page shows the failure")
     assert "unreachable" in get_text(browser, "#r0")
+    wait_for_card(browser, "#availability.bad", "one more failure can stop payments")
     browser.save_screenshot(str(tmp_path / "degraded.png"))
     cluster.kill_replicas("r1")
     wait_until(lambda: get_text(browser, "#availability strong") == "no leader", "the page shows the outage")
+    wait_for_card(browser, "#availability.bad", "1 of 3 voters answer, and a majority is 2")
+    cluster.kill_replicas("r2")
+    wait_for_card(browser, "#availability.bad", "no replica answers")
     server.terminate()
     assert server.wait(TIMEOUT_SECONDS) == 0
     wait_until(lambda: "out of date" in get_text(browser, "#connection-error"), "the page notices")
+
+
+def test_status_page_is_red_while_full_disks_refuse_payments(cluster, browser):
+    open_status_page(cluster, browser)
+    for name in ("r0", "r1"):
+        cluster.stop_replica(name)
+        cluster.start_replica(name, settings={"min_available_disk_bytes": 1 << 60})
+    wait_for_card(browser, "#availability.bad", "disk is nearly full")
+
+
+def test_status_page_is_red_until_a_batch_settles_again(cluster, browser):
+    open_status_page(cluster, browser)
+
+    def is_refusal_shown():
+        run_transfer(cluster, "bank01", "bank02", "--reference=old", "--created-at=2020-01-01T00:00:00Z")
+        return "none gets receipts" in get_text(browser, "#availability.bad")
+
+    wait_until(is_refusal_shown, "the page shows that nothing settles")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    wait_for_card(browser, "#availability.good", "healthy")
+
+
+def test_status_page_follows_the_replicas_while_the_validator_hangs(cluster, browser):
+    open_status_page(cluster, browser)
+    wait_for_card(browser, "#validator.good", "valid")
+    cluster.pause_replica("validator")
+    try:
+        wait_for_card(browser, "#validator.bad", "unreachable")
+        cluster.stop_replica("r0")
+        wait_for_card(browser, "#r0", "unreachable")
+    finally:
+        cluster.resume_replica("validator")
+    wait_for_card(browser, "#validator", "steps checked")

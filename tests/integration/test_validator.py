@@ -423,6 +423,9 @@ def test_violation_is_explained_and_drawn(traces, tmp_path):
     collector = ClassCollector()
     collector.feed((tmp_path / "violation.html").read_text())
     assert (collector.classes.count("timeline"), collector.classes.count("illegal")) == (2, 1)
+    page = (tmp_path / "violation.html").read_text()
+    illegal_x = page.split('<g class="illegal">')[1].split('cx="')[1].split('"')[0]
+    assert f'x="{illegal_x}" y="30">r0<' in page
 
 
 def test_streaming_resumes_after_a_rotation_of_the_validator_key(cluster, tmp_path):

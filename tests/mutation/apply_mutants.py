@@ -10,6 +10,7 @@ A table is a TOML file with one entry per mutant:
     statement = "role_ = Role::follower;"  # Or `expression`.
     replacement = "role_ = Role::follower; signer_.vote = no_replica;"
 
+An edit with `insertion` instead of `replacement` puts that code before the statement, without a selector.
 Whitespace in a pattern matches any whitespace. A pattern without `after` must match exactly once.
 """
 
@@ -63,6 +64,9 @@ def mutate_source(source: str, edits: list[Edit]) -> str:
     insertions = []
     for number, edit in enumerate(edits):
         start, end = locate_edit(source, edit)
+        if "insertion" in edit.fields:
+            insertions.append(((start, 1, -end, number), edit.fields["insertion"] + " "))
+            continue
         condition = f'::lemark::mutation::is_mutant_active("{edit.mutant_name}")'
         replacement = " ".join(edit.fields["replacement"].split())
         if "expression" in edit.fields:

@@ -23,7 +23,9 @@ void draw_replica_options(RandomSource& random, ReplicaOptions& options) {
   options.min_job_transfer_count = options.frame_target_bytes % 4;
   options.shuffles_components = random.draw_percent(50);
   options.min_sharing_bytes_per_second = random.draw_log_uniform(100, 100'000);
-  options.topology = static_cast<Topology>(random.draw_in_range(0, 4));
+  constexpr std::array topologies{Topology::direct, Topology::direct, Topology::site_relays,
+                                  Topology::site_relays, Topology::adaptive};
+  options.topology = topologies.at(random.draw_in_range(0, 4));
   options.relays_blocks = random.draw_percent(30);
   options.max_direct_bytes_per_second = random.draw_log_uniform(10'000, 1'000'000);
 }

@@ -4,11 +4,13 @@ const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
 const PLOT_AREA = { left: 66, right: 550, top: 12, bottom: 176 };
 const GRID_LINE_COUNT = 4;
+const MAX_UNSETTLED_SECONDS = 3;
 const VERDICT_CLASSES = { valid: "good", invalid: "bad", unreachable: "bad" };
 
 const formatNumber = (value, digitCount = 0) =>
   value?.toLocaleString("en-US", { maximumFractionDigits: digitCount }) ?? "–";
 const formatTime = (seconds) => `${new Date(seconds * 1000).toISOString().slice(11, 19)} UTC`;
+const isReachable = (replica) => replica.role !== "unreachable";
 
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
@@ -27,13 +29,49 @@ function renderCard(id, value, detail, stateClass = "") {
   card.querySelector("p").textContent = detail;
 }
 
+// True if batches keep arriving, but none has had a receipt for MAX_UNSETTLED_SECONDS.
+function areBatchesUnsettled(samples) {
+  const unsettledSamples = samples.slice(samples.findLastIndex((sample) => sample.p99_ms !== null) + 1);
+  const times = unsettledSamples.filter((sample) => sample.submitted_batch_count > 0).map(({ time }) => time);
+  const recentTimes = times.filter((time) => samples.at(-1).time - time < 10 * MAX_UNSETTLED_SECONDS);
+  return recentTimes.length > 0 && recentTimes.at(-1) - times[0] >= MAX_UNSETTLED_SECONDS;
+}
+
+// Returns why no payment settles although a replica leads, or null.
+function findWriteProblem(status, voters, majority) {
+  const leader = status.replicas.find((replica) => replica.id === status.leader);
+  const affectedVoters = voters.filter((replica) => replica.write_problem);
+  if (leader.write_problem) return `${leader.id}: ${leader.write_problem}`;
+  if (affectedVoters.length > 0 && voters.filter(isReachable).length - affectedVoters.length < majority) {
+    return `${affectedVoters[0].id}: ${affectedVoters[0].write_problem}`;
+  }
+  if (status.replicas.filter(isReachable).every((replica) => replica.is_draining)) return "every replica is draining";
+  return areBatchesUnsettled(status.samples) ? "batches arrive, but none gets receipts" : null;
+}
+
+// Returns the headline, its cause and its style.
+function assessAvailability(status, voters, healthyCount) {
+  const majority = Math.floor(voters.length / 2) + 1;
+  const reachableCount = voters.filter(isReachable).length;
+  const shortfall = `${reachableCount} of ${voters.length} voters answer, and a majority is ${majority}`;
+  if (!status.replicas.some(isReachable)) {
+    return ["unreachable", "no replica answers; all are down, or this host is cut off from them", "bad"];
+  }
+  if (!status.leader) return ["no leader", shortfall, "bad"];
+  const writeProblem = findWriteProblem(status, voters, majority);
+  if (writeProblem) return ["not settling", writeProblem, "bad"];
+  if (reachableCount < majority) return ["no majority", shortfall, "bad"];
+  if (healthyCount === voters.length) return ["healthy", "", "good"];
+  if (healthyCount <= majority) return ["degraded", "one more failure can stop payments", "bad"];
+  return ["degraded", `further failures that it withstands: ${healthyCount - majority}`, "warning"];
+}
+
 function renderAvailability(status) {
   const voters = status.replicas.filter((replica) => replica.is_voter);
   const healthyCount = voters.filter((replica) => replica.is_healthy).length;
-  const detail = `${healthyCount} of ${voters.length} voters healthy, ${status.leader ?? "no replica"} leads`;
-  if (!status.leader) renderCard("availability", "no leader", detail, "bad");
-  else if (healthyCount < voters.length) renderCard("availability", "degraded", detail, "warning");
-  else renderCard("availability", "healthy", detail, "good");
+  const [headline, cause, stateClass] = assessAvailability(status, voters, healthyCount);
+  const summary = `${healthyCount} of ${voters.length} voters healthy, ${status.leader ?? "no replica"} leads`;
+  renderCard("availability", headline, cause ? `${cause} · ${summary}` : summary, stateClass);
 }
 
 function renderValidator({ verdict, event_count, lag_ms, violations = [] }) {
@@ -50,17 +88,16 @@ function renderValidator({ verdict, event_count, lag_ms, violations = [] }) {
 }
 
 function createReplicaRows(replica) {
-  const isReachable = replica.role !== "unreachable";
-  const stateClass = !isReachable ? "bad" : replica.is_healthy && !replica.is_draining ? "good" : "warning";
+  const stateClass = !isReachable(replica) ? "bad" : replica.is_healthy && !replica.is_draining ? "good" : "warning";
   const cells = [
     replica.id,
     replica.is_draining ? "draining" : replica.role,
     formatNumber(replica.term),
     formatNumber(replica.lag_entry_count),
-    isReachable ? `${formatNumber(replica.available_disk_bytes / 1e9)} GB` : "–",
+    isReachable(replica) ? `${formatNumber(replica.available_disk_bytes / 1e9)} GB` : "–",
   ];
   const rows = [createElement("tr", {}, ...cells.map((text) => createElement("td", {}, text)))];
-  if (isReachable && !replica.is_healthy) {
+  if (isReachable(replica) && !replica.is_healthy) {
     rows.push(createElement("tr", {}, createElement("td", { colspan: cells.length }, replica.health_detail)));
   }
   return createElement("tbody", { id: replica.id, class: stateClass }, ...rows);

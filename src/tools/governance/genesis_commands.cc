@@ -3,6 +3,7 @@
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/configuration_report.h"
+#include "tools/governance/currency_digits.h"
 
 namespace lemark {
 namespace {
@@ -13,6 +14,7 @@ struct AssembleOptions {
   std::vector<std::string> currencies;
   std::vector<std::string> debit_caps;
   std::filesystem::path output_path;
+  bool allow_nonstandard_digits = false;
   bool use_json = false;
 };
 
@@ -27,6 +29,7 @@ void run_assemble_command(const AssembleOptions& options) {
   add_records(draft, load_public_files(options.public_paths));
   for (const std::string& text : options.debit_caps) set_debit_cap(draft, text);
   const Configuration genesis = assemble_genesis(std::move(draft));
+  if (!options.allow_nonstandard_digits) reject_nonstandard_digits(genesis.currencies);
   create_new_file(options.output_path, format_genesis(genesis), public_file_mode);
   if (options.use_json) return print_json(describe_configuration(genesis));
   fmt::print("Wrote {}. Every party confirms this digest with `lemark genesis show`:\n{}\n",
@@ -67,6 +70,8 @@ void add_genesis_assemble_command(CLI::App& parent) {
       .add_option("--duplicate-window", options->draft.duplicate_window_seconds,
                   "Seconds for which a reference is retained")
       ->capture_default_str();
+  command.add_flag("--allow-nonstandard-digits", options->allow_nonstandard_digits,
+                   "Accept a new currency whose minor digits differ from ISO 4217");
   command.add_option("--output", options->output_path, "The file to create")->required();
   add_json_option(command, options->use_json);
   command.callback([options] { run_assemble_command(*options); });

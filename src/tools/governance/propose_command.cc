@@ -3,6 +3,7 @@
 #include "tools/common/formats.h"
 #include "tools/governance/commands.h"
 #include "tools/governance/configuration_editor.h"
+#include "tools/governance/currency_digits.h"
 #include "tools/governance/governance_client.h"
 #include "tools/governance/proposal_file.h"
 
@@ -23,6 +24,7 @@ struct ProposeOptions {
   std::optional<uint64_t> duplicate_window_seconds;
   std::optional<std::string> reset_time;
   bool allow_site_majority = false;
+  bool allow_nonstandard_digits = false;
   bool use_json = false;
 };
 
@@ -41,6 +43,7 @@ Configuration apply_actions(const ProposeOptions& options, Configuration target)
   Configuration additions = load_public_files(options.added_paths);
   for (const auto& text : options.added_currencies)
     additions.currencies.push_back(parse_currency_option(text));
+  if (!options.allow_nonstandard_digits) reject_nonstandard_digits(additions.currencies);
   add_records(target, additions);
   apply_replica_actions(options, target);
   rotate_keys(target, load_public_files(options.rotated_paths));
@@ -85,6 +88,8 @@ void add_propose_command(CLI::App& parent) {
   auto options = std::make_shared<ProposeOptions>();
   CLI::App& command = *parent.add_subcommand("propose", "Write a proposal file for governors to sign");
   add_connection_options(command, options->connection);
+  command.add_flag("--allow-nonstandard-digits", options->allow_nonstandard_digits,
+                   "Accept a new currency whose minor digits differ from ISO 4217");
   command.add_option("--output", options->output_path, "The proposal file to create")->required();
   CLI::App& actions = *command.add_option_group("Actions", "Any number, in one proposal");
   actions.add_option("--add", options->added_paths,

@@ -27,6 +27,7 @@ Json describe_replica(const ReplicaReport& report, uint64_t highest_commit_index
                       {"is_healthy", status.is_healthy()},
                       {"health_detail", status.health_detail()},
                       {"is_draining", statistics.is_draining()},
+                      {"write_problem", statistics.write_problem()},
                       {"term", status.term()},
                       {"commit_index", status.commit_index()},
                       {"lag_entry_count", highest_commit_index - status.commit_index()},

@@ -1,3 +1,4 @@
+#include <future>
 #include <mutex>
 
 #include "http/page_server.h"
@@ -10,6 +11,8 @@
 
 namespace lemark {
 namespace {
+
+constexpr auto max_validator_wait = std::chrono::milliseconds(1500);
 
 struct StatusPageOptions {
   ConnectionOptions connection;
@@ -52,13 +55,23 @@ class StatusDocument {
   }
 
  private:
-  Json describe_validator(const Configuration& configuration) const {
+  // A call that the validator does not answer in time continues in the background, and delays no later
+  // refresh.
+  Json describe_validator(const Configuration& configuration) {
     if (validator_address_.empty()) return {{"verdict", "not configured"}};
-    try {
-      return fetch_validator_status(validator_address_, configuration, key_).report;
-    } catch (const Error&) {
-      return {{"verdict", "unreachable"}};
+    if (!validator_call_.valid()) {
+      validator_call_ = std::async(std::launch::async, [this, configuration] {
+        return fetch_validator_status(validator_address_, configuration, key_).report;
+      });
     }
+    const auto wait =
+        std::exchange(is_validator_reachable_, false) ? max_validator_wait : std::chrono::milliseconds(0);
+    if (validator_call_.wait_for(wait) == std::future_status::ready) {
+      const Result<Json> report = capture_error([this] { return validator_call_.get(); });
+      is_validator_reachable_ = report.index() == 0;
+      if (is_validator_reachable_) return std::get<0>(report);
+    }
+    return {{"verdict", "unreachable"}};
   }
 
   const OperatorClient client_;
@@ -67,6 +80,8 @@ class StatusDocument {
   StatusSampler sampler_;
   mutable std::mutex mutex_;
   std::string text_;
+  bool is_validator_reachable_ = true;
+  std::future<Json> validator_call_;
 };
 
 void serve_status_page(const StatusPageOptions& options) {

@@ -37,12 +37,16 @@ void add_latency_counts(const v1::GetStatisticsResponse& statistics, double sign
 
 void StatusSampler::add_reports(const std::vector<ReplicaReport>& reports, double time_seconds) {
   double transfers_per_second = 0;
+  uint64_t batch_count = 0;
   LatencyCounts latency_counts;
   for (const ReplicaReport& report : reports) {
     if (!report.statistics) continue;
     const Baseline previous = std::exchange(baselines_[report.record.id], {*report.statistics, time_seconds});
     const uint64_t count = report.statistics->receipted_transfer_count();
     const uint64_t previous_count = previous.statistics.receipted_transfer_count();
+    const uint64_t batch_total = report.statistics->submitted_batch_count();
+    if (previous.time_seconds != 0)
+      batch_count += batch_total - std::min(batch_total, previous.statistics.submitted_batch_count());
     // The count of a replica that has restarted is lower.
     if (previous.time_seconds == 0 || time_seconds <= previous.time_seconds || count <= previous_count)
       continue;
@@ -55,6 +59,7 @@ void StatusSampler::add_reports(const std::vector<ReplicaReport>& reports, doubl
   samples_.push_back(
       {{"time", time_seconds},
        {"transfers_per_second", samples_.empty() ? Json() : Json(std::round(transfers_per_second))},
+       {"submitted_batch_count", batch_count},
        {"p50_ms", estimate_quantile_ms(latency_counts, 0.5)},
        {"p99_ms", estimate_quantile_ms(latency_counts, 0.99)}});
 }

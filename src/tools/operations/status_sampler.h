@@ -12,8 +12,8 @@ class StatusSampler {
  public:
   // Appends one sample for the time since the previous call. `time_seconds` is Unix time.
   void add_reports(const std::vector<ReplicaReport>& reports, double time_seconds);
-  // Each has `time`, `transfers_per_second` (null in the first), and `p50_ms` and `p99_ms`, which are null
-  // without traffic.
+  // Each has `time`, `submitted_batch_count`, `transfers_per_second` (null in the first), and `p50_ms` and
+  // `p99_ms`, which are null without traffic.
   const std::deque<Json>& get_samples() const { return samples_; }
 
  private:

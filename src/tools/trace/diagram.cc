@@ -21,6 +21,7 @@ svg .replica { font-weight: bold; font-size: 15px; text-anchor: middle; }
 .timeline { stroke: #c5cad1; }
 .message { stroke: #5b87b8; marker-end: url(#arrow); }
 .follower { fill: #6b7480; } .candidate { fill: #d18b00; } .leader { fill: #1a7f37; }
+.missing { stroke-dasharray: 4; }
 .illegal { fill: #cf222e; font-weight: bold; }
 </style></head><body>
 <svg width="0" height="0"><marker id="arrow" viewBox="0 0 8 8" refX="13" refY="4" markerWidth="8"
@@ -29,7 +30,7 @@ markerHeight="8" orient="auto"><path d="M0 0L8 4L0 8z" fill="#5b87b8"/></marker>
 
 constexpr std::string_view legend = R"(<p>Time runs downward, and an arrow is a message. Each step shows the
 term and the last index after it; point at it for the whole event. Followers are grey, candidates amber,
-leaders green, and the illegal step is red.</p>
+leaders green, and the charged replica's step is red. If only a receiver recorded that step, it is at the top.</p>
 )";
 
 struct Point {
@@ -40,7 +41,8 @@ struct Point {
 class DiagramLayout {
  public:
   // `steps` holds each replica's steps in order.
-  explicit DiagramLayout(const std::vector<ReplicaStep>& steps) {
+  DiagramLayout(const std::vector<ReplicaStep>& steps, ReplicaId charged_replica) {
+    if (charged_replica != no_replica) columns_[charged_replica] = 0;
     std::map<ReplicaId, uint64_t> last_times;
     std::vector<uint64_t> times;
     std::map<uint64_t, size_t> rows;
@@ -85,33 +87,49 @@ std::string format_line(std::string_view style, Point start, Point end) {
                      start.y, end.x, end.y);
 }
 
-std::string format_node(const TraceEvent& event, Point point, bool is_illegal) {
-  const std::string style = is_illegal ? "illegal" : format_role(event.state.role);
+std::string format_marker(std::string_view style, std::string_view title, std::string_view label,
+                          Point point) {
   return fmt::format(
       "<g class=\"{}\"><title>{}</title><circle cx=\"{}\" cy=\"{}\" r=\"{}\"/>"
-      "<text x=\"{}\" y=\"{}\">{} ({}.{})</text></g>\n",
-      style, escape_html(format_event(event)), point.x, point.y, is_illegal ? 7 : 4, point.x + 10,
-      point.y + 4, format_step_name(event.step), event.state.term, event.state.last_index);
+      "<text x=\"{}\" y=\"{}\">{}</text></g>\n",
+      style, escape_html(title), point.x, point.y, style == "illegal" ? 7 : 4, point.x + 10, point.y + 4,
+      label);
+}
+
+std::string format_node(const TraceEvent& event, Point point, bool is_illegal) {
+  return format_marker(
+      is_illegal ? "illegal" : format_role(event.state.role), format_event(event),
+      fmt::format("{} ({}.{})", format_step_name(event.step), event.state.term, event.state.last_index),
+      point);
 }
 
 std::string format_svg(const Violation& violation) {
   std::vector<ReplicaStep> steps = violation.preceding_steps;
   steps.push_back({violation.replica, *violation.record});
-  const DiagramLayout layout(steps);
+  const DiagramLayout layout(steps, violation.charged_replica);
   const Point size = layout.get_size();
   std::string svg = fmt::format("<svg width=\"{}\" height=\"{}\" role=\"img\">\n", size.x, size.y);
   for (const auto& [replica, x] : layout.get_columns()) {
     svg += fmt::format("<text class=\"replica\" x=\"{}\" y=\"{}\">r{}</text>\n", x, margin - 10, replica);
-    svg += format_line("timeline", {x, margin}, {x, size.y});
+    const bool has_step = std::ranges::count(steps, replica, &ReplicaStep::replica) > 0;
+    svg += format_line(has_step ? "timeline" : "timeline missing", {x, margin}, {x, size.y});
   }
+  const ReplicaId charged_replica = violation.charged_replica;
+  const TraceEvent& last_event = violation.record->event;
   std::string nodes;
+  if (charged_replica != violation.replica && charged_replica != no_replica) {
+    const Point point{layout.get_columns().at(charged_replica), margin + 4};
+    svg += format_line("message missing", point, *layout.find_point(violation.replica, last_event.stamp));
+    nodes =
+        format_marker("illegal", "Its trace does not account for this message", "unexplained message", point);
+  }
   for (const ReplicaStep& step : steps) {
     const TraceEvent& event = step.record.event;
     const Point point = *layout.find_point(step.replica, event.stamp);
     if (const auto source = layout.find_point(event.cause.sender, event.cause.stamp)) {
       svg += format_line("message", *source, point);
     }
-    nodes += format_node(event, point, &step == &steps.back());
+    nodes += format_node(event, point, &step == &steps.back() && step.replica == charged_replica);
   }
   return svg + nodes + "</svg>\n";
 }

@@ -4,7 +4,6 @@
 
 #include "common/codec.h"
 #include "replica/components.h"
-#include "replica/message_interceptor.h"
 #include "simulation/random_source.h"
 
 namespace lemark::adversary {
@@ -103,7 +102,7 @@ void repeat_election(Interception& interception, uint64_t heartbeat_count);
 std::optional<MerkleTree> copy_tree_prefix(const ReplicaComponents& components, uint64_t tree_size);
 
 // Counts each attempt as the event "attempted_<attack>". Replicas other than `id` are not affected.
-class BadReplica final : public MessageInterceptor {
+class BadReplica {
  public:
   BadReplica(ReplicaId id, uint64_t seed) : id_(id), random_(seed) {}
 
@@ -111,9 +110,12 @@ class BadReplica final : public MessageInterceptor {
   void set_attacks(std::vector<Attack> attacks) { attacks_ = std::move(attacks); }
   const AttackState& get_state() const { return state_; }
 
+  ReplicaId get_id() const { return id_; }
+
+  // If either returns true, the replica does not send or handle the message or batch.
   bool intercept_message(ReplicaComponents& components, ReplicaId peer, bool is_outgoing,
-                         const PeerMessage& message) override;
-  bool intercept_batch(ReplicaComponents& components, const SubmitCallback& callback) override;
+                         const PeerMessage& message);
+  bool intercept_batch(ReplicaComponents& components, const SubmitCallback& callback);
 
  private:
   ReplicaId id_;
@@ -121,5 +123,8 @@ class BadReplica final : public MessageInterceptor {
   std::vector<Attack> attacks_;
   AttackState state_;
 };
+
+// Applies `bad_replica` to each replica with its ID that this process starts from now on.
+void install_bad_replica(std::shared_ptr<BadReplica> bad_replica);
 
 }  // namespace lemark::adversary

@@ -30,7 +30,7 @@ TEST(RelayPlan, ReplacesALaggingRelayOnlyByABetterReplicaOfItsSite) {
   const Configuration configuration{.replicas = {{0, "a"}, {1, "b"}, {2, "b"}}};
   RelayPlan plan(Topology::site_relays, Duration(10));
   const auto select_relay = [&](FollowerLag first_lag, FollowerLag second_lag, int now) {
-    plan.update_relays(configuration, 0, {{1, first_lag}, {2, second_lag}}, Duration(now));
+    plan.update_relays(configuration, {{1, first_lag}, {2, second_lag}}, Duration(now));
     return plan.get_relay(configuration.replicas[2]) == 1 ? 1 : 2;
   };
   EXPECT_EQ(select_relay({50}, {49}, 0), 1);
@@ -42,13 +42,13 @@ TEST(RelayPlan, ReplacesALaggingRelayOnlyByABetterReplicaOfItsSite) {
 
 TEST(RelayPlan, KeepsOneRelayPerRemoteSiteWhileItResponds) {
   const Configuration configuration{.replicas = {{0, "a"}, {1, "a"}, {2, "b"}, {3, "b"}}};
-  RelayPlan plan(Topology::remote_relays);
-  plan.update_relays(configuration, 0, make_lags(0b1010), {});
-  plan.update_relays(configuration, 0, make_lags(0b1110), {});
+  RelayPlan plan(Topology::site_relays);
+  plan.update_relays(configuration, make_lags(0b1010), {});
+  plan.update_relays(configuration, make_lags(0b1110), {});
   EXPECT_EQ(plan.get_relay(configuration.replicas[1]), no_replica);
   EXPECT_EQ(plan.get_relay(configuration.replicas[2]), 3);
   EXPECT_EQ(plan.get_relay(configuration.replicas[3]), no_replica);
-  plan.update_relays(configuration, 0, make_lags(0b0110), {});
+  plan.update_relays(configuration, make_lags(0b0110), {});
   EXPECT_EQ(plan.get_relay(configuration.replicas[3]), 2);
 }
 
@@ -57,7 +57,7 @@ TEST(RelayPlan, EachTopologyGivesEveryFollowerItsSource) {
       .replicas = {{0, "b"}, {1, "b"}, {2, "b"}, {3, "a"}, {4, "a"}, {5, "c"}, {6, "c"}}};
   const auto list_sources = [&](Topology topology, ReplicaSet followers) {
     RelayPlan plan(topology);
-    plan.update_relays(configuration, 0, make_lags(followers), {});
+    plan.update_relays(configuration, make_lags(followers), {});
     std::string sources;
     for (const ReplicaRecord& follower : std::span(configuration.replicas).subspan(1)) {
       const ReplicaId relay = plan.get_relay(follower);
@@ -66,10 +66,7 @@ TEST(RelayPlan, EachTopologyGivesEveryFollowerItsSource) {
     return sources;
   };
   EXPECT_EQ(list_sources(Topology::direct, 0b1111110), "000000");
-  EXPECT_EQ(list_sources(Topology::remote_relays, 0b1111110), "000305");
   EXPECT_EQ(list_sources(Topology::site_relays, 0b1111110), "010305");
-  EXPECT_EQ(list_sources(Topology::chain, 0b1111110), "010335");
-  EXPECT_EQ(list_sources(Topology::chain, 0b1100110), "010005");
 }
 
 TEST(FairQueue, ABacklogOfOneKeyDoesNotDelayAnother) {

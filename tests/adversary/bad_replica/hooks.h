@@ -1,0 +1,21 @@
+#pragma once
+
+// The calls that hooks.toml inserts into the adversary's copies of the replica's sources.
+
+#include "api/requests.h"
+#include "wire/messages.h"
+
+namespace lemark {
+class Messenger;
+struct ReplicaComponents;
+}  // namespace lemark
+
+namespace lemark::adversary {
+
+// No attack runs until a replica has replayed its log.
+void record_start(ReplicaComponents& components, bool is_finished);
+bool intercept_message(const Messenger& messenger, ReplicaId peer, bool is_outgoing,
+                       const PeerMessage& message);
+bool intercept_batch(const ReplicaComponents& components, const SubmitCallback& callback);
+
+}  // namespace lemark::adversary
