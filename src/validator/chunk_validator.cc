@@ -41,6 +41,10 @@ void verify_checkpoint(const CheckpointFile& file, const std::vector<PublicKey>&
   }
 }
 
+void append_new_key(std::vector<PublicKey>& keys, const PublicKey& key) {
+  if (keys.empty() || keys.back() != key) keys.push_back(key);
+}
+
 }  // namespace
 
 class ChunkValidator::Consumer : public TraceConsumer {
@@ -55,7 +59,7 @@ class ChunkValidator::Consumer : public TraceConsumer {
     if (header.replica != replica_) {
       throw_error(ErrorCode::corrupt_data, "the segment belongs to r{}", header.replica);
     }
-    if (keys.contains(replica_) && keys.at(replica_) != header.public_key) {
+    if (keys.contains(replica_) && std::ranges::count(keys.at(replica_), header.public_key) == 0) {
       throw_error(ErrorCode::corrupt_data, "the segment's key is not the replica's key in the configuration");
     }
     if (header.previous_end == TraceFileEnd::damaged) {
@@ -94,14 +98,27 @@ TrustedKeys collect_trusted_keys(const ConfigurationHistory& history) {
   for (uint64_t number = 0; number <= history.get_latest().number; ++number) {
     const Configuration& configuration = *history.find_configuration(number);
     for (const ReplicaRecord& replica : configuration.replicas)
-      keys.replica_keys[replica.id] = replica.public_key;
-    for (const PartyRecord& party : configuration.validators) keys.validator_keys.push_back(party.public_key);
+      append_new_key(keys.replica_keys[replica.id], replica.public_key);
+    for (const PartyRecord& party : configuration.validators)
+      append_new_key(keys.validator_keys, party.public_key);
   }
   return keys;
 }
 
 ChunkValidator::ChunkValidator(TrustedKeys keys, ValidatorOptions options)
     : keys_(std::move(keys)), validator_(std::move(options)) {}
+
+void ChunkValidator::trust_replica_key(ReplicaId replica, const PublicKey& key) {
+  append_new_key(keys_.replica_keys[replica], key);
+  const TraceDecoder& decoder = get_decoder(replica);
+  if (decoder.get_position().file_number != 0 && decoder.get_header().public_key != key)
+    start_successor(replica, decoder.get_end() != TraceFileEnd::stopped);
+}
+
+void ChunkValidator::start_successor(ReplicaId replica, bool is_tail_lost) {
+  get_decoder(replica) = {};
+  validator_.start_successor(replica, is_tail_lost);
+}
 
 void ChunkValidator::add_chunk(ReplicaId replica, const TraceChunk& chunk, SealCheck check) {
   if (validator_.is_rejected(replica)) return;

@@ -10,7 +10,7 @@
 namespace lemark {
 
 struct TrustedKeys {
-  std::map<ReplicaId, PublicKey> replica_keys;
+  std::map<ReplicaId, std::vector<PublicKey>> replica_keys;  // Of each holder of the ID, in order.
   std::vector<PublicKey> validator_keys;
 };
 
@@ -24,7 +24,10 @@ class ChunkValidator {
   // sign a checkpoint.
   ChunkValidator(TrustedKeys keys, ValidatorOptions options);
 
-  void trust_replica_key(ReplicaId replica, const PublicKey& key) { keys_.replica_keys[replica] = key; }
+  // Also calls start_successor if the trace so far has another key.
+  void trust_replica_key(ReplicaId replica, const PublicKey& key);
+  // Declares that the next chunk starts the trace of a new holder of the ID. See Validator::start_successor.
+  void start_successor(ReplicaId replica, bool is_tail_lost);
 
   // A trace whose first files are missing is then checked from its next process start on, after a gap.
   void accept_pruned_traces() { accepts_pruned_traces_ = true; }

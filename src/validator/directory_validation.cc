@@ -1,5 +1,7 @@
 #include "validator/directory_validation.h"
 
+#include <deque>
+
 #include "trace/trace_anchor.h"
 
 namespace lemark {
@@ -18,16 +20,30 @@ struct TraceSource {
   bool has_reached_end = false;
 };
 
-bool is_pruned(const std::filesystem::path& directory) {
+TraceFileHeader read_first_header(const std::filesystem::path& directory) {
   TraceDecoder decoder;
   TraceConsumer consumer;
   try {
     decoder.decode_chunk(TraceReader(directory, {}).read_chunk(max_trace_record_bytes), consumer);
   } catch (const Error&) {
     // The validation reports the damage.
-    return false;
+    return {};
   }
-  return decoder.get_header().previous_end != TraceFileEnd::none;
+  return decoder.get_header();
+}
+
+bool is_pruned(const std::filesystem::path& directory) {
+  return read_first_header(directory).previous_end != TraceFileEnd::none;
+}
+
+// Returns `directory`.1, `directory`.2 and so on, and then `directory`.
+std::deque<std::filesystem::path> list_holder_directories(const std::filesystem::path& directory) {
+  std::deque<std::filesystem::path> paths;
+  do {
+    paths.emplace_back(fmt::format("{}.{}", directory.string(), paths.size() + 1));
+  } while (is_directory(paths.back()));
+  paths.back() = directory;
+  return paths;
 }
 
 class DirectoryValidator {
@@ -65,15 +81,17 @@ class DirectoryValidator {
  private:
   void open_sources() {
     if (options_.accepts_pruned_traces) chunks_.accept_pruned_traces();
-    const auto directories = find_trace_directories(options_.directory);
+    for (const auto& [replica, directory] : find_trace_directories(options_.directory))
+      directories_[replica] = list_holder_directories(directory);
     const auto checkpoint_path = get_checkpoint_path(options_.directory / "validator");
-    if (exists(checkpoint_path) &&
-        std::ranges::any_of(directories, [](const auto& entry) { return is_pruned(entry.second); })) {
+    if (exists(checkpoint_path) && std::ranges::any_of(directories_, [](const auto& entry) {
+          return std::ranges::any_of(entry.second, is_pruned);
+        })) {
       chunks_.load_checkpoint(checkpoint_path);
     }
-    for (const auto& [replica, directory] : directories) {
-      sources_.push_back({replica, TraceReader(directory, chunks_.get_decoder(replica).get_position()),
-                          find_interrupted_append(replica)});
+    for (const auto& [replica, directories] : directories_) {
+      skip_earlier_holders(replica);
+      sources_.push_back(open_source(replica));
       present_replicas_ |= to_replica_set(replica);
       validator_.set_silent(replica, false);
     }
@@ -82,6 +100,40 @@ class DirectoryValidator {
         validator_.report_lost_tail(replica);
       }
     }
+  }
+
+  TraceSource open_source(ReplicaId replica) {
+    return {replica, TraceReader(get_trace_directory(replica), chunks_.get_decoder(replica).get_position()),
+            find_interrupted_append(replica)};
+  }
+
+  // Skips the holders of the ID whose traces the checkpoint covers, or are absent.
+  void skip_earlier_holders(ReplicaId replica) {
+    const auto entry = options_.trusted_keys.replica_keys.find(replica);
+    if (entry == options_.trusted_keys.replica_keys.end() || entry->second.size() < 2) return;
+    const std::vector<PublicKey>& keys = entry->second;
+    const TraceDecoder& decoder = chunks_.get_decoder(replica);
+    const bool is_started = decoder.get_position().file_number != 0;
+    const auto checked_key =
+        is_started ? std::ranges::find(keys, decoder.get_header().public_key) : keys.begin();
+    const auto find_next_key = [&] {
+      return std::ranges::find(keys, read_first_header(get_trace_directory(replica)).public_key);
+    };
+    while (directories_[replica].size() > 1 && find_next_key() < checked_key)
+      directories_[replica].pop_front();
+    const bool may_be_absent =
+        is_started || options_.accepts_pruned_traces || contains_replica(options_.lost_replicas, replica);
+    if (may_be_absent && find_next_key() > checked_key)
+      chunks_.start_successor(replica, decoder.get_end() != TraceFileEnd::stopped);
+  }
+
+  void open_successor(TraceSource& source, bool is_lost) {
+    const ReplicaId replica = source.replica;
+    chunks_.add_chunk(replica, {}, SealCheck::immediate);
+    if (!try_confirm_tail(replica)) validator_.report_unconfirmed_tail(replica);
+    chunks_.start_successor(replica, is_lost);
+    directories_[replica].pop_front();
+    source = open_source(replica);
   }
 
   bool is_finished() const {
@@ -105,11 +157,13 @@ class DirectoryValidator {
   std::optional<TraceAnchor> load_anchor(ReplicaId replica) const {
     if (options_.signers_directory.empty() || contains_replica(options_.lost_replicas, replica))
       return std::nullopt;
-    return load_trace_anchor(get_anchor_path(options_.signers_directory / format_replica_name(replica)));
+    return load_trace_anchor(
+        get_anchor_path(options_.signers_directory / get_trace_directory(replica).filename()));
   }
 
   std::filesystem::path get_trace_directory(ReplicaId replica) const {
-    return options_.directory / format_replica_name(replica);
+    return directories_.contains(replica) ? directories_.at(replica).front()
+                                          : options_.directory / format_replica_name(replica);
   }
 
   std::optional<TracePosition> find_interrupted_append(ReplicaId replica) const {
@@ -140,6 +194,10 @@ class DirectoryValidator {
       }
     } catch (const Error& error) {
       validator_.reject_trace(source.replica, error.what());
+    }
+    if (directories_[source.replica].size() > 1) {
+      open_successor(source, is_lost);
+      return true;
     }
     if (!source.has_reached_end && is_lost) validator_.report_lost_tail(source.replica);
     source.has_reached_end = true;
@@ -185,6 +243,8 @@ class DirectoryValidator {
   const DirectoryValidationOptions& options_;
   ChunkValidator chunks_;
   Validator& validator_;
+  // For each ID, the directory that is being read, and those of its later holders.
+  std::map<ReplicaId, std::deque<std::filesystem::path>> directories_;
   std::vector<TraceSource> sources_;
   ReplicaSet present_replicas_ = 0;
 };

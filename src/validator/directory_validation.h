@@ -9,7 +9,9 @@
 namespace lemark {
 
 struct DirectoryValidationOptions {
-  std::filesystem::path directory;  // Holds r0, r1 and so on, and optionally the live validator's state.
+  // Holds r0, r1 and so on, r0.1, r0.2 and so on for earlier holders of an ID, and optionally the live
+  // validator's state.
+  std::filesystem::path directory;
   // Holds rN/trace-anchor for each replica. Without its anchor, the end of a trace is unconfirmed.
   std::filesystem::path signers_directory;
   TrustedKeys trusted_keys;

@@ -15,6 +15,15 @@ void Validator::report_lost_tail(ReplicaId replica) {
   trace.checker.forget_state();
 }
 
+void Validator::start_successor(ReplicaId replica, bool is_tail_lost) {
+  ReplicaTrace& trace = get_trace(replica);
+  trace.checker = ReplicaChecker(replica);
+  if (is_tail_lost) trace.add_lost_tail();
+  // The successor's unused signer state bounds nothing, but the one that it then recovers does.
+  if (!trace.lost_tails.empty() && !trace.lost_tails.back().next_signer)
+    trace.lost_tails.back().was_signer_lost = true;
+}
+
 void Validator::finish_validation() {
   // Replay can discover a cited replica that has no trace.
   size_t complete_count = 0;
@@ -62,7 +71,8 @@ void Validator::check_locally(ReplicaTrace& trace, const TraceEvent& event) {
   LostTail& tail = trace.lost_tails.back();
   trace.extend_gap();
   tail.was_signer_lost |= state.is_signer_lost;
-  if (!state.is_signer_lost) tail.next_signer = state.signer;
+  if (!state.is_signer_lost && (state.signer.term > 0 || !tail.was_signer_lost))
+    tail.next_signer = state.signer;
 }
 
 void Validator::mark_complete(ReplicaId replica, uint64_t poll) {
@@ -204,8 +214,11 @@ bool Validator::is_replaced(ReplicaId replica) const {
                                     .read_element(history.certified_index, global_state_)
                                     .quorum;
   const ReplicaSet voters = quorum.voters | quorum.next_voters;
-  // IDs are never reused, so a replica above every voter is a learner.
-  return !contains_replica(voters, replica) && voters > to_replica_set(replica);
+  // A replica above every voter is a learner, unless it voted before the IDs began to be reused.
+  const auto& trace = traces_by_id_[replica];
+  const bool was_voter = trace && contains_replica(trace->checker.get_state().quorum.voters, replica);
+  return !contains_replica(voters, replica) &&
+         (voters > to_replica_set(replica) || (voters != 0 && was_voter));
 }
 
 ValidationReport Validator::get_report() const {

@@ -41,6 +41,9 @@ class Validator {
   // Declares that no anchor confirms the end of one of the replica's processes, so that the host may have
   // edited its unsealed events or removed uncited ones.
   void report_unconfirmed_tail(ReplicaId replica) { get_trace(replica).add_unconfirmed_tail(); }
+  // Declares that the replica's further events are those of a new replica with the same ID. `is_tail_lost`
+  // says that events of the earlier one may be missing.
+  void start_successor(ReplicaId replica, bool is_tail_lost);
   // Declares that every event so far has arrived, and judges those that wait. More may be added later.
   void finish_validation();
 

@@ -48,6 +48,8 @@ uint64_t LiveValidator::open_stream(ReplicaId replica, const PublicKey& replica_
   chunks_.get_decoder(replica).mark_resumed();
   Stream& stream = get_stream(replica);
   stream.is_behind = true;
+  stream.checkpoint_file_number =
+      std::min(stream.checkpoint_file_number, chunks_.get_decoder(replica).get_position().file_number);
   return ++stream.number;
 }
 

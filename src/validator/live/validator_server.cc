@@ -39,8 +39,8 @@ bool is_party(const Configuration& configuration, const PublicKey& key) {
 }
 
 std::optional<ReplicaId> find_replica(const ConfigurationHistory& history, const PublicKey& key) {
-  for (const auto& [replica, replica_key] : collect_trusted_keys(history).replica_keys) {
-    if (replica_key == key) return replica;
+  for (const auto& [replica, keys] : collect_trusted_keys(history).replica_keys) {
+    if (keys.back() == key) return replica;
   }
   return std::nullopt;
 }

@@ -1,0 +1,52 @@
+"""A ledger that has used all 64 replica IDs gives those of removed replicas to new ones."""
+
+import shutil
+
+from support.change_submitter import ChangeSubmitter
+from support.governance import run_transfer, verify_receipt_file
+from support.programs import TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
+
+
+def replace_replica(cluster, name):
+    cluster.stopped_names.add(name)
+    cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
+    cluster.stopped_names -= cluster.get_replicas().keys()
+
+
+def test_new_replicas_take_the_ids_of_the_founding_voters(cluster, tmp_path):
+    run_transfer(cluster, "bank01", "bank02", "--receipt", tmp_path / "old", check=True)
+    ChangeSubmitter(cluster).use_replica_ids(range(3, 63))
+    replace_replica(cluster, "r0")
+    cluster.kill_replicas("r1")
+    replace_replica(cluster, "r1")
+    # The ID that has been free for longest is chosen.
+    ChangeSubmitter(cluster).use_replica_ids(range(4, 63))
+    replace_replica(cluster, "r63")
+    replace_replica(cluster, "r3")
+    assert sorted(cluster.get_replicas()) == ["r0", "r1", "r2"]
+
+    # From genesis, the new r0 replays checkpoints whose voters have the present IDs, but other keys.
+    cluster.stop_replica("r0")
+    shutil.rmtree(cluster.directory / "data/r0")
+    cluster.start_replica("r0")
+    cluster.wait_until_healthy()
+    cluster.stop_replica("r2")
+    run_transfer(cluster, "bank01", "bank02", "--receipt", tmp_path / "new", check=True)
+    assert cluster.connect_client("bank02").get_balance("bank02", "EUR").balance_minor == 200
+    assert [verify_receipt_file(cluster, tmp_path / name).returncode for name in ("old", "new")] == [0, 0]
+    assert not any("does not verify" in cluster.read_log(name) for name in ("r0", "r1", "r2"))
+
+    def are_successors_checked():
+        report = cluster.run_json("validator", "status", check=False)
+        assert report["violations"] == []
+        return {"r0", "r1"} <= {entry["replica"] for entry in report["replicas"] if not entry["silent"]}
+
+    wait_until(are_successors_checked, "the validator streams the traces of the new r0 and r1")
+    cluster.stop_all()
+    run_lemark("audit", "--genesis", cluster.genesis_path, *cluster.directory.glob("data/r[01]*"))
+
+    copied_directory = tmp_path / "copy"
+    shutil.copytree(cluster.directory, copied_directory, ignore=shutil.ignore_patterns("data", "r1.1"))
+    arguments = ("trace", "validate", copied_directory / "traces")
+    assert run_lemark_json(*arguments, check=False)["verdict"] == "invalid"
+    assert run_lemark_json(*arguments, "--lost", "r1", check=False)["verdict"] == "partial"
