@@ -76,7 +76,6 @@ void ConfigurationExchange::make_progress() {
     }
     notice_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * removal_notice_duration;
   }
-  consensus_.set_reassigned_ids(configurations_.get_configurations()->list_reassigned_ids());
   const uint64_t saved_number = std::exchange(announced_number_, number).value_or(0);
   announce_configuration();
   if (number == 0) return;

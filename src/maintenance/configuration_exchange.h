@@ -13,16 +13,14 @@ namespace lemark {
 // Exchanges configurations with the peers, and saves and announces the latest.
 class ConfigurationExchange : public Component {
  public:
-  ConfigurationExchange(Runtime& runtime, Consensus& consensus, ConfigurationChain& configurations,
+  ConfigurationExchange(Runtime& runtime, const Consensus& consensus, ConfigurationChain& configurations,
                         Messenger& messenger, LeaderMonitor& leader_monitor, DurableSigner& signer)
       : Component(runtime),
         consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
-        signer_(signer) {
-    consensus_.set_reassigned_ids(configurations_.get_configurations()->list_reassigned_ids());
-  }
+        signer_(signer) {}
 
   void handle_message(const Cause& cause, const ConfigurationRequest& message);
   void handle_message(const Cause& cause, const ConfigurationReply& message);
@@ -36,7 +34,7 @@ class ConfigurationExchange : public Component {
   void announce_configuration();
   void notify_removed_replicas();
 
-  Consensus& consensus_;
+  const Consensus& consensus_;
   ConfigurationChain& configurations_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;

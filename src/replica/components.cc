@@ -23,6 +23,6 @@ ReplicaComponents::ReplicaComponents(ReplicaOptions options, Environment& enviro
     : runtime(std::move(options), environment),
       consensus(runtime.get_self(), get_genesis_checkpoint(ledger), environment.draw_random_number(),
                 runtime),
-      configurations(load_configurations(runtime)) {}
+      configurations(load_configurations(runtime), consensus) {}
 
 }  // namespace lemark

@@ -39,11 +39,11 @@ def test_new_replicas_take_the_ids_of_the_founding_voters(cluster, tmp_path):
     def are_successors_checked():
         report = cluster.run_json("validator", "status", check=False)
         assert report["violations"] == []
-        return {"r0", "r1"} <= {entry["replica"] for entry in report["replicas"] if not entry["silent"]}
+        return {"r0", "r1"} <= {entry["id"] for entry in report["replicas"] if not entry["silent"]}
 
     wait_until(are_successors_checked, "the validator streams the traces of the new r0 and r1")
     cluster.stop_all()
-    run_lemark("audit", "--genesis", cluster.genesis_path, *cluster.directory.glob("data/r[01]*"))
+    run_lemark("audit", "--genesis", cluster.genesis_path, *cluster.directory.glob("data/r[01]"))
 
     copied_directory = tmp_path / "copy"
     shutil.copytree(cluster.directory, copied_directory, ignore=shutil.ignore_patterns("data", "r1.1"))

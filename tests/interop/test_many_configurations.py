@@ -1,10 +1,12 @@
 """Catching up, snapshots and proof files after many configuration changes."""
 
+import secrets
 import shutil
 
 from interop.verifiers import get_browser_verdicts, get_cpp_verdicts, get_python_verdict
 from support.change_submitter import ChangeSubmitter
 from support.governance import run_transfer, start_without_history
+from support.payments import create_transfers
 from support.programs import run_lemark, wait_until
 
 SNAPSHOT_SETTINGS = {"snapshot_interval_entry_count": 200, "snapshot_catch_up_entry_count": 10}
@@ -14,12 +16,12 @@ def count_events(cluster, name, event):
     return cluster.get_metric(name, "lemark_events_total", event=event)
 
 
-def wait_for_snapshots(cluster, name):
+def wait_for_snapshots(cluster, payer, name):
     """At least one of them starts after the call."""
     target_count = count_events(cluster, name, "snapshot_certified") + 2
 
     def has_reached_target():
-        run_transfer(cluster, "bank01", "bank02", check=True)
+        payer.submit_transfers(create_transfers(secrets.token_hex(8), 100))
         return count_events(cluster, name, "snapshot_certified") >= target_count
 
     wait_until(has_reached_target, f"{name} certifies two snapshots")
@@ -39,13 +41,14 @@ def test_wiped_replica_fetches_megabytes_of_links_that_snapshots_store_once(star
     shutil.rmtree(cluster.directory / "data/r2")
     ChangeSubmitter(cluster).change_caps(30)
     assert (cluster.directory / "history.txt").stat().st_size > 2 << 20
-    wait_for_snapshots(cluster, "r0")
+    payer = cluster.connect_client("bank01")
+    wait_for_snapshots(cluster, payer, "r0")
     start_without_history(cluster, "r2")
     cluster.wait_until_healthy()
-    wait_for_snapshots(cluster, "r2")
+    wait_for_snapshots(cluster, payer, "r2")
 
     old_sizes = list_piece_sizes(cluster, "r2")
-    wait_for_snapshots(cluster, "r2")
+    wait_for_snapshots(cluster, payer, "r2")
     assert count_events(cluster, "r2", "snapshot_restored") == 1
     new_sizes = [size for name, size in list_piece_sizes(cluster, "r2").items() if name not in old_sizes]
     assert 0 < max(new_sizes) < 200_000

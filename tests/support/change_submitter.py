@@ -2,9 +2,10 @@
 
 from dataclasses import replace
 
+import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from lemark import LemarkError, load_signing_key
+from lemark import load_signing_key
 from lemark.configuration import encode_configuration
 from lemark.encoding import encode_list, encode_string
 from lemark.keys import format_signing_key, get_public_key
@@ -27,7 +28,7 @@ class ChangeSubmitter:
                 return self._client._connections.call_replica(
                     self._replicas[0], "SubmitProposal", request, SubmitProposalResponse, TIMEOUT_SECONDS
                 ).link
-            except LemarkError:
+            except grpc.RpcError:
                 self._replicas.append(self._replicas.pop(0))
 
     def apply_change(self, **fields):
