@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <mutex>
-#include <unordered_map>
 #include <vector>
 
 #include "client/transfer_queue.h"
@@ -40,7 +41,7 @@ class TransferMerger {
   const SendFunction send_transfer_;
   std::mutex mutex_;
   size_t repetition_bytes_ = 0;
-  std::unordered_map<uint64_t, Entry> entries_;  // By a hash of the reference and created_at.
+  absl::flat_hash_map<uint64_t, Entry> entries_;  // By a hash of the reference and created_at.
 };
 
 }  // namespace lemark
