@@ -16,8 +16,6 @@ constexpr Duration relaxed_check_interval = 30ms;
 constexpr Duration max_retry_delay = 1s;
 // Replicas of the initial format version spend about this many times as long on a batch.
 constexpr int initial_format_pacing_factor = 5;
-// Bounds the pacing interval, and the effect of one slow batch on those that follow it.
-constexpr Duration max_latency_sample = 400ms;
 
 Transfer to_transfer(const BatchItem& item) {
   const TransferFields& fields = item.fields;
@@ -187,8 +185,7 @@ void Submitter::check_deadlines(TimePoint now) {
 
 TimePoint Submitter::get_next_partial_time() const {
   if (batches_.empty()) return {};
-  const auto interval =
-      std::max<Duration>(options_.min_batch_interval, smoothed_latency_ / options_.pipeline_depth);
+  const Duration interval = pacer_.get_interval(options_);
   return last_batch_time_ + interval * (stream_.has_origins() ? 1 : initial_format_pacing_factor);
 }
 
@@ -278,9 +275,7 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
 
   if (!has_unanswered_transfer(batch.callbacks)) {
     const auto latency = std::chrono::duration_cast<Duration>(Clock::now() - batch.send_time);
-    // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
-    const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
-    smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
+    pacer_.record_latency(latency);
     stream_.record_latency(latency);
     erase_batch(position);
   } else if (!update.error) {
@@ -332,6 +327,7 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
   const size_t count = run.receipts.leaves.size();
   check_offsets(run.first_offset, count, batch.callbacks.size());
   const auto range = connections_.get_context().verify_receipts(std::move(run.receipts));
+  if (!run.is_replay) pacer_.record_commit_index(Receipt(range, 0).get_index(), Clock::now());
   for (size_t offset = 0; offset < count; ++offset) {
     Receipt receipt(range, offset);
     const size_t batch_offset = run.first_offset + offset;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/batch_pacer.h"
 #include "client/origin_stream.h"
 #include "client/reader.h"
 #include "client/send_window.h"
@@ -83,7 +84,7 @@ class Submitter {
   BatchMap batches_;  // By request ID.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;
-  Duration smoothed_latency_{};
+  BatchPacer pacer_;
   TimePoint last_batch_time_;
   TimePoint resume_time_;  // No new batch is sent before it, after the origin reported overload.
   TimePoint next_check_time_;

@@ -1,0 +1,38 @@
+#include "client/batch_pacer.h"
+
+namespace lemark {
+namespace {
+
+// Bounds the interval, and the effect of one slow batch on those that follow it.
+constexpr Duration max_latency_sample = std::chrono::milliseconds(400);
+constexpr Duration min_rate_sample_duration = std::chrono::milliseconds(50);
+// Above this rate of the ledger, the interval grows in proportion to it.
+constexpr double busy_entries_per_second = 50'000;
+constexpr double max_load_factor = 4;
+
+}  // namespace
+
+void BatchPacer::record_latency(Duration latency) {
+  // The estimate falls faster than it rises, so that a stall does not slow the batches after it.
+  const Duration difference = std::min(latency, max_latency_sample) - smoothed_latency_;
+  smoothed_latency_ += difference / (difference < Duration::zero() ? 4 : 8);
+}
+
+void BatchPacer::record_commit_index(LogIndex index, TimePoint now) {
+  if (sample_time_) {
+    const std::chrono::duration<double> duration = now - *sample_time_;
+    if (duration < min_rate_sample_duration) return;
+    entries_per_second_ = static_cast<double>(index - std::min(index, sample_index_)) / duration.count();
+  }
+  sample_index_ = index;
+  sample_time_ = now;
+}
+
+Duration BatchPacer::get_interval(const ClientOptions& options) const {
+  const auto interval =
+      std::max<Duration>(options.min_batch_interval, smoothed_latency_ / options.pipeline_depth);
+  return std::chrono::duration_cast<Duration>(
+      interval * std::clamp(entries_per_second_ / busy_entries_per_second, 1.0, max_load_factor));
+}
+
+}  // namespace lemark

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "client/backoff.h"
+#include "client/types.h"
+
+namespace lemark {
+
+// Chooses the time between one client's partial batches. Each batch costs every replica as much as about ten
+// transfers, so the clients of a busy ledger wait longer (journal/cpu-per-transfer.md).
+class BatchPacer {
+ public:
+  // Of an answered batch.
+  void record_latency(Duration latency);
+  // `index` is that of a transfer that has just committed.
+  void record_commit_index(LogIndex index, TimePoint now);
+  Duration get_interval(const ClientOptions& options) const;
+
+ private:
+  Duration smoothed_latency_{};
+  double entries_per_second_ = 0;  // Of the whole ledger.
+  LogIndex sample_index_ = 0;
+  std::optional<TimePoint> sample_time_;
+};
+
+}  // namespace lemark

@@ -1,0 +1,42 @@
+#include "client/batch_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+class BatchPacerTest : public testing::Test {
+ protected:
+  Duration get_interval_after(Duration duration, uint64_t entry_count) {
+    pacer_.record_commit_index(commit_index_ += entry_count, now_ += duration);
+    return pacer_.get_interval({.min_batch_interval = 2ms, .pipeline_depth = 16});
+  }
+
+  BatchPacer pacer_;
+  LogIndex commit_index_ = 1'000'000'000;
+  TimePoint now_;
+};
+
+TEST_F(BatchPacerTest, IntervalFollowsTheLedgersRateWithinBounds) {
+  EXPECT_EQ(get_interval_after(1s, 0), 2ms);
+  EXPECT_EQ(get_interval_after(1s, 25'000), 2ms);
+  EXPECT_EQ(get_interval_after(1s, 100'000), 4ms);
+  EXPECT_EQ(get_interval_after(1s, 5'000'000), 8ms);
+  EXPECT_EQ(get_interval_after(1s, 25'000), 2ms);
+}
+
+TEST_F(BatchPacerTest, ReceiptsThatArriveTogetherShowNoRate) {
+  get_interval_after(1s, 0);
+  EXPECT_EQ(get_interval_after(10us, 100), 2ms);
+}
+
+TEST_F(BatchPacerTest, IntervalIsBoundedAfterAStall) {
+  for (int count = 0; count < 100; ++count) pacer_.record_latency(10s);
+  EXPECT_GT(get_interval_after(1s, 0), 20ms);
+  EXPECT_LE(get_interval_after(1s, 0), 25ms);
+}
+
+}  // namespace
+}  // namespace lemark
