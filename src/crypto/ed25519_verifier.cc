@@ -24,8 +24,8 @@ struct TableLayout {
   static constexpr int max_digit = 1 << (window_bits - 1);
   static constexpr size_t column_count = max_digit + 1;
 
-  static std::vector<TableEntry> build_entries(Point row_point) {
-    std::vector<TableEntry> entries;
+  static HugePageVector<TableEntry> build_entries(Point row_point) {
+    HugePageVector<TableEntry> entries;
     entries.reserve(row_count * column_count);
     std::vector<Point> points(column_count, neutral_point);
     std::vector<AffinePoint> affine_points(column_count);

@@ -7,6 +7,7 @@
 //   3. R is the canonical encoding of S B - h A, where h = SHA-512(R, A, M) mod L.
 //   4. That point does not have small order.
 
+#include "common/huge_pages.h"
 #include "crypto/ed25519_point.h"
 #include "crypto/signature.h"
 
@@ -15,7 +16,7 @@ namespace lemark::ed25519 {
 // The multiples of a public key. Immutable.
 struct KeyTable {
   PublicKey public_key;
-  std::vector<TableEntry> entries;
+  HugePageVector<TableEntry> entries;
 };
 
 // Returns null if `public_key` breaks rule 1.

@@ -3,7 +3,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "ledger/huge_pages.h"
+#include "common/huge_pages.h"
 
 namespace lemark {
 

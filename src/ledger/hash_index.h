@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/huge_pages.h"
 #include "common/memory_corruption.h"
-#include "ledger/huge_pages.h"
 #include "ledger/prefetch.h"
 
 namespace lemark {

@@ -1,6 +1,6 @@
 #include "maintenance/memory_scrub.h"
 
-#include "ledger/huge_pages.h"
+#include "common/huge_pages.h"
 
 namespace lemark {
 namespace {

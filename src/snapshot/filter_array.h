@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "ledger/huge_pages.h"
+#include "common/huge_pages.h"
 
 namespace lemark {
 

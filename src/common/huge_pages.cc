@@ -1,4 +1,4 @@
-#include "ledger/huge_pages.h"
+#include "common/huge_pages.h"
 
 #include <sys/mman.h>
 
@@ -63,7 +63,7 @@ BlockPool& get_block_pool() {
 }
 
 bool is_pooled_size(size_t byte_count) {
-  return byte_count >= 4096 && byte_count <= huge_page_bytes && byte_count % block_alignment == 0;
+  return byte_count >= 4096 && byte_count <= 3 * huge_page_bytes / 2 && byte_count % block_alignment == 0;
 }
 
 }  // namespace
