@@ -43,8 +43,22 @@ bool write_difference(Digest& previous, const Digest& value, UncheckedOutput& ou
   return true;
 }
 
+size_t get_common_prefix_size(std::string_view left, std::string_view right) {
+  const size_t size = std::min(left.size(), right.size());
+  uint64_t left_word = 0;
+  uint64_t right_word = 0;
+  if (size < sizeof left_word) return std::ranges::mismatch(left, right).in1 - left.begin();
+  for (size_t begin = 0; begin < size; begin += sizeof left_word) {
+    const size_t offset = std::min(begin, size - sizeof left_word);
+    std::memcpy(&left_word, &left[offset], sizeof left_word);
+    std::memcpy(&right_word, &right[offset], sizeof right_word);
+    if (left_word != right_word) return offset + std::countr_zero(left_word ^ right_word) / 8;
+  }
+  return size;
+}
+
 bool write_difference(std::string& previous, std::string_view value, UncheckedOutput& output) {
-  const size_t prefix_size = std::ranges::mismatch(value, previous).in1 - value.begin();
+  const size_t prefix_size = get_common_prefix_size(value, previous);
   if (prefix_size == value.size() && prefix_size == previous.size()) return false;
   output.append_varint(prefix_size);
   output.append_varint(value.size() - prefix_size);
