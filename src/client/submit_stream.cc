@@ -9,12 +9,16 @@ namespace {
 constexpr size_t min_compressed_batch_bytes = size_t{16} << 10;
 // Without entropy coding, which costs time on both sides.
 constexpr int compression_level = -1;
+constexpr double max_compressed_fraction = 0.75;
 
 void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
-  const SharedBytes compressed = may_compress && batch.size() >= min_compressed_batch_bytes
+  const SharedBytes compressed = may_compress && batch.size() >= min_compressed_batch_bytes &&
+                                         estimate_random_fraction(batch) < max_compressed_fraction
                                      ? compress_bytes(batch, compression_level)
                                      : SharedBytes();
-  const bool is_compressed = !compressed.empty() && compressed.size() < batch.size() * 3 / 4;
+  const bool is_compressed =
+      !compressed.empty() &&
+      static_cast<double>(compressed.size()) < static_cast<double>(batch.size()) * max_compressed_fraction;
   request.set_uncompressed_size(is_compressed ? batch.size() : 0);
   request.mutable_batch()->assign(to_string_view(is_compressed ? compressed.get_view() : batch));
 }
