@@ -71,6 +71,7 @@ std::optional<PublicKey> TlsSession::get_peer_key() const {
 }
 
 size_t TlsSession::decrypt_bytes(std::span<uint8_t> plaintext) {
+  if (input_.empty() && SSL_has_pending(ssl_.get()) == 0) return 0;
   size_t size = 0;
   return run_operation([&] { return SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size); })
              ? size

@@ -22,6 +22,8 @@ constexpr size_t max_frame_transfer_count = max_frame_batch_bytes / 16;
 // Keeps the index arithmetic on a forged header from overflowing.
 constexpr LogIndex max_first_index = LogIndex{1} << 62;
 
+constexpr size_t typical_result_bytes = 7;
+constexpr size_t min_result_bytes = 3;
 constexpr unsigned outcome_shift = 3;
 constexpr unsigned disposition_mask = 0x07;
 constexpr unsigned outcome_mask = 0x0f;
@@ -142,7 +144,6 @@ std::vector<SharedBatch> verify_frame_batches(std::string_view origin, const Fra
 }
 
 Bytes encode_results(std::span<const TransferResult> results) {
-  constexpr size_t typical_result_bytes = 7;
   Bytes encoded;
   encoded.reserve(results.size() * typical_result_bytes);
   for (const auto& [disposition, result] : results) {
@@ -158,6 +159,7 @@ Bytes encode_results(std::span<const TransferResult> results) {
 
 std::vector<TransferResult> decode_results(ByteView encoded) {
   std::vector<TransferResult> results;
+  results.reserve(std::min(encoded.size() / min_result_bytes, max_frame_transfer_count));
   ByteReader reader(encoded);
   while (!reader.get_remaining().empty()) {
     if (results.size() == max_frame_transfer_count) {
