@@ -91,6 +91,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [model-checking-bounds](model-checking-bounds.md) | Making the specification searchable |
 | [unbounded-proof](unbounded-proof.md) | The proof for any size, and one set of guards |
 | [trace-binding](trace-binding.md) | Binding traces to the specification |
+| [output-binding](output-binding.md) | Deriving steps from finished answers, receipts and signatures |
 | [trace-anchor](trace-anchor.md) | Anchoring traces in the signer directory |
 | [lost-trace-tails](lost-trace-tails.md) | Checking traces whose tails were lost to power |
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |

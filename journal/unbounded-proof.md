@@ -27,6 +27,10 @@ After a power loss, the validator accepted any barrier answer of that replica fo
 be wrong, because an answer from the lost tail can be consumed later. The answer's citation decides instead. A verdict that returns to
 `valid` would let a host hide steps, so the verdict on the whole history stays, and the current period gets its own.
 
+The script that first replayed the three runs interprets the generator's syntax tree, and knows no quantifier. Its `for` drops a
+`return`, so a guard written as a loop would have been true for the wrong reason, and a `while` over indexes is not constant work. A
+quantifier node now also gives its finite expansion as `and` or `or`. The guards are unchanged, and each run is refused at its unsafe step.
+
 ## The proof
 
 A prototype with z3's Python API proved 30 rules with fixed voters and no signer loss. It called a checkpoint viable while a

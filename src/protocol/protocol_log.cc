@@ -5,11 +5,10 @@
 
 namespace lemark {
 
-ProtocolLog::ProtocolLog(Runtime& runtime, const Ledger& ledger, Consensus& consensus,
-                         ConfigurationChain& configurations, const SignatureChecks& signatures,
-                         DisasterRecovery& recovery, LeaderMonitor& leader_monitor, DurableSigner& signer)
-    : runtime_(runtime),
-      ledger_(ledger),
+ProtocolLog::ProtocolLog(const Ledger& ledger, Consensus& consensus, ConfigurationChain& configurations,
+                         const SignatureChecks& signatures, DisasterRecovery& recovery,
+                         LeaderMonitor& leader_monitor, DurableSigner& signer)
+    : ledger_(ledger),
       consensus_(consensus),
       configurations_(configurations),
       signatures_(signatures),

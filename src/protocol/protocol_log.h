@@ -9,7 +9,6 @@
 #include "protocol/durable_signer.h"
 #include "protocol/leader_monitor.h"
 #include "protocol/signature_checks.h"
-#include "runtime/runtime.h"
 #include "wire/messages.h"
 
 namespace lemark {
@@ -39,9 +38,9 @@ class LogObserver {
 // that changes the log, and holds no frame.
 class ProtocolLog {
  public:
-  ProtocolLog(Runtime& runtime, const Ledger& ledger, Consensus& consensus,
-              ConfigurationChain& configurations, const SignatureChecks& signatures,
-              DisasterRecovery& recovery, LeaderMonitor& leader_monitor, DurableSigner& signer);
+  ProtocolLog(const Ledger& ledger, Consensus& consensus, ConfigurationChain& configurations,
+              const SignatureChecks& signatures, DisasterRecovery& recovery, LeaderMonitor& leader_monitor,
+              DurableSigner& signer);
 
   // Observers are called in the order of their addition, which is that of their dependencies.
   void add_observer(LogObserver& observer) { observers_.push_back(&observer); }
@@ -93,7 +92,6 @@ class ProtocolLog {
   void add_proposal(ProposedCheckpoint proposal);
   void discard_entries_after(LogIndex last_index);
 
-  Runtime& runtime_;
   const Ledger& ledger_;
   Consensus& consensus_;
   ConfigurationChain& configurations_;

@@ -91,7 +91,7 @@ struct ReplicaComponents final : LocalConditions {
   DisasterRecovery recovery{ledger, consensus, configurations};
   LeaderMonitor leader_monitor{runtime, consensus, messenger};
   DurableSigner signer{runtime, consensus, configurations, messenger, leader_monitor};
-  ProtocolLog log{runtime, ledger, consensus, configurations, signatures, recovery, leader_monitor, signer};
+  ProtocolLog log{ledger, consensus, configurations, signatures, recovery, leader_monitor, signer};
   VoteProofs vote_proofs{ledger, consensus, signatures, log};
   CommitLag commit_lag{runtime, consensus, log};
   LinkMonitor link_monitor{runtime, *this, consensus, configurations, messenger, leader_monitor, signer};

@@ -227,7 +227,7 @@ void Queries::resolve_current_reference(const SharedRead& read) {
     answer.status = TransferStatus::expired;
   }
   auto find_match = [this, read, id, answer](const std::optional<ReceiptRange>& conflicting_use) {
-    find_committed_match(read, id, [this, read, answer, conflicting_use] {
+    find_committed_match(read, id, [read, answer, conflicting_use] {
       if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
       read->callback(answer);
     });
