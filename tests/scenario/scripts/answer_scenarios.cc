@@ -23,7 +23,8 @@ SharedResult<Answer> start_read(Script& script, ReplicaId replica,
 template <typename Answer>
 Answer wait_for_answer(Script& script, const SharedResult<Answer>& result) {
   script.wait_until([&] { return result->has_value(); });
-  LEMARK_REQUIRE(std::holds_alternative<Answer>(result->value()));
+  const auto* error = std::get_if<Error>(&result->value());
+  require_condition(error == nullptr, "the read failed: {}", error != nullptr ? error->what() : "");
   return std::get<Answer>(result->value());
 }
 
@@ -45,7 +46,12 @@ LEMARK_SCENARIO(lagging_replica_answers_from_state_after_barrier, 3) {
   LEMARK_REQUIRE(wait_for_answer(script, status).id == id);
   LEMARK_REQUIRE(wait_for_answer(script, page).ranges.at(0).first_index == id.index);
   LEMARK_REQUIRE(wait_for_answer(script, checkpoint).certificate.checkpoint.id > id);
-  LEMARK_REQUIRE(wait_for_answer(script, transfer).receipt.first_index == id.index);
+  // A signed transfer is unavailable until its frame is in the replica's log file.
+  script.wait_until([&] { return transfer->has_value() && script.get_status(2).durable_index >= id.index; });
+  const auto* error = std::get_if<Error>(&transfer->value());
+  LEMARK_REQUIRE(error == nullptr || error->get_code() == ErrorCode::unavailable);
+  const auto retry = start_read(script, 2, &Replica::read_signed_transfer, {id.index});
+  LEMARK_REQUIRE(wait_for_answer(script, retry).receipt.first_index == id.index);
 }
 
 LEMARK_SCENARIO(answers_exclude_uncommitted_transfers, 3) {
