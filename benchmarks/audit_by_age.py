@@ -47,14 +47,15 @@ def measure_age(cluster: Cluster, archive: Path, age: int, run_count: int) -> Re
     for _ in range(run_count):
         shutil.rmtree(root / f"result{age}", ignore_errors=True)
         runs.append(
-            measure_command("whole_audit", *audit)
-            | measure_command("split_audit", *audit, "--split-at", *root.glob("snapshot*"))
-            | measure_command("resumed_audit", *audit, *resume_options, "--save-result",
-                              root / f"result{age}")
-            | measure_recovery("recovery", cluster, archive)
-            | measure_recovery("genesis_recovery", cluster, archive, "--from-genesis"))
-        print_run(f"age {age}", runs[-1])
-    return summarize_runs(runs, [], list(runs[0]))
+            measure_command("resumed_audit", *audit, *resume_options, "--save-result", root / f"result{age}")
+            | measure_recovery("recovery", cluster, archive))
+    # These read the whole ledger, so each runs once.
+    report = (summarize_runs(runs, [], list(runs[0]))
+              | measure_command("whole_audit", *audit)
+              | measure_command("split_audit", *audit, "--split-at", *root.glob("snapshot*"))
+              | measure_recovery("genesis_recovery", cluster, archive, "--from-genesis"))
+    print_run(f"age {age}", report)
+    return report
 
 
 def measure_ages(options: argparse.Namespace) -> list[Report]:

@@ -46,8 +46,9 @@ def expect_refusal(ledger, message, *options):
 
 def list_objects(archive, pattern, first_index, last_index):
     """The archived objects that hold only entries in the range."""
-    ranges = {path: [int(part) for part in path.name.split("-")[:2]] for path in archive.glob(f"0*/{pattern}")}
-    return sorted(path for path, (first, last) in ranges.items() if first_index <= first and last <= last_index)
+    paths = sorted(archive.glob(f"0*/{pattern}"))
+    ranges = {path: [int(part) for part in path.name.split("-")[:2]] for path in paths}
+    return [path for path, (first, last) in ranges.items() if first_index <= first and last <= last_index]
 
 
 def test_resumed_audits_need_no_earlier_entry(ledger, tmp_path):
