@@ -56,6 +56,23 @@ def test_recovery_copies_the_snapshot_and_what_no_archive_has(archived_cluster, 
     check_recovered_ledger(cluster, archives[0], history)
 
 
+def test_recovery_without_a_disk_starts_from_a_backup_of_a_snapshot(archived_cluster, archives, tmp_path):
+    cluster = archived_cluster
+    history = submit_archived_history(cluster, "before")
+    backup = copy_directory(stop_after_replication(cluster)[0] / "snapshots", tmp_path / "backup")
+    cluster.start_all()
+    history += submit_archived_history(cluster, "after")
+    for disk in stop_after_replication(cluster):
+        shutil.rmtree(disk)
+    last_index = run_audit(cluster, archives[0])["directories"][0]["last_index"]
+
+    output = recover_ledger(cluster, archives, NEW_NAMES, "--snapshot", backup).stdout
+    assert f"from {backup}" in output and "stay in the archives" in output
+    archived_history = [entry for entry in history if entry[1].index <= last_index]
+    assert len(archived_history) > len(history) // 2
+    check_recovered_ledger(cluster, archives[0], archived_history)
+
+
 def test_recovery_uses_no_tampered_snapshot_or_archive(archived_cluster, archives, tmp_path):
     cluster = archived_cluster
     for prefix in ("first", "second"):

@@ -62,13 +62,13 @@ def finish_recovery(cluster, first_name):
     )
 
 
-def recover_ledger(cluster, sources, names):
+def recover_ledger(cluster, sources, names, *options):
     """Returns the result of `recovery prepare`."""
     report = cluster.validate_traces()
     assert report["valid"] and report["lost_event_count"] == 0, report
     (cluster.directory / "traces").rename(cluster.directory / f"traces-before-{names[0]}")
     (cluster.directory / "traces").mkdir()
-    result = prepare_recovery(cluster, sources, names)
+    result = prepare_recovery(cluster, sources, names, *options)
     assert "DISASTER RECOVERY" in result.stdout, result.stderr
     proposal_path = cluster.directory / f"recovery-{names[0]}.toml"
     sign_proposal(cluster, proposal_path, ["governor1"])

@@ -4,6 +4,7 @@
 #include "crypto/key_file.h"
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/saved_result.h"
+#include "tools/audit/snapshot_directory.h"
 
 namespace lemark {
 namespace {
@@ -28,13 +29,10 @@ void reject_discarded_snapshot(const ConfigurationHistory& configurations, const
 SharedStoredSnapshot load_snapshot_option(WorkerPool& pool, const ConfigurationHistory& configurations,
                                           std::string_view option_name,
                                           const std::filesystem::path& argument) {
-  const auto directory = exists(argument / "snapshots") ? argument / "snapshots" : argument;
+  const auto directory = locate_snapshot_directory(argument);
   return load_option_value(option_name, argument, [&] {
-    auto snapshot = std::make_shared<StoredSnapshot>(open_certified_snapshot(
-        configurations.get_genesis(), read_snapshot_proof(get_posix_file_system(), directory),
-        directory / "pieces"));
+    SharedStoredSnapshot snapshot = load_certified_snapshot(pool, configurations.get_genesis(), directory);
     reject_discarded_snapshot(configurations, *snapshot);
-    locate_pieces(pool, {directory / "pieces"}, *snapshot);
     return snapshot;
   });
 }

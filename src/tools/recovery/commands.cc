@@ -104,6 +104,11 @@ void register_recovery_commands(CLI::App& app) {
                    "Use a damaged source up to its first bad or missing entry");
   prepare.add_flag("--from-genesis", options->salvage.starts_at_genesis,
                    "Use no snapshot: verify and copy every entry, also the archived ones");
+  prepare
+      .add_option("--snapshot", options->salvage.snapshot_backups,
+                  "Backups of a replica's snapshot, in case no disk has one")
+      ->check(CLI::ExistingDirectory)
+      ->excludes("--from-genesis");
   prepare.add_flag("--allow-site-majority", options->allow_site_majority,
                    "Permit one site to have a majority of the voters");
   prepare.callback([options] { run_prepare_command(*options); });

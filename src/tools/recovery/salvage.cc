@@ -123,8 +123,13 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
                              list_recoveries(known_configurations),
                              /*uses_execution_model=*/false};
   const WarningHandler& report_warning = options.report_warning;
+  std::vector<std::filesystem::path> snapshot_directories;
+  if (!options.starts_at_genesis) {
+    snapshot_directories = sources;
+    std::ranges::copy(options.snapshot_backups, std::back_inserter(snapshot_directories));
+  }
   const ReplayedSources replayed =
-      replay_sources(context, known_configurations, !options.starts_at_genesis, report_warning);
+      replay_sources(context, known_configurations, snapshot_directories, report_warning);
   const std::vector<AuditedLedger>& ledgers = replayed.ledgers;
   for (const AuditedLedger& ledger : ledgers) {
     for (const Finding& warning : ledger.warnings)
@@ -166,7 +171,8 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
       selected.last_index,
       certified_index};
   if (const LogIndex first_index = salvaged.get_first_copied_index(); first_index > 1) {
-    salvaged.certified_catalog = select_certified_catalog(context, selected, first_index);
+    salvaged.certified_catalog =
+        select_certified_catalog(context, snapshot_directories, selected, first_index);
     if (salvaged.certified_catalog.empty())
       report_warning(
           "no source has a usable certified catalog, so the new replicas are healthy only once they have "

@@ -9,6 +9,7 @@ namespace lemark {
 struct SalvageOptions {
   bool allow_damage = false;
   bool starts_at_genesis = false;
+  std::vector<std::filesystem::path> snapshot_backups;
   // Gets the reasons why entries or snapshots are left out.
   WarningHandler report_warning;
 };

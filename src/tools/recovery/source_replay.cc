@@ -1,6 +1,7 @@
 #include "tools/recovery/source_replay.h"
 
 #include "tools/audit/discarded_entries.h"
+#include "tools/audit/snapshot_directory.h"
 #include "tools/recovery/unarchived_history.h"
 
 namespace lemark {
@@ -18,14 +19,17 @@ void try_snapshot(const std::filesystem::path& directory, const WarningHandler& 
 }
 
 // The latest first. Only their manifests are verified.
-std::vector<RecoveryBase> list_snapshots(const AuditContext& context, const WarningHandler& report_warning) {
+std::vector<RecoveryBase> list_snapshots(const AuditContext& context, const Paths& directories,
+                                         const WarningHandler& report_warning) {
   std::vector<RecoveryBase> bases;
-  for (const std::filesystem::path& source : context.archives) {
-    if (!exists(source / "snapshots/certified")) continue;
+  for (const std::filesystem::path& source : directories) {
+    const std::filesystem::path directory = locate_snapshot_directory(source);
+    // A replica may have no snapshot yet, but a backup must have one.
+    if (!exists(directory / "certified") && std::ranges::count(context.archives, source) > 0) continue;
     try_snapshot(source, report_warning, [&] {
-      const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), source / "snapshots");
+      const SnapshotProof proof = read_snapshot_proof(get_posix_file_system(), directory);
       auto snapshot = std::make_shared<StoredSnapshot>(
-          open_certified_snapshot(context.genesis, proof, source / "snapshots/pieces"));
+          open_certified_snapshot(context.genesis, proof, directory / "pieces"));
       bases.push_back({source, proof, std::move(snapshot)});
     });
   }
@@ -56,11 +60,7 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
 
 // Throws an Error, and leaves `replayed` unchanged, if `base` is unusable.
 void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const Paths& sources,
-                          ReplayedSources& replayed) {
-  Paths piece_directories{base.directory / "snapshots/pieces"};
-  for (const std::filesystem::path& source : context.archives) {
-    if (source != base.directory) piece_directories.push_back(source / "snapshots/pieces");
-  }
+                          const Paths& piece_directories, ReplayedSources& replayed) {
   locate_pieces(context.pool, piece_directories, *base.snapshot);
   base.unarchived_history = find_unarchived_history(context, *base.snapshot, base.directory);
 
@@ -86,8 +86,11 @@ void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const 
 }  // namespace
 
 ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,
-                               bool uses_snapshots, const WarningHandler& report_warning) {
-  const auto bases = uses_snapshots ? list_snapshots(context, report_warning) : std::vector<RecoveryBase>();
+                               const Paths& snapshot_directories, const WarningHandler& report_warning) {
+  const auto bases = list_snapshots(context, snapshot_directories, report_warning);
+  Paths piece_directories;
+  for (const std::filesystem::path& directory : snapshot_directories)
+    piece_directories.push_back(locate_snapshot_directory(directory) / "pieces");
   const ConfigurationHistory* configurations = &known_configurations;
   for (const RecoveryBase& base : bases) {
     if (has_further_recoveries(base.snapshot->get_configurations(), *configurations))
@@ -106,7 +109,7 @@ ReplayedSources replay_sources(const AuditContext& context, const ConfigurationH
     }
     if (sources.empty()) continue;
     try_snapshot(base.directory, report_warning,
-                 [&] { replay_from_snapshot(context, base, sources, replayed); });
+                 [&] { replay_from_snapshot(context, base, sources, piece_directories, replayed); });
   }
   for (const std::filesystem::path& source : context.archives) {
     if (!replayed.bases.contains(source)) replayed.ledgers.push_back(replay_ledger(context, source));

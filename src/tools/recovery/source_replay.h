@@ -9,7 +9,7 @@ using WarningHandler = std::function<void(const std::string&)>;
 
 // A certified snapshot from which new replicas can start, since the sources hold the history around it.
 struct RecoveryBase {
-  std::filesystem::path directory;  // The source that has it.
+  std::filesystem::path directory;  // The source or the backup that has it.
   SnapshotProof proof;
   std::shared_ptr<StoredSnapshot> snapshot;
   LedgerSource unarchived_history;
@@ -20,9 +20,10 @@ struct ReplayedSources {
   std::map<std::filesystem::path, RecoveryBase> bases;  // By source, unless its replay started at genesis.
 };
 
-// Replays each of context.archives from the latest usable snapshot, of any source, on its branch. Without
-// one, or without `uses_snapshots`, the replay starts at genesis.
+// Replays each of context.archives from the latest usable snapshot on its branch among
+// `snapshot_directories`, or else from genesis.
 ReplayedSources replay_sources(const AuditContext& context, const ConfigurationHistory& known_configurations,
-                               bool uses_snapshots, const WarningHandler& report_warning);
+                               const std::vector<std::filesystem::path>& snapshot_directories,
+                               const WarningHandler& report_warning);
 
 }  // namespace lemark

@@ -96,14 +96,15 @@ LedgerSource find_unarchived_history(const AuditContext& context, const StoredSn
       const std::string error =
           describe_failure([&] { verify_frames(context.pool, source, start, snapshot.get_checkpoint()); });
       if (error.empty()) return source;
-      if (first_error.empty() && directory == owner) first_error = error;
+      if (first_error.empty()) first_error = error;
     }
   }
   throw_error(ErrorCode::corrupt_data, "the sources lack entries before it: {}", first_error);
 }
 
-Bytes select_certified_catalog(const AuditContext& context, const AuditedLedger& ledger,
-                               LogIndex first_copied_index) {
+Bytes select_certified_catalog(const AuditContext& context,
+                               const std::vector<std::filesystem::path>& directories,
+                               const AuditedLedger& ledger, LogIndex first_copied_index) {
   Bytes selected;
   CatalogVersion selected_version{};
   const auto try_catalog = [&](const std::filesystem::path& path) {
@@ -119,8 +120,8 @@ Bytes select_certified_catalog(const AuditContext& context, const AuditedLedger&
     selected = std::move(encoded);
     selected_version = version;
   };
-  for (const std::filesystem::path& source : context.archives)
-    describe_failure([&] { try_catalog(source / "history" / certified_catalog_file_name); });
+  for (const std::filesystem::path& directory : directories)
+    describe_failure([&] { try_catalog(directory / "history" / certified_catalog_file_name); });
   return selected;
 }
 

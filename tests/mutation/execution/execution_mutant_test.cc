@@ -8,6 +8,7 @@
 #include "simulation/cluster_operations.h"
 #include "simulation/recovery/disaster.h"
 #include "tools/audit/ledger_replay.h"
+#include "tools/audit/snapshot_directory.h"
 #include "unit/ledger/test_transfers.h"
 
 namespace lemark::simulation {
@@ -72,22 +73,20 @@ class ExecutionModelTest : public testing::Test {
   std::vector<std::string> audit_disk() {
     const Disaster disaster(cluster_);
     const std::filesystem::path directory = disaster.export_disks(cluster_, to_replica_set(0)).front();
-    WorkerPool pool(2);
-    std::atomic<uint64_t> audited_bytes = 0;
-    const AuditContext context{cluster_.get_options().replica.genesis, {}, pool, audited_bytes};
-    const auto snapshot = std::make_shared<StoredSnapshot>(open_certified_snapshot(
-        context.genesis, read_snapshot_proof(get_posix_file_system(), directory / "snapshots"),
-        directory / "snapshots/pieces"));
-    locate_pieces(pool, {directory / "snapshots/pieces"}, *snapshot);
+
+    const auto snapshot = load_certified_snapshot(pool_, context_.genesis, directory / "snapshots");
     std::vector<std::string> messages;
     for (const SharedStoredSnapshot& start : std::vector<SharedStoredSnapshot>{nullptr, snapshot}) {
-      for (const Finding& problem : replay_ledger(context, directory, start).problems)
+      for (const Finding& problem : replay_ledger(context_, directory, start).problems)
         messages.push_back(problem.message);
     }
     return messages;
   }
 
   SimulatedCluster cluster_{make_options()};
+  WorkerPool pool_{2};
+  std::atomic<uint64_t> audited_bytes_ = 0;
+  const AuditContext context_{cluster_.get_options().replica.genesis, {}, pool_, audited_bytes_};
 
  private:
   Timestamp get_time() { return make_transfer_batch(cluster_, "time")->items.front().fields.created_at; }
@@ -115,6 +114,18 @@ TEST_F(ExecutionModelTest, AcceptsCorrectExecution) {
   run_workload("");
   EXPECT_NO_THROW(audit_ledger(cluster_));
   EXPECT_THAT(audit_disk(), testing::IsEmpty());
+}
+
+TEST_F(ExecutionModelTest, RangeRejectsAnEndSnapshotWithAnotherDigest) {
+  run_workload("");
+  const Disaster disaster(cluster_);
+  const std::filesystem::path directory = disaster.export_disks(cluster_, to_replica_set(0)).front();
+  const auto end = std::make_shared<StoredSnapshot>(
+      *load_certified_snapshot(pool_, context_.genesis, directory / "snapshots"));
+  ++end->id.manifest.digest[0];
+  EXPECT_THAT(
+      replay_ledger(context_, directory, nullptr, {{end->id.last_id.index, end}}).problems,
+      ElementsAre(testing::Field(&Finding::message, HasSubstr("is not the one that execution gives"))));
 }
 
 class ExecutionMutantTest : public ExecutionModelTest, public testing::WithParamInterface<std::string> {};

@@ -1,11 +1,13 @@
 #include "simulation/recovery/disaster.h"
 
 #include "client/cursor_codec.h"
+#include "common/codec.h"
 #include "simulation/cluster_operations.h"
 #include "testing/test_genesis.h"
 #include "testing/test_history.h"
 #include "tools/audit/comparison.h"
-#include "tools/audit/ledger_replay.h"
+#include "tools/audit/ledger_ranges.h"
+#include "tools/audit/snapshot_directory.h"
 #include "tools/recovery/salvage.h"
 
 namespace lemark::simulation {
@@ -47,6 +49,31 @@ Bytes encode_entry(const PromiseChecker& checker, LogIndex index) {
   Bytes encoded;
   append_leaf(checker.find_leaf(index).value(), encoded);
   return encoded;
+}
+
+// Splits the audit of the last ledger at the snapshots of all, of which some are on other branches.
+void check_split_audit(const AuditContext& context, const std::vector<AuditedLedger>& ledgers) {
+  LedgerRanges ranges;
+  for (const AuditedLedger& ledger : ledgers) {
+    describe_failure([&] {
+      const auto snapshot =
+          load_certified_snapshot(context.pool, context.genesis, ledger.directory / "snapshots");
+      ranges.splits[snapshot->id.last_id.index] = snapshot;
+    });
+  }
+  const auto summarize_ledger = [](const AuditedLedger& ledger) {
+    Bytes summary = encode_fields(ledger.last_index, ledger.commit_index, ledger.problems.empty());
+    for (size_t position = 0; position < ledger.checkpoints.size(); ++position) {
+      const auto [checkpoint, signers] = ledger.checkpoints.get_element(position);
+      ByteWriter(summary).write_fields(checkpoint, signers);
+    }
+    return summary;
+  };
+  WorkerPool range_pool(2);
+  const std::filesystem::path& directory = ledgers.back().directory;
+  require_condition(summarize_ledger(replay_ranges(context, range_pool, directory, ranges)) ==
+                        summarize_ledger(ledgers.back()),
+                    "the split audit of {} differs from the whole one", directory.string());
 }
 
 }  // namespace
@@ -191,6 +218,7 @@ void Disaster::check_audit(SimulatedCluster& recovered) const {
     recovered.get_context().log_line("checkpoints of {}, with * if certified:{}", ledger.directory.string(),
                                      text);
   }
+  check_split_audit(context, ledgers);
   const auto passes_recovery = [&](const AuditedLedger& ledger) {
     return ledger.problems.empty() && ledger.get_last_checkpoint().id.term > get_recovery().get_base_term();
   };

@@ -1,0 +1,17 @@
+#include "tools/audit/snapshot_directory.h"
+
+namespace lemark {
+
+std::filesystem::path locate_snapshot_directory(const std::filesystem::path& directory) {
+  return exists(directory / "snapshots") ? directory / "snapshots" : directory;
+}
+
+SharedStoredSnapshot load_certified_snapshot(WorkerPool& pool, const Configuration& genesis,
+                                             const std::filesystem::path& directory) {
+  auto snapshot = std::make_shared<StoredSnapshot>(open_certified_snapshot(
+      genesis, read_snapshot_proof(get_posix_file_system(), directory), directory / "pieces"));
+  locate_pieces(pool, {directory / "pieces"}, *snapshot);
+  return snapshot;
+}
+
+}  // namespace lemark

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "tools/audit/stored_snapshot.h"
+
+namespace lemark {
+
+// `directory` is a data directory, or a copy of its snapshots.
+std::filesystem::path locate_snapshot_directory(const std::filesystem::path& directory);
+
+// Opens the certified snapshot in a result of locate_snapshot_directory, and verifies every piece.
+SharedStoredSnapshot load_certified_snapshot(WorkerPool& pool, const Configuration& genesis,
+                                             const std::filesystem::path& directory);
+
+}  // namespace lemark
