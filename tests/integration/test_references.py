@@ -145,6 +145,12 @@ def test_normalized_retry_of_a_reference_in_another_spelling_is_a_replay(shared_
     raw_client = RawClient(shared_cluster, shared_cluster.wait_for_leader(), "bank01")
     assert raw_client.submit_batches(raw_client.sign_transfer(spelling, amount_minor=100))[0].receipts
     original = shared_cluster.connect_client("bank01").get_status(spelling).receipt
+    for name in shared_cluster.get_replica_names():
+        reader = RawClient(shared_cluster, name, "bank01")
+        wait_until(
+            lambda: reader.start_call("GetSignedTransfer", index=original.index).exception() is None,
+            f"the history of {name} has the original",
+        )
     for text in (reference, f"{reference}   "):
         for created_at in (None, original.transfer.created_at):
             assert interface.submit_transfer(text, created_at) == (str(original.leaf.transaction_id), True)

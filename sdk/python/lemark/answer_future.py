@@ -6,7 +6,6 @@ from threading import Condition
 from typing import Any
 
 from .answers import Answer
-from .transfer import Transfer
 
 
 class _LazyCondition(RLock):  # type: ignore[misc]
@@ -25,10 +24,6 @@ class _LazyCondition(RLock):  # type: ignore[misc]
 
 class AnswerFuture(Future[Answer]):
     """Starts as running, since a queued transfer cannot be cancelled."""
-
-    # The client sets these, for a further attempt.
-    transfer: Transfer
-    deadline: float
 
     def __init__(self) -> None:
         # Replaces Future.__init__, whose Condition adds eight objects to the garbage collector's work.

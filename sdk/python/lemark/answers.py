@@ -5,6 +5,7 @@ from enum import IntEnum
 
 from .leaf import TransactionId
 from .receipt import Receipt
+from .transfer import Transfer
 
 
 class Status(IntEnum):
@@ -29,11 +30,11 @@ class Answer:
         return self.receipt is not None and self.receipt.is_settled
 
 
-@dataclass(slots=True)
-class OtherSpelling(Answer):
-    """Internal: the transfer was not ordered, because `reference` may hold its original."""
+@dataclass(slots=True, kw_only=True)
+class UnsentTransfer(Answer):
+    """Internal: the reference may have been used. `transfer` has the spelling to look up."""
 
-    reference: str = ""
+    transfer: Transfer
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,7 @@
 
 import time
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import replace
 from datetime import datetime, timezone
@@ -13,7 +13,7 @@ from queue import SimpleQueue
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
-from .answers import Answer, Balance, OtherSpelling, Status
+from .answers import Answer, Balance, Status, UnsentTransfer
 from .configuration import Configuration
 from .connections import Connections
 from .encoding import parse_decimal, to_microseconds
@@ -21,10 +21,10 @@ from .errors import InvalidArgumentError, LemarkError, PermissionDeniedError, Un
 from .feed import SequenceChecker, TransferPage, is_incoming_payment, read_page, read_payload
 from .keys import load_signing_key
 from .leaf import TransactionId
-from .lookup_queue import LookupQueue
+from .lookup_queue import AsyncCall, LookupQueue
 from .reader import read_balance, read_status
 from .receipt import Receipt
-from .references import ResolvedTransfer, list_spellings, resolve_transfers, resolve_without_lookup
+from .references import list_spellings, resolve_transfers, select_check
 from .submitter import ResultCallback, Submission, Submitter
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
 from .v1 import ledger_pb2
@@ -40,7 +40,40 @@ def _check_deadline(deadline: float) -> None:
 
 
 def _respell_transfer(transfer: Transfer, answer: Answer) -> Transfer:
-    return replace(transfer, reference=answer.reference) if isinstance(answer, OtherSpelling) else transfer
+    if not isinstance(answer, UnsentTransfer):
+        return transfer
+    return replace(transfer, reference=answer.transfer.reference)
+
+
+def _send_transfers(
+    transfers: list[Transfer], start_transfers: Callable[[list[Transfer], ResultCallback, range], None]
+) -> list[Answer]:
+    """`start_transfers` either raises an error, or delivers one result per index."""
+    answers = [Answer(Status.UNKNOWN)] * len(transfers)
+    errors: list[Exception] = []
+    completions: SimpleQueue[None] = SimpleQueue()
+
+    def deliver_result(index: int, result: Answer | Exception) -> None:
+        if isinstance(result, Exception):
+            errors.append(result)
+        else:
+            answers[index] = result
+        completions.put(None)
+
+    sent_count = 0
+    while sent_count < len(transfers) and not errors:
+        group = transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT]
+        try:
+            start_transfers(group, deliver_result, range(sent_count, sent_count + len(group)))
+        except LemarkError as error:
+            errors.append(error)
+            break
+        sent_count += len(group)
+    for _ in range(sent_count):
+        completions.get()
+    if errors:
+        raise errors[0]
+    return answers
 
 
 class Client:
@@ -134,12 +167,14 @@ class Client:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
         reference = validate_transfer(transfer)
         future = AnswerFuture()
-        future.transfer, future.deadline = transfer, self._get_deadline()
         if self._lookup_queue.unsent_count or reference != transfer.reference:
-            self._lookup_queue.add_call(future, may_block=True)
+            call = AsyncCall(replace(transfer), future, self._get_deadline())
+            self._lookup_queue.add_call(call, may_block=True)
         else:
-            resolved = resolve_without_lookup(transfer, transfer.created_at)
-            self._submitter.add_submissions([self._create_submission(resolved, self._finish_call, future)])
+            submission = self._create_submission(
+                self._finish_first_attempt, future, transfer, transfer.created_at, select_check(transfer)
+            )
+            self._submitter.add_submissions([submission])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -148,10 +183,10 @@ class Client:
         After an error, call it again with the same transfers: none is paid twice.
         """
         transfers = list(transfers)
-        for transfer in transfers:
-            validate_transfer(transfer)
-        call_time = datetime.now(timezone.utc)
-        answers = self._send_transfers(transfers, call_time, is_first_attempt=True)
+        is_normalized = list(map(validate_transfer, transfers)) == [item.reference for item in transfers]
+        start_lookups = partial(self._start_with_lookups, call_time=datetime.now(timezone.utc))
+        start_first_attempts = partial(start_lookups, is_first_attempt=True)
+        answers = _send_transfers(transfers, self._start_directly if is_normalized else start_first_attempts)
         deadline = self._get_deadline()
         # The reference may have been used, or the time that this call chose has expired.
         indexes = [
@@ -165,7 +200,7 @@ class Client:
             for index in indexes:
                 transfers[index] = _respell_transfer(transfers[index], answers[index])
             repeated_transfers = [transfers[index] for index in indexes]
-            repeated_answers = self._send_transfers(repeated_transfers, call_time, is_first_attempt=False)
+            repeated_answers = _send_transfers(repeated_transfers, partial(start_lookups, is_first_attempt=False))
             for index, answer in zip(indexes, repeated_answers):
                 answers[index] = answer
             indexes = [index for index in indexes if answers[index].status == Status.UNKNOWN]
@@ -240,78 +275,66 @@ class Client:
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout
 
-    def _start_transfers(
+    def _start_directly(
+        self, transfers: list[Transfer], deliver_result: ResultCallback, keys: Iterable[object]
+    ) -> None:
+        now, create_submission = datetime.now(timezone.utc), self._create_submission
+        submissions = [
+            create_submission(deliver_result, key, item, item.created_at or now, select_check(item))
+            for item, key in zip(transfers, keys)
+        ]
+        self._submitter.add_submissions(submissions)
+
+    def _start_with_lookups(
         self,
         transfers: list[Transfer],
-        call_time: datetime,
-        is_first_attempt: bool,
         deliver_result: ResultCallback,
         keys: Iterable[object],
+        call_time: datetime,
+        is_first_attempt: bool,
     ) -> None:
-        """Either raises an error, or delivers one result per key."""
         resolutions = resolve_transfers(
             self._connections, self.name, transfers, self._get_deadline(), call_time, is_first_attempt
         )
         submissions, results = [], []
         for key, resolution in zip(keys, resolutions):
             if isinstance(resolution, tuple):
-                submissions.append(self._create_submission(resolution, deliver_result, key))
+                submissions.append(self._create_submission(deliver_result, key, *resolution))
             else:
                 results.append((key, resolution))
         self._submitter.add_submissions(submissions)
         for key, result in results:
             deliver_result(key, result)
 
-    def _send_async_calls(self, calls: list[AnswerFuture], is_first_attempt: bool) -> None:
+    def _send_async_calls(self, calls: list[AsyncCall], is_first_attempt: bool) -> None:
         transfers, now = [call.transfer for call in calls], datetime.now(timezone.utc)
-        self._start_transfers(transfers, now, is_first_attempt, self._finish_call, calls)
+        self._start_with_lookups(transfers, self._finish_async_call, calls, now, is_first_attempt)
 
-    def _finish_call(self, call: AnswerFuture, result: Answer | Exception) -> None:
-        if isinstance(result, Exception) or result.status != Status.UNKNOWN:
-            del call.transfer  # A caller can keep millions of futures.
-            return call.set_outcome(result)
+    def _finish_first_attempt(self, future: AnswerFuture, result: Answer | Exception) -> None:
+        if not isinstance(result, UnsentTransfer):
+            return future.set_outcome(result)
+        self._finish_async_call(AsyncCall(result.transfer, future, self._get_deadline()), result)
+
+    def _finish_async_call(self, call: AsyncCall, result: Answer | Exception) -> None:
+        if not isinstance(result, UnsentTransfer):
+            return call.future.set_outcome(result)
         try:
             _check_deadline(call.deadline)
-            call.transfer = _respell_transfer(call.transfer, result)
+            call.transfer = result.transfer
             self._retry_queue.add_call(call, may_block=False)
         except UnavailableError as error:
-            call.set_outcome(error)
+            call.future.set_exception(error)
 
     def _create_submission(
-        self, resolved: ResolvedTransfer, deliver_result: ResultCallback, key: object
+        self,
+        deliver_result: ResultCallback,
+        key: object,
+        transfer: Transfer,
+        created_at: datetime,
+        reference_check: int,
+        lookup_index: int | None = None,
     ) -> Submission:
-        transfer, created_at, reference_check, lookup_index = resolved
         record, fields = encode_transfer(self.name, transfer, created_at)
         return Submission(
             transfer.reference, created_at, record, fields, deliver_result, key, reference_check, lookup_index
         )
-
-    def _send_transfers(
-        self, transfers: list[Transfer], call_time: datetime, is_first_attempt: bool
-    ) -> list[Answer]:
-        answers = [Answer(Status.UNKNOWN)] * len(transfers)
-        errors: list[Exception] = []
-        completions: SimpleQueue[None] = SimpleQueue()
-
-        def deliver_result(index: int, result: Answer | Exception) -> None:
-            if isinstance(result, Exception):
-                errors.append(result)
-            else:
-                answers[index] = result
-            completions.put(None)
-
-        sent_count = 0
-        while sent_count < len(transfers) and not errors:
-            group = transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT]
-            try:
-                keys = range(sent_count, len(transfers))
-                self._start_transfers(group, call_time, is_first_attempt, deliver_result, keys)
-            except LemarkError as error:
-                errors.append(error)
-                break
-            sent_count += len(group)
-        for _ in range(sent_count):
-            completions.get()
-        if errors:
-            raise errors[0]
-        return answers

@@ -25,7 +25,7 @@ from .errors import (
     VerificationError,
 )
 from .keys import create_party_certificate, create_trust_anchor, format_signing_key
-from .merkle import RangeTree, hash_leaf
+from .merkle import RangeTree, hash_leaves
 from .receipt import Receipt
 from .replica_tracker import PollResult, ReplicaTracker
 from .v1 import ledger_pb2
@@ -251,7 +251,7 @@ class Connections:
         checkpoint = certificate.checkpoint
         leaves, proof = list(message.leaves), message.range_proof
         tree = RangeTree(
-            list(map(hash_leaf, leaves)),
+            hash_leaves(leaves),
             message.first_index,
             checkpoint.tree_size,
             [proof[offset : offset + DIGEST_SIZE] for offset in range(0, len(proof), DIGEST_SIZE)],

@@ -2,25 +2,33 @@
 
 import threading
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from .answer_future import AnswerFuture
 from .errors import UnavailableError
-from .transfer import MAX_BATCH_TRANSFER_COUNT
+from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer
+
+
+@dataclass(slots=True)
+class AsyncCall:
+    transfer: Transfer
+    future: AnswerFuture
+    deadline: float
 
 
 class LookupQueue:
     """One thread passes whatever is waiting to `send_calls`, in order."""
 
-    def __init__(self, send_calls: Callable[[list[AnswerFuture]], None]) -> None:
+    def __init__(self, send_calls: Callable[[list[AsyncCall]], None]) -> None:
         self.unsent_count = 0
         self._send_calls = send_calls
-        self._calls: list[AnswerFuture] = []
+        self._calls: list[AsyncCall] = []
         self._is_closed = False
         self._changed = threading.Condition()
         self._worker = threading.Thread(target=self._run_worker, name="lemark-lookup", daemon=True)
         self._worker.start()
 
-    def add_call(self, call: AnswerFuture, may_block: bool) -> None:
+    def add_call(self, call: AsyncCall, may_block: bool) -> None:
         with self._changed:
             while may_block and len(self._calls) >= MAX_BATCH_TRANSFER_COUNT:
                 self._changed.wait()
@@ -39,7 +47,7 @@ class LookupQueue:
         self._worker.join()
 
     def _run_worker(self) -> None:
-        calls: list[AnswerFuture] = []
+        calls: list[AsyncCall] = []
         while True:
             with self._changed:
                 self.unsent_count -= len(calls)
@@ -52,4 +60,4 @@ class LookupQueue:
                 self._send_calls(calls)
             except Exception as error:  # A caller waits for each result, so no error may end the thread.
                 for call in calls:
-                    call.set_outcome(error)
+                    call.future.set_exception(error)

@@ -11,6 +11,10 @@ def hash_leaf(leaf: bytes) -> bytes:
     return sha256(b"\x00" + leaf).digest()
 
 
+def hash_leaves(leaves: Sequence[bytes]) -> list[bytes]:
+    return [sha256(b"\x00" + leaf).digest() for leaf in leaves]
+
+
 def hash_node(left: bytes, right: bytes) -> bytes:
     return sha256(b"\x01" + left + right).digest()
 

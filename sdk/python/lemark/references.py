@@ -29,11 +29,10 @@ Resolution = ResolvedTransfer | Answer | InvalidArgumentError
 _get_money_fields = attrgetter("operation", "debtor_account", "creditor_account", "amount_minor", "currency")
 
 
-def resolve_without_lookup(transfer: Transfer, default_time: datetime) -> ResolvedTransfer:
-    """Requires a normalised reference."""
-    if transfer.created_at is None or is_uuid(transfer.reference):
-        return transfer, transfer.created_at or default_time, SubmitRequest.ANY_AGE, None
-    return transfer, transfer.created_at, SubmitRequest.SPELLINGS, None
+def select_check(transfer: Transfer) -> int:
+    """For a first attempt with a normalised reference."""
+    is_unique = transfer.created_at is None or is_uuid(transfer.reference)
+    return SubmitRequest.ANY_AGE if is_unique else SubmitRequest.SPELLINGS
 
 
 def list_spellings(reference: str) -> list[str]:
@@ -108,9 +107,6 @@ def resolve_transfers(
     is_first_attempt: bool,
 ) -> list[Resolution]:
     """A use that was inside the duplicate window at `call_time` is that of an earlier attempt."""
-    if is_first_attempt and all(normalize_reference(item.reference) == item.reference for item in transfers):
-        now = datetime.now(timezone.utc)
-        return [resolve_without_lookup(transfer, now) for transfer in transfers]
     spellings = [_list_lookups(transfer, is_first_attempt) for transfer in transfers]
     answers = _find_originals(connections, member, (text for texts in spellings for text in texts), deadline)
     now = datetime.now(timezone.utc)
@@ -126,7 +122,7 @@ def resolve_transfers(
         if reference != transfer.reference:
             transfer = replace(transfer, reference=reference)
         if is_first_attempt:
-            return resolve_without_lookup(transfer, now)
+            return transfer, transfer.created_at or now, select_check(transfer), None
         lookup_index = answers[reference].commit_index if reference in texts else None
         return transfer, transfer.created_at or now, SubmitRequest.NONE, lookup_index
 

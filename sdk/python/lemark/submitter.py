@@ -12,10 +12,10 @@ from typing import Any
 import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .answers import Answer, OtherSpelling, Status
+from .answers import Answer, Status, UnsentTransfer
 from .configuration import Replica
 from .connections import Connections, RetrySchedule
-from .encoding import to_microseconds
+from .encoding import DIGEST_SIZE, to_microseconds
 from .errors import (
     InvalidArgumentError,
     LemarkError,
@@ -26,7 +26,7 @@ from .errors import (
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
-from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, normalize_reference, sign_batch
+from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, decode_transfer, normalize_reference, sign_batch
 from .v1 import ledger_pb2
 
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
@@ -40,6 +40,10 @@ _BATCH_HEADER_BYTES = 256
 _STALL_SECONDS = 3.0
 _BYPASS_SECONDS = 10.0
 _TRANSFER_LEAF_PREFIX = LEAF_TAG + bytes([EntryKind.TRANSFER])
+_PREFIX_END = len(_TRANSFER_LEAF_PREFIX)
+_FIELDS_END = OUTCOME_OFFSET - DIGEST_SIZE
+# Reading a member of an enumeration is slow.
+_COMMITTED = Status.COMMITTED
 _DUPLICATE_OUTCOME = Outcome.DUPLICATE.value
 _PERMANENT_ERRORS: dict[int, type[LemarkError]] = {
     ledger_pb2.SubmitError.INVALID_ARGUMENT: InvalidArgumentError,
@@ -56,7 +60,7 @@ class Submission:
     fields: bytes
     deliver_result: ResultCallback
     key: object
-    # If either of these two finds a possible use of the reference, the answer is UNKNOWN.
+    # If either of these two finds a possible use of the reference, the result is an UnsentTransfer.
     reference_check: int
     lookup_index: int | None  # The commit index at which the reference was unused.
     deadline: float = 0.0
@@ -67,33 +71,36 @@ class Submission:
             self.is_answered = True
             self.deliver_result(self.key, result)
 
+    def return_transfer(self, spelling: str = "") -> None:
+        transfer = decode_transfer(self.record)
+        if normalize_reference(spelling) == transfer.reference:
+            transfer.reference = spelling
+        self.set_result(UnsentTransfer(Status.UNKNOWN, transfer=transfer))
+
     def requires_unused_reference(self) -> bool:
         return self.lookup_index is not None or self.reference_check == ledger_pb2.SubmitRequest.ANY_AGE
 
     def matches_receipt(self, receipt: Receipt) -> bool:
-        return receipt.leaf_bytes.startswith(_TRANSFER_LEAF_PREFIX) and receipt.leaf_bytes.startswith(
-            self.fields, BODY_OFFSET
-        )
+        leaf = receipt.leaf_bytes
+        return leaf[BODY_OFFSET:_FIELDS_END] == self.fields and leaf[:_PREFIX_END] == _TRANSFER_LEAF_PREFIX
 
 
 def _refuse_unchecked_submissions(batch: list[Submission]) -> list[Submission]:
     """For format version 1, whose replicas may ignore reference_checks. Returns the other submissions."""
     for submission in batch:
         if submission.reference_check == ledger_pb2.SubmitRequest.ANY_AGE:
-            submission.set_result(Answer(Status.UNKNOWN))
+            submission.return_transfer()
     return [submission for submission in batch if not submission.is_answered]
 
 
 def _report_used_references(batch: list[Submission], response: ledger_pb2.SubmitResponse) -> None:
     for used in response.used_references:
         if used.offset < len(batch):
-            is_spelling = normalize_reference(used.spelling) == batch[used.offset].reference
-            answer = OtherSpelling(Status.UNKNOWN, reference=used.spelling)
-            batch[used.offset].set_result(answer if is_spelling else Answer(Status.UNKNOWN))
+            batch[used.offset].return_transfer(used.spelling)
     if response.is_lookup_stale:
         for submission in batch:
             if submission.lookup_index is not None:
-                submission.set_result(Answer(Status.UNKNOWN))
+                submission.return_transfer()
 
 
 class _SendTurn:
@@ -315,13 +322,13 @@ class Submitter:
             ):
                 is_duplicate = receipt.leaf_bytes[OUTCOME_OFFSET] == _DUPLICATE_OUTCOME
                 if is_duplicate and submission.requires_unused_reference():
-                    submission.set_result(Answer(Status.UNKNOWN))
+                    submission.return_transfer()
                 elif submission.matches_receipt(receipt):
                     # To the caller, the library's own retry is no replay.
                     is_replay = run.is_replay and (
                         receipt.transfer.signature_commitment not in commitments[:-1]
                     )
-                    submission.set_result(Answer(Status.COMMITTED, receipt, None, is_replay))
+                    submission.set_result(Answer(_COMMITTED, receipt, None, is_replay))
                 elif receipt.transfer.reference == submission.reference:
                     # A transfer from before the duplicate window gets the original's receipt, not AM05.
                     self._confirm_expiry(source, submission, deadline)
@@ -345,7 +352,7 @@ class Submitter:
         answer = read_status(self._connections, request, deadline, source)
         answer.is_replay = answer.receipt is not None
         if answer.receipt and submission.requires_unused_reference():
-            submission.set_result(Answer(Status.UNKNOWN))
+            submission.return_transfer()
         elif answer.receipt and not submission.matches_receipt(answer.receipt):
             submission.set_result(
                 InvalidArgumentError(

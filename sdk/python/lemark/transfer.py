@@ -12,7 +12,7 @@ from hashlib import sha256
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .encoding import encode_integer, encode_string, to_microseconds, validate_time
+from .encoding import ByteReader, encode_integer, encode_string, to_microseconds, validate_time
 from .errors import InvalidArgumentError
 from .keys import get_public_key
 from .merkle import compute_root, hash_leaf
@@ -33,6 +33,7 @@ _BLANKS = (
     " \t\n\v\f\r\u0085\u00a0\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006\u2007\u2008\u2009\u200a"
     "\u2028\u2029\u202f\u205f\u3000\u200b\u200c\u200d\u200e\u200f\u2060\ufeff"
 )
+_pack_two_bytes = struct.Struct("BB").pack
 _pack_u32 = struct.Struct("<I").pack
 _pack_u64 = struct.Struct("<Q").pack
 
@@ -64,14 +65,19 @@ EncodedTransfer = tuple[bytes, bytes]
 
 
 @lru_cache(maxsize=4096)
-def _encode_accounts(operation: Operation, debtor_account: str, creditor_account: str) -> bytes:
-    """Also validates them, which the cache then skips."""
+def _check_accounts(operation: Operation, debtor_account: str, creditor_account: str, currency: str) -> None:
     _validate_name("debtor_account", debtor_account)
     if operation == Operation.TRANSFER:
         _validate_name("creditor_account", creditor_account)
     elif creditor_account:
         raise InvalidArgumentError(f"{operation.name} requires an empty creditor_account")
-    return encode_string(debtor_account) + encode_string(creditor_account)
+    if not _match_currency(currency):
+        raise InvalidArgumentError(f"currency {currency!r} must be three upper-case letters")
+
+
+@lru_cache(maxsize=4096)
+def _encode_names(member: str, debtor: str, creditor: str, currency: str) -> tuple[bytes, bytes, bytes]:
+    return encode_string(member), encode_string(debtor) + encode_string(creditor), encode_string(currency)
 
 
 def is_valid_name(name: str) -> bool:
@@ -97,11 +103,9 @@ def validate_transfer(transfer: Transfer) -> str:
     """Returns the normalised reference."""
     reference = normalize_reference(transfer.reference)
     _validate_name("reference", reference)
-    _encode_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account)
+    _check_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account, transfer.currency)
     if not transfer.creditor_account and transfer.amount_minor:
         raise InvalidArgumentError(f"{transfer.operation.name} requires amount_minor 0")
-    if not _match_currency(transfer.currency):
-        raise InvalidArgumentError(f"currency {transfer.currency!r} must be three upper-case letters")
     if type(transfer.amount_minor) is not int or not 0 <= transfer.amount_minor <= MAX_AMOUNT_MINOR:
         raise InvalidArgumentError(
             f"amount_minor {transfer.amount_minor!r} is not an int from 0 to {MAX_AMOUNT_MINOR}"
@@ -120,18 +124,30 @@ def validate_transfer(transfer: Transfer) -> str:
 def encode_transfer(member: str, transfer: Transfer, created_at: datetime) -> EncodedTransfer:
     """Requires that `transfer` has passed validate_transfer."""
     reference, payload = transfer.reference.encode(), transfer.payload
-    shared_fields = b"%c%c%b%b%b%b\x03%b" % (
-        transfer.operation,
-        len(reference),
-        reference,
-        _pack_u64(to_microseconds(created_at)),
-        _encode_accounts(transfer.operation, transfer.debtor_account, transfer.creditor_account),
-        _pack_u64(transfer.amount_minor),
-        transfer.currency.encode(),
+    encoded_member, accounts, currency = _encode_names(
+        member, transfer.debtor_account, transfer.creditor_account, transfer.currency
+    )
+    time, amount = _pack_u64(to_microseconds(created_at)), _pack_u64(transfer.amount_minor)
+    shared_fields = b"".join(
+        (_pack_two_bytes(transfer.operation, len(reference)), reference, time, accounts, amount, currency)
     )
     return (
         shared_fields + _pack_u32(len(payload)) + payload,
-        encode_string(member) + shared_fields + sha256(payload).digest(),
+        encoded_member + shared_fields + sha256(payload).digest(),
+    )
+
+
+def decode_transfer(record: bytes) -> Transfer:
+    reader = ByteReader(record)
+    return Transfer(
+        operation=Operation(reader.read_integer(1)),
+        reference=reader.read_string(),
+        created_at=reader.read_time(),
+        debtor_account=reader.read_string(),
+        creditor_account=reader.read_string(),
+        amount_minor=reader.read_integer(8),
+        currency=reader.read_string(),
+        payload=reader.read_bytes(),
     )
 
 
@@ -163,15 +179,19 @@ def sign_batch(
     # The seed also distinguishes two callers' batches of the same transfer, so only one is the original.
     is_salted = format_version >= SALTED_FORMAT_VERSION
     salt_seed = secrets.token_bytes(_SALT_SEED_BYTES) if is_salted else b""
-    leaf_hashes = []
-    for offset, (_, fields) in enumerate(transfers):
-        leaf_hashes.append(compute_transfer_digest(fields))
-        if is_salted:
-            leaf_hashes.append(sha256(_SALT_TAG + salt_seed + _pack_u32(offset)).digest())
-    root, public_key = compute_root(leaf_hashes), get_public_key(key)
-    signature = key.sign(encode_batch_statement(origin, member, len(leaf_hashes), root))
+    # These inline compute_transfer_digest and the tree's first level, where each transfer meets its salt.
+    digest_prefix, salt_prefix = b"\x00" + _TRANSFER_TAG, _SALT_TAG + salt_seed
+    nodes = [sha256(digest_prefix + fields).digest() for _, fields in transfers]
+    if is_salted:
+        nodes = [
+            sha256(b"\x01" + digest + sha256(salt_prefix + _pack_u32(offset)).digest()).digest()
+            for offset, digest in enumerate(nodes)
+        ]
+    tree_size = len(transfers) * (2 if is_salted else 1)
+    root, public_key = compute_root(nodes), get_public_key(key)
+    signature = key.sign(encode_batch_statement(origin, member, tree_size, root))
     if commitments is not None:
-        commitments.append(compute_signature_commitment(public_key, len(leaf_hashes), root, signature))
+        commitments.append(compute_signature_commitment(public_key, tree_size, root, signature))
     return b"".join(
         [
             b"\x02" if is_salted else b"\x01",

@@ -11,10 +11,20 @@ namespace {
 constexpr std::string_view replay_information =
     "<AddtlInf>Replay: the status of an earlier submission. This one moved no money</AddtlInf>";
 
+// The limit of the type Max105Text. A reason is ASCII.
+constexpr size_t max_information_length = 105;
+
+// The transfers of a frame have the same time. The result is valid until the next call.
+std::string_view format_ledger_time(Timestamp time) {
+  thread_local std::pair<Timestamp, std::string> last{0, format_timestamp(0)};
+  if (time != last.first) last = {time, format_timestamp(time)};
+  return last.second;
+}
+
 struct ReportFields : StatusFields {
   bool is_replay = false;
   std::string transaction_id;
-  std::string ledger_time;
+  std::string_view ledger_time;
 };
 
 // The elements are in the order of the schema's PaymentTransaction110.
@@ -33,11 +43,15 @@ void append_transaction_status(std::string& output, const PaymentInstruction& in
   if (fields.reason_code.empty()) {
     output += "<TxSts>ACSC</TxSts>";
     if (fields.is_replay) output += fmt::format("<StsRsnInf>{}</StsRsnInf>", replay_information);
-    output += fmt::format("<FctvIntrBkSttlmDt><DtTm>{}</DtTm></FctvIntrBkSttlmDt>", fields.ledger_time);
+    output.append("<FctvIntrBkSttlmDt><DtTm>")
+        .append(fields.ledger_time)
+        .append("</DtTm></FctvIntrBkSttlmDt>");
   } else {
-    output += fmt::format(
-        "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>{}</Cd></Rsn>{}<AddtlInf>{}</AddtlInf></StsRsnInf>",
-        fields.reason_code, fields.is_replay ? replay_information : "", fields.reason);
+    output += fmt::format("<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>{}</Cd></Rsn>{}", fields.reason_code,
+                          fields.is_replay ? replay_information : "");
+    for (size_t offset = 0; offset < fields.reason.size(); offset += max_information_length)
+      append_xml_element(output, "AddtlInf", fields.reason.substr(offset, max_information_length));
+    output += "</StsRsnInf>";
   }
   append_xml_element(output, "ClrSysRef", fields.transaction_id);
   output +=
@@ -79,7 +93,7 @@ void StatusReportWriter::append_status(std::string& output, const PaymentInstruc
   if (answer.receipt) {
     const Leaf leaf = answer.receipt->get_leaf();
     fields.transaction_id = format_transaction_id(leaf.id);
-    fields.ledger_time = format_timestamp(leaf.ledger_time);
+    fields.ledger_time = format_ledger_time(leaf.ledger_time);
   }
   const std::string amount =
       format_amount(transfer.amount_minor, configuration_.find_currency(transfer.currency)->minor_digits);

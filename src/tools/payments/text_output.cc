@@ -16,7 +16,9 @@ bool is_formula(std::string_view field) {
 
 // A semicolon or tab is a delimiter in the spreadsheets of some locales.
 bool requires_csv_quotes(char character) {
-  return character == ',' || character == '"' || character == ';' || (character >= 0 && character < ' ');
+  constexpr uint64_t mask = UINT32_MAX | uint64_t{1} << ',' | uint64_t{1} << '"' | uint64_t{1} << ';';
+  // Without a branch, which the digits and letters of a UUID would mispredict.
+  return (mask >> std::min<unsigned char>(character, 63) & 1) != 0;
 }
 
 void append_csv_field(std::string& output, std::string_view field) {

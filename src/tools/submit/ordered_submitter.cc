@@ -1,50 +1,96 @@
 #include "tools/submit/ordered_submitter.h"
 
+#include <atomic>
+
 namespace lemark {
 namespace {
 
 // Twice the client's limit on unanswered batches, so that it always has full batches to send.
 constexpr size_t max_in_flight_bytes = size_t{16} << 20;
+constexpr size_t chunk_bytes = size_t{128} << 10;
 // An estimate of the memory of one submission without its payload.
 constexpr size_t submission_overhead_bytes = 512;
 
 }  // namespace
 
+struct OrderedSubmitter::Chunk {
+  std::shared_ptr<SharedState> state;
+  std::vector<PaymentInstruction> instructions;
+  std::vector<Result<InstructionAnswer>> results;
+  size_t byte_count = 0;
+  std::atomic<size_t> unanswered_count = 0;
+};
+
+OrderedSubmitter::OrderedSubmitter(Client& client, AnswerHandler handler)
+    : submitter_(client),
+      handler_(std::move(handler)),
+      delivery_thread_(std::bind_front(&OrderedSubmitter::deliver_chunks, this)) {}
+
 void OrderedSubmitter::submit_instruction(PaymentInstruction instruction) {
-  while (!state_->submissions.empty() && deliver_oldest_answer(in_flight_bytes_ >= max_in_flight_bytes)) {
-  }
-  const size_t byte_count = instruction.transfer.payload.size() + submission_overhead_bytes;
-  // Only this thread changes the deque, which never moves its elements.
-  Submission& submission = state_->submissions.emplace_back(Submission{
-      std::make_shared<const PaymentInstruction>(std::move(instruction)), byte_count, std::nullopt});
-  in_flight_bytes_ += byte_count;
-  submitter_.submit_instruction(submission.instruction,
-                                [state = state_, &submission](Result<InstructionAnswer> result) {
-                                  const std::lock_guard lock(state->mutex);
-                                  submission.result = std::move(result);
-                                  state->answer_arrived.notify_one();
-                                });
+  unsent_bytes_ += instruction.transfer.payload.size() + submission_overhead_bytes;
+  unsent_instructions_.push_back(std::move(instruction));
+  if (unsent_bytes_ >= chunk_bytes) submit_chunk();
 }
 
 void OrderedSubmitter::wait_for_answers() {
-  while (!state_->submissions.empty()) deliver_oldest_answer(true);
+  if (unsent_bytes_ > 0) submit_chunk();
+  wait_until_in_flight_below(1);
 }
 
-bool OrderedSubmitter::deliver_oldest_answer(bool should_wait) {
-  const Submission& submission = state_->submissions.front();
+void OrderedSubmitter::submit_chunk() {
+  wait_until_in_flight_below(max_in_flight_bytes);
+  const auto chunk = std::make_shared<Chunk>();
+  const size_t count = unsent_instructions_.size();
+  chunk->state = state_;
+  chunk->instructions.reserve(count);
+  chunk->instructions.swap(unsent_instructions_);
+  chunk->results.resize(count);
+  chunk->byte_count = std::exchange(unsent_bytes_, 0);
+  chunk->unanswered_count = count;
   {
-    std::unique_lock lock(state_->mutex);
-    if (!submission.result && !should_wait) return false;
-    state_->answer_arrived.wait(lock, [&submission] { return submission.result.has_value(); });
+    const std::lock_guard lock(state_->mutex);
+    chunks_.push_back(chunk);
+    in_flight_bytes_ += chunk->byte_count;
   }
-  if (const auto* error = std::get_if<Error>(&*submission.result)) {
-    throw_error(error->get_code(), "transfer {}: {}", submission.instruction->transfer.reference,
-                error->what());
+  for (size_t index = 0; index < count; ++index) {
+    submitter_.submit_instruction({chunk, &chunk->instructions[index]},
+                                  [chunk, index](Result<InstructionAnswer> result) {
+                                    chunk->results[index] = std::move(result);
+                                    if (--chunk->unanswered_count > 0) return;
+                                    const std::lock_guard lock(chunk->state->mutex);
+                                    chunk->state->changed.notify_all();
+                                  });
   }
-  handler_(*submission.instruction, std::get<InstructionAnswer>(*submission.result));
-  in_flight_bytes_ -= submission.byte_count;
-  state_->submissions.pop_front();
-  return true;
+}
+
+void OrderedSubmitter::wait_until_in_flight_below(size_t byte_count) {
+  std::unique_lock lock(state_->mutex);
+  state_->changed.wait(lock, [&] { return failure_ || in_flight_bytes_ < byte_count; });
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+void OrderedSubmitter::deliver_chunks(const std::stop_token& stop_token) try {
+  std::unique_lock lock(state_->mutex);
+  while (state_->changed.wait(
+      lock, stop_token, [this] { return !chunks_.empty() && chunks_.front()->unanswered_count == 0; })) {
+    std::shared_ptr<const Chunk> chunk = std::move(chunks_.front());
+    chunks_.pop_front();
+    lock.unlock();
+    for (size_t index = 0; index < chunk->results.size(); ++index) {
+      const PaymentInstruction& instruction = chunk->instructions[index];
+      if (const auto* error = std::get_if<Error>(&chunk->results[index]))
+        throw_error(error->get_code(), "transfer {}: {}", instruction.transfer.reference, error->what());
+      handler_(instruction, std::get<InstructionAnswer>(chunk->results[index]));
+    }
+    const size_t byte_count = std::exchange(chunk, nullptr)->byte_count;
+    lock.lock();
+    in_flight_bytes_ -= byte_count;
+    state_->changed.notify_all();
+  }
+} catch (...) {
+  const std::lock_guard lock(state_->mutex);
+  failure_ = std::current_exception();
+  state_->changed.notify_all();
 }
 
 }  // namespace lemark

@@ -3,44 +3,47 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <thread>
 
 #include "tools/payments/instruction_submitter.h"
 
 namespace lemark {
 
-// Submits instructions with a bounded number in flight, and delivers their answers in the same order,
-// on the calling thread. A method throws the Error of the first submission that fails.
+// Submits instructions with a bounded number in flight, and delivers their answers in the same order, on a
+// thread of its own. A method throws the exception of the first submission or handler that fails.
 class OrderedSubmitter {
  public:
   using AnswerHandler = std::function<void(const PaymentInstruction&, const InstructionAnswer&)>;
 
   // `client` must outlive the submitter.
-  OrderedSubmitter(Client& client, AnswerHandler handler)
-      : submitter_(client), handler_(std::move(handler)) {}
+  OrderedSubmitter(Client& client, AnswerHandler handler);
 
+  // The instruction waits until it fills a chunk, or until wait_for_answers.
   void submit_instruction(PaymentInstruction instruction);
   void wait_for_answers();
 
  private:
-  struct Submission {
-    std::shared_ptr<const PaymentInstruction> instruction;
-    size_t byte_count = 0;
-    std::optional<Result<InstructionAnswer>> result;  // Guarded by SharedState::mutex.
-  };
+  struct Chunk;
   // Callbacks share this, since they can outlive a submitter that has thrown.
   struct SharedState {
     std::mutex mutex;
-    std::condition_variable answer_arrived;
-    std::deque<Submission> submissions;
+    std::condition_variable_any changed;
   };
 
-  // Returns false if `should_wait` is false and the oldest submission has no answer yet.
-  bool deliver_oldest_answer(bool should_wait);
+  void submit_chunk();
+  void wait_until_in_flight_below(size_t byte_count);
+  void deliver_chunks(const std::stop_token& stop_token);
 
   InstructionSubmitter submitter_;
   AnswerHandler handler_;
-  std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();
+  std::vector<PaymentInstruction> unsent_instructions_;
+  size_t unsent_bytes_ = 0;
+
+  std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();  // Its mutex guards the next three.
+  std::deque<std::shared_ptr<Chunk>> chunks_;
   size_t in_flight_bytes_ = 0;
+  std::exception_ptr failure_;
+  std::jthread delivery_thread_;
 };
 
 }  // namespace lemark
