@@ -25,16 +25,30 @@ class _LazyCondition(RLock):  # type: ignore[misc]
 class AnswerFuture(Future[Answer]):
     """Starts as running, since a queued transfer cannot be cancelled."""
 
+    # Future's lists of waiters and of callbacks. Most futures never need them.
+    _lists: tuple[list[Any], list[Any]] | None = None
+    _exception = None
+
     def __init__(self) -> None:
-        # Replaces Future.__init__, whose Condition adds eight objects to the garbage collector's work.
+        # Replaces Future.__init__, which adds ten objects to the garbage collector's work.
         self._condition: Any = _LazyCondition()
         self._state = "RUNNING"
-        self._result = self._exception = None
-        self._waiters: list[Any] = []
-        self._done_callbacks: list[Any] = []
+        self._result: Answer | None = None
+
+    def _get_lists(self) -> tuple[list[Any], list[Any]]:
+        with self._condition:
+            self._lists = self._lists or ([], [])
+            return self._lists
+
+    _waiters: Any = property(lambda self: self._get_lists()[0])
+    _done_callbacks: Any = property(lambda self: self._get_lists()[1])
 
     def set_outcome(self, outcome: Answer | Exception) -> None:
         if isinstance(outcome, Exception):
-            self.set_exception(outcome)
-        else:
-            self.set_result(outcome)
+            return self.set_exception(outcome)
+        with self._condition:
+            if self._lists is None:
+                self._result, self._state = outcome, "FINISHED"
+                self._condition.notify_all()
+                return
+        self.set_result(outcome)

@@ -96,6 +96,7 @@ class Client:
         self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
         self._submitter = Submitter(self._connections, name, key, timeout)
         self._lookup_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=True))
+        self._deliver_first_result = self._finish_first_attempt  # Binding a method allocates.
         # These lookups can wait for an archive, so no new transfer waits for them.
         self._retry_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=False))
 
@@ -172,7 +173,7 @@ class Client:
             self._lookup_queue.add_call(call, may_block=True)
         else:
             submission = self._create_submission(
-                self._finish_first_attempt, future, transfer, transfer.created_at, select_check(transfer)
+                self._deliver_first_result, future, transfer, transfer.created_at, select_check(transfer)
             )
             self._submitter.add_submissions([submission])
         return future
