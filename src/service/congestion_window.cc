@@ -12,6 +12,7 @@ constexpr Seconds rate_smoothing_time{0.04};
 constexpr Seconds demand_smoothing_time{0.2};
 constexpr Duration latency_period = std::chrono::seconds(1);
 
+constexpr Duration backlog_latency_period = std::chrono::seconds(4);
 constexpr Seconds min_queueing_delay{0.025};
 constexpr Seconds max_queueing_delay{0.1};
 // Above this rate the delay grows in proportion, because every stage then works on larger frames.
@@ -40,10 +41,12 @@ void CongestionWindow::update_limit(const Sample& sample) {
       (demand_ratio - mean_demand_ratio_) * (elapsed_time / (demand_smoothing_time + elapsed_time));
 
   if (limit_bytes_ == min_bytes) {
-    if (now - period_start_time_ < latency_period) return;
-    // A larger window could itself have raised the latency, and a full one could have raised it a little.
-    if (period_latency_ && (mean_demand_ratio_ < 1 || *period_latency_ > max_queueing_delay))
-      base_latency_ = period_latency_;
+    // A larger window could itself have raised the latency, and so could full ones at every origin.
+    if (now - period_start_time_ < (mean_demand_ratio_ < 1 ? latency_period : backlog_latency_period)) return;
+    // With a backlog, the target then exceeds the latency only a little.
+    const auto margin = std::chrono::round<Duration>(queueing_delay * (mean_demand_ratio_ < 1 ? 0 : 0.6));
+    if (period_latency_)
+      base_latency_ = std::max(base_latency_.value_or(Duration()), *period_latency_ - margin);
   }
   period_latency_.reset();
   period_start_time_ = now;

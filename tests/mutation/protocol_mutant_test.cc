@@ -70,6 +70,10 @@ TEST_P(ProtocolMutantTest, IsDetected) {
   const ScenarioRun original(mutant.scenario, "");
   ASSERT_THAT(original.get_failures(), testing::IsEmpty());
   ScenarioRun mutated(mutant.scenario, mutant.name);
+  if (mutant.detector == "scenario") {
+    EXPECT_THAT(mutated.get_failures(), ElementsAre(HasSubstr(mutant.rule)));
+    return;
+  }
   SimulatedCluster& cluster = mutated.get_script().get_cluster();
   ASSERT_THAT(mutated.get_failures(), Contains(StartsWith("P6")));
   const Violation violation = cluster.get_trace_monitor().get_validator().get_violations().at(0);

@@ -1,0 +1,62 @@
+#include "service/congestion_window.h"
+
+#include <gtest/gtest.h>
+
+namespace lemark {
+namespace {
+
+using namespace std::chrono_literals;
+
+class CongestionWindowTest : public testing::Test {
+ protected:
+  struct Ledger {
+    int64_t megabytes_per_second = 0;
+    Duration idle_latency{};
+  };
+
+  // The origin has `demand_bytes` open for 3 s.
+  void simulate_load(const Ledger& ledger, size_t demand_bytes) {
+    constexpr Duration interval = 10ms;
+    sample_.demand_bytes = demand_bytes;
+    for (int count = 0; count < 3s / interval; ++count) {
+      const auto sent_bytes = static_cast<int64_t>(std::min(demand_bytes, window_.get_limit_bytes()));
+      latency_ = std::max(ledger.idle_latency, Duration(sent_bytes / ledger.megabytes_per_second));
+      megabytes_per_second_ = sent_bytes / latency_.count();
+      sample_.time += interval;
+      sample_.ledger_bytes = sample_.committed_bytes += sent_bytes * interval / latency_;
+      window_.record_latency(latency_);
+      window_.update_limit(sample_);
+    }
+  }
+
+  static constexpr size_t backlog_bytes = size_t{1} << 30;
+  CongestionWindow window_;
+  CongestionWindow::Sample sample_;
+  Duration latency_{};
+  int64_t megabytes_per_second_ = 0;
+};
+
+TEST_F(CongestionWindowTest, BacklogUsesCapacityWithBoundedLatency) {
+  simulate_load({100, 20ms}, 1000);
+  for (int count = 0; count < 20; ++count) simulate_load({100, 20ms}, backlog_bytes);
+  EXPECT_EQ(megabytes_per_second_, 100);
+  EXPECT_LE(latency_, 45ms);
+}
+
+TEST_F(CongestionWindowTest, ReopensAfterLatencyRisesDuringBacklog) {
+  for (const Duration idle_latency : {10ms, 60ms, 150ms}) {
+    for (int count = 0; count < 4; ++count) simulate_load({100, idle_latency}, backlog_bytes);
+    EXPECT_EQ(megabytes_per_second_, 100) << idle_latency / 1ms;
+  }
+}
+
+TEST_F(CongestionWindowTest, LastingDemandIsNoBurst) {
+  constexpr size_t demand_bytes = CongestionWindow::min_bytes * 3 / 2;
+  simulate_load({20, 10ms}, 1000);
+  EXPECT_TRUE(window_.is_burst(demand_bytes));
+  simulate_load({20, 10ms}, demand_bytes);
+  EXPECT_FALSE(window_.is_burst(demand_bytes));
+}
+
+}  // namespace
+}  // namespace lemark
