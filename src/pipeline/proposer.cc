@@ -129,13 +129,32 @@ bool Proposer::should_close_frame() const {
   return pending_frames_.empty() && (is_checkpoint_due() || queue_.get_byte_count() >= min_early_frame_bytes);
 }
 
+// The followers already have a shared block, and the leader would have to send them what remains of it.
+void Proposer::remove_copies(QueuedGroup& group) {
+  // An origin of the initial format version waits for its own copy.
+  if (frame_log_.get_format_version() == initial_format_version) return;
+  for (ptrdiff_t offset = 0; offset < std::ssize(group.batches);) {
+    const SignedBatch& batch = *group.batches[offset];
+    if (copy_detector_.try_add_batch(batch, group.lookup_indexes[offset].has_value()) ||
+        !group.shared_block.empty()) {
+      ++offset;
+      continue;
+    }
+    runtime_.environment.increment_counter("batch_copy_dropped");
+    skipped_bytes_[group.sender] += batch.encoded.size();
+    group.remove_batch(offset);
+  }
+}
+
 void Proposer::close_frame() {
+  copy_detector_.start_frame(pending_frames_.size(), consensus_.get_commit_id().index);
   const auto frame = pending_frames_.emplace_back(std::make_shared<PendingFrame>());
   const size_t target_bytes = std::min(runtime_.options.frame_target_bytes, max_frame_batch_bytes);
   size_t& byte_count = frame->byte_count;
   size_t batch_count = 0;
   do {
-    const QueuedGroup& group = frame->groups.emplace_back(pop_group());
+    QueuedGroup& group = frame->groups.emplace_back(pop_group());
+    remove_copies(group);
     byte_count += group.byte_count;
     batch_count += group.batches.size();
     for (const SharedBatch& batch : group.batches) frame->transfer_count += batch->items.size();

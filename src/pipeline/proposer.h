@@ -2,6 +2,7 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
+#include "pipeline/copy_detector.h"
 #include "pipeline/fair_queue.h"
 #include "pipeline/frame_log.h"
 #include "pipeline/log_writer.h"
@@ -49,7 +50,7 @@ class Proposer : public Component {
   bool accepts_batches() const;
   void enqueue_group(QueuedGroup group);
   size_t get_queued_bytes(ReplicaId sender) const { return queued_bytes_.at(sender); }
-  // The stored bytes of the transfers from `sender` that execution has skipped since the last call.
+  // The bytes of the transfers from `sender` that were skipped, or dropped as copies, since the last call.
   uint64_t take_skipped_bytes(ReplicaId sender) { return std::exchange(skipped_bytes_.at(sender), 0); }
   void handle_message(const Cause& cause, const NonceRequest& message);
   // Appends `entry` at once, first in a frame that ends with a checkpoint. Requires leadership.
@@ -75,6 +76,7 @@ class Proposer : public Component {
   void drop_waiting_batches();
   bool is_checkpoint_due() const;
   bool should_close_frame() const;
+  void remove_copies(QueuedGroup& group);
   void close_frame();
   void prepare_frame(const std::shared_ptr<PendingFrame>& frame);
   // Removes the batches whose lookup_index is stale. Returns true if there was one.
@@ -93,6 +95,7 @@ class Proposer : public Component {
   FrameLog& frame_log_;
 
   FairQueue<ReplicaId, QueuedGroup> queue_;
+  CopyDetector copy_detector_{ledger_};
   size_t queued_batch_count_ = 0;
   std::array<size_t, max_replica_count> queued_bytes_{};
   std::deque<std::shared_ptr<PendingFrame>> pending_frames_;
