@@ -6,11 +6,12 @@
 namespace lemark {
 namespace {
 
-constexpr size_t min_window_batch_count = 4;
+constexpr size_t min_window_batch_count = 3;
 // An unused window shrinks to this, or thousands of clients would start a surge with seconds of work.
 constexpr size_t idle_window_batch_count = 12;
 constexpr size_t max_window_batch_count = 4096;
 constexpr Duration min_target_latency = std::chrono::milliseconds(120);
+constexpr Duration refusal_effect_duration = std::chrono::milliseconds(500);
 constexpr int target_latency_factor = 3;
 constexpr int base_latency_smoothing = 32;
 
@@ -28,18 +29,27 @@ void SendWindow::update_base_latency(Duration latency) {
   base_latency_ = base_latency;
 }
 
+void SendWindow::record_overload(uint64_t request_id, TimePoint now) {
+  const auto request = requests_.find(request_id);
+  if (request == requests_.end() || request->second.send_time <= refusal_time_) return;
+  refusal_time_ = now;
+  max_batch_count_ =
+      std::max(min_window_batch_count, std::min(max_batch_count_, request->second.batch_count) / 2);
+}
+
 // By Little's law. One stall delays only batches that were sent before its end, so it shrinks nothing.
 void SendWindow::record_response(uint64_t request_id, bool has_committed, TimePoint now) {
   const auto request = requests_.extract(request_id);
   if (!request) return;
   const auto [batch_count, send_time] = request.mapped();
   const Duration latency = std::max(std::chrono::ceil<Duration>(now - send_time), Duration(1));
-  if (has_committed) update_base_latency(latency);
+  const bool may_grow = has_committed && now - refusal_time_ > refusal_effect_duration;
+  if (may_grow) update_base_latency(latency);
   if (now - std::exchange(answer_time_, now) > get_max_gap()) overload_start_time_ = now;
 
   const size_t target_batch_count = batch_count * get_target_latency() / latency;
   if (latency <= get_target_latency()) {
-    if (!has_committed) return;
+    if (!may_grow) return;
     congestion_start_time_.reset();
     if (max_batch_count_ > idle_window_batch_count && 2 * target_batch_count < max_batch_count_)
       --max_batch_count_;
@@ -52,7 +62,7 @@ void SendWindow::record_response(uint64_t request_id, bool has_committed, TimePo
 }
 
 Duration SendWindow::get_drop_margin(Duration timeout, TimePoint now) const {
-  if (now - answer_time_ > get_max_gap()) return {};
+  if (!is_enabled_ || now - answer_time_ > get_max_gap()) return {};
   const bool is_overloaded =
       now - drop_time_ <= get_max_gap() && now - overload_start_time_ > 2 * get_max_gap();
   return is_overloaded ? timeout - timeout / 10 : std::min(2 * get_target_latency(), timeout / 4);

@@ -11,11 +11,13 @@ namespace lemark {
 // target latency, so that a backlog waits in the client, unsigned, and takes no bandwidth from replication.
 class SendWindow {
  public:
+  explicit SendWindow(bool is_enabled = true) : is_enabled_(is_enabled) {}
+
   size_t get_max_batch_count() const { return max_batch_count_; }
   // A request occupies the window until the replica responds, even after its batch has timed out. So does a
   // batch that waits for a retry: `open_batch_count` includes those.
   bool has_capacity(size_t open_batch_count) const {
-    return std::max(open_batch_count, requests_.size()) < max_batch_count_;
+    return !is_enabled_ || std::max(open_batch_count, requests_.size()) < max_batch_count_;
   }
   // A multiple of the latency of an idle ledger.
   Duration get_target_latency() const;
@@ -25,6 +27,8 @@ class SendWindow {
   }
   // `has_committed` is false for a replay or a refusal, whose speed says nothing about the ledger's capacity.
   void record_response(uint64_t request_id, bool has_committed, TimePoint now);
+  // Call it before record_response if the replica has answered `overloaded`.
+  void record_overload(uint64_t request_id, TimePoint now);
   // The stream was replaced.
   void clear_requests() { requests_.clear(); }
 
@@ -44,10 +48,12 @@ class SendWindow {
   Duration get_max_gap() const { return 3 * get_target_latency(); }
   void update_base_latency(Duration latency);
 
+  bool is_enabled_;
   std::unordered_map<uint64_t, Request> requests_;
   size_t max_batch_count_ = 64;
   std::optional<Duration> base_latency_;
   std::optional<TimePoint> congestion_start_time_;  // Every answer since then has exceeded the target.
+  TimePoint refusal_time_;                          // Of the last one that has shrunk the window.
   TimePoint answer_time_;
   TimePoint drop_time_;
   TimePoint overload_start_time_;  // Answers and drops have both been continuous since then.

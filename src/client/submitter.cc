@@ -179,7 +179,8 @@ void Submitter::check_deadlines(TimePoint now) {
   fail_overdue_batches(now);
   for (auto next = batches_.begin(); next != batches_.end() && stream_.accepts_batches();) {
     const auto position = next++;
-    if (now >= position->second.retry_time.value_or(TimePoint::max())) send_batch(position);
+    if (now >= position->second.retry_time.value_or(TimePoint::max()) && window_.has_capacity(0))
+      send_batch(position);
   }
 }
 
@@ -259,6 +260,8 @@ void Submitter::handle_stream_failure(const Error& error) {
 
 void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration retry_delay) {
   if (update.is_final) {
+    if (update.error && update.error->get_code() == ErrorCode::overloaded)
+      window_.record_overload(request_id, Clock::now());
     window_.record_response(request_id,
                             !update.error && !std::ranges::all_of(update.receipts, &ReceiptRun::is_replay),
                             Clock::now());
@@ -393,7 +396,8 @@ void Submitter::prepare_retry(Batch& batch, const Error& error, Duration retry_d
   next_check_time_ = std::min(next_check_time_, *batch.retry_time);
   schedule_wakeup(next_check_time_);
   if (error.get_code() != ErrorCode::not_leader) batch.failure_message = error.what();
-  if (error.get_code() == ErrorCode::overloaded) resume_time_ = std::max(resume_time_, *batch.retry_time);
+  if (error.get_code() == ErrorCode::overloaded && options_.uses_congestion_control)
+    resume_time_ = std::max(resume_time_, *batch.retry_time);
 }
 
 void Submitter::fail_batch(BatchMap::iterator position, const Error& error) {

@@ -80,7 +80,7 @@ class Submitter {
   TransferQueue queue_;
   TransferMerger merger_;
   OriginStream stream_;
-  SendWindow window_;
+  SendWindow window_{options_.uses_congestion_control};
   BatchMap batches_;  // By request ID.
   uint64_t last_request_id_ = 0;
   size_t in_flight_bytes_ = 0;

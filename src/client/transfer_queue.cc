@@ -5,10 +5,8 @@ namespace {
 
 // Covers the fixed-width fields and the length prefixes of a transfer, and its bookkeeping in the client.
 constexpr size_t transfer_overhead_bytes = 128;
-// Leaves room for the batch's header.
-constexpr size_t max_batch_transfer_bytes = max_batch_bytes - 1024;
 // At this size a signature is a small part of the cost, and a larger batch would take longer at each stage.
-constexpr size_t unpaced_batch_bytes = size_t{256} << 10;
+constexpr size_t full_batch_bytes = size_t{256} << 10;
 // A batch times out with its last transfer, so its first one times out up to this much later than it should.
 constexpr Duration max_deadline_extension = std::chrono::milliseconds(250);
 
@@ -32,7 +30,7 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<Tra
   const bool was_empty = batches_.empty();
   const bool was_ready = !was_empty && is_first_batch_ready();
   if (was_empty || batches_.back().callbacks.size() == options_.max_batch_size ||
-      batches_.back().byte_count + byte_count > max_batch_transfer_bytes ||
+      batches_.back().byte_count >= full_batch_bytes ||
       deadline > batches_.back().first_deadline + max_deadline_extension) {
     const size_t expected_bytes = was_empty ? last_batch_bytes_ * 3 / 2 : batches_.back().byte_count;
     batches_.push_back({.builder = {member_, expected_bytes}, .first_deadline = deadline});
@@ -50,7 +48,7 @@ Result<bool> TransferQueue::push_transfer(const Transfer& transfer, Callback<Tra
 bool TransferQueue::is_first_batch_ready() const {
   const QueuedBatch& batch = batches_.front();
   return batches_.size() > 1 || batch.callbacks.size() == options_.max_batch_size ||
-         batch.byte_count >= unpaced_batch_bytes;
+         batch.byte_count >= full_batch_bytes;
 }
 
 std::optional<QueuedBatch> TransferQueue::take_batch(bool accept_partial) {

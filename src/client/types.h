@@ -66,6 +66,8 @@ struct ClientOptions {
   size_t pipeline_depth = 16;
   // Sends large batches compressed, which takes a quarter of the bandwidth for ISO 20022 payloads.
   bool compress_batches = true;
+  // Without it, as for a load test, the client sends every transfer at once however slow the answers are.
+  bool uses_congestion_control = true;
   // The limit on the size of the batches that are sent and unanswered.
   size_t max_in_flight_bytes = size_t{12} << 20;
   // The limit on the size of all unanswered transfers, sent or not.

@@ -22,6 +22,7 @@ struct BenchOptions {
   size_t transfers_per_signature = max_batch_transfer_count;
   size_t pipeline_depth = ClientOptions().pipeline_depth;
   bool send_uncompressed = false;
+  bool uses_congestion_control = true;
   double read_fraction = 0.05;
   ReadKind read_kind = ReadKind::mixed;
   size_t account_count = 10'000;

@@ -60,6 +60,22 @@ TEST_F(SendWindowTest, ReplaysAndRefusalsOnlyShrinkTheWindow) {
   EXPECT_LE(window_.get_max_batch_count(), batch_count / 10);
 }
 
+TEST_F(SendWindowTest, OverloadHalvesTheWindowOncePerRoundTripAndSuspendsGrowth) {
+  const size_t batch_count = window_.get_max_batch_count();
+  for (uint64_t request_id = 0; request_id < batch_count; ++request_id)
+    window_.record_request(request_id, now_);
+  now_ += 1ms;
+  for (uint64_t request_id = batch_count; request_id-- > 0;) {
+    window_.record_overload(request_id, now_);
+    window_.record_response(request_id, /*has_committed=*/false, now_);
+  }
+  run_round_trip(30ms);
+  EXPECT_EQ(window_.get_max_batch_count(), batch_count / 2);
+  now_ += 1s;
+  run_round_trip(30ms);
+  EXPECT_GT(window_.get_max_batch_count(), batch_count);
+}
+
 TEST_F(SendWindowTest, ReopensOnALedgerThatHasBecomeSlow) {
   run_round_trip(5ms);
   for (int count = 0; count < 60; ++count) run_round_trip(400ms);
