@@ -214,11 +214,13 @@ const SharedConfigurationState& Ledger::get_committed_configuration_state() cons
 }
 
 std::optional<std::vector<TransferResult>> Ledger::find_originals(const SignedBatch& batch,
-                                                                  LogIndex last_index) const {
+                                                                  LogIndex last_index,
+                                                                  const BatchLookup& lookup) const {
   std::vector<TransferResult> results;
   for (const BatchItem& item : batch.items) {
     const RecordKey key = compute_identity_key(item.fields.member, item.fields.reference);
-    const ReferenceRecord* record = state_->references.find_record({}, state_->references.hash_key(key), key);
+    const ReferenceRecord* record =
+        state_->references.find_record(lookup, state_->references.hash_key(key), key);
     if (record == nullptr || record->index > last_index ||
         item.fields.created_at < state_->committed.retention_horizon ||
         record->content_tag != get_content_tag(item.transfer_digest)) {

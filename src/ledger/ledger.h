@@ -103,10 +103,10 @@ class Ledger {
   // It reads from disk unless `lookup` is a look_up_reference in the current stored references.
   std::optional<LogIndex> find_reference(std::string_view member, std::string_view reference,
                                          BatchLookup lookup = {}) const;
-  // If every transfer of `batch` has an entry through `last_index`, is retained and is in the tables in
-  // memory, returns the results of executing it again.
-  std::optional<std::vector<TransferResult>> find_originals(const SignedBatch& batch,
-                                                            LogIndex last_index) const;
+  // If every transfer of `batch` has an entry through `last_index`, is retained, and is in memory or in
+  // `lookup`, returns the results of executing it again.
+  std::optional<std::vector<TransferResult>> find_originals(const SignedBatch& batch, LogIndex last_index,
+                                                            const BatchLookup& lookup = {}) const;
   // True if an entry after `lookup_index` may have used a reference of `batch` with an earlier created_at.
   // That use leaves the duplicate window first, after which the batch's transfer would execute too.
   // `identity_keys` are those of the batch, if the caller has them.

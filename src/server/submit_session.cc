@@ -196,7 +196,8 @@ void SubmitSession::handle_checked_job(SubmitJob& job, const std::optional<Error
          .lookup_index = request.has_lookup_index() ? std::optional(request.lookup_index()) : std::nullopt,
          .omits_pending = request.omit_pending(),
          .is_cancelled = {next, &next->is_cancelled},
-         .reference_checks = parse_reference_checks(request)},
+         .reference_checks = parse_reference_checks(request),
+         .stream_number = stream_number_},
         next->arrival_time);
   }
 }

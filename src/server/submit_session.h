@@ -35,6 +35,7 @@ class SubmitSession final : public ServerCall, public SubmitJobOwner {
   void advance_stream();
 
   SubmitQueue& queue_;
+  const uint8_t stream_number_ = usage_.next_stream_number++;
   std::list<SharedSubmitJob> open_jobs_;
   std::deque<SharedSubmitJob> dequeued_jobs_;  // Until they and all earlier ones are checked.
   size_t waiting_bytes_ = 0;

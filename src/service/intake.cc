@@ -76,22 +76,24 @@ std::optional<Error> Intake::find_admission_error(const SignedBatch& batch) cons
                fmt::format("{} bytes from {} are waiting", waiting_bytes, batch.member));
 }
 
-void Intake::submit_batch(Submission submission) {
+void Intake::submit_batch(Submission submission, const BatchLookup& lookup) {
   if (!accepts_submissions(submission.may_forward)) return submission.callback(create_redirection());
   const SignedBatch& batch = *submission.batch;
   if (auto error = find_member_error(ledger_.get_configuration_state()->configuration, batch))
     return submission.callback(create_refusal(std::move(*error)));
   if (const auto open = open_batches_.find_batch(batch)) {
+    queue_.add_retry(open, submission.stream_number);
     return open->submissions.push_back(std::move(submission));
   }
-  if (const auto results = ledger_.find_originals(batch, consensus_.get_commit_id().index))
+  if (const auto results = ledger_.find_originals(batch, consensus_.get_commit_id().index, lookup))
     return batch_answers_.answer_committed_batch(std::move(submission), {*results});
   if (auto error = find_admission_error(batch)) return submission.callback(create_refusal(std::move(*error)));
 
   if (!batch.salt_seed && batch.items.size() > 1 && conditions_.get_format_version() >= salted_format_version)
     runtime_.environment.increment_counter("unsalted_batch_admitted");
   const QueuedBatch queued{submission.batch, runtime_.get_self(), submission.lookup_index};
-  enqueue_batch(queued).submissions.push_back(std::move(submission));
+  OpenBatch& open = enqueue_batch(queued, submission.stream_number);
+  open.submissions.push_back(std::move(submission));
 }
 
 // The peer waits to see the batch in its log, so even a committed one is ordered again.
@@ -109,18 +111,19 @@ void Intake::forward_batch(const QueuedBatch& queued) {
       return runtime_.environment.increment_counter("forwarded_batch_dropped");
     next_forward_time = runtime_.get_time() + runtime_.options.election_timeout * min_forward_interval;
   }
-  enqueue_batch(queued);
+  enqueue_batch(queued, queued.sender);
 }
 
-OpenBatch& Intake::enqueue_batch(const QueuedBatch& queued) {
+OpenBatch& Intake::enqueue_batch(const QueuedBatch& queued, uint8_t stream_number) {
   const auto open = open_batches_.add_batch(queued);
-  queue_.push_value(std::string(queued.batch->member), get_charged_bytes(*queued.batch), open);
+  queue_.push_batch(open, stream_number);
   runtime_.request_progress();
   return *open;
 }
 
 void Intake::redirect_batches() {
-  while (!queue_.empty()) window_.push_back(queue_.pop_value());
+  while (auto open = queue_.pop_batch([](const MemberUsage& /*usage*/) { return true; }))
+    window_.push_back(std::move(open));
   const SubmitUpdate redirection = create_redirection();
   for (const auto& open : std::exchange(window_, {})) open_batches_.refuse_batch(*open, redirection);
   next_send_offset_ = 0;
@@ -173,12 +176,11 @@ OpenBatches::SharedOpenBatch Intake::dequeue_batch() {
   const size_t limit_bytes = congestion_window.get_limit_bytes();
   const bool has_capacity =
       used_bytes < limit_bytes || congestion_window.is_burst(used_bytes + queue_.get_byte_count());
-  const size_t share_bytes = limit_bytes / (queue_.get_key_count() + 1);
-  const auto is_eligible = [&](const OpenBatches::SharedOpenBatch& open) {
-    return !open->is_waiting() || ((has_capacity || open->usage.in_flight_bytes < share_bytes) &&
-                                   open->usage.repayment_time <= last_tick_time_ + max_waste_debt);
-  };
-  return queue_.pop_eligible_value(is_eligible).value_or(nullptr);
+  const size_t share_bytes = limit_bytes / (queue_.get_member_count() + 1);
+  return queue_.pop_batch([&](const MemberUsage& usage) {
+    return (has_capacity || usage.in_flight_bytes < share_bytes) &&
+           usage.repayment_time <= last_tick_time_ + max_waste_debt;
+  });
 }
 
 void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
@@ -231,7 +233,7 @@ void Intake::refuse_unorderable_batches() {
       SubmitUpdate refusal = create_refusal(
           {ErrorCode::unavailable, "a reference of the batch may have been used after lookup_index"});
       refusal.is_lookup_stale = true;
-      open_batches_.charge_wasted_bytes(open->usage, batch->encoded.size());
+      open_batches_.charge_wasted_bytes(*open, batch->encoded.size());
       open_batches_.refuse_batch(*open, refusal);
     }
   }

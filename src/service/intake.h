@@ -15,6 +15,7 @@
 #include "runtime/runtime.h"
 #include "service/batch_answers.h"
 #include "service/open_batches.h"
+#include "service/origin_queue.h"
 #include "wire/messages.h"
 
 namespace lemark {
@@ -24,7 +25,7 @@ constexpr size_t forwarding_window_bytes = size_t{2} << 20;
 constexpr size_t forwarding_window_batch_count = 64;
 
 // Admits the batches of this replica's clients, and gets them ordered by whichever replica leads. Members get
-// equal shares, and one member's batches reach each leader in order.
+// equal shares, and one stream's batches reach each leader in order.
 //
 // A correct leader gives each origin a fair share even under overload. So if the oldest batch is not ordered,
 // the origin passes it to the other followers, who send it too, and complains.
@@ -50,7 +51,8 @@ class Intake : public Component {
 
   // Whether a request with `may_forward` would be served now, and not redirected.
   bool accepts_submissions(bool may_forward) const;
-  void submit_batch(Submission submission);
+  // `lookup` may have the stored originals of a retry.
+  void submit_batch(Submission submission, const BatchLookup& lookup = {});
   // For a verified batch that the peer `queued.sender` has passed on.
   void forward_batch(const QueuedBatch& queued);
 
@@ -61,7 +63,7 @@ class Intake : public Component {
  private:
   std::optional<Error> find_admission_error(const SignedBatch& batch) const;
   SubmitUpdate create_redirection() const;
-  OpenBatch& enqueue_batch(const QueuedBatch& queued);
+  OpenBatch& enqueue_batch(const QueuedBatch& queued, uint8_t stream_number);
   void redirect_batches();
   // The replica that takes this origin's batches now, or no_replica.
   ReplicaId select_leader() const;
@@ -90,7 +92,7 @@ class Intake : public Component {
   BatchAnswers& batch_answers_;
   OpenBatches& open_batches_;
 
-  FairQueue<std::string, OpenBatches::SharedOpenBatch> queue_;  // By member.
+  OriginQueue queue_;
   // The batches that have left the queue, in order. A finished one leaves only after all older ones.
   std::deque<OpenBatches::SharedOpenBatch> window_;
   size_t next_send_offset_ = 0;

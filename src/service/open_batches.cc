@@ -87,7 +87,10 @@ void OpenBatches::adopt_originals(const SharedOpenBatch& open, std::vector<Trans
 }
 
 // The members in debt share the allowance, so that together they cannot get this origin throttled.
-void OpenBatches::charge_wasted_bytes(MemberUsage& usage, size_t byte_count) {
+void OpenBatches::charge_wasted_bytes(const OpenBatch& open, size_t byte_count) {
+  // Each peer has its own limit, and must not delay the batches of the others.
+  if (open.queued.sender != runtime_.get_self()) return;
+  MemberUsage& usage = open.usage;
   const Duration now = runtime_.get_time();
   runtime_.environment.increment_counter("batch_sent_in_vain");
   if (usage.repayment_time <= now) ++indebted_member_count_;
@@ -155,7 +158,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
                            .is_replay = is_replay});
       const size_t wasted_count = results.size() - (is_replay ? 0 : appended_count);
       if (open->group_number && wasted_count > 0)
-        charge_wasted_bytes(open->usage, batch->encoded.size() * wasted_count / results.size());
+        charge_wasted_bytes(*open, batch->encoded.size() * wasted_count / results.size());
     }
     next_index += appended_count;
   }

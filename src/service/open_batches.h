@@ -45,6 +45,7 @@ struct OpenBatch {
   MemberUsage& usage;
   std::vector<Submission> submissions;  // The first, and its retries. None if only a peer has passed it on.
   std::optional<Execution> execution;
+  std::optional<uint8_t> queue_number;  // Its stream's, while it is in the OriginQueue.
   bool is_finished = false;
 
   // Set while the current leader has the batch: 1 + the sequence number of its group, or 0 for an earlier
@@ -76,7 +77,7 @@ class OpenBatches : public Component, public FrameObserver {
   // For an unsent batch whose transfers are all in the log. `results` is from Ledger::find_originals.
   void adopt_originals(const SharedOpenBatch& open, std::vector<TransferResult> results);
   // Counts bytes that the leader has received and not appended toward the member's allowance.
-  void charge_wasted_bytes(MemberUsage& usage, size_t byte_count);
+  void charge_wasted_bytes(const OpenBatch& open, size_t byte_count);
 
   size_t get_waiting_bytes(std::string_view member) const;
   const OpenBytes& get_totals() const { return totals_; }

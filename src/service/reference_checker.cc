@@ -7,6 +7,8 @@ namespace {
 
 // Small batches share a job up to this size.
 constexpr size_t max_job_transfer_count = 256;
+// A newer transfer is almost always still in memory.
+constexpr Duration min_stored_age = std::chrono::seconds(1);
 
 // One spelling of the reference of the transfer at `offset`.
 struct Probe {
@@ -20,10 +22,11 @@ struct Probe {
 struct ReferenceChecker::Check {
   Submission submission;
   std::deque<SharedCheck>* queue = nullptr;
-  bool is_finished = false;
+  int remaining_job_count = 0;
   size_t first_probe = 0;  // In its job.
   size_t end_probe = 0;
   std::vector<UsedReference> used_references;
+  BatchLookup originals;
 };
 
 // Covers the entries through stored_index. Each of their references is in the stored references, or has a
@@ -81,6 +84,12 @@ bool ReferenceChecker::needs_check(const Submission& submission) const {
                              history_.get_spellings().has_patterns(submission.batch->member));
 }
 
+bool ReferenceChecker::may_have_stored_originals(const SignedBatch& batch) const {
+  const Timestamp created_at = batch.items.front().fields.created_at;
+  return ledger_.get_stored_references() != nullptr && created_at >= ledger_.get_retention_horizon() &&
+         created_at + min_stored_age.count() < ledger_.get_time();
+}
+
 void ReferenceChecker::submit_batch(Submission submission) {
   const SignedBatch& batch = *submission.batch;
   if (const size_t count = submission.reference_checks.size(); count > 0 && count != batch.items.size()) {
@@ -88,22 +97,57 @@ void ReferenceChecker::submit_batch(Submission submission) {
         fmt::format("reference_checks has {} elements for {} transfers", count, batch.items.size());
     return submission.callback({.error = Error(ErrorCode::invalid_argument, message), .is_final = true});
   }
-  const bool is_finished = !needs_check(submission);
+  const bool has_check = needs_check(submission);
+  const bool may_be_retry = may_have_stored_originals(batch);
+  const int job_count = static_cast<int>(has_check) + static_cast<int>(may_be_retry);
   auto position = queues_.find(batch.member);
   // Intake redirects a submission that it does not accept.
-  if ((is_finished && (position == queues_.end() || position->second.empty())) ||
+  if ((job_count == 0 && (position == queues_.end() || position->second.empty())) ||
       !intake_.accepts_submissions(submission.may_forward)) {
     return intake_.submit_batch(std::move(submission));
   }
   if (position == queues_.end()) position = queues_.try_emplace(std::string(batch.member)).first;
   std::deque<SharedCheck>& queue = position->second;
-  queue.push_back(std::make_shared<Check>(Check{std::move(submission), &queue, is_finished}));
-  if (!is_finished) unstarted_checks_.push_back(queue.back());
+  queue.push_back(std::make_shared<Check>(Check{std::move(submission), &queue, job_count}));
+  if (has_check) unstarted_checks_.push_back(queue.back());
+  if (may_be_retry) unstarted_retries_.push_back(queue.back());
 }
 
 void ReferenceChecker::make_progress() {
   while (!unstarted_checks_.empty() && !history_indexer_.is_awaiting_index(ledger_.get_stored_index()))
     start_job();
+  while (!unstarted_retries_.empty()) start_retry_job();
+}
+
+std::vector<ReferenceChecker::SharedCheck> ReferenceChecker::take_job_checks(
+    std::deque<SharedCheck>& unstarted) {
+  std::vector<SharedCheck> checks;
+  for (size_t transfer_count = 0; !unstarted.empty(); unstarted.pop_front()) {
+    transfer_count += unstarted.front()->submission.batch->items.size();
+    if (transfer_count > max_job_transfer_count && !checks.empty()) break;
+    checks.push_back(std::move(unstarted.front()));
+  }
+  return checks;
+}
+
+void ReferenceChecker::start_retry_job() {
+  auto job = [this, checks = take_job_checks(unstarted_retries_),
+              stored = ledger_.get_stored_references()]() -> Completion {
+    for (const SharedCheck& check : checks) {
+      const SharedBatch& batch = check->submission.batch;
+      const auto first = try_lookup(
+          [&] { return look_up_reference(stored, batch->member, batch->items.front().fields.reference); });
+      if (!first || first->records.empty()) continue;
+      check->originals = batch->items.size() == 1 ? *first : try_look_up_batches(stored, {&batch, 1});
+    }
+    return [this, checks] {
+      for (const SharedCheck& check : checks) {
+        --check->remaining_job_count;
+        release_submissions(*check->queue);
+      }
+    };
+  };
+  runtime_.submit_job(JobQueue::pool, std::move(job));
 }
 
 void ReferenceChecker::start_job() {
@@ -111,11 +155,7 @@ void ReferenceChecker::start_job() {
       CheckJob{{ledger_.get_stored_references()},
                ledger_.get_stored_index(),
                std::max(ledger_.get_retention_horizon(), ledger_.get_committed_retention_horizon())});
-  for (size_t transfer_count = 0; !unstarted_checks_.empty(); unstarted_checks_.pop_front()) {
-    transfer_count += unstarted_checks_.front()->submission.batch->items.size();
-    if (transfer_count > max_job_transfer_count && !job->checks.empty()) break;
-    job->checks.push_back(std::move(unstarted_checks_.front()));
-  }
+  job->checks = take_job_checks(unstarted_checks_);
   runtime_.submit_job(JobQueue::pool, [this, &history = history_, job]() -> Completion {
     job->run_lookups(history);
     return [this, job] { finish_job(*job); };
@@ -133,7 +173,7 @@ void ReferenceChecker::finish_job(const CheckJob& job) {
   for (const SharedCheck& check : job.checks) {
     Submission& submission = check->submission;
     check->used_references = find_used_references(job, *check);
-    check->is_finished = true;
+    --check->remaining_job_count;
     if (std::ranges::max(submission.reference_checks) == ReferenceCheck::any_age)
       submission.lookup_index = std::min(submission.lookup_index.value_or(commit_index), commit_index);
     release_submissions(*check->queue);
@@ -164,11 +204,11 @@ std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob
 }
 
 void ReferenceChecker::release_submissions(std::deque<SharedCheck>& queue) {
-  while (!queue.empty() && queue.front()->is_finished) {
+  while (!queue.empty() && queue.front()->remaining_job_count == 0) {
     const SharedCheck check = std::move(queue.front());
     queue.pop_front();
     if (check->used_references.empty()) {
-      intake_.submit_batch(std::move(check->submission));
+      intake_.submit_batch(std::move(check->submission), check->originals);
       continue;
     }
     runtime_.environment.increment_counter("batch_refused_for_used_reference");

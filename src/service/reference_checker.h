@@ -12,7 +12,8 @@
 namespace lemark {
 
 // Runs the reference_checks of each submission, and passes it to Intake or refuses it. One member's batches
-// stay in order.
+// stay in order. It also finds the stored originals of an old retry, which Intake then answers without
+// ordering it.
 //
 // A check reads only this replica's memory and disk. If those cannot exclude an earlier use, the client looks
 // the reference up, so no batch ever waits here for an archive. The leader's check of lookup_index covers the
@@ -36,7 +37,10 @@ class ReferenceChecker : public Component {
   using SharedCheck = std::shared_ptr<Check>;
   struct CheckJob;
 
+  static std::vector<SharedCheck> take_job_checks(std::deque<SharedCheck>& unstarted);
   bool needs_check(const Submission& submission) const;
+  bool may_have_stored_originals(const SignedBatch& batch) const;
+  void start_retry_job();
   void start_job();
   void finish_job(const CheckJob& job);
   std::vector<UsedReference> find_used_references(const CheckJob& job, const Check& check) const;
@@ -50,6 +54,7 @@ class ReferenceChecker : public Component {
 
   std::map<std::string, std::deque<SharedCheck>, std::less<>> queues_;  // By member.
   std::deque<SharedCheck> unstarted_checks_;
+  std::deque<SharedCheck> unstarted_retries_;
 };
 
 }  // namespace lemark

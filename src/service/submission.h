@@ -35,6 +35,7 @@ struct Submission {
   // Any thread sets it once the client has gone. The batch is then sent to no further leader.
   std::shared_ptr<const std::atomic<bool>> is_cancelled;
   std::vector<ReferenceCheck> reference_checks;  // Empty, or one per transfer.
+  uint8_t stream_number = 0;                     // A member's batches with the same number stay in order.
 };
 
 }  // namespace lemark

@@ -172,6 +172,31 @@ LEMARK_SCENARIO(concurrent_signatures_of_one_transfer_have_one_original, 3) {
                  records[1]->final_update->receipts.front().is_replay);
 }
 
+LEMARK_SCENARIO(batch_that_all_origins_send_at_once_is_stored_once, 3) {
+  script.start_cluster(5);
+  script.drop_messages<CoSignature>(all_replicas);
+  const SharedBatch batch = script.make_batch(script.get_options().seed);
+  std::vector<SharedRecord> records;
+  for (const ReplicaId origin : {0, 1, 2, 3, 4}) records.push_back(submit_to_origin(script, origin, batch));
+  script.run_for(50ms);
+  script.clear_message_rules();
+  for (const SharedRecord& record : records) wait_for_receipt(script, record);
+  LEMARK_REQUIRE(script.get_counter("batch_copy_dropped") > 0 && count_stored_copies(script, batch) == 1);
+}
+
+LEMARK_SCENARIO(retry_from_before_snapshot_is_not_ordered, 2) {
+  script.get_options().replica.snapshots.interval_entry_count = 100;
+  script.start_cluster(3);
+  const SharedBatch batch = script.make_batch(script.get_options().seed);
+  const EntryId id = get_first_leaf(script.commit_batch(batch)).id;
+  while (script.get_counter("snapshot_certified") < 9) {
+    script.commit_batch(script.make_batch(50));
+    script.run_for(1s);
+  }
+  LEMARK_REQUIRE(wait_for_receipt(script, submit_to_origin(script, 1, batch)) == id);
+  LEMARK_REQUIRE(count_stored_copies(script, batch) == 1);
+}
+
 // The expired transfers would use up the origin's allowance at the leader twice.
 LEMARK_SCENARIO(skipped_batches_of_one_member_do_not_throttle_its_origin, 2) {
   script.get_options().replica.max_uncommitted_bytes = 32 << 20;
