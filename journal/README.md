@@ -31,6 +31,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [read-freshness](read-freshness.md) | Reads while a replica misstates its log |
 | [ledger-time](ledger-time.md) | Ledger time when a majority's clocks step |
 | [reconfiguration](reconfiguration.md) | Changing the voters, and the configuration history |
+| [governance-over-years](governance-over-years.md) | Small evidence, links outside the manifest, and reused replica IDs |
 | [tls-identity](tls-identity.md) | TLS identity without a CA |
 | [name-resolution](name-resolution.md) | Peer names and idle connections |
 

@@ -1,6 +1,7 @@
 #include "receipt/configuration_history.h"
 
 #include <algorithm>
+#include <future>
 
 #include "common/codec.h"
 #include "common/file.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr std::string_view history_header = "lemark/history/v1";
 constexpr std::string_view recovery_header = "lemark/recovery/v1";
+constexpr size_t min_thread_link_count = 16;
+constexpr size_t max_group_link_count = 256;
 constexpr size_t max_history_bytes = size_t{4} << 30;
 
 SignedProposal verify_governance_receipt(const ConfigurationHistory& history, std::string_view link) {
@@ -45,6 +48,59 @@ Configuration verify_distant_link(Configuration base, uint64_t number, std::stri
   validate_configuration(configuration);
   verify_proposal_signatures(base, signed_proposal);
   return std::move(configuration);
+}
+
+void reject_reused_replicas(const ConfigurationHistory& history, const Configuration& next) {
+  for (const ReplicaRecord& replica : next.replicas) {
+    if (history.get_latest().find_replica(replica.id) != nullptr) continue;
+    const bool has_unused_id = ~(history.get_used_replicas() | next.get_replica_set()) != 0;
+    for (const Configuration* configuration : history.list_configurations()) {
+      for (const ReplicaRecord& earlier : configuration->replicas) {
+        if ((earlier.id == replica.id && has_unused_id) || earlier.public_key == replica.public_key) {
+          throw_error(
+              ErrorCode::invalid_argument,
+              "new replica r{} reuses the ID or key of r{} in configuration {}; a key is never reused, "
+              "and an ID only after all {} have been used",
+              replica.id, earlier.id, configuration->number, max_replica_count);
+        }
+      }
+    }
+  }
+}
+
+// The configuration that `link` claims to prove.
+Configuration parse_link_configuration(std::string_view link) {
+  const std::string text = normalize_text_file(link);
+  if (text.starts_with(recovery_header)) return parse_recovery_link(text).proposal.configuration;
+  LineReader reader(text);
+  reader.expect_line("receipt header", receipt_header);
+  const Bytes leaf = parse_base64(reader.read_line("extra", "extra "));
+  const Leaf entry = parse_leaf(leaf);
+  if (entry.kind != EntryKind::governance)
+    throw_error(ErrorCode::invalid_argument, "the link has no governance entry");
+  return decode_value<SignedProposal>(std::get<ByteView>(entry.body)).proposal.configuration;
+}
+
+// For each link after the first, a history that ends with it, if it extends what the link before it claims.
+std::vector<std::optional<ConfigurationHistory>> verify_steps(std::span<const std::string_view> links) {
+  std::vector<std::optional<ConfigurationHistory>> steps(links.size());
+  const size_t thread_count =
+      std::min<size_t>(links.size() / min_thread_link_count, std::thread::hardware_concurrency());
+  const auto verify_share = [&](size_t first_index) {
+    for (size_t index = first_index; index < links.size(); index += thread_count) {
+      describe_failure([&] {
+        ConfigurationHistory step(parse_link_configuration(links[index - 1]));
+        std::ranges::for_each(step.get_latest().replicas, validate_replica_record);
+        step.append_link(links[index]);
+        steps[index] = std::move(step);
+      });
+    }
+  };
+  std::vector<std::future<void>> shares(thread_count);
+  for (size_t index = 0; index < thread_count; ++index)
+    shares[index] = std::async(std::launch::async, verify_share, index + 1);
+  for (std::future<void>& share : shares) share.get();
+  return steps;
 }
 
 // Returns the size of the link that starts `text`: it ends before the next header line.
@@ -150,21 +206,7 @@ const Configuration& ConfigurationHistory::get_electing_configuration(const Chec
 
 void ConfigurationHistory::validate_proposal(const Proposal& proposal) const {
   validate_transition(get_latest(), proposal);
-  for (const ReplicaRecord& replica : proposal.configuration.replicas) {
-    if (get_latest().find_replica(replica.id) != nullptr) continue;
-    const bool has_unused_id = ~(get_used_replicas() | proposal.configuration.get_replica_set()) != 0;
-    for (const SharedRecord& record : records_) {
-      for (const ReplicaRecord& earlier : record->configuration.replicas) {
-        if ((earlier.id == replica.id && has_unused_id) || earlier.public_key == replica.public_key) {
-          throw_error(
-              ErrorCode::invalid_argument,
-              "new replica r{} reuses the ID or key of r{} in configuration {}; a key is never reused, "
-              "and an ID only after all {} have been used",
-              replica.id, earlier.id, record->configuration.number, max_replica_count);
-        }
-      }
-    }
-  }
+  reject_reused_replicas(*this, proposal.configuration);
 }
 
 void ConfigurationHistory::append_link(std::string_view link) {
@@ -183,16 +225,29 @@ void ConfigurationHistory::append_file_text(std::string_view text) {
   const std::string normalized_text = normalize_text_file(text);
   LineReader reader(normalized_text);
   reader.expect_line("history header", history_header);
-  uint64_t number = 0;
+  std::vector<std::string_view> links;
   for (std::string_view rest = reader.get_remaining(); !rest.empty();) {
     const size_t link_size = get_link_size(rest);
-    try {
-      const std::string_view link = strip_white_space(rest.substr(0, link_size));
-      if (!link.empty() && ++number > get_latest().number) append_link(link);
-    } catch (const Error& error) {
-      throw_error(error.get_code(), "history link to configuration {}: {}", number, error.what());
-    }
+    if (const auto link = strip_white_space(rest.substr(0, link_size)); !link.empty()) links.push_back(link);
     rest.remove_prefix(link_size);
+  }
+  try {
+    while (get_latest().number < links.size()) {
+      auto group = std::span(links).subspan(get_latest().number);
+      group = group.first(std::min(group.size(), max_group_link_count));
+      const auto steps = verify_steps(group);
+      for (size_t index = 0; index < group.size(); ++index) {
+        if (const auto& step = steps[index]) {
+          reject_reused_replicas(*this, step->get_latest());
+          records_.push_back(step->records_.back());
+        } else {
+          append_link(group[index]);
+        }
+      }
+    }
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "history link to configuration {}: {}", get_latest().number + 1,
+                error.what());
   }
 }
 

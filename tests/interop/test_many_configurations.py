@@ -74,9 +74,9 @@ def test_proof_files_grow_only_with_changes_of_their_signers(start_cluster, tmp_
         )
     cluster.run_command("statement", "export", "--account=bank02", "--currency=EUR", "--output", paths[2])
 
+    assert max(path.stat().st_size for path in paths) < 20_000
     expected = ["settled", "settled", "complete"]
     assert get_cpp_verdicts(genesis_path, paths, None) == expected
     assert get_cpp_verdicts(genesis_path, paths, cluster.directory / "history.txt") == expected
     assert [get_python_verdict(genesis_path, path, None) for path in paths] == expected
     assert get_browser_verdicts(browser, [(genesis_path, path) for path in paths]) == expected
-    assert max(path.stat().st_size for path in paths) < 20_000

@@ -184,6 +184,27 @@ TEST_F(HistoryTest, RejectsEveryEditOfAShortcut) {
   }
 }
 
+TEST_F(HistoryTest, ALongFileIsCheckedLinkByLink) {
+  replace_first_replica(3);
+  while (history_.get_latest().number < 300)
+    change_configuration([](Configuration& next) { ++next.duplicate_window_seconds; });
+  const std::string text = format_configuration_history(history_);
+  EXPECT_EQ(format_configuration_history(parse_configuration_history(genesis_, text)), text);
+  for (const uint64_t number : {100, 257, 300}) {
+    const Configuration& base = *history_.find_configuration(number - 1);
+    const auto parse_with_link = [&](const SignedProposal& proposal) {
+      const std::string_view link = history_.get_link(number);
+      return parse_configuration_history(
+          genesis_, std::string(text).replace(text.find(link), link.size(), make_test_link(base, proposal)));
+    };
+    Proposal proposal = start_proposal(base);
+    EXPECT_ERROR(parse_with_link(sign_test_proposal(proposal, {"governor1"})), permission_denied,
+                 fmt::format("link to configuration {}:", number));
+    proposal.configuration.replicas.push_back(make_learner(0));
+    EXPECT_ERROR(parse_with_link(sign_test_proposal(proposal)), invalid_argument, "reuses the ID or key");
+  }
+}
+
 TEST_F(HistoryTest, KeepsTheLinksBeforeATornOne) {
   replace_first_replica(3);
   const std::string text = format_configuration_history(history_);
