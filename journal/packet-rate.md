@@ -39,7 +39,7 @@ Above about 5 MB/s, a link also has the [stalls of 200 ms](seven-machine-latency
 | Option | Result |
 |---|---|
 | A token bucket for barriers: 1 per ms, or per 3 ms beside many writes (2b7d049, 1775716) | Chosen. On one host at 250,000/s, barriers ran back to back and took 15% of the replicas' CPU |
-| Barrier messages wait for the next co-signature's packet while that bucket is empty (dfe85a4) | Chosen, for up to 4,000 fewer packets a second by calculation. Two pairs of runs at each of two loads showed no difference beyond the noise |
+| Barrier messages wait for the next co-signature's packet beside many writes (dfe85a4) | Chosen, for up to 4,000 fewer packets a second by calculation. Two pairs of runs at each of two loads showed no difference beyond the noise |
 | Clients leave a slow origin only after 300 ms (df05884) | Chosen. At 80,000/s, a burst moved one replica's clients to its neighbour, whose handshakes then took 0.7 cores and whose tunnel reached 0.98 |
 | Signature tables are built in the background | Chosen. Those of all voters became due at one certificate, on the replica thread and in each client |
 | One connection for both directions, or blocks and co-signatures in one packet | Not built. Removing all reads saves as many packets, and gained only 2 ms |

@@ -16,6 +16,8 @@ constexpr int max_start_burst_count = 8;
 // With this many uncommitted entries, the writes need the processors and the network.
 constexpr LogIndex busy_entry_count = 256;
 constexpr Duration busy_start_interval = std::chrono::milliseconds(3);
+// With this many, barrier messages wait for the next co-signature's packet (journal/packet-rate.md).
+constexpr LogIndex deferral_entry_count = 768;
 
 }  // namespace
 
@@ -29,15 +31,12 @@ void ReadBarrier::wait_for_barrier(LogIndex min_commit_index, ReadAction action)
       {min_commit_index, runtime_.get_time() + runtime_.options.read_timeout, std::move(action)});
 }
 
-bool ReadBarrier::is_ledger_busy() const {
-  return consensus_.get_last_checkpoint().id.index - consensus_.get_commit_id().index >= busy_entry_count;
+uint64_t ReadBarrier::count_proposed_entries() const {
+  return consensus_.get_last_checkpoint().id.index - consensus_.get_commit_id().index;
 }
 
-// Under frequent reads, barriers would cause more packets than writes do (journal/packet-rate.md).
 Duration ReadBarrier::get_max_send_delay() const {
-  const bool are_reads_frequent =
-      start_repayment_time_ - runtime_.get_time() > busy_start_interval * max_start_burst_count * 3 / 4;
-  return are_reads_frequent && is_ledger_busy() ? busy_start_interval * 3 / 2 : Duration::zero();
+  return count_proposed_entries() >= deferral_entry_count ? busy_start_interval * 3 / 2 : Duration::zero();
 }
 
 void ReadBarrier::handle_message(const Cause& cause, const BarrierRequest& message) {
@@ -133,7 +132,8 @@ void ReadBarrier::start_barrier() {
       runtime_.options.election_timeout * silence_expiry_duration)
     silence_start_times_ = {};
   start_repayment_time_ =
-      std::max(start_repayment_time_, now) + (is_ledger_busy() ? busy_start_interval : min_start_interval);
+      std::max(start_repayment_time_, now) +
+      (count_proposed_entries() >= busy_entry_count ? busy_start_interval : min_start_interval);
   suspend_newest_barrier();
   Barrier& barrier = barriers_.emplace_back(Barrier{++last_nonce_, now});
   for (Read& read : std::exchange(waiting_reads_, {})) {

@@ -62,7 +62,7 @@ class ReadBarrier : public Component {
   };
 
   void fail_reads(Duration deadline, const std::string& reason);
-  bool is_ledger_busy() const;
+  uint64_t count_proposed_entries() const;
   Duration get_max_send_delay() const;
   void restart_barriers();
   void start_barrier();
