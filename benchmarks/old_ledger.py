@@ -1,0 +1,134 @@
+#!/usr/bin/python3
+"""Compares an old ledger with a new one.
+
+`window` gives one replica a synthesized duplicate window, and measures its restarts, and its peak throughput
+in turn with that of an empty replica. 1,000,000,000 references take 43 GB of storage and 4 GB of memory.
+`age` runs the scale model of the history (age/age_model.cc) at several ages.
+"""
+
+import argparse
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from harness.cluster import LEMARK, Cluster, Load, start_cluster
+from harness.common import (
+    BIN_DIRECTORY,
+    Report,
+    create_parser,
+    print_run,
+    print_summary,
+    run_json_command,
+    summarize_runs,
+    wait_until,
+)
+from harness.usage import read_thread_seconds
+
+KNOWN_REFERENCES = [f"synthesized-{number}" for number in range(5)]
+# The first snapshot is due after 400,000 entries.
+INITIAL_LOAD = Load(50_000, 9, "random", 0, ("--read-fraction", "0"))
+
+
+def submit_transfer(cluster: Cluster, *options: str) -> str:
+    """Returns the command's output, also for a rejection."""
+    receipt_path = cluster.directory / f"{time.monotonic_ns()}.receipt"
+    command = [str(LEMARK), "transfer", "--from=bank01", "--to=bank02", "--amount=1", "--currency=EUR",
+               "--json", f"--directory={cluster.directory}", f"--receipt={receipt_path}", *options]
+    return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True).stdout
+
+
+def check_window(cluster: Cluster) -> None:
+    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
+    for reference in KNOWN_REFERENCES:
+        if "AM05" not in (output := submit_transfer(cluster, "--reference", reference, "--created-at", now)):
+            raise RuntimeError(f"{reference} is not rejected as a duplicate: {output}")
+
+
+def evict_cached_pages(directory: Path) -> None:
+    for path in filter(Path.is_file, directory.rglob("*")):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def measure_restart_seconds(cluster: Cluster) -> float:
+    """The time from the start of the killed replica, with a cold page cache, until it has receipted enough
+    new transfers to need every filter."""
+    pid = cluster.get_replicas()[0]["pid"]
+    os.kill(pid, signal.SIGKILL)
+    cluster.run_command("cluster", "stop", "--replica", "r0")
+    evict_cached_pages(cluster.directory / "data")
+    start_time = time.monotonic()
+    cluster.run_command("cluster", "start", "--replica", "r0")
+    report = cluster.start_bench(Load(25_000, 1, arguments=("--accounts", "100"))).wait_for_report()
+    if report["missed_count"] > 0:
+        raise RuntimeError(f"the restarted replica has missed transfers: {report}")
+    return time.monotonic() - start_time
+
+
+def measure_replica(cluster: Cluster, load: Load) -> Report:
+    pid = cluster.get_replicas()[0]["pid"]
+    start_cpu_seconds = sum(read_thread_seconds(pid).values())
+    report = cluster.measure_load(load)
+    cpu_seconds = sum(read_thread_seconds(pid).values()) - start_cpu_seconds
+    return report | {"cpu_us_per_transfer": 1e6 * cpu_seconds / report["receipted_count"],
+                     "restart_seconds": measure_restart_seconds(cluster)}
+
+
+def synthesize_window(cluster: Cluster, options: argparse.Namespace, overflow_directory: str) -> Report:
+    cluster.start_bench(INITIAL_LOAD).wait_for_report()
+    wait_until((cluster.directory / "data/r0/snapshots/certified").exists, "a snapshot is certified", 60)
+    cluster.run_command("cluster", "stop", "--replica", "r0")
+    report = run_json_command(
+        BIN_DIRECTORY / "window_synthesizer", "--directory", cluster.directory,
+        "--references", options.references, "--overflow-directory", overflow_directory,
+        "--max-local-bytes", int(options.max_local_gb * 1e9), "--known-references", *KNOWN_REFERENCES)
+    cluster.run_command("cluster", "start", "--replica", "r0")
+    return report
+
+
+def measure_window(options: argparse.Namespace) -> Report:
+    load = Load(options.rate, options.duration, options.payload, options.payload_bytes)
+    runs: dict[str, list[Report]] = {"empty": [], "full": []}
+    with tempfile.TemporaryDirectory(dir=options.overflow_directory) as overflow_directory, \
+            start_cluster(1) as full_cluster:
+        summary = synthesize_window(full_cluster, options, overflow_directory)
+        for _ in range(options.runs):
+            with start_cluster(1) as empty_cluster:
+                runs["empty"].append(measure_replica(empty_cluster, load))
+            runs["full"].append(measure_replica(full_cluster, load))
+            for name, reports in runs.items():
+                print_run(name, reports[-1])
+        check_window(full_cluster)
+    minimized = ["cpu_us_per_transfer", "restart_seconds", "replica_memory_mb", "p99_ms"]
+    return summary | {name: summarize_runs(reports, ["transfers_per_second"], minimized)
+                      for name, reports in runs.items()}
+
+
+def measure_ages(options: argparse.Namespace) -> Report:
+    summary = {}
+    for day_count in options.days:
+        command = (BIN_DIRECTORY / "age_model", "--days", day_count)
+        runs = [run_json_command(*command) for _ in range(options.runs)]
+        summary[f"{day_count}_days"] = summarize_runs(runs, [], list(runs[0]))
+    return summary
+
+
+def main() -> None:
+    parser = create_parser(__doc__, duration_seconds=10)
+    parser.add_argument("case", choices=["window", "age"])
+    parser.add_argument("--references", type=int, default=1_000_000_000, help="size of the window")
+    parser.add_argument("--rate", type=int, default=600_000, help="offered transfers per second")
+    parser.add_argument("--payload", default="xml", choices=["xml", "random"], help="kind of payload")
+    parser.add_argument("--payload-bytes", type=int, default=1024, help="size of each payload")
+    parser.add_argument("--max-local-gb", type=float, default=1e6, help="records in the data directory")
+    parser.add_argument("--overflow-directory", help="holds the other records, if one disk is too small")
+    parser.add_argument("--days", type=int, nargs="+", default=[1, 365, 3653], help="ages of the model")
+    options = parser.parse_args()
+    print_summary(options, measure_window(options) if options.case == "window" else measure_ages(options))
+
+
+if __name__ == "__main__":
+    main()
