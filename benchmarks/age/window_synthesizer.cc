@@ -143,7 +143,7 @@ void synthesize_window(const Options& options) {
   const Bytes encoded = encode_manifest(manifest);
   const SnapshotProof proof = sign_proof(original.proof, compute_piece_id(encoded), genesis.origin,
                                          load_signing_key(options.cluster_directory / "signers/r0/key.pem"));
-  store.save_certified(store.add_manifest(genesis, proof, encoded));
+  store.save_certified(store.add_manifest(ConfigurationHistory(genesis), proof, encoded));
   fmt::print(R"({{"reference_count": {}, "run_count": {}}})", record_bytes / sizeof(ReferenceRecord),
              tree.runs.size());
 }

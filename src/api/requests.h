@@ -133,6 +133,7 @@ struct HistoryStatus {
   uint64_t evicted_segment_count = 0;     // Only in the archives.
   uint64_t damaged_segment_count = 0;
   uint64_t missing_entry_count = 0;  // Still to be backfilled.
+  LogIndex certified_index = 0;      // A new replica adopts the entries through it.
   uint64_t local_bytes = 0;          // Of the sealed segments on the local disk.
   std::string archive_error;         // The latest failure, until a step succeeds.
 };

@@ -19,12 +19,13 @@ struct CatalogRoot {
   CatalogPage segments;               // From index 1 on, without a gap.
   Bytes table_format_id;
   CatalogPage tables;
+  std::vector<Bytes> spelling_patterns;  // Of a SpellingIndex, which otherwise learns them from the leaves.
 
   LogIndex get_last_index() const { return segments.empty() ? 0 : segments.back().record.range.last_index; }
   CatalogVersion compute_version() const;
   static auto tie_fields(auto& self) {
     return std::tie(self.configuration_number, self.checkpoint, self.segments, self.table_format_id,
-                    self.tables);
+                    self.tables, self.spelling_patterns);
   }
 };
 

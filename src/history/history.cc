@@ -162,6 +162,8 @@ bool History::index_references(bool may_merge) const {
     spellings_.save_patterns();
     reference_filter_.add_segment(store_, *record);
     has_progressed = true;
+    // Reading adopted segments must leave the archiver enough steps for the new ones.
+    if (record->state == SegmentState::evicted) break;
   }
   return has_progressed;
 }

@@ -70,7 +70,7 @@ class History {
   const HistoryOptions& get_options() const { return options_; }
   const LogStore& get_log() const { return log_; }
   ReferenceTree& get_reference_tree() const { return reference_tree_; }
-  const SpellingIndex& get_spellings() const { return spellings_; }
+  SpellingIndex& get_spellings() const { return spellings_; }
 
  private:
   struct UnsealedSegments {

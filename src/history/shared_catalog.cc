@@ -84,6 +84,12 @@ std::optional<CatalogExtension> SharedCatalog::build_extension(const CatalogRoot
     ++index;
   }
   if (extension.segments.empty() && extension.tables.empty()) return std::nullopt;
+  for (const Bytes& pattern : history_.get_spellings().list_patterns()) {
+    if (extension.spelling_patterns.size() < max_extension_record_count &&
+        std::ranges::count(base.spelling_patterns, pattern) == 0) {
+      extension.spelling_patterns.push_back(pattern);
+    }
+  }
   return extension;
 }
 
@@ -121,6 +127,13 @@ CatalogRoot SharedCatalog::apply_extension(CatalogRoot base, const CatalogExtens
       throw_error(ErrorCode::bad_signature, "table {} is already in the catalog", record.range.first_index);
     }
     base.tables.insert(successor, {record});
+  }
+  const std::set<Bytes> own_patterns = history_.get_spellings().list_patterns();
+  for (const Bytes& pattern : extension.spelling_patterns) {
+    if (!own_patterns.contains(pattern) || std::ranges::count(base.spelling_patterns, pattern) > 0) {
+      throw_error(ErrorCode::unavailable, "a spelling pattern is repeated, or unknown to this replica");
+    }
+    base.spelling_patterns.push_back(pattern);
   }
   fold_entries(base.segments);
   fold_entries(base.tables);
@@ -232,6 +245,8 @@ uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
         last_entry.level == 0 ? format_manifest_name(last_entry.record) : format_page_name(extent.digest),
         extent);
   });
+  for (const Bytes& pattern : root.spelling_patterns) history_.get_spellings().add_patterns(pattern);
+  history_.get_spellings().save_patterns();
   // The tables come first, or the replica would build them from the adopted segments.
   ReferenceTree& tree = history_.get_reference_tree();
   if (root.table_format_id == tree.get_format_id()) tree.get_store().adopt_entries(root.tables, UINT64_MAX);

@@ -6,9 +6,9 @@
 
 namespace lemark {
 
-// Of each of the two lists in a CatalogExtension.
+// Of each of the three lists in a CatalogExtension.
 constexpr size_t max_extension_record_count = 32;
-constexpr size_t max_extension_bytes = (2 * max_extension_record_count + 1) * catalog_entry_bytes;
+constexpr size_t max_extension_bytes = (3 * max_extension_record_count + 1) * catalog_entry_bytes;
 
 // One replica's records of what follows a certified catalog. Other replicas may have built other objects for
 // the same entries: with another closing certificate, other segment boundaries, or another release.
@@ -17,9 +17,11 @@ struct CatalogExtension {
   std::vector<SegmentRecord> segments;
   Bytes table_format_id;
   std::vector<SegmentRecord> tables;
+  std::vector<Bytes> spelling_patterns;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.configuration_number, self.segments, self.table_format_id, self.tables);
+    return std::tie(self.configuration_number, self.segments, self.table_format_id, self.tables,
+                    self.spelling_patterns);
   }
 };
 

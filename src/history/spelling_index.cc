@@ -49,10 +49,7 @@ SpellingIndex::SpellingIndex(FileSystem& file_system, std::filesystem::path path
   if (content.size() < sizeof(Digest)) return;
   const ByteView body = ByteView(content).subspan(sizeof(Digest));
   if (crypto_auth_verify(content.data(), body.data(), body.size(), mac_key_.data()) != 0) return;
-  for (ByteReader reader(body); !reader.get_remaining().empty();) {
-    const auto member = reader.read_value<std::string>();
-    add_pattern(member, reader.read_value<Pattern>());
-  }
+  add_patterns(body);
   saved_pattern_count_ = pattern_count_;
 }
 
@@ -73,15 +70,29 @@ void SpellingIndex::add_pattern(std::string_view member, Pattern pattern) {
   if (patterns.size() < max_member_pattern_count && patterns.insert(pattern).second) ++pattern_count_;
 }
 
+std::set<Bytes> SpellingIndex::list_patterns() const {
+  const std::lock_guard lock(mutex_);
+  std::set<Bytes> result;
+  for (const auto& [member, patterns] : patterns_) {
+    for (const Pattern& pattern : patterns) result.insert(encode_fields(member, pattern));
+  }
+  return result;
+}
+
+void SpellingIndex::add_patterns(ByteView encoded) {
+  for (ByteReader reader(encoded); !reader.get_remaining().empty();) {
+    const auto member = reader.read_value<std::string>();
+    add_pattern(member, reader.read_value<Pattern>());
+  }
+}
+
 void SpellingIndex::save_patterns() {
   std::unique_lock lock(mutex_);
   const size_t pattern_count = pattern_count_;
   if (pattern_count == saved_pattern_count_) return;
-  Bytes content(sizeof(Digest));
-  for (const auto& [member, patterns] : patterns_) {
-    for (const Pattern& pattern : patterns) ByteWriter(content).write_fields(member, pattern);
-  }
   lock.unlock();
+  Bytes content(sizeof(Digest));
+  for (const Bytes& pattern : list_patterns()) ByteWriter(content).write_raw(pattern);
   crypto_auth(content.data(), &content[sizeof(Digest)], content.size() - sizeof(Digest), mac_key_.data());
   replace_file(file_system_, path_, content);
   saved_pattern_count_ = pattern_count;

@@ -18,6 +18,10 @@ class SpellingIndex {
   SpellingIndex(FileSystem& file_system, std::filesystem::path path, const Digest& mac_key);
 
   void add_leaves(const LeafList& leaves);
+  // Each element encodes a member and one of its patterns.
+  std::set<Bytes> list_patterns() const;
+  // `encoded` is a concatenation of such elements.
+  void add_patterns(ByteView encoded);
   // Writes the file, if a pattern is not in it.
   void save_patterns();
   bool has_patterns(std::string_view member) const;

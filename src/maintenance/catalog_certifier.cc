@@ -92,10 +92,12 @@ void CatalogCertifier::schedule_proposal() {
 void CatalogCertifier::start_proposal() {
   is_building_ = true;
   const auto build_proposal = [this, base = adopter_.get_root(), base_version = adopter_.get_version(),
+                               omits_patterns = std::exchange(omits_spelling_patterns_, false),
                                history =
                                    configurations_.get_configurations()]() -> std::optional<OwnProposal> {
-    const auto extension = shared_catalog_.build_extension(*base, history->get_latest().number);
+    auto extension = shared_catalog_.build_extension(*base, history->get_latest().number);
     if (!extension) return std::nullopt;
+    if (omits_patterns) extension->spelling_patterns.clear();
     CatalogRoot root = shared_catalog_.apply_extension(*base, *extension, *history);
     return OwnProposal{
         {base_version, SharedBytes(encode_fields(*extension))},
@@ -124,6 +126,7 @@ void CatalogCertifier::handle_tick() {
   if (!next_proposal_time_) return schedule_proposal();
   if (proposal_ && (proposal_->message.base_version != adopter_.get_version() ||
                     proposal_->send_count == max_send_count)) {
+    omits_spelling_patterns_ = proposal_->send_count == max_send_count;
     proposal_.reset();
   }
   if (!proposal_) {

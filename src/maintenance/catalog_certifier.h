@@ -54,6 +54,8 @@ class CatalogCertifier : public Component {
   std::optional<OwnProposal> proposal_;
   std::map<ReplicaId, Proposer> proposers_;
   bool is_building_ = false;
+  // A pattern that only this replica knows must not block all its proposals.
+  bool omits_spelling_patterns_ = false;
   std::optional<Duration> next_proposal_time_;
   Duration next_send_time_{};
 };

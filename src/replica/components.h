@@ -159,7 +159,7 @@ struct ReplicaComponents final : LocalConditions {
                                log,     read_barrier, frame_log, history_queries};
   Queries queries{runtime,      *this,     ledger,          consensus,
                   read_barrier, frame_log, history_queries, receipt_lookup};
-  MemberReads member_reads{runtime, consensus, read_barrier, history_queries};
+  MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};

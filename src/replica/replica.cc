@@ -131,6 +131,8 @@ std::string Replica::get_write_problem() const { return describe_write_problem(*
 
 ReplicaStatus Replica::get_status() const {
   const Consensus& consensus = components_->consensus;
+  HistoryStatus history = components_->history_indexer.get_status();
+  history.certified_index = components_->catalog_adopter.get_version().last_index;
   const std::string health_detail = describe_health_problem(*components_);
   return {.id = consensus.get_self(),
           .role = get_role_name(consensus),
@@ -146,7 +148,7 @@ ReplicaStatus Replica::get_status() const {
           .ledger_time = components_->ledger.get_time(),
           .is_healthy = health_detail.empty(),
           .health_detail = health_detail,
-          .history = components_->history_indexer.get_status()};
+          .history = history};
 }
 
 }  // namespace lemark

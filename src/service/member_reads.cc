@@ -8,15 +8,30 @@ namespace {
 // A feed that is further behind the commit index is catching up.
 constexpr uint64_t max_live_lag_entry_count = 8192;
 
-WatchAnswer read_feed_page(const History& history, const WatchQuery& query, LogIndex commit_index) {
-  FeedPage page = scan_feed(
-      history, {.member = query.member,
-                .account = query.account,
-                .currency = query.currency,
-                .range = {*query.cursor + 1, std::min(commit_index, query.last_index.value_or(commit_index))},
-                .is_match = [&](const Leaf& leaf) { return is_in_feed(query, leaf); },
-                .max_match_count = query.max_count,
-                .max_range_count = max_page_range_count});
+// No entry through the result is in the feed of `member`.
+LogIndex find_admission_index(const ConfigurationHistory& configurations, std::string_view member) {
+  uint64_t number = 0;
+  while (number < configurations.get_latest().number &&
+         configurations.find_configuration(number)->find_member(member) == nullptr)
+    ++number;
+  if (number == 0) return 0;
+  if (const Checkpoint* checkpoint = configurations.find_resume_checkpoint(number - 1))
+    return checkpoint->id.index;
+  return parse_leaf(verify_receipt(configurations, configurations.get_link(number)).leaf).id.index;
+}
+
+WatchAnswer read_feed_page(const History& history, const ConfigurationHistory& configurations,
+                           const WatchQuery& query, LogIndex commit_index) {
+  const LogIndex last_index = std::min(commit_index, query.last_index.value_or(commit_index));
+  const LogIndex cursor =
+      *query.cursor > 0 ? *query.cursor : find_admission_index(configurations, query.member);
+  FeedPage page = scan_feed(history, {.member = query.member,
+                                      .account = query.account,
+                                      .currency = query.currency,
+                                      .range = {std::min(cursor + 1, last_index), last_index},
+                                      .is_match = [&](const Leaf& leaf) { return is_in_feed(query, leaf); },
+                                      .max_match_count = query.max_count,
+                                      .max_range_count = max_page_range_count});
   return {std::move(page.ranges), page.last_index, commit_index};
 }
 
@@ -73,17 +88,15 @@ void MemberReads::advance_watch(Watch watch) {
   }
   const bool is_live = commit_index - *watch.query.cursor <= max_live_lag_entry_count;
   // A member's feed does not wait behind its lookups of old references.
-  history_queries_.run_query<WatchAnswer>((is_live ? "feed of " : "backlog of ") + watch.query.member,
-                                          commit_index,
-                                          [query = watch.query, commit_index](const History& history) {
-                                            return read_feed_page(history, query, commit_index);
-                                          },
-                                          [this, watch](Result<WatchAnswer> result) {
-                                            if (const auto* error = std::get_if<Error>(&result))
-                                              return watch.callback(*error);
-                                            finish_scan(watch, std::get<WatchAnswer>(std::move(result)));
-                                          },
-                                          is_live ? QueryKind::live_feed : QueryKind::feed_backlog);
+  history_queries_.run_query<WatchAnswer>(
+      (is_live ? "feed of " : "backlog of ") + watch.query.member, commit_index,
+      [query = watch.query, configurations = configurations_.get_configurations(), commit_index](
+          const History& history) { return read_feed_page(history, *configurations, query, commit_index); },
+      [this, watch](Result<WatchAnswer> result) {
+        if (const auto* error = std::get_if<Error>(&result)) return watch.callback(*error);
+        finish_scan(watch, std::get<WatchAnswer>(std::move(result)));
+      },
+      is_live ? QueryKind::live_feed : QueryKind::feed_backlog);
 }
 
 void MemberReads::finish_scan(Watch watch, WatchAnswer answer) {

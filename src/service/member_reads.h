@@ -13,10 +13,11 @@ namespace lemark {
 // Reads members' transfers from the history.
 class MemberReads : public Component {
  public:
-  MemberReads(Runtime& runtime, const Consensus& consensus, ReadBarrier& read_barrier,
-              HistoryQueries& history_queries)
+  MemberReads(Runtime& runtime, const Consensus& consensus, const ConfigurationChain& configurations,
+              ReadBarrier& read_barrier, HistoryQueries& history_queries)
       : Component(runtime),
         consensus_(consensus),
+        configurations_(configurations),
         read_barrier_(read_barrier),
         history_queries_(history_queries) {}
 
@@ -37,6 +38,7 @@ class MemberReads : public Component {
   void finish_scan(Watch watch, WatchAnswer answer);
 
   const Consensus& consensus_;
+  const ConfigurationChain& configurations_;
   ReadBarrier& read_barrier_;
   HistoryQueries& history_queries_;
 

@@ -125,6 +125,25 @@ def test_backfill_and_repair_from_peers(start_cluster):
     assert "has no good copy" in cluster.read_log("r2")
 
 
+@pytest.mark.parametrize("new_name", ["r2", "r3"], ids=["wiped", "replaced"])
+def test_new_replica_is_healthy_without_reading_archived_history(start_cluster, archives, new_name):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    history = submit_history(cluster.connect_client("bank01"), "old", batch_count=40)
+    wait_until_evicted(cluster)
+    for name in cluster.get_replica_names():
+        wait_until(lambda: get_history_metric(cluster, name, "certified_index") > 1400, "certification")
+    cluster.stop_replica("r2")
+    if new_name == "r2":
+        shutil.rmtree(cluster.directory / "data/r2")
+        cluster.start_replica("r2")
+    else:
+        cluster.run_command("cluster", "replace", "--replica", "r2")
+    cluster.wait_until_healthy(new_name)
+    assert "archived segments from the certified catalog" in cluster.read_log(new_name)
+    assert cluster.get_metric(new_name, "lemark_events_total", event="segment_backfilled") < 8
+    check_receipts(cluster, new_name, history)
+
+
 def test_history_is_rebuilt_from_archives_and_the_log_without_a_peer(start_cluster, archives):
     """Frequent snapshots leave entries below the last one that are in no archive yet."""
     settings = SMALL_HISTORY | {"snapshot_interval_entry_count": 70, "history.segment_entry_count": 256}

@@ -13,6 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from lemark import Transfer
+from support.governance import apply_change, generate_party_key, run_transfer
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
@@ -192,3 +193,17 @@ def test_feed_reads_a_few_objects_per_archived_segment(s3_mock, start_cluster, m
         references = [json.loads(line)["reference"] for line in output.splitlines()]
         assert sorted(references) == sorted(transfer.reference for transfer in expected)
         assert 0 < len(s3_mock.read_keys) <= 6 * get_history_metric(cluster, "r0", "segments")
+
+
+def test_feed_of_a_new_member_starts_at_its_admission(s3_mock, start_cluster, monkeypatch):
+    settings = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=settings)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    _, public_path = generate_party_key(cluster.directory / "keys", "member", "newbank")
+    apply_change(cluster, "--add", public_path)
+    run_transfer(cluster, "bank01", "newbank", check=True)
+    wait_until_evicted(cluster)
+    s3_mock.read_keys.clear()
+    output = cluster.run_command("watch", "--member", "newbank", "--no-follow", "--json").stdout
+    assert [json.loads(line)["creditor_account"] for line in output.splitlines()] == ["newbank"]
+    assert [key for key in s3_mock.read_keys if f"/{1:020}-" in key and key.endswith(".index")] == []

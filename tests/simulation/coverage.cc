@@ -8,6 +8,7 @@ namespace {
 
 // Each is frequent enough to occur in a few hundred seeds. Scenarios cover the rarer paths.
 constexpr std::array required_counters{"barrier_repeated_for_new_quorum",
+                                       "catalog_certified",
                                        "client.feed_page",
                                        "client.status_expired",
                                        "client.status_invalid",

@@ -88,6 +88,21 @@ TEST_F(SharedCatalogTest, NewReplicaAdoptsSegmentsAndTablesWithoutReadingThem) {
   new_replica_.expect_complete_history(7);
 }
 
+TEST_F(SharedCatalogTest, NewReplicaLearnsTheSpellingsOfAdoptedReferences) {
+  LeafList leaves;
+  leaves.append(
+      {.kind = EntryKind::transfer, .body = TransferBody{{.member = "bank01", .reference = "old "}}});
+  proposer_.history->get_spellings().add_leaves(leaves);
+  EXPECT_ERROR(certify_history(), unavailable, "unknown to this replica");
+  signer_.history->get_spellings().add_leaves(leaves);
+  const CatalogRoot root = certify_history(proposer_, signer_);
+  start_new_replica(root);
+  open_catalog(new_replica_).adopt_root(root);
+  new_replica_.restart();
+  EXPECT_THAT(new_replica_.history->get_spellings().list_spellings("bank01", "old"),
+              testing::ElementsAre("old "));
+}
+
 TEST_F(SharedCatalogTest, AdoptionFillsAGapThatEndsWithinAPage) {
   const CatalogRoot root = certify_history();
   new_replica_.commit_from(get_chain().frames[101].frame->header.first_index);
