@@ -94,6 +94,7 @@ void SpellingIndex::save_patterns() {
   Bytes content(sizeof(Digest));
   for (const Bytes& pattern : list_patterns()) ByteWriter(content).write_raw(pattern);
   crypto_auth(content.data(), &content[sizeof(Digest)], content.size() - sizeof(Digest), mac_key_.data());
+  file_system_.create_directories(path_.parent_path());
   replace_file(file_system_, path_, content);
   saved_pattern_count_ = pattern_count;
 }

@@ -192,7 +192,9 @@ def test_feed_reads_a_few_objects_per_archived_segment(s3_mock, start_cluster, m
         output = cluster.run_command("watch", "--member", member, "--no-follow", "--json").stdout
         references = [json.loads(line)["reference"] for line in output.splitlines()]
         assert sorted(references) == sorted(transfer.reference for transfer in expected)
-        assert 0 < len(s3_mock.read_keys) <= 6 * get_history_metric(cluster, "r0", "segments")
+        # Markers and manifests are also read in the background.
+        index_read_count = sum(key.endswith(".index") for key in s3_mock.read_keys)
+        assert 0 < index_read_count <= 5 * get_history_metric(cluster, "r0", "segments")
 
 
 def test_feed_of_a_new_member_starts_at_its_admission(s3_mock, start_cluster, monkeypatch):
