@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "common/huge_pages.h"
-#include "ledger/prefetch.h"
 
 namespace lemark {
 
@@ -38,8 +37,6 @@ class FilterArray {
   Element& operator[](size_t index) const {
     return static_cast<Element*>(chunks_[index / chunk_size].get())[index % chunk_size];
   }
-
-  void prefetch_chunk_address(size_t index) const { prefetch_address(&chunks_[index / chunk_size]); }
 
   // Calls `visit_bytes` with consecutive spans that cover the elements.
   void visit_chunks(const auto& visit_bytes) const {

@@ -55,10 +55,6 @@ class ReferenceRun {
     if (!is_loaded_.load(std::memory_order_acquire)) read_filter();
     return filter_;
   }
-  void prefetch_filter() const {
-    prefetch_address(&is_loaded_);
-    filter_.prefetch_header();
-  }
   // Throws MemoryCorruption if the filter is in memory and corrupt.
   void scrub_memory() const {
     if (is_loaded_) filter_.verify_checksums();

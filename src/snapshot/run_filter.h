@@ -32,12 +32,7 @@ class RunFilter {
   RunFilter(uint8_t level, size_t record_count, ByteView encoded);
   Bytes encode_filter() const;
 
-  // A probe calls these six in order. The prefetches let the cache misses of many probes overlap.
-  void prefetch_header() const { prefetch_address(&fingerprints_); }
-  void prefetch_chunk_addresses(const RecordKey& key) const {
-    buckets_.prefetch_chunk_address(get_slot(key) / slots_per_bucket);
-    fingerprints_.prefetch_chunk_address(scale_key(key, fingerprints_.size()));
-  }
+  // A probe calls these four in order. The prefetches let the cache misses of many probes overlap.
   void prefetch_bucket(const RecordKey& key) const {
     prefetch_address(&buckets_[get_slot(key) / slots_per_bucket]);
   }
@@ -72,10 +67,9 @@ class RunFilter {
   uint64_t compute_array_checksum() const;
   void verify_bucket(size_t index) const;
   static uint16_t get_fingerprint(const RecordKey& key) { return static_cast<uint16_t>(key.low); }
-  uint64_t scale_key(const RecordKey& key, uint64_t count) const {
-    return (key.high << prefix_bits_ >> 32) * count >> 32;
+  uint64_t get_slot(const RecordKey& key) const {
+    return (key.high << prefix_bits_ >> 32) * slot_count_ >> 32;
   }
-  uint64_t get_slot(const RecordKey& key) const { return scale_key(key, slot_count_); }
 
   unsigned prefix_bits_ = 0;
   uint64_t slot_count_ = 0;

@@ -20,10 +20,6 @@ constexpr size_t probe_group_key_count = 16;
 // With the default snapshot interval, a filter has about 1 MB.
 constexpr size_t scrub_step_run_count = 8;
 
-size_t get_node_index(KeyRange range) {
-  return ((size_t{1} << run_level_bits * range.level) - 1) / (run_child_count - 1) + range.prefix;
-}
-
 // Sorts by key, and keeps the last record of each key unless it has expired.
 std::vector<ReferenceRecord> sort_and_deduplicate(const auto& input, KeyRange range,
                                                   Timestamp retention_horizon) {
@@ -57,20 +53,14 @@ RunTree::RunTree(const PieceStore& pieces, const RunTreeDescriptor& descriptor, 
   for (const RunTreeDescriptor::Run& entry : descriptor.runs) {
     auto& run = runs_by_descriptor[encode_fields(static_cast<const RunDescriptor&>(entry))];
     if (!run) run = std::make_shared<const ReferenceRun>(pieces, entry);
-    get_node(entry.range).push_back({run, entry.compacted_children});
+    nodes_[entry.range].push_back({run, entry.compacted_children});
   }
-}
-
-RunTree::Node& RunTree::get_node(KeyRange range) {
-  nodes_.resize(std::max(nodes_.size(), get_node_index(range) + 1));
-  return nodes_[get_node_index(range)];
 }
 
 void RunTree::add_run(const PieceStore& pieces, KeyRange range, const auto& records,
                       Timestamp retention_horizon) {
   const std::vector<ReferenceRecord> sorted = sort_and_deduplicate(records, range, retention_horizon);
-  if (!sorted.empty())
-    get_node(range).push_back({std::make_shared<const ReferenceRun>(pieces, range, sorted)});
+  if (!sorted.empty()) nodes_[range].push_back({std::make_shared<const ReferenceRun>(pieces, range, sorted)});
 }
 
 void RunTree::add_table(const PieceStore& pieces, const ReferenceTable& table, Timestamp retention_horizon) {
@@ -83,21 +73,23 @@ void RunTree::add_table(const PieceStore& pieces, const ReferenceTable& table, T
 // Removing a record cannot expose a retained one: a record never has an earlier created_at than the
 // record that it replaces.
 void RunTree::remove_expired_runs(Timestamp retention_horizon) {
-  for (Node& runs : nodes_) {
+  for (auto& [range, runs] : nodes_) {
     std::erase_if(runs, [&](const NodeRun& entry) {
       return entry.run->get_descriptor().max_created_at < retention_horizon;
     });
   }
+  std::erase_if(nodes_, [](const auto& node) { return node.second.empty(); });
 }
 
 void RunTree::compact_next_child(const PieceStore& pieces, uint8_t level, Timestamp retention_horizon) {
   const uint32_t child = table_count_ % run_child_count;
   const uint32_t prefix = table_count_ / run_child_count % (1U << run_level_bits * level);
-  const KeyRange range{level, prefix};
-  if (get_node_index(range) >= nodes_.size()) return;
+  const auto position = nodes_.find({level, prefix});
+  if (position == nodes_.end()) return;
+  auto& [range, node] = *position;
   std::vector<NodeRun*> inputs;
   size_t input_record_count = 0;
-  for (NodeRun& entry : get_node(range)) {
+  for (NodeRun& entry : node) {
     if (entry.holds_child(child)) input_record_count += inputs.emplace_back(&entry)->run->get_record_count();
   }
   if (inputs.size() < min_input_run_count) return;
@@ -111,14 +103,15 @@ void RunTree::compact_next_child(const PieceStore& pieces, uint8_t level, Timest
     input->compacted_children |= 1U << child;
   }
   add_run(pieces, range.get_child(child), records, retention_horizon);
-  std::erase_if(get_node(range), [](const NodeRun& entry) {
+  std::erase_if(node, [](const NodeRun& entry) {
     return std::cmp_equal(std::popcount(entry.compacted_children), run_child_count);
   });
+  if (node.empty()) nodes_.erase(position);
 }
 
 RunTree::RunList RunTree::list_runs() const {
   RunList runs;
-  for (const Node& node : nodes_) {
+  for (const auto& [range, node] : nodes_) {
     for (const NodeRun& entry : node) runs.push_back(entry.run);
   }
   return runs;
@@ -126,9 +119,9 @@ RunTree::RunList RunTree::list_runs() const {
 
 void RunTree::scrub_memory(uint64_t step_number) const {
   size_t run_count = 0;
-  for (const Node& node : nodes_) run_count += node.size();
+  for (const auto& [range, node] : nodes_) run_count += node.size();
   const uint64_t step_count = std::bit_ceil(run_count / scrub_step_run_count);
-  for (const Node& node : nodes_) {
+  for (const auto& [range, node] : nodes_) {
     for (const NodeRun& entry : node) {
       // The digest gives a run the same turn in every later tree.
       const auto turn = ByteReader(entry.run->get_descriptor().filter.digest).read_value<uint64_t>();
@@ -139,7 +132,7 @@ void RunTree::scrub_memory(uint64_t step_number) const {
 
 RunTreeDescriptor RunTree::get_descriptor() const {
   RunTreeDescriptor descriptor{table_count_};
-  for (const Node& node : nodes_) {
+  for (const auto& [range, node] : nodes_) {
     for (const NodeRun& entry : node) {
       descriptor.runs.push_back({entry.run->get_descriptor(), entry.compacted_children});
     }
@@ -148,13 +141,13 @@ RunTreeDescriptor RunTree::get_descriptor() const {
 }
 
 void RunTree::append_probes(const RecordKey& key, std::vector<Probe>& probes) const {
-  for (uint8_t level = 0; level <= max_level; ++level) {
-    const size_t index = get_node_index(KeyRange::locate_key(key, level));
-    if (index >= nodes_.size()) return;
+  for (uint8_t level = 0; level <= nodes_.rbegin()->first.level; ++level) {
+    const auto node = nodes_.find(KeyRange::locate_key(key, level));
+    if (node == nodes_.end()) continue;
     const uint32_t child = KeyRange::locate_key(key, level + 1).prefix % run_child_count;
-    for (auto entry = nodes_[index].rbegin(); entry != nodes_[index].rend(); ++entry) {
+    for (auto entry = node->second.rbegin(); entry != node->second.rend(); ++entry) {
       if (!entry->holds_child(child)) continue;
-      entry->run->prefetch_filter();
+      entry->run->load_filter().prefetch_bucket(key);
       probes.push_back({&key, entry->run.get()});
     }
   }
@@ -170,8 +163,6 @@ std::vector<ReferenceRecord> RunTree::find_records(std::span<const RecordKey> ke
     keys = keys.subspan(group.size());
     probes.clear();
     for (const RecordKey& key : group) append_probes(key, probes);
-    for (const Probe& probe : probes) probe.run->load_filter().prefetch_chunk_addresses(*probe.key);
-    for (const Probe& probe : probes) probe.run->load_filter().prefetch_bucket(*probe.key);
     for (Probe& probe : probes) {
       const RunFilter& filter = probe.run->load_filter();
       // One key may be a query, which this replica alone answers. Every replica repeats the lookups of a

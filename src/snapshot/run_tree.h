@@ -61,8 +61,6 @@ class RunTree final : public StoredReferences {
   using Node = std::vector<NodeRun>;
   struct Probe;
 
-  // It may invalidate references to other nodes.
-  Node& get_node(KeyRange range);
   // `records` is ordered from old to new wherever keys are equal.
   void add_run(const PieceStore& pieces, KeyRange range, const auto& records, Timestamp retention_horizon);
   void remove_expired_runs(Timestamp retention_horizon);
@@ -70,9 +68,9 @@ class RunTree final : public StoredReferences {
   // Appends one probe for each run that can hold the newest record of `key`, newest first.
   void append_probes(const RecordKey& key, std::vector<Probe>& probes) const;
 
-  // By level and then by prefix, through the last node that has had a run. A record in a node is at least as
-  // new as any with the same key in the node's descendants.
-  std::vector<Node> nodes_;
+  // No node is empty. A record in a node is at least as new as any with the same key in the node's
+  // descendants.
+  std::map<KeyRange, Node> nodes_;
   uint64_t table_count_ = 0;
 };
 
