@@ -26,6 +26,7 @@ from .errors import (
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
+from .submit_stream import SubmitStream
 from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, decode_transfer, normalize_reference, sign_batch
 from .v1 import ledger_pb2
 
@@ -104,7 +105,7 @@ def _report_used_references(batch: list[Submission], response: ledger_pb2.Submit
 
 
 class _SendTurn:
-    """Keeps batches in order: each is sent only once the leader has ordered the previous one."""
+    """Keeps batches in order: each waits until the previous one is ordered, or has joined a stream."""
 
     def __init__(self, previous_end: threading.Event) -> None:
         self._previous_end = previous_end
@@ -119,7 +120,7 @@ class _SendTurn:
 
 
 class Submitter:
-    """Each worker thread takes whatever is waiting, and sends it as one batch on a stream of its own."""
+    """Each worker thread takes whatever is waiting, and sends it as one batch."""
 
     def __init__(self, connections: Connections, member: str, key: Ed25519PrivateKey, timeout: float) -> None:
         self._connections = connections
@@ -129,6 +130,7 @@ class Submitter:
         self._writable_replica: Replica | None = None
         self._bypassed_replica: Replica | None = None
         self._bypass_deadline = 0.0
+        self._stream: SubmitStream | None = None
         self._queue: deque[Submission] = deque()
         self._queue_bytes = 0
         self._queue_lock = threading.Lock()
@@ -215,7 +217,8 @@ class Submitter:
         schedule = RetrySchedule(deadline, self._connections.is_closed)
         commitments: list[bytes] = []  # The signature commitment of each attempt.
         first_version = self._connections.format_version
-        first_encoding = self._sign_batch(batch, first_version, commitments)
+        # Before the first response, the format version is not known.
+        first_encoding = self._sign_batch(batch, first_version, commitments) if self._stream else b""
         transfer_count = len(batch)
         turn.wait_for_turn()
         start_time = time.monotonic()
@@ -231,7 +234,7 @@ class Submitter:
             version = self._connections.format_version
             if version <= 1 and not (batch := _refuse_unchecked_submissions(batch)):
                 return
-            is_unchanged = (version, len(batch)) == (first_version, transfer_count)
+            is_unchanged = first_encoding and (version, len(batch)) == (first_version, transfer_count)
             encoded = first_encoding if is_unchanged else self._sign_batch(batch, version, commitments)
             try:
                 response = self._send_batch(target, batch, encoded, timeout, turn, should_forward)
@@ -284,7 +287,6 @@ class Submitter:
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final response."""
         request = ledger_pb2.SubmitRequest(
-            request_id=1,
             forward=should_forward,
             timeout_ms=int(1000 * timeout) + 1,
             lookup_index=min(
@@ -293,20 +295,21 @@ class Submitter:
             reference_checks=[item.reference_check for item in batch],  # type: ignore[misc]
             batch=encoded,
         )
-        submit = self._connections.get_method(replica, "stream_stream", "Submit", ledger_pb2.SubmitResponse)
-        final_response: ledger_pb2.SubmitResponse | None = None
-        call = submit(iter([request]), timeout, self._connections.get_metadata())
+        stream = self._stream
+        if stream and should_forward and (exchange := stream.try_send(replica, request)):
+            turn.end_turn()
+        else:
+            if stream and not turn.end.is_set():
+                stream.wait_until_ordered()
+            stream = self._stream = SubmitStream(self._connections, replica, request, timeout)
+            exchange = stream.first_exchange
         # Without `forward`, no other replica would take the batch.
-        with self._connections.tracker.track_call(replica, call) if should_forward else nullcontext():
-            for response in call:
+        with self._connections.tracker.track_call(replica, exchange) if should_forward else nullcontext():
+            for response in exchange:
                 self._connections.format_version = response.format_version
                 if not response.HasField("error"):
                     turn.end_turn()
-                if response.is_final:
-                    final_response = response
-        if final_response is None:
-            raise UnavailableError("the stream ended without a final response")
-        return final_response
+        return response
 
     def _deliver_answers(
         self,
