@@ -55,6 +55,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [client-batching](client-batching.md) | When the client library sends a batch |
 | [python-client](python-client.md) | The Python client and the browser verifier |
 | [reference-identity](reference-identity.md) | Retries, reuse and the status of a reference |
+| [reference-check](reference-check.md) | Paying once at any age, without a lookup or an archive |
 | [payment-file-reading](payment-file-reading.md) | Reading large payment files in bounded memory |
 | [payment-fields-and-resends](payment-fields-and-resends.md) | Which ISO 20022 fields are honoured, and what counts as a resend |
 | [member-feeds](member-feeds.md) | Feeds and statements |

@@ -70,3 +70,29 @@ The next steps would be one lookup per batch on the leader, and a call that retu
 The lookups count against `max_party_calls_per_second`, which caps a file at 70,000 rows a second on 7 replicas. For 400,000 rows at a load
 average of 80, alternating runs gave 42,700 and 51,400 a second with the limit, and 55,000 and 71,500 without. Neither client thread was
 more than half busy, so the lost rate needs a call that checks a whole batch of references at once.
+
+## A resend under another reference
+
+The ledger knows a payment by its UETR alone, so a resend that dropped or regenerated it paid twice.
+
+| Option | Result |
+|---|---|
+| A second signed key per transfer, retained like a reference | Not built. It is the only complete fix, but it changes the batch, the leaf and the rules, and doubles the window |
+| Replicas index `MsgId` and `TxId` from payloads | Not built. Every replica would parse every payload, and two concurrent sends would both pass |
+| A marker entry per message | Not built. It doubles the entries of single payments, and shows in feeds |
+| Refuse every `PssblDplct` whose UETR is unused | Not built. The flag exists for a message whose original may be lost, which must then be paid |
+| The sender records its identifiers, and a flagged message is also searched by content | Chosen |
+
+The record is in SQLite, for its locking between `submit` and gateways. I expected a row per transaction to dirty a page each, so a run appends blobs, and only a repeated
+`MsgId` turns them into rows. Two transactions of one message can differ only in their UETR, so each record matches at most one transaction of a later run.
+In doubt the answer is AM05 with the other transaction's ID: a false replay would report an unpaid payment as settled.
+
+Still paid twice: an unflagged resend with another UETR from a host with another state directory, or whose original 1.0.0 sent; and a flagged one with a new `MsgId` and UETR whose original has not committed yet.
+
+## `ClrSys` and `INDA` again
+
+`ClrSys` names the system on whose accounts the sender expects settlement, so a file for TARGET2 that reaches this ledger is misrouted or a copy. It is now refused by name.
+A bank that reuses its STEP2 export says so once, with `--ignore-element ClrSys`.
+
+`INDA` stays. It says that the instructed agent effects settlement on receipt, so nothing has moved yet, whereas with `INGA` the sender has already booked it. It names no account unless `SttlmAcct`
+does, and that is refused. Payer, payee, amount and date are then those of `CLRG`, and the payee gets the message only as the payload of a settled transfer.

@@ -48,8 +48,22 @@ The lookup is now in the libraries. It adds a linearizable read to each UUID's l
 A check by the replica would avoid the round trip and cover old clients too; it was not built. Skipping the lookup while the ledger is
 younger than its window was rejected, since it would speed up only benchmarks.
 
-Not closed: a reference that an older client stored as `RENT ` or in upper case is found only under that spelling, except by a flagged
-ISO 20022 resend. Looking up the upper case of every UUID would double the reads, and white space has too many variants.
+[reference-check.md](reference-check.md) has since replaced this lookup.
+
+## A spelling that an older client stored
+
+1.0.0 stored `RENT ` or an upper-case UETR as it was. A retry as `RENT` had another key, and paid again.
+
+| Option | Result |
+|---|---|
+| Normalise the key during execution | Not built. It needs a new rules version, leaves the stored keys as they are, and gives an old client a receipt that it refuses |
+| Probe a fixed list of variants | Not built. Every transfer of every member would pay for five probes for good, and padding has too many widths |
+| Learn each member's patterns from the leaves, and probe only those | Chosen. A member without such references pays one map lookup per batch |
+
+The client takes the replica's spelling only as a hint, and needs its receipt. Otherwise a bad origin could have one payment executed under two spellings.
+
+Not closed: mixed-case UUIDs, a member's 17th pattern, a pattern that occurs only in segments which this replica never held since the upgrade, and a retry that
+overtakes the original's replication. A status query still needs the stored spelling.
 
 ## Two originals
 

@@ -17,6 +17,8 @@ constexpr std::string_view recovery_header = "lemark/recovery/v1";
 constexpr size_t min_thread_link_count = 16;
 constexpr size_t max_group_link_count = 256;
 constexpr size_t max_history_bytes = size_t{4} << 30;
+// A pipe or a device can be endless, and would exhaust the memory before that limit.
+constexpr size_t max_history_stream_bytes = size_t{256} << 20;
 
 SignedProposal verify_governance_receipt(const ConfigurationHistory& history, std::string_view link) {
   const VerifiedReceipt receipt = verify_receipt(history, link);
@@ -321,7 +323,10 @@ ConfigurationHistory parse_configuration_history(Configuration genesis, std::str
 }
 
 ConfigurationHistory load_history_file(Configuration genesis, const std::filesystem::path& path) {
-  return parse_configuration_history(std::move(genesis), read_text_file(path, max_history_bytes));
+  std::error_code error;
+  const size_t max_bytes =
+      std::filesystem::is_regular_file(path, error) ? max_history_bytes : max_history_stream_bytes;
+  return parse_configuration_history(std::move(genesis), read_text_file(path, max_bytes));
 }
 
 ConfigurationHistory load_optional_history(Configuration genesis, const std::filesystem::path& path) {

@@ -23,7 +23,7 @@ def restart_with_hung_read_library(cluster):
 
 
 def run_default_transfer(cluster, reference):
-    """Without --created-at, the command first searches the whole history for `reference`."""
+    """Without --created-at, the replica checks `reference` against the whole history."""
     options = [
         "--from",
         "bank01",

@@ -1,5 +1,6 @@
 #include "tools/statement/statement_reports.h"
 
+#include "api/reference.h"
 #include "tools/common/formats.h"
 #include "tools/payments/iso20022_schema.h"
 #include "tools/payments/payment_payload.h"
@@ -44,8 +45,8 @@ std::string format_camt_references(const StatementEntry& entry, const XmlNode* t
     append_identifier(xml, "InstrId", transaction->get_text("PmtId/InstrId"));
     append_identifier(xml, "EndToEndId", transaction->get_text("PmtId/EndToEndId"));
   }
-  if (is_valid_uetr(entry.fields.reference)) {
-    append_xml_element(xml, "UETR", entry.fields.reference);
+  if (const std::string uetr = normalize_reference(entry.fields.reference); is_valid_uetr(uetr)) {
+    append_xml_element(xml, "UETR", uetr);
     if (transaction != nullptr) append_identifier(xml, "TxId", transaction->get_text("PmtId/TxId"));
   } else {
     append_identifier(xml, "TxId", entry.fields.reference);
