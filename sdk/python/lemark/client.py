@@ -33,6 +33,9 @@ from .verifier import Verifier
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
 
+# Either raises an error, or delivers one result per index.
+StartFunction = Callable[[list[Transfer], ResultCallback, range], None]
+
 
 def _check_deadline(deadline: float) -> None:
     if time.monotonic() >= deadline:
@@ -45,10 +48,7 @@ def _respell_transfer(transfer: Transfer, answer: Answer) -> Transfer:
     return replace(transfer, reference=answer.transfer.reference)
 
 
-def _send_transfers(
-    transfers: list[Transfer], start_transfers: Callable[[list[Transfer], ResultCallback, range], None]
-) -> list[Answer]:
-    """`start_transfers` either raises an error, or delivers one result per index."""
+def _send_transfers(transfers: list[Transfer], start_transfers: StartFunction) -> list[Answer]:
     answers = [Answer(Status.UNKNOWN)] * len(transfers)
     errors: list[Exception] = []
     completions: SimpleQueue[None] = SimpleQueue()
@@ -186,7 +186,7 @@ class Client:
         transfers = list(transfers)
         is_normalized = list(map(validate_transfer, transfers)) == [item.reference for item in transfers]
         start_lookups = partial(self._start_with_lookups, call_time=datetime.now(timezone.utc))
-        start_first_attempts = partial(start_lookups, is_first_attempt=True)
+        start_first_attempts: StartFunction = partial(start_lookups, is_first_attempt=True)
         answers = _send_transfers(transfers, self._start_directly if is_normalized else start_first_attempts)
         deadline = self._get_deadline()
         # The reference may have been used, or the time that this call chose has expired.
@@ -201,7 +201,7 @@ class Client:
             for index in indexes:
                 transfers[index] = _respell_transfer(transfers[index], answers[index])
             repeated_transfers = [transfers[index] for index in indexes]
-            repeated_answers = _send_transfers(repeated_transfers, partial(start_lookups, is_first_attempt=False))
+            repeated_answers = _send_transfers(repeated_transfers, start_lookups)
             for index, answer in zip(indexes, repeated_answers):
                 answers[index] = answer
             indexes = [index for index in indexes if answers[index].status == Status.UNKNOWN]
@@ -292,7 +292,7 @@ class Client:
         deliver_result: ResultCallback,
         keys: Iterable[object],
         call_time: datetime,
-        is_first_attempt: bool,
+        is_first_attempt: bool = False,
     ) -> None:
         resolutions = resolve_transfers(
             self._connections, self.name, transfers, self._get_deadline(), call_time, is_first_attempt

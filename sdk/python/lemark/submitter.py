@@ -27,7 +27,13 @@ from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
 from .submit_stream import SubmitStream
-from .transfer import MAX_BATCH_BYTES, MAX_BATCH_TRANSFER_COUNT, decode_transfer, normalize_reference, sign_batch
+from .transfer import (
+    MAX_BATCH_BYTES,
+    MAX_BATCH_TRANSFER_COUNT,
+    decode_transfer,
+    normalize_reference,
+    sign_batch,
+)
 from .v1 import ledger_pb2
 
 # Called once per submission, with its `key`, on a thread of the submitter. One callback serves many
