@@ -11,6 +11,18 @@ bool is_storable(std::string_view reference) {
   return reference.size() <= max_reference_bytes && is_printable_ascii(reference);
 }
 
+// Another member's unused reference gives `permission_denied`.
+bool is_unused(const Result<TransferAnswer>& result) {
+  const auto* answer = std::get_if<TransferAnswer>(&result);
+  return answer != nullptr ? !answer->id : std::get<Error>(result).get_code() == ErrorCode::permission_denied;
+}
+
+Result<TransferAnswer> select_later_use(const TransferAnswer& use, Result<TransferAnswer> other) {
+  const auto* answer = std::get_if<TransferAnswer>(&other);
+  if (is_unused(other) || (answer != nullptr && answer->id < use.id)) return use;
+  return other;
+}
+
 Error create_reused_reference_error(const Leaf& leaf) {
   const auto& original = std::get<TransferBody>(leaf.body);
   return {
@@ -29,6 +41,13 @@ Error create_reused_reference_error(const Leaf& leaf) {
 
 }  // namespace
 
+bool ReferenceResolver::is_expired_spelling(const Receipt& original, Timestamp time) const {
+  const TransferFields fields = original.get_transfer().fields;
+  const std::chrono::seconds window(connections_.get_context().get_configuration()->duplicate_window_seconds);
+  return !is_normalized_reference(fields.reference) && !is_uuid(normalize_reference(fields.reference)) &&
+         fields.created_at + Duration(window).count() < time;
+}
+
 void ReferenceResolver::read_status(StatusQuery query, Reader::StatusOptions options,
                                     Callback<TransferAnswer> callback) {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
@@ -39,16 +58,23 @@ void ReferenceResolver::read_status(StatusQuery query, Reader::StatusOptions opt
   std::get<ReferenceKey>(normalized.key).reference = reference;
   if (!is_storable(key->reference))
     return reader_.read_status(std::move(normalized), options, std::move(callback));
+  query.include_receipt = true;
   reader_.read_status(
       std::move(query), options,
       [this, normalized, options, callback = std::move(callback)](Result<TransferAnswer> result) {
-        const auto* answer = std::get_if<TransferAnswer>(&result);
-        // Another member's unused reference gives `permission_denied`.
-        const bool is_unused = answer != nullptr
-                                   ? !answer->id
-                                   : std::get<Error>(result).get_code() == ErrorCode::permission_denied;
-        if (!is_unused) return callback(std::move(result));
-        reader_.read_status(normalized, options, callback);
+        if (is_unused(result)) return reader_.read_status(normalized, options, callback);
+        auto* answer = std::get_if<TransferAnswer>(&result);
+        if (answer == nullptr || !answer->receipt) return callback(std::move(result));
+        const auto& normalized_key = std::get<ReferenceKey>(normalized.key);
+        const bool may_be_reused = !normalized_key.created_day &&
+                                   answer->receipt->get_transfer().fields.created_at <
+                                       normalized_key.created_at.value_or(UINT64_MAX) &&
+                                   is_expired_spelling(*answer->receipt, get_current_timestamp());
+        if (!normalized.include_receipt) answer->receipt.reset();
+        if (!may_be_reused) return callback(std::move(result));
+        reader_.read_status(normalized, options, [callback, exact = *answer](Result<TransferAnswer> other) {
+          callback(select_later_use(exact, std::move(other)));
+        });
       });
 }
 
@@ -123,7 +149,12 @@ void ReferenceResolver::send_ordered_call(const SharedOrderedCall& call,
   waiting_bytes_ -= call->byte_count;
   if (const auto* error = std::get_if<Error>(&lookup_result)) return call->callback(*error);
   const auto& answer = std::get<TransferAnswer>(lookup_result);
-  if (answer.receipt) return submit_used_reference(*call, *answer.receipt);
+  // A later attempt has no check by the origin, so it must not depend on this host's clock.
+  const Timestamp created_at = call->transfer.created_at;
+  const Timestamp time = call->attempt_count == 0 ? get_current_timestamp() : created_at;
+  if (answer.receipt && (created_at <= answer.receipt->get_transfer().fields.created_at ||
+                         !is_expired_spelling(*answer.receipt, time)))
+    return submit_used_reference(*call, *answer.receipt);
   call->transfer.reference = normalize_reference(call->transfer.reference);
   if (call->attempt_count == 0) return send_first_attempt(call->transfer, std::move(call->callback));
   if (is_uuid(call->transfer.reference)) return submit_unused_uuid(call, answer.commit_index);

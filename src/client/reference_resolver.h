@@ -9,7 +9,8 @@ namespace lemark {
 // recognised as one. Thread-safe.
 //
 // New transfers are stored under normalize_reference. Replicas accept any spelling, so a transfer that is
-// stored under exactly the caller's spelling takes precedence. A UUID names one payment at any age.
+// stored under exactly the caller's spelling takes precedence within its duplicate window. A UUID names one
+// payment at any age.
 //
 // A first attempt lets the origin check the reference. Only if that finds a possible use is it looked up.
 class ReferenceResolver {
@@ -47,6 +48,9 @@ class ReferenceResolver {
   };
   using SharedOrderedCall = std::shared_ptr<OrderedCall>;
 
+  // True if `original` has a reusable reference in an unnormalised spelling, and has left the duplicate
+  // window at `time`. That spelling then no longer takes precedence.
+  bool is_expired_spelling(const Receipt& original, Timestamp time) const;
   void send_first_attempt(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   void create_ordered_call(const TransferRequest& transfer, Callback<TransferAnswer> callback,
                            size_t attempt_count);

@@ -156,6 +156,37 @@ def test_normalized_retry_of_a_reference_in_another_spelling_is_a_replay(shared_
             assert interface.submit_transfer(text, created_at) == (str(original.leaf.transaction_id), True)
 
 
+def test_reuse_after_the_window_of_another_spelling_pays_once_in_either_spelling(start_cluster, tmp_path):
+    cluster = start_cluster("--duplicate-window", 600)
+    raw_client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
+    interfaces = {
+        (f"{kind.__name__}{len(suffix)}", suffix): kind(cluster, tmp_path)
+        for kind in INTERFACE_TYPES
+        for suffix in ("", " ")
+    }
+    expiry_time = time.time() + WINDOW_SECONDS
+    old_time = datetime.fromtimestamp(expiry_time - 600, timezone.utc)
+    encoded = [
+        encode_transfer("bank01", Transfer(f"{reference} ", "bank01", "bank02", 100, "EUR"), old_time)
+        for reference, _ in interfaces
+    ]
+    batch = sign_batch(raw_client.configuration.origin, "bank01", raw_client.key, encoded)
+    assert raw_client.submit_batches(batch)[0].receipts
+    time.sleep(max(0, expiry_time + 1 - time.time()))
+    PythonInterface(cluster, None).submit_transfer("advances the ledger time")
+
+    for (reference, suffix), interface in interfaces.items():
+        old_id, new_time = interface.find_transaction(f"{reference} "), datetime.now(timezone.utc)
+        new_id, is_replay = interface.submit_transfer(reference + suffix, new_time)
+        assert not is_replay
+        for spelling in (f"{reference} ", reference):
+            for created_at in (new_time, None):
+                assert interface.submit_transfer(spelling, created_at) == (new_id, True)
+            assert interface.find_transaction(spelling) == new_id
+        assert interface.submit_transfer(f"{reference} ", old_time) == (old_id, True)
+    assert count_payments(cluster) == 2 * len(interfaces) + 1
+
+
 def test_origin_refuses_only_a_batch_whose_reference_has_another_use(shared_cluster):
     for name in shared_cluster.get_replica_names():
         raw_client, reference = RawClient(shared_cluster, name, "bank01"), str(uuid.uuid4())

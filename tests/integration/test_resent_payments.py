@@ -4,6 +4,7 @@ import csv
 import re
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 from xml.etree import ElementTree
 
 import pytest
@@ -170,6 +171,52 @@ def test_transactions_of_one_message_that_differ_only_in_their_uetr_each_pay_onc
         assert list(executor.map(send_with_new_uetrs, senders)).count(["ACSC"] * 3) == 1
     assert send_with_new_uetrs(senders[0]) == ["ACSC replay"] * 3
     assert senders[0].get_paid_minor() == 300
+
+
+def format_equal_payments(cluster, uetrs, message_id, amount, header=""):
+    bics = load_bics(cluster)
+    text = format_pacs008(bics["bank01"], bics["bank02"], dict.fromkeys(uetrs, amount))
+    return header + text.replace("TxId", "UETR").replace(">M1<", f">{message_id}<")
+
+
+@pytest.mark.parametrize("interface", ["submit", "gateway"])
+def test_two_transactions_of_one_message_never_share_an_original(cluster, tmp_path, interface):
+    sender = Sender(cluster, interface, tmp_path)
+    headers = [("M", ""), ("M", POSSIBLE_DUPLICATE), ("N", POSSIBLE_DUPLICATE)]
+    for amount, ((message_id, header), keeps_uetr) in enumerate(product(headers, (True, False)), 1):
+        paid_minor = sender.get_paid_minor()
+        sent, unsent, changed = (str(uuid.uuid4()) for _ in range(3))
+        assert sender.send_xml(format_equal_payments(cluster, [sent], "M", amount)) == ["ACSC"]
+        uetrs = [unsent, sent if keeps_uetr else changed]
+        text = format_equal_payments(cluster, uetrs, message_id, amount, header)
+        assert sorted(sender.send_xml(text)) == ["ACSC", "ACSC replay"]
+        assert sender.send_xml(text) == ["ACSC replay"] * 2
+        assert sender.get_paid_minor() - paid_minor == 200 * amount
+
+
+def test_original_without_a_uetr_answers_one_of_two_transactions_with_its_id(cluster, tmp_path):
+    sender = Sender(cluster, "submit", tmp_path)
+    assert sender.send_xml(remove_element(format_with_new_uetr(cluster, "T1", "M"), "UETR")) == ["ACSC"]
+    text = format_equal_payments(cluster, [str(uuid.uuid4()) for _ in range(2)], "N", 1, POSSIBLE_DUPLICATE)
+    assert sorted(sender.send_xml(text.replace("<UETR>", "<TxId>T1</TxId><UETR>"))) == ["ACSC", "ACSC replay"]
+    assert sender.get_paid_minor() == 200
+
+
+@pytest.mark.parametrize("interfaces", [("submit", "gateway"), ("gateway", "submit")])
+def test_uetr_that_got_the_status_of_another_keeps_it_in_any_message(cluster, tmp_path, interfaces):
+    first, second = (Sender(cluster, interface, tmp_path) for interface in interfaces)
+    for amount, (message_id, header) in enumerate([("M", ""), ("N", POSSIBLE_DUPLICATE)], 1):
+        original, alias, third = ([str(uuid.uuid4())] for _ in range(3))
+        assert first.send_xml(format_equal_payments(cluster, original, "M", amount)) == ["ACSC"]
+        for sender, text in [
+            (first, format_equal_payments(cluster, alias, message_id, amount, header)),
+            (second, format_equal_payments(cluster, alias, message_id, amount)),
+            (second, format_equal_payments(cluster, alias, "regrouped", amount)),
+            (second, format_equal_payments(cluster, third, message_id, amount)),
+        ]:
+            assert sender.send_xml(text) == ["ACSC replay"]
+        assert second.send_xml(format_equal_payments(cluster, alias, "other", 9)) == ["AM05"]
+    assert first.get_paid_minor() == 300
 
 
 @pytest.mark.sanitizer

@@ -5,7 +5,7 @@ import tomllib
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import replace
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from functools import partial
 from pathlib import Path
 from queue import SimpleQueue
@@ -24,7 +24,7 @@ from .leaf import TransactionId
 from .lookup_queue import AsyncCall, LookupQueue
 from .reader import read_balance, read_status
 from .receipt import Receipt
-from .references import list_spellings, resolve_transfers, select_check
+from .references import list_spellings, resolve_transfers, select_answer, select_check
 from .submitter import ResultCallback, Submission, Submitter
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
 from .v1 import ledger_pb2
@@ -214,6 +214,14 @@ class Client:
         self, reference: str, created_at: datetime | None = None, member: str | None = None
     ) -> Answer:
         """`member` defaults to this client. `created_at` narrows the search and permits EXPIRED."""
+        window = timedelta(seconds=self.configuration.duplicate_window_seconds)
+        answers = self._read_spellings(reference, created_at, member)
+        return select_answer(answers, created_at, datetime.now(timezone.utc) - window)
+
+    def _read_spellings(
+        self, reference: str, created_at: datetime | None, member: str | None
+    ) -> Iterator[Answer]:
+        answer = Answer(Status.UNKNOWN)
         for spelling in list_spellings(reference):
             key = ledger_pb2.GetStatusRequest.Reference(
                 member=member or self.name,
@@ -224,12 +232,10 @@ class Client:
             try:
                 answer = read_status(self._connections, request, self._get_deadline())
             except PermissionDeniedError:  # Also the answer for another member's unused reference.
-                if spelling == list_spellings(reference)[-1]:
+                if spelling == list_spellings(reference)[-1] and not answer.receipt:
                     raise
             else:
-                if answer.receipt or answer.pending_id:
-                    break
-        return answer
+                yield answer
 
     def get_transaction_status(self, transaction_id: TransactionId | str) -> Answer:
         term, _, index = str(transaction_id).partition(".")

@@ -1,7 +1,8 @@
 """Finds the spelling and the created_at under which the ledger knows a reference.
 
 New transfers are stored under normalize_reference. Replicas accept any spelling, so a transfer that is stored
-under exactly the caller's spelling takes precedence. A UUID names one payment at any age.
+under exactly the caller's spelling takes precedence within its duplicate window. A UUID names one payment at
+any age.
 
 A first attempt lets the replica check the reference. Only if that finds a possible use is it looked up.
 """
@@ -39,6 +40,28 @@ def list_spellings(reference: str) -> list[str]:
     """In order of precedence. The last is the normalised one."""
     normalized = normalize_reference(reference) or reference
     return [reference, normalized] if reference != normalized and is_valid_name(reference) else [normalized]
+
+
+def is_expired_spelling(original: Receipt, created_at: datetime | None, window_start: datetime) -> bool:
+    """True if the use at `created_at`, or else the latest, can be a later one in the normalised spelling."""
+    fields = original.transfer
+    reference = normalize_reference(fields.reference)
+    return (
+        reference != fields.reference
+        and not is_uuid(reference)
+        and fields.created_at < min(window_start, created_at or window_start)
+    )
+
+
+def select_answer(answers: Iterable[Answer], created_at: datetime | None, window_start: datetime) -> Answer:
+    """`answers` are those for list_spellings. Takes only as many as it needs."""
+    expired_answer, expired_index = None, 0
+    for answer in answers:
+        if answer.receipt and is_expired_spelling(answer.receipt, created_at, window_start):
+            expired_answer, expired_index = answer, answer.receipt.index
+        elif answer.pending_id or (answer.receipt and answer.receipt.index > expired_index):
+            return answer
+    return expired_answer or answer
 
 
 def _find_originals(
@@ -93,9 +116,9 @@ def _resolve_used_reference(transfer: Transfer, original: Receipt, window: timed
 
 def _list_lookups(transfer: Transfer, is_first_attempt: bool) -> list[str]:
     spellings = list_spellings(transfer.reference)
-    if is_first_attempt or (transfer.created_at and not is_uuid(spellings[-1])):
-        spellings.pop()
-    return spellings
+    if transfer.created_at is None:
+        return [] if is_first_attempt and len(spellings) == 1 else spellings
+    return spellings if is_uuid(spellings[-1]) and not is_first_attempt else spellings[:-1]
 
 
 def resolve_transfers(
@@ -113,10 +136,15 @@ def resolve_transfers(
     window = timedelta(seconds=connections.verifier.configuration.duplicate_window_seconds)
 
     def resolve_transfer(transfer: Transfer, texts: list[str]) -> Resolution:
-        for text in texts:
-            if original := answers[text].receipt:
-                if transfer.created_at is None:
-                    _require_inside_window(original, call_time - window)
+        created_at = transfer.created_at
+        uses = (answers[text] for text in texts)
+        if texts and (original := select_answer(uses, created_at, now - window).receipt):
+            if created_at is None:
+                _require_inside_window(original, call_time - window)
+            # A later attempt has no check by the replica, so it must not depend on this host's clock.
+            if created_at is None or not is_expired_spelling(
+                original, created_at, (now if is_first_attempt else created_at) - window
+            ):
                 return _resolve_used_reference(transfer, original, window)
         reference = normalize_reference(transfer.reference)
         if reference != transfer.reference:

@@ -53,12 +53,13 @@ void run_gateway(GatewayOptions& options) {
   options.server.bearer_token = load_or_create_token(options.token_path);
   GatewayMonitor monitor;
   options.server.count_response = std::bind_front(&GatewayMonitor::count_response, &monitor);
+  std::optional<SentMessages> sent_messages;  // The server's threads use it.
   // The server outlives the client, whose destructor answers the requests in progress.
   HttpServer server(options.server);
   const auto client = connect_member(options.connection, options.file.member);
-  SentMessages sent_messages(std::bind_front(get_state_directory, options.connection),
-                             client->get_context().get_configurations()->get_genesis());
-  const GatewayApi api(*client, monitor, sent_messages, options.file);
+  sent_messages.emplace(std::bind_front(get_state_directory, options.connection),
+                        client->get_context().get_configurations()->get_genesis());
+  const GatewayApi api(*client, monitor, *sent_messages, options.file);
   const std::jthread prober(
       [&](const std::stop_token& stop_token) { monitor.probe_until_stopped(stop_token, *client); });
   fmt::print("Gateway of {} listens on {}, with the token in {}\n", client->get_name(), server.get_url(),

@@ -272,6 +272,7 @@ void GatewayApi::post_payment_file(const Call& call) const {
   options.max_created_at = get_max_created_at();
   std::istringstream input(call.request.body);
   const auto instructions = std::make_shared<Instructions>();
+  const auto claims = std::make_shared<ReferenceClaims>();
   const auto summary =
       read_payment_file(input, *configuration, options, [&](const PaymentInstruction& instruction) {
         if (instructions->size() == max_request_transfer_count) {
@@ -279,15 +280,18 @@ void GatewayApi::post_payment_file(const Call& call) const {
                       max_request_transfer_count);
         }
         instructions->push_back(instruction);
+        claims->claim_own_reference(instruction);
       });
   for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
-  const auto format_response = [configuration, format = summary.format,
+  const auto format_response = [&sent_messages = sent_messages_, configuration, format = summary.format,
                                 instructions](const InstructionAnswers& answers) {
+    for (size_t index = 0; index < answers.size(); ++index)
+      sent_messages.record_answer((*instructions)[index], answers[index]);
     return format_status_report(*configuration, format, *instructions, answers);
   };
-  SentMessages::Run run;
+  SentMessages::Run run(*claims);
   sent_messages_.record_instructions(run, *instructions);
-  InstructionSubmitter submitter(client_);
+  InstructionSubmitter submitter(client_, claims);
   const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
     submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
   };

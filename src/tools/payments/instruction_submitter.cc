@@ -32,7 +32,8 @@ bool is_probably_new(const PaymentInstruction& instruction) {
 
 class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipeline> {
  public:
-  explicit Pipeline(Client& client) : client_(client) {}
+  Pipeline(Client& client, std::shared_ptr<ReferenceClaims> claims)
+      : client_(client), claims_(std::move(claims)) {}
 
   struct Call {
     std::shared_ptr<const PaymentInstruction> instruction;
@@ -92,7 +93,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
       return payloads_->read_payload(answer.receipt->get_index(),
                                      bind_step(call, &Pipeline::compare_identities));
     refuse_call(*call, "AM05",
-                fmt::format("it was sent as {}, which has no entry; repeat that, or use a new MsgId",
+                fmt::format("it was sent as {}, which has no entry; repeat that, or use a new MsgId and UETR",
                             call->instruction->earlier_reference));
   }
 
@@ -133,14 +134,22 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     const TransferRequest& transfer = call->instruction->transfer;
     const TransferFields original = answer.receipt->get_transfer().fields;
     if (!moves_same_money(transfer, original)) return handle_other_payment(call);
-    if (has_same_payload(transfer, original)) return answer_with_original(*call);
+    if (has_same_payload(transfer, original)) return claim_original(call);
     payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_payloads));
   }
 
   void compare_payloads(const SharedCall& call, const SignedTransfer& original) {
     if (has_equivalent_payload(*call->instruction, to_string_view(original.payload)))
-      return answer_with_original(*call);
+      return claim_original(call);
     handle_other_payment(call);
+  }
+
+  // Several transactions of a message can have the TxId under which the original was found.
+  void claim_original(const SharedCall& call) {
+    const std::string_view reference = call->original->get_transfer().fields.reference;
+    if (call->lookup_index && !claims_->claim_reference(*call->instruction, reference))
+      return handle_unused_reference(call);
+    answer_with_original(*call);
   }
 
   // The latest use of the reference is another payment. An earlier use can still be this one.
@@ -223,12 +232,15 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   Client& client_;
+  const std::shared_ptr<ReferenceClaims> claims_;
   SendOrder send_order_;
   const std::shared_ptr<PayloadReadQueue> payloads_ = std::make_shared<PayloadReadQueue>(client_);
-  const std::shared_ptr<OriginalSearch> search_ = std::make_shared<OriginalSearch>(client_, payloads_);
+  const std::shared_ptr<OriginalSearch> search_ =
+      std::make_shared<OriginalSearch>(client_, payloads_, claims_);
 };
 
-InstructionSubmitter::InstructionSubmitter(Client& client) : pipeline_(std::make_shared<Pipeline>(client)) {}
+InstructionSubmitter::InstructionSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims)
+    : pipeline_(std::make_shared<Pipeline>(client, std::move(claims))) {}
 
 void InstructionSubmitter::submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
                                               Callback<InstructionAnswer> callback) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/client.h"
-#include "tools/payments/instruction.h"
+#include "tools/payments/reference_claims.h"
 
 namespace lemark {
 
@@ -10,7 +10,7 @@ namespace lemark {
 class InstructionSubmitter {
  public:
   // `client` must outlive the callbacks. The submitter need not.
-  explicit InstructionSubmitter(Client& client);
+  InstructionSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims);
 
   // `callback` runs as a callback of Client does, and must not call this method.
   void submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,

@@ -95,8 +95,14 @@ std::optional<Result<OriginalSearch::Answer>> OriginalSearch::try_answer(
   Answer answer{account.is_complete ? PaymentMatch::different : PaymentMatch::uncertain};
   for (auto [entry, end] = candidates.by_value_hash.equal_range(identity->value_hash);
        entry != end && answer.match != PaymentMatch::same; ++entry) {
-    const PaymentMatch match = compare_payments(*identity, entry->second.first);
-    if (match != PaymentMatch::different) answer = {match, entry->second.second};
+    const auto& [candidate_identity, receipt] = entry->second;
+    const PaymentMatch match = compare_payments(*identity, candidate_identity);
+    if (match == PaymentMatch::different) continue;
+    const std::string_view reference = receipt.get_transfer().fields.reference;
+    const bool is_available = match == PaymentMatch::same
+                                  ? claims_->claim_reference(instruction, reference)
+                                  : !claims_->is_claimed_by_other(instruction, reference);
+    if (is_available) answer = {match, receipt};
   }
   return answer;
 }

@@ -4,6 +4,7 @@
 
 #include "tools/payments/payload_read_queue.h"
 #include "tools/payments/payment_payload.h"
+#include "tools/payments/reference_claims.h"
 
 namespace lemark {
 
@@ -17,8 +18,9 @@ class OriginalSearch : public std::enable_shared_from_this<OriginalSearch> {
     std::optional<Receipt> original;
   };
 
-  OriginalSearch(Client& client, std::shared_ptr<PayloadReadQueue> payloads)
-      : client_(client), payloads_(std::move(payloads)) {}
+  OriginalSearch(Client& client, std::shared_ptr<PayloadReadQueue> payloads,
+                 std::shared_ptr<ReferenceClaims> claims)
+      : client_(client), payloads_(std::move(payloads)), claims_(std::move(claims)) {}
 
   void find_original(std::shared_ptr<const PaymentInstruction> instruction, Callback<Answer> callback);
 
@@ -49,6 +51,7 @@ class OriginalSearch : public std::enable_shared_from_this<OriginalSearch> {
 
   Client& client_;
   const std::shared_ptr<PayloadReadQueue> payloads_;
+  const std::shared_ptr<ReferenceClaims> claims_;
 
   std::recursive_mutex mutex_;  // A refused read runs its callback inside the call.
   std::deque<Request> requests_;

@@ -21,6 +21,8 @@ constexpr const char* schema = R"(
   CREATE INDEX IF NOT EXISTS chunks_by_message ON chunks(message_key, run_id);
   CREATE TABLE IF NOT EXISTS transactions(message_key INTEGER, transaction_key INTEGER, reference BLOB,
                                           run_id INTEGER, UNIQUE(message_key, transaction_key, reference));
+  CREATE TABLE IF NOT EXISTS aliases(account BLOB, reference BLOB, original_reference BLOB,
+                                     PRIMARY KEY(account, reference)) WITHOUT ROWID;
   COMMIT)";
 
 void check_status(sqlite3* database, int status) {
@@ -86,7 +88,7 @@ int64_t compute_transaction_key(const PaymentInstruction& instruction) {
 
 }  // namespace
 
-SentMessages::Run::Run() { randombytes_buf(&id_, sizeof id_); }
+SentMessages::Run::Run(ReferenceClaims& claims) : claims_(claims) { randombytes_buf(&id_, sizeof id_); }
 
 SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_state_directory,
                            const Configuration& genesis) {
@@ -131,6 +133,17 @@ void SentMessages::record_instructions(Run& run, std::span<PaymentInstruction> i
   }
 }
 
+void SentMessages::record_answer(const PaymentInstruction& instruction, const InstructionAnswer& answer) {
+  if (!answer.is_replay || instruction.identifiers.message_name.empty()) return;
+  const TransferRequest& transfer = instruction.transfer;
+  const std::string_view original_reference = answer.receipt.value().get_transfer().fields.reference;
+  if (original_reference == transfer.reference) return;
+  const std::lock_guard lock(mutex_);
+  Statement(database_.get(), "INSERT OR REPLACE INTO aliases VALUES(?, ?, ?)")
+      .execute_with(to_byte_view(transfer.debtor_account), to_byte_view(transfer.reference),
+                    to_byte_view(original_reference));
+}
+
 void SentMessages::index_chunks(const Run& run, int64_t message_key) {
   // Unlike `!=`, two ranges do not scan the chunks of `run`.
   Statement chunks(
@@ -158,27 +171,35 @@ void SentMessages::record_message(Run& run, std::span<PaymentInstruction> instru
       database_.get(),
       "SELECT reference FROM transactions WHERE message_key = ? AND transaction_key = ? AND "
       "reference >= ? AND run_id != ? ORDER BY reference");
-  const auto match_reference = [&](std::string_view reference) {
-    return run.matched_reference_hashes_.insert(std::hash<std::string_view>()(reference)).second;
+  Statement aliases(database_.get(),
+                    "SELECT original_reference FROM aliases WHERE account = ? AND reference = ?");
+  const auto resolve_alias = [&](ByteView reference) {
+    const ByteView account = to_byte_view(instructions.front().transfer.debtor_account);
+    return std::string(
+        to_string_view(aliases.execute_with(account, reference) ? aliases.get_bytes(0) : reference));
   };
   Bytes records;
   for (PaymentInstruction& instruction : instructions) {
     const int64_t key = compute_transaction_key(instruction);
     const std::string& reference = instruction.transfer.reference;
+    const auto claim_original = [&](ByteView recorded_reference) {
+      std::string original = resolve_alias(recorded_reference);
+      if (original == reference || !run.claims_.claim_reference(instruction, original)) return false;
+      instruction.earlier_reference = std::move(original);
+      return true;
+    };
+    if (claim_original(to_byte_view(reference))) {
+      ByteWriter(records).write_fields(key, instruction.earlier_reference);
+      continue;
+    }
     if (is_known && records_from.execute_with(message_key, key, to_byte_view(reference), run.id_) &&
         to_string_view(records_from.get_bytes(0)) == reference) {
-      match_reference(reference);
       continue;
     }
     // An integer precedes every blob.
     bool has_row = is_known && records_from.execute_with(message_key, key, int64_t{0}, run.id_);
-    while (has_row && !match_reference(to_string_view(records_from.get_bytes(0))))
-      has_row = records_from.read_next_row();
-    if (has_row) {
-      instruction.earlier_reference = to_string_view(records_from.get_bytes(0));
-    } else {
-      ByteWriter(records).write_fields(key, reference);
-    }
+    while (has_row && !claim_original(records_from.get_bytes(0))) has_row = records_from.read_next_row();
+    if (!has_row) ByteWriter(records).write_fields(key, reference);
   }
   if (records.empty()) return;
   Statement(database_.get(), "INSERT INTO chunks VALUES(?, ?, ?)")

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include <filesystem>
 #include <mutex>
 #include <span>
 
-#include "tools/payments/instruction.h"
+#include "tools/payments/reference_claims.h"
 
 struct sqlite3;
 
@@ -21,13 +19,12 @@ class SentMessages {
   // The state of one submission of one file.
   class Run {
    public:
-    Run();
+    explicit Run(ReferenceClaims& claims);
 
    private:
     friend class SentMessages;
     int64_t id_ = 0;
-    // Two transactions of a message can have equal identifiers. Each record matches only one of them.
-    absl::flat_hash_set<size_t> matched_reference_hashes_;
+    ReferenceClaims& claims_;
   };
 
   // If `get_state_directory` throws, or its result is not writable, prints a warning and keeps the records
@@ -38,6 +35,9 @@ class SentMessages {
   // Records `instructions`, and sets the earlier_reference of those that another run has recorded under
   // another reference. Call it before sending them.
   void record_instructions(Run& run, std::span<PaymentInstruction> instructions);
+  // If `answer` is the replay of an original under another reference, the instruction's own reference names
+  // that original from now on, in any message. Call it before reporting the answer.
+  void record_answer(const PaymentInstruction& instruction, const InstructionAnswer& answer);
 
  private:
   void open_database(const std::string& path);

@@ -132,16 +132,18 @@ bool has_same_reference(const Receipt& receipt, const PaymentInstruction& instru
 
 // Returns the number of transfers that the journal answered.
 size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Client& client,
-                         SentMessages& sent_messages, ResultWriter& results) {
-  OrderedSubmitter submitter(client,
+                         SentMessages& sent_messages, const std::shared_ptr<ReferenceClaims>& claims,
+                         ResultWriter& results) {
+  OrderedSubmitter submitter(client, claims,
                              [&](const PaymentInstruction& instruction, const InstructionAnswer& answer) {
                                if (answer.receipt && journal.peek_receipt() == nullptr)
                                  journal.append_receipt(*answer.receipt);
+                               sent_messages.record_answer(instruction, answer);
                                results.write_result(instruction, answer);
                              });
   size_t resumed_count = 0;
   spool.rewind_spool();
-  SentMessages::Run run;
+  SentMessages::Run run(*claims);
   std::vector<PaymentInstruction> chunk;
   for (size_t index = 0; index < spool.get_instruction_count(); ++index) {
     if (index % instructions_per_chunk == 0) {
@@ -193,9 +195,12 @@ SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDi
                                       Client& client, SentMessages& sent_messages) {
   const auto configuration = fetch_configuration(client);
   InstructionSpool spool(directory.get_path());
-  const PaymentFormat format = check_payment_file(
-      options, *configuration,
-      [&spool](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
+  const auto claims = std::make_shared<ReferenceClaims>();
+  const PaymentFormat format =
+      check_payment_file(options, *configuration, [&](const PaymentInstruction& instruction) {
+        spool.append_instruction(instruction);
+        claims->claim_own_reference(instruction);
+      });
 
   SubmissionSummary summary{.transfer_count = spool.get_instruction_count()};
   summary.report_path = directory.get_report_path(format);
@@ -212,7 +217,7 @@ SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDi
   directory.keep_receipts();
   ResultWriter results(format, *configuration, summary);
   try {
-    summary.resumed_count = send_instructions(spool, journal, client, sent_messages, results);
+    summary.resumed_count = send_instructions(spool, journal, client, sent_messages, claims, results);
   } catch (const Error& error) {
     journal.sync_journal();
     throw_error(error.get_code(), "{}\nRun the same command again to resume; no transfer is paid twice.",

@@ -21,8 +21,9 @@ struct OrderedSubmitter::Chunk {
   std::atomic<size_t> unanswered_count = 0;
 };
 
-OrderedSubmitter::OrderedSubmitter(Client& client, AnswerHandler handler)
-    : submitter_(client),
+OrderedSubmitter::OrderedSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims,
+                                   AnswerHandler handler)
+    : submitter_(client, std::move(claims)),
       handler_(std::move(handler)),
       delivery_thread_(std::bind_front(&OrderedSubmitter::deliver_chunks, this)) {}
 

@@ -16,7 +16,7 @@ class OrderedSubmitter {
   using AnswerHandler = std::function<void(const PaymentInstruction&, const InstructionAnswer&)>;
 
   // `client` must outlive the submitter.
-  OrderedSubmitter(Client& client, AnswerHandler handler);
+  OrderedSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims, AnswerHandler handler);
 
   // The instruction waits until it fills a chunk, or until wait_for_answers.
   void submit_instruction(PaymentInstruction instruction);

@@ -81,7 +81,7 @@ TEST(DisasterTest, RevokesALaterTermBelowTheResumeCheckpoint) {
 }
 
 TEST(DisasterTest, RecoversAtEveryStageOfAConfigurationChange) {
-  for (Duration delay = 0ms; delay < 24ms; delay += 2ms) {
+  for (Duration delay = 0ms; delay < 24ms; delay += 1ms) {
     SCOPED_TRACE(delay.count());
     const auto cluster = start_committed_cluster();
     const ReplicaId leader = cluster->find_leader();
