@@ -94,13 +94,13 @@ TEST_P(ProtocolMutantTest, IsDetected) {
   EXPECT_TRUE(first_difference == rejected || mutant.diverges_earlier) << *first_difference << "\n"
                                                                        << *rejected;
 
+  const auto is_halt_at_event = HasSubstr("halted at an illegal step: " + format_event(event));
   if (mutant.detector != "in_process") {
     // The replica passes that event, although a consequence of the bug may halt it later.
-    EXPECT_THAT(mutated.get_failures(),
-                testing::Not(Contains(HasSubstr("halted at an illegal step: " + format_event(event)))));
+    EXPECT_THAT(mutated.get_failures(), testing::Not(Contains(is_halt_at_event)));
     return;
   }
-  EXPECT_THAT(mutated.get_failures(), ElementsAre(StartsWith("P6"), HasSubstr("halted at an illegal step")));
+  EXPECT_THAT(mutated.get_failures(), ElementsAre(StartsWith("P6"), is_halt_at_event));
   EXPECT_EQ(rejected + 1, events.end());
   EXPECT_FALSE(cluster.get_host(violation.replica).is_running());
   // With the bug removed, the final ledger agrees with every receipt and answer of the run.
