@@ -10,6 +10,8 @@ namespace {
 constexpr Duration resubmission_tick = std::chrono::milliseconds(5);
 // A member that resubmits abandons an attempt after this many intervals.
 constexpr double intervals_per_attempt = 4;
+// One thread serves a connection, and needs about half a core for this many transfers per second.
+constexpr double max_connection_rate = 40'000;
 
 // The threads that `rate` transfers per second need, if each stays under half a core.
 size_t estimate_thread_count(const BenchOptions& options, double rate, size_t connection_count,
@@ -20,7 +22,8 @@ size_t estimate_thread_count(const BenchOptions& options, double rate, size_t co
   const double read_rate = rate * options.read_fraction / (1 - options.read_fraction);
   const double batch_rate =
       std::max(rate / static_cast<double>(options.transfers_per_signature), std::min(rate, paced_rate));
-  const size_t count = min_count + static_cast<size_t>(rate / 60'000 + read_rate / 8000 + batch_rate / 3000);
+  const size_t count =
+      min_count + static_cast<size_t>(rate / max_connection_rate + read_rate / 8000 + batch_rate / 3000);
   const unsigned max_count = std::thread::hardware_concurrency() / (options.has_independent_members ? 1 : 2);
   return std::min<size_t>(count, std::max(1U, max_count));
 }
@@ -120,6 +123,13 @@ void MemberPool::create_clients(const BenchOptions& options, const std::vector<I
   for (size_t index = 0; index < connection_count_; ++index) {
     members_[index % members_.size()].writers.push_back(
         create_client(index % members_.size(), attempt_timeout, options.transfers_per_signature));
+  }
+  for (size_t index = 0;
+       index < members_.size() && options.has_independent_members && options.connection_count == 0; ++index) {
+    Member& member = members_[index];
+    for (; static_cast<double>(member.writers.size()) * max_connection_rate < member.rate.base_rate;
+         ++connection_count_)
+      member.writers.push_back(create_client(index, attempt_timeout, options.transfers_per_signature));
   }
   // The order is reversed, so that the busiest reader and the busiest writer get different threads.
   for (size_t index = members_.size(); index-- > 0;) {
