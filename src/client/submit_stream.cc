@@ -8,7 +8,7 @@ namespace {
 // A smaller batch compresses poorly, and costs little to send.
 constexpr size_t min_compressed_batch_bytes = size_t{16} << 10;
 // Without entropy coding, which costs time on both sides.
-constexpr int compression_level = -1;
+constexpr int compression_level = -3;
 constexpr double max_compressed_fraction = 0.75;
 
 void set_batch(v1::SubmitRequest& request, ByteView batch, bool may_compress) {
