@@ -105,7 +105,8 @@ std::shared_ptr<const std::vector<TransferResult>> Proposer::append_draft(
     FrameDraft draft, std::span<const MemberTime> member_times) {
   draft.ledger_time = leadership_.select_frame_time(member_times);
   if (draft.ends_with_checkpoint)
-    next_checkpoint_time_ = runtime_.get_time() + runtime_.options.checkpoint_interval;
+    next_checkpoint_time_ =
+        runtime_.get_time() + runtime_.scale_interval(runtime_.options.checkpoint_interval);
   return frame_log_.append_frame(std::move(draft));
 }
 

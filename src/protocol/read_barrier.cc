@@ -133,7 +133,8 @@ void ReadBarrier::start_barrier() {
     silence_start_times_ = {};
   start_repayment_time_ =
       std::max(start_repayment_time_, now) +
-      (count_proposed_entries() >= busy_entry_count ? busy_start_interval : min_start_interval);
+      runtime_.scale_interval(count_proposed_entries() >= busy_entry_count ? busy_start_interval
+                                                                           : min_start_interval);
   suspend_newest_barrier();
   Barrier& barrier = barriers_.emplace_back(Barrier{++last_nonce_, now});
   for (Read& read : std::exchange(waiting_reads_, {})) {

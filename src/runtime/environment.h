@@ -65,6 +65,8 @@ class Environment {
   virtual FileSystem& get_file_system() = 0;
   // How long the oldest read of that file system has been in progress, or zero.
   virtual Duration get_read_stall_duration() = 0;
+  // The mean time for which a recent pool job and its completion have waited for their threads.
+  virtual Duration get_scheduling_delay() { return {}; }
   virtual TraceSink& get_trace_sink() = 0;
 
   // Counts an occurrence of `name`, for metrics and for the simulator's coverage.

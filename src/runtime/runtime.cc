@@ -4,6 +4,9 @@ namespace lemark {
 namespace {
 
 constexpr int ticks_per_heartbeat = 4;
+// A transfer passes about ten threads, so this adds less latency than the saturation itself.
+constexpr int scheduling_delays_per_interval = 4;
+constexpr Duration max_scaled_interval = std::chrono::milliseconds(12);
 
 }  // namespace
 
@@ -63,6 +66,11 @@ void Runtime::schedule_callback(Duration delay, Completion callback) {
 Duration Runtime::draw_stagger_delay(Duration interval) const {
   constexpr Duration max_delay = std::chrono::seconds(2);
   return draw_duration(std::min(interval / 2, max_delay));
+}
+
+Duration Runtime::scale_interval(Duration interval) const {
+  return std::max(interval, std::min(environment.get_scheduling_delay() * scheduling_delays_per_interval,
+                                     max_scaled_interval));
 }
 
 Duration Runtime::draw_duration(Duration limit) const {

@@ -50,6 +50,9 @@ class Runtime final : public TraceSink {
   std::string_view get_origin() const { return options.genesis.origin; }
   // The time of every timeout. See RunningClock.
   Duration get_time() const { return clock_.get_time(environment.get_monotonic_time()); }
+  // Returns `interval`, or a longer one while the processors are saturated. It is for work whose cost per
+  // occurrence is fixed, so that fewer occurrences leave more time for transfers.
+  Duration scale_interval(Duration interval) const;
   // Returns a uniform random duration in [0, limit].
   Duration draw_duration(Duration limit) const;
   // Returns a delay for background work that recurs every `interval` at the same entries on all replicas.

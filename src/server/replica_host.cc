@@ -80,17 +80,24 @@ std::shared_ptr<const Configuration> ReplicaHost::get_configuration() const {
 
 void ReplicaHost::submit_job(JobQueue queue, Job job) {
   const auto queue_index = static_cast<size_t>(queue);
-  queues_.at(queue_index).submit_task([this, queue, queue_index, job = std::move(job)] {
-    const Duration start_time = get_monotonic_time();
-    run_or_exit([&] {
-      Completion completion = job();
-      if (!completion) return;
-      // On a busy leader, the syncs that its co-signature needs would each wait behind several frames.
-      if (get_thread_class(queue) == ThreadClass::relay) return loop_.post_urgent_task(std::move(completion));
-      loop_.post_task(std::move(completion));
-    });
-    metrics_.record_job(queue_names[queue_index], get_monotonic_time() - start_time);
-  });
+  queues_.at(queue_index)
+      .submit_task([this, queue, queue_index, job = std::move(job), submit_time = get_monotonic_time()] {
+        const Duration start_time = get_monotonic_time();
+        run_or_exit([&] {
+          Completion completion = job();
+          if (!completion) return;
+          // On a busy leader, the syncs that its co-signature needs would each wait behind several frames.
+          if (get_thread_class(queue) == ThreadClass::relay)
+            return loop_.post_urgent_task(std::move(completion));
+          if (queue != JobQueue::pool) return loop_.post_task(std::move(completion));
+          const Duration ideal_end_time = submit_time + (get_monotonic_time() - start_time);
+          loop_.post_task([this, ideal_end_time, completion = std::move(completion)] {
+            scheduling_delay_.add_sample(get_monotonic_time() - ideal_end_time);
+            completion();
+          });
+        });
+        metrics_.record_job(queue_names[queue_index], get_monotonic_time() - start_time);
+      });
 }
 
 void ReplicaHost::run_parallel_loop(size_t count, size_t helper_count, const LoopBody& body) {

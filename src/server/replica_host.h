@@ -7,6 +7,7 @@
 #include "server/callers.h"
 #include "server/message_coalescer.h"
 #include "server/metrics.h"
+#include "server/scheduling_delay.h"
 #include "server/task_loop.h"
 
 namespace lemark {
@@ -49,6 +50,7 @@ class ReplicaHost : private Environment {
   uint64_t draw_random_number() override;
   FileSystem& get_file_system() override { return file_system_; }
   Duration get_read_stall_duration() override { return file_system_.get_read_stall_duration(); }
+  Duration get_scheduling_delay() override { return scheduling_delay_.get_average(); }
   TraceSink& get_trace_sink() override { return trace_sink_; }
   void increment_counter(std::string_view name) override { metrics_.count_event(name); }
   void record_stage(std::string_view name, Duration duration) override {
@@ -65,6 +67,7 @@ class ReplicaHost : private Environment {
   std::shared_ptr<const Configuration> configuration_;
   MonitoredFileSystem file_system_{get_posix_file_system()};
   TaskLoop loop_;
+  SchedulingDelay scheduling_delay_;
   std::deque<WorkerPool> queues_;
   PeerTransport transport_;
   MessageCoalescer coalescer_{loop_, transport_};

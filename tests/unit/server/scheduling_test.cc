@@ -3,6 +3,7 @@
 #include <latch>
 
 #include "server/callers.h"
+#include "server/scheduling_delay.h"
 #include "server/task_loop.h"
 #include "server/worker_pool.h"
 
@@ -10,6 +11,27 @@ namespace lemark {
 namespace {
 
 using namespace std::chrono_literals;
+
+TEST(SchedulingDelayTest, FollowsASustainedDelayAndIgnoresOnePause) {
+  SchedulingDelay delay;
+  delay.add_sample(10s);
+  EXPECT_LT(delay.get_average(), 100us);
+  for (const Duration sample : {2000us, 50us}) {
+    for (int count = 0; count < 2000; ++count) delay.add_sample(sample);
+    EXPECT_EQ(delay.get_average(), sample);
+  }
+}
+
+TEST(WorkerPoolTest, EveryThreadWakesForABurstOfTasks) {
+  constexpr size_t thread_count = 4;
+  WorkerPool pool("test", thread_count);
+  for (int round = 0; round < 200; ++round) {
+    const auto have_started = std::make_shared<std::latch>(thread_count);
+    for (size_t index = 0; index < thread_count; ++index)
+      pool.submit_task([have_started] { have_started->arrive_and_wait(); });
+    have_started->wait();
+  }
+}
 
 TEST(WorkerPoolTest, BackloggedSharesGetEqualCost) {
   std::latch is_queued(1);
