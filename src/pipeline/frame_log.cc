@@ -186,6 +186,7 @@ void FrameLog::store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedE
                            const FramePreparation& preparation) {
   for (FrameObserver* observer : observers_) observer->handle_frame(*frame, preparation.batches);
   if (!is_replaying_) log_writer_.write_frame(frame);
+  if (!is_replaying_) runtime_.count_appended_entries(frame->header.entry_count);
   appended_bytes_ += frame->encoded.size();
   for (const BlockReference& block : preparation.block_references) appended_bytes_ -= block.size;
   frames_.push_back({std::move(frame),

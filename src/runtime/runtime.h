@@ -53,6 +53,7 @@ class Runtime final : public TraceSink {
   // Returns `interval`, or a longer one while the processors are saturated. It is for work whose cost per
   // occurrence is fixed, so that fewer occurrences leave more time for transfers.
   Duration scale_interval(Duration interval) const;
+  void count_appended_entries(uint64_t entry_count) { tick_entry_count_ += entry_count; }
   // Returns a uniform random duration in [0, limit].
   Duration draw_duration(Duration limit) const;
   // Returns a delay for background work that recurs every `interval` at the same entries on all replicas.
@@ -80,6 +81,8 @@ class Runtime final : public TraceSink {
   std::vector<Component*> components_;
   std::vector<std::shared_ptr<const void>> released_objects_;
   bool has_changed_ = false;
+  uint64_t tick_entry_count_ = 0;
+  double entries_per_second_ = 0;
 };
 
 // Makes the components run at a given time, with at most one callback scheduled.
