@@ -14,8 +14,8 @@ constexpr size_t prefix_bytes = sizeof(uint64_t) + sizeof(uint32_t);  // The che
 Bytes encode_copies(ByteView record) {
   const Bytes copy = encode_fields(compute_checksum(record), record);
   Bytes copies(RecordRing::get_stored_bytes(record.size()));
-  std::ranges::copy(copy, copies.data());
-  std::ranges::copy(copy, copies.data() + copies.size() / 2);
+  std::copy(copy.begin(), copy.end(), copies.data());
+  std::copy(copy.begin(), copy.end(), copies.data() + copies.size() / 2);
   return copies;
 }
 
@@ -45,6 +45,8 @@ RecordRing::RecordRing(std::shared_ptr<File> file, size_t file_bytes, ByteView f
   content.resize(file_bytes_);
   file_->write_at(0, content);
   file_->sync_data();
+  // Linux may have cached that write as one folio, all of which every later sync would examine.
+  file_->evict_cached_pages();
 }
 
 void RecordRing::append_record(ByteView record) {
