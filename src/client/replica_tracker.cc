@@ -13,6 +13,7 @@ constexpr Duration max_poll_interval = 500ms;
 constexpr uint64_t initial_poll_round_count = 5;
 constexpr Duration idle_timeout = 2s;
 constexpr Duration min_answer_timeout = 70ms;
+constexpr Duration overload_answer_timeout = 1500ms;
 constexpr int answer_timeout_factor = 3;
 // Bounds the timeout that a replica gains by answering slowly.
 constexpr Duration max_latency_sample = 500ms;
@@ -177,7 +178,9 @@ Duration ReplicaTracker::compute_answer_timeout(TimePoint now) const {
     if (now - state.receipt_time < latency_lifetime)
       latency = std::min(latency.value_or(Duration::max()), state.smoothed_latency);
   });
-  return std::max(min_answer_timeout, answer_timeout_factor * latency.value_or(Duration()));
+  const bool is_overloaded = now - overload_time_.load() < overload_answer_timeout;
+  return std::max(is_overloaded ? overload_answer_timeout : min_answer_timeout,
+                  answer_timeout_factor * latency.value_or(Duration()));
 }
 
 bool ReplicaTracker::reserve_move(TimePoint now) {

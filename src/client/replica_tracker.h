@@ -58,6 +58,8 @@ class ReplicaTracker {
   TimePoint get_receipt_time(ReplicaId replica) const;
   // How long an origin may be silent: a multiple of the latency at the fastest origin in use.
   Duration get_answer_timeout(TimePoint now) const;
+  // A client has dropped transfers that the busy ledger could not take. Slow answers are then normal.
+  void record_overload(TimePoint now) { overload_time_.store(now, std::memory_order_relaxed); }
   // Whether a client may leave a healthy origin now. Moves are spaced, since each costs a TLS handshake.
   bool reserve_move(TimePoint now);
   // A connection is lost. The handshakes that restore service go first.
@@ -97,6 +99,7 @@ class ReplicaTracker {
   std::atomic<uint64_t> next_spread_index_;
   std::atomic<FormatVersion> format_version_ = max_format_version;
   std::atomic<bool> has_poller_ = false;
+  std::atomic<TimePoint> overload_time_{};
   std::atomic<TimePoint> activity_time_;
   std::atomic<TimePoint> poll_request_time_;
   mutable std::mutex mutex_;  // Guards the rest.

@@ -171,6 +171,7 @@ void Submitter::drop_late_batches(TimePoint now) {
   if (margin == Duration::zero()) return;
   while (auto batch = queue_.take_overdue_batch(now + margin)) {
     window_.record_drop(now);
+    connections_.get_context().get_tracker().record_overload(now);
     fail_queued_batch(*batch, error);
   }
 }

@@ -29,7 +29,8 @@ void BacklogLimit::advance_period(Clock::time_point now) {
   slow_period_count_ = is_served && !period_.has_fast_receipt ? slow_period_count_ + 1 : 0;
   max_open_count_.reset();
   if (slow_period_count_ >= min_slow_period_count || (is_served && period_.has_refusal))
-    max_open_count_ = std::max(min_open_count, period_.receipt_count);
+    max_open_count_ = std::max(
+        min_open_count, period_.receipt_count + std::min(period_.failure_count, period_.receipt_count / 2));
   period_ = {.end_time = now + max_delay};
 }
 

@@ -19,12 +19,15 @@ class BacklogLimit {
   bool try_admit_batch(size_t open_count, Clock::time_point now);
   // `latency` is absent for a replay, which waits for no commit.
   void record_receipt(std::optional<Clock::duration> latency, Clock::time_point now);
+  // An admitted batch has got no receipt. It counts in part, or expiring batches would close the limit.
+  void record_failure() { ++period_.failure_count; }
 
  private:
   // A time of max_delay.
   struct Period {
     Clock::time_point end_time;
     size_t receipt_count = 0;
+    size_t failure_count = 0;
     bool has_fast_receipt = false;
     bool has_refusal = false;
   };

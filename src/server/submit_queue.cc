@@ -61,7 +61,7 @@ void SubmitQueue::finish_job(const SubmitJob& job, const SubmitUpdate& final_upd
   context_.submit_credits.release_credit(usage.submit_account, job.admitted_bytes);
   MemberQueue& queue = queues_[&usage];
   --queue.open_job_count;
-  if (final_update.receipts.empty()) return;
+  if (final_update.receipts.empty()) return queue.backlog_limit.record_failure();
   const http2::TimePoint now = http2::Clock::now();
   queue.backlog_limit.record_receipt(
       final_update.receipts.front().is_replay ? std::nullopt : std::optional(now - job.arrival_time), now);

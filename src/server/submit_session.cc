@@ -15,6 +15,8 @@ constexpr size_t receipt_response_bytes = 2048;
 // A replay does not wait for a commit, so only this charge to the member's work rate keeps large ones from
 // occupying the replica thread. It permits about 100,000 replayed transfers per second.
 constexpr size_t replayed_transfer_work_bytes = 8192;
+// This charge to the member's input rate permits about 60,000 refusals per second.
+constexpr size_t refusal_input_bytes = size_t{16} << 10;
 constexpr uint32_t overload_retry_delay_ms = 100;
 constexpr auto min_expiry_interval = std::chrono::milliseconds(10);
 // A batch that leaves a backlog just before its timeout would be executed, but answered too late.
@@ -144,15 +146,17 @@ void SubmitSession::accept_request(ParsedSubmitRequest& parsed, const Result<Sha
   job->caller = std::get<SharedCaller>(caller);
   if (const bool is_draining = context_.is_draining; is_draining || job->is_probe)
     return answer_probe(job, is_draining);
+  const Duration timeout = std::chrono::milliseconds(job->request.timeout_ms());
+  const bool has_timeout = timeout > Duration::zero();
+  if (has_timeout) job->deadline = get_arrival_time(now) + timeout - std::min(timeout / 4, max_answer_margin);
   if (!queue_.try_add_job(job)) {
     static const Error overload_error(ErrorCode::overloaded, "too many of the member's batches are waiting");
+    // In a throttled stream, every later request would age until just before its timeout.
+    if (has_timeout) return add_response(*job, {.error = overload_error, .is_final = true});
     return refuse_job(*job, overload_error);
   }
   waiting_bytes_ += job->waiting_bytes;
-  if (job->request.timeout_ms() == 0) return;
-  const Duration timeout = std::chrono::milliseconds(job->request.timeout_ms());
-  job->deadline = get_arrival_time(now) + timeout - std::min(timeout / 4, max_answer_margin);
-  schedule_expiry(job->deadline);
+  if (has_timeout) schedule_expiry(job->deadline);
 }
 
 // A draining replica redirects a batch in the same way.
@@ -257,7 +261,10 @@ void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
   if (receipt_count > 1 && std::ranges::all_of(update.receipts, &ReceiptRun::is_replay)) {
     usage_.work_limiter.reserve_events(receipt_count * replayed_transfer_work_bytes, http2::Clock::now());
   }
-  if (update.error) metrics.count_request_error(update.error->get_code());
+  if (update.error) {
+    metrics.count_request_error(update.error->get_code());
+    usage_.quota.input_limiter.reserve_events(refusal_input_bytes, http2::Clock::now());
+  }
   if (is_open()) {
     if (!response_ && groups_responses_)
       get_loop().defer_task([self = share_as<SubmitSession>()] { self->send_responses(); });

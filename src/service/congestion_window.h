@@ -23,8 +23,6 @@ class CongestionWindow {
   // Call it every few milliseconds.
   void update_limit(const Sample& sample);
   void record_latency(Duration latency);
-  // For a new leader.
-  void reset_latency() { base_latency_ = period_latency_ = std::nullopt; }
   size_t get_limit_bytes() const { return limit_bytes_; }
   // True if `demand_bytes` may all be in flight, because they exceed the limit only a little and briefly.
   bool is_burst(size_t demand_bytes) const {

@@ -310,7 +310,6 @@ void Intake::remove_finished_batches() {
 // A peer sends its batch to the new leader itself, unless the client has gone.
 void Intake::handle_new_leader() {
   wait_time_ = {};
-  open_batches_.get_congestion_window().reset_latency();
   for (const auto& open : window_) {
     if (open->submissions.empty()) open_batches_.refuse_batch(*open, {});
   }

@@ -81,7 +81,7 @@ class OpenBatches : public Component, public FrameObserver {
 
   size_t get_waiting_bytes(std::string_view member) const;
   const OpenBytes& get_totals() const { return totals_; }
-  CongestionWindow& get_congestion_window() { return congestion_window_; }
+  const CongestionWindow& get_congestion_window() const { return congestion_window_; }
   // Whether the log has lately had batches that this replica does not answer.
   bool has_other_origins() const { return runtime_.get_time() < other_origin_deadline_; }
   size_t get_batch_count(ReplicaId sender) const { return batch_counts_.at(sender); }

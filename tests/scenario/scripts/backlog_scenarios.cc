@@ -51,11 +51,12 @@ class Workload {
                    script_.get_counter("client.resubmission") > 0);
     set_rate(base_rate);
     SimulationContext& context = script_.get_cluster().get_context();
-    const Duration start_time = context.get_time();
-    script_.wait_until([this] { return count_backlog() <= max_steady_backlog; });
-    const Duration duration = context.get_time() - start_time;
-    require_condition(duration <= grace_period + backlog * Duration(1s) / (min_rate - base_rate),
-                      "a backlog of {} transfers took {} ms to drain", backlog, duration / 1ms);
+    const Duration max_duration = grace_period + backlog * Duration(1s) / (min_rate - base_rate);
+    const Duration deadline = context.get_time() + max_duration;
+    script_.wait_until(
+        [&] { return count_backlog() <= max_steady_backlog || context.get_time() > deadline; });
+    require_condition(context.get_time() <= deadline, "a backlog of {} transfers took over {} ms to drain",
+                      backlog, max_duration / 1ms);
   }
 
   // The last member uses half of its share of its origin.
