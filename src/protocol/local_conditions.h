@@ -19,6 +19,8 @@ class LocalConditions {
   virtual Duration get_log_stall_duration() const = 0;
   // True if received frames have waited to be appended for a while, without a break.
   virtual bool is_backlogged() const = 0;
+  // True while this replica's clients keep offering more than the ledger commits for them.
+  virtual bool has_write_backlog() const = 0;
   // True if a read of the local disk that has not returned delays the queries of history, or the next frame.
   virtual bool has_hung_query() const = 0;
   virtual bool has_hung_frame() const = 0;

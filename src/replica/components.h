@@ -67,6 +67,7 @@ struct ReplicaComponents final : LocalConditions {
   bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
   Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
   bool is_backlogged() const override { return frame_receiver.is_backlogged(); }
+  bool has_write_backlog() const override { return open_batches.get_congestion_window().is_saturated(); }
   bool has_hung_query() const override { return history_queries.is_blocked_by_hung_read(); }
   bool has_hung_frame() const override {
     return history_queries.is_delayed_by_hung_read(proposer.get_preparation_duration());

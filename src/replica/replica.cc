@@ -78,6 +78,8 @@ void Replica::handle_disconnect(ReplicaId peer) {
   components_->runtime.make_progress();
 }
 
+bool Replica::has_write_backlog() const { return components_->has_write_backlog(); }
+
 FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }
 
 void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback) {

@@ -31,6 +31,7 @@ class Replica {
 
   // Whether a submission with `may_forward` would be served now, and not redirected.
   bool accepts_batches(bool may_forward) const;
+  bool has_write_backlog() const;
   FormatVersion get_format_version() const;
   // Moves from `submissions`. One call with many costs less than many calls.
   void submit_batches(std::span<Submission> submissions);

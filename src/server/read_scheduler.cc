@@ -1,12 +1,6 @@
 #include "server/read_scheduler.h"
 
 namespace lemark {
-namespace {
-
-// A backlog can vanish for a moment with each commit.
-constexpr Duration pacing_extension = std::chrono::milliseconds(50);
-
-}  // namespace
 
 void ReadScheduler::add_reads(std::span<Read> reads) {
   if (reads.empty()) return;
@@ -23,8 +17,7 @@ void ReadScheduler::run_slice() {
   static const Error timeout_error(ErrorCode::overloaded,
                                    "the read timed out behind the caller's other reads");
   const TimePoint now = dependencies_.get_time();
-  if (dependencies_.has_write_backlog()) pacing_end_time_ = now + pacing_extension;
-  const bool is_paced = now < pacing_end_time_;
+  const bool is_paced = dependencies_.has_write_backlog();
   size_t started_count = 0;
   for (size_t count = 0; count < slice_read_count && !queue_.empty(); ++count) {
     const Read read = queue_.pop_value();

@@ -43,7 +43,6 @@ class ReadScheduler {
   const Duration timeout_;
   FairQueue<const void*, Read> queue_;
   bool is_slice_scheduled_ = false;
-  TimePoint pacing_end_time_;
 };
 
 }  // namespace lemark

@@ -22,10 +22,11 @@ struct ServiceContext {
   // The replica's, as of its latest request.
   std::atomic<FormatVersion> format_version = initial_format_version;
   // Only for the replica thread.
-  ReadScheduler read_scheduler{{.get_time = &std::chrono::steady_clock::now,
-                                .schedule_task = std::bind_front(&ReplicaHost::schedule_callback, &host),
-                                .has_write_backlog = [this] { return submit_credits.has_backlog(); }},
-                               config.replica.read_timeout};
+  ReadScheduler read_scheduler{
+      {.get_time = &std::chrono::steady_clock::now,
+       .schedule_task = std::bind_front(&ReplicaHost::schedule_callback, &host),
+       .has_write_backlog = [this] { return host.get_replica().has_write_backlog(); }},
+      config.replica.read_timeout};
   // Gets each status before a client does, so that the monitoring pages never show an older one.
   std::function<void(const ReplicaStatus&)> record_status;
 

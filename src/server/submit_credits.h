@@ -27,8 +27,6 @@ class SubmitCredits {
 
   explicit SubmitCredits(size_t max_member_bytes) : max_member_bytes_(max_member_bytes) {}
 
-  bool has_backlog() const { return total_bytes_ >= shared_bytes / 16; }
-
   bool try_acquire_credit(Account& account, size_t byte_count, size_t member_count) {
     const size_t share_bytes = total_bytes_ < shared_bytes ? shared_bytes : shared_bytes / member_count;
     if (account.admitted_bytes >= std::min(max_member_bytes_, share_bytes)) return false;

@@ -42,9 +42,9 @@ void CongestionWindow::update_limit(const Sample& sample) {
 
   if (limit_bytes_ == min_bytes) {
     // A larger window could itself have raised the latency, and so could full ones at every origin.
-    if (now - period_start_time_ < (mean_demand_ratio_ < 1 ? latency_period : backlog_latency_period)) return;
+    if (now - period_start_time_ < (is_saturated() ? backlog_latency_period : latency_period)) return;
     // With a backlog, the target then exceeds the latency only a little.
-    const auto margin = std::chrono::round<Duration>(queueing_delay * (mean_demand_ratio_ < 1 ? 0 : 0.6));
+    const auto margin = std::chrono::round<Duration>(queueing_delay * (is_saturated() ? 0.6 : 0));
     if (period_latency_)
       base_latency_ = std::max(base_latency_.value_or(Duration()), *period_latency_ - margin);
   }

@@ -24,10 +24,9 @@ class CongestionWindow {
   void update_limit(const Sample& sample);
   void record_latency(Duration latency);
   size_t get_limit_bytes() const { return limit_bytes_; }
+  bool is_saturated() const { return mean_demand_ratio_ >= 1; }
   // True if `demand_bytes` may all be in flight, because they exceed the limit only a little and briefly.
-  bool is_burst(size_t demand_bytes) const {
-    return mean_demand_ratio_ < 1 && demand_bytes <= 2 * limit_bytes_;
-  }
+  bool is_burst(size_t demand_bytes) const { return !is_saturated() && demand_bytes <= 2 * limit_bytes_; }
 
  private:
   size_t limit_bytes_ = min_bytes;

@@ -18,8 +18,6 @@ static_assert(broadcast_timeout + resend_interval + complaint_timeout < abandon_
               "the peers' complaints must overlap the origin's");
 // A leader that commits other entries may only be overloaded, so it gets this many times as long.
 constexpr int busy_timeout_factor = 4;
-// A member's batches wait while it is further behind its allowance of wasted bytes.
-constexpr Duration max_waste_debt = std::chrono::seconds(1);
 
 SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
 

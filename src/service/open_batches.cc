@@ -86,17 +86,16 @@ void OpenBatches::adopt_originals(const SharedOpenBatch& open, std::vector<Trans
   runtime_.request_progress();
 }
 
-// The members in debt share the allowance, so that together they cannot get this origin throttled.
+// The members that exceed the allowance share it.
 void OpenBatches::charge_wasted_bytes(const OpenBatch& open, size_t byte_count) {
   // Each peer has its own limit, and must not delay the batches of the others.
   if (open.queued.sender != runtime_.get_self()) return;
   MemberUsage& usage = open.usage;
   const Duration now = runtime_.get_time();
   runtime_.environment.increment_counter("batch_sent_in_vain");
-  if (usage.repayment_time <= now) ++indebted_member_count_;
   usage.repayment_time = std::max(usage.repayment_time, now) +
-                         Duration(byte_count * indebted_member_count_ * waste_allowance_interval.count() /
-                                  runtime_.options.max_uncommitted_bytes);
+                         Duration(byte_count * std::max<size_t>(indebted_member_count_, 1) *
+                                  waste_allowance_interval.count() / runtime_.options.max_uncommitted_bytes);
 }
 
 // The caller holds a reference count of `open`.
@@ -213,8 +212,8 @@ void OpenBatches::handle_tick() {
        .ledger_bytes = ledger_bytes_,
        .demand_bytes = totals_.waiting_bytes - totals_.sent_bytes + totals_.in_flight_bytes,
        .has_several_members = now < other_member_deadline_});
-  indebted_member_count_ =
-      std::ranges::count_if(usages_, [&](const auto& entry) { return entry.second.repayment_time > now; });
+  indebted_member_count_ = std::ranges::count_if(
+      usages_, [&](const auto& entry) { return entry.second.repayment_time > now + max_waste_debt / 2; });
 }
 
 void OpenBatches::make_progress() {

@@ -25,6 +25,9 @@ struct OpenBytes {
   size_t in_flight_bytes = 0;  // Sent by this origin, and not committed.
 };
 
+// A member's batches wait while its repayment_time is further ahead.
+constexpr Duration max_waste_debt = std::chrono::seconds(1);
+
 struct MemberUsage : OpenBytes {
   Duration repayment_time{};  // When its allowance has covered the bytes that were sent in vain.
 };

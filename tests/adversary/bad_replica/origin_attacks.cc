@@ -83,9 +83,11 @@ void flood_with_blocks(Interception& interception) {
   for (int count = 0; count < flood_block_count; ++count) interception.send_message(interception.peer, block);
 }
 
-// The leader's next frame holds the batches again.
+// Fills a group with copies, which the leader drops or stores again.
 void replay_groups(Interception& interception, const Batches& batches) {
-  send_batches(interception, batches, /*is_shared=*/false);
+  const size_t copy_count =
+      std::clamp<size_t>(flood_block_bytes / batches.front()->encoded.size(), 1, max_group_batch_count);
+  send_batches(interception, Batches(copy_count, batches.front()), /*is_shared=*/false);
 }
 
 void withhold_blocks(Interception& interception, const Batches& batches) {
