@@ -33,6 +33,15 @@ std::string format_result(const ExecutionResult& result) {
 
 }  // namespace
 
+KeyedLeaf::KeyedLeaf(const Leaf& leaf) : Leaf(leaf) {
+  const auto* transfer = std::get_if<TransferBody>(&body);
+  if (transfer == nullptr) return;
+  const TransferFields& fields = transfer->fields;
+  reference_key = compute_name_key(fields.member, fields.reference);
+  debtor_key = compute_name_key(fields.currency, fields.debtor_account);
+  creditor_key = compute_name_key(fields.currency, fields.creditor_account);
+}
+
 ExecutionModel::ExecutionModel(Configuration configuration, Timestamp retention_horizon)
     : retention_horizon_(retention_horizon) {
   activate_configuration(std::move(configuration));
@@ -42,15 +51,21 @@ void ExecutionModel::restore_account(std::string_view name, std::string_view cur
   open_account(name, currency) = account;
 }
 
-ReferenceUse ExecutionModel::describe_use(const Leaf& leaf) const {
+ReferenceUse ExecutionModel::describe_use(const KeyedLeaf& leaf) const {
   const auto& body = std::get<TransferBody>(leaf.body);
-  return {.index = leaf.id.index,
+  return {.key = leaf.reference_key,
+          .index = leaf.id.index,
           .original_index = is_duplicate(leaf) ? static_cast<LogIndex>(body.result.detail) : leaf.id.index,
           .created_at = body.fields.created_at,
           .retention_horizon = compute_horizon(leaf.ledger_time)};
 }
 
-void ExecutionModel::check_leaf(const Leaf& leaf) {
+void ExecutionModel::prefetch_accounts(const KeyedLeaf& leaf) const {
+  accounts_.prefetch(leaf.debtor_key);
+  accounts_.prefetch(leaf.creditor_key);
+}
+
+void ExecutionModel::check_leaf(const KeyedLeaf& leaf) {
   const LogIndex index = leaf.id.index;
   ledger_time_ = leaf.ledger_time;
   if (leaf.kind == EntryKind::governance) apply_governance(std::get<ByteView>(leaf.body));
@@ -71,7 +86,7 @@ void ExecutionModel::check_leaf(const Leaf& leaf) {
   }
   const ExecutionResult expected = is_duplicate(leaf)
                                        ? ExecutionResult{Outcome::duplicate, 0, 0, body->result.detail}
-                                       : execute_operation(body->fields);
+                                       : execute_operation(leaf);
   if (const ExecutionResult stated = remove_salt(*body); stated != expected) {
     throw ModelViolation(index,
                          fmt::format("is {}, expected {}", format_result(stated), format_result(expected)));
@@ -110,15 +125,15 @@ void ExecutionModel::activate_configuration(Configuration configuration) {
   }
 }
 
-ExecutionModel::Account* ExecutionModel::find_account(std::string_view name, std::string_view currency) {
-  const auto entry = accounts_.find(account_key_.assign(currency).append(name));
+ExecutionModel::Account* ExecutionModel::find_account(const NameKey& key) {
+  const auto entry = accounts_.find(key);
   return entry == accounts_.end() ? nullptr : &entry->second;
 }
 
 ExecutionModel::Account& ExecutionModel::open_account(std::string_view name, std::string_view currency) {
-  if (Account* account = find_account(name, currency)) return *account;
-  ++owned_account_counts_[std::string(parse_owner(name))];
-  return accounts_[account_key_];
+  const auto [entry, is_new] = accounts_.try_emplace(compute_name_key(currency, name));
+  if (is_new) ++owned_account_counts_[std::string(parse_owner(name))];
+  return entry->second;
 }
 
 uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view currency) const {
@@ -129,26 +144,29 @@ uint64_t ExecutionModel::get_debit_cap(std::string_view name, std::string_view c
   return cap == caps.end() ? 0 : cap->amount_minor;
 }
 
-ExecutionResult ExecutionModel::execute_operation(const TransferFields& fields) {
+ExecutionResult ExecutionModel::execute_operation(const KeyedLeaf& leaf) {
+  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
   if (parse_owner(fields.debtor_account) != fields.member) return {Outcome::forbidden};
   if (configuration_.find_currency(fields.currency) == nullptr) return {Outcome::invalid_currency};
-  if (fields.operation == Operation::transfer) return execute_payment(fields);
-  const Account* account = find_account(fields.debtor_account, fields.currency);
+  Account* account = find_account(leaf.debtor_key);
+  if (fields.operation == Operation::transfer)
+    return execute_payment(fields, account, find_account(leaf.creditor_key));
   if (fields.operation == Operation::close_statement) {
     if (account == nullptr) return {Outcome::unknown_account};
     return {Outcome::settled, account->sequence, 0, account->balance_minor};
   }
-  if (account == nullptr && owned_account_counts_[std::string(fields.member)] >= max_owned_account_count)
-    return {Outcome::account_limit_reached};
-  open_account(fields.debtor_account, fields.currency);
+  if (account != nullptr) return {Outcome::settled};
+  uint64_t& owned_count = owned_account_counts_[std::string(fields.member)];
+  if (owned_count >= max_owned_account_count) return {Outcome::account_limit_reached};
+  ++owned_count;
+  accounts_.try_emplace(leaf.debtor_key);
   return {Outcome::settled};
 }
 
-ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields) {
+ExecutionResult ExecutionModel::execute_payment(const TransferFields& fields, Account* debtor,
+                                                Account* creditor) const {
   if (fields.amount_minor == 0) return {Outcome::zero_amount};
   if (fields.amount_minor > max_amount_minor) return {Outcome::invalid_amount};
-  Account* debtor = find_account(fields.debtor_account, fields.currency);
-  Account* creditor = find_account(fields.creditor_account, fields.currency);
   if (debtor == nullptr || creditor == nullptr) return {Outcome::unknown_account};
   if (debtor == creditor) return {Outcome::forbidden};
   const auto payee = members_.find(parse_owner(fields.creditor_account));

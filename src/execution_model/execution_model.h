@@ -5,7 +5,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <map>
 #include <optional>
 
 #include "execution_model/reference_model.h"
@@ -13,6 +12,15 @@
 #include "receipt/leaf.h"
 
 namespace lemark {
+
+// A leaf with the keys of its names, which any thread can compute. They are zero unless it is a transfer.
+struct KeyedLeaf : Leaf {
+  explicit KeyedLeaf(const Leaf& leaf);
+
+  NameKey reference_key{};
+  NameKey debtor_key{};
+  NameKey creditor_key{};
+};
 
 class ExecutionModel {
  public:
@@ -25,11 +33,13 @@ class ExecutionModel {
   explicit ExecutionModel(Configuration configuration, Timestamp retention_horizon = 0);
   void restore_account(std::string_view name, std::string_view currency, Account account);
 
-  // Returns the use of its reference by `leaf`, which is the next leaf and a transfer, without the key.
-  ReferenceUse describe_use(const Leaf& leaf) const;
+  // Returns the use of its reference by `leaf`, which is the next leaf and a transfer.
+  ReferenceUse describe_use(const KeyedLeaf& leaf) const;
   // Takes the leaves in ledger order, and throws ModelViolation if a transfer has a wrong result. Whether
   // it is a duplicate is left to ReferenceModel.
-  void check_leaf(const Leaf& leaf);
+  void check_leaf(const KeyedLeaf& leaf);
+  // Speeds up a later check_leaf.
+  void prefetch_accounts(const KeyedLeaf& leaf) const;
   // Call it after the last leaf of a frame. A checkpoint leaf implies it.
   void finish_frame();
 
@@ -37,20 +47,19 @@ class ExecutionModel {
   void apply_governance(ByteView body);
   void activate_configuration(Configuration configuration);
   Timestamp compute_horizon(Timestamp ledger_time) const;
-  Account* find_account(std::string_view name, std::string_view currency);
+  Account* find_account(const NameKey& key);
   Account& open_account(std::string_view name, std::string_view currency);
   uint64_t get_debit_cap(std::string_view name, std::string_view currency) const;
-  ExecutionResult execute_operation(const TransferFields& fields);
-  ExecutionResult execute_payment(const TransferFields& fields);
+  ExecutionResult execute_operation(const KeyedLeaf& leaf);
+  ExecutionResult execute_payment(const TransferFields& fields, Account* debtor, Account* creditor) const;
 
   Configuration configuration_;
   std::optional<Configuration> pending_configuration_;
   std::optional<Timestamp> reset_time_;  // It takes effect at the end of its frame.
   Timestamp ledger_time_ = 0;
   Timestamp retention_horizon_;
-  absl::flat_hash_map<std::string, Account> accounts_;  // By the currency followed by the name.
-  std::string account_key_;                             // Of the last find_account.
-  std::map<std::string, uint64_t, std::less<>> owned_account_counts_;
+  absl::flat_hash_map<NameKey, Account> accounts_;
+  absl::flat_hash_map<std::string, uint64_t> owned_account_counts_;
   absl::flat_hash_map<std::string_view, const MemberRecord*> members_;  // Of configuration_.
 };
 

@@ -5,10 +5,10 @@
 
 namespace lemark {
 
-ReferenceDigest compute_reference_digest(std::string_view member, std::string_view reference) {
-  const std::array<uint8_t, 3> prefix{'R', '1', static_cast<uint8_t>(member.size())};
-  const Digest digest = compute_sha256({prefix, to_byte_view(member), to_byte_view(reference)});
-  return ByteReader(digest).read_value<ReferenceDigest>();
+NameKey compute_name_key(std::string_view scope, std::string_view name) {
+  const std::array<uint8_t, 3> prefix{'R', '1', static_cast<uint8_t>(scope.size())};
+  const Digest digest = compute_sha256({prefix, to_byte_view(scope), to_byte_view(name)});
+  return ByteReader(digest).read_value<NameKey>();
 }
 
 void ReferenceModel::check_use(const ReferenceUse& use) {

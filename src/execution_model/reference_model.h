@@ -23,12 +23,12 @@ class ModelViolation : public Error {
   LogIndex index_;
 };
 
-// Identifies a member's reference, as in the runs of a snapshot.
-using ReferenceDigest = std::array<uint64_t, 2>;
-ReferenceDigest compute_reference_digest(std::string_view member, std::string_view reference);
+// Identifies a member's reference, as in the runs of a snapshot, or a currency's account.
+using NameKey = std::array<uint64_t, 2>;
+NameKey compute_name_key(std::string_view scope, std::string_view name);
 
 struct ReferenceUse {
-  ReferenceDigest key{};
+  NameKey key{};
   LogIndex index = 0;           // 0 for a summary of earlier uses, which is not checked.
   LogIndex original_index = 0;  // It differs from `index` if the ledger rejected the use as a duplicate.
   Timestamp created_at = 0;
@@ -53,7 +53,7 @@ class ReferenceModel {
     auto operator<=>(const Reference&) const = default;
   };
 
-  absl::flat_hash_map<ReferenceDigest, Reference> references_;
+  absl::flat_hash_map<NameKey, Reference> references_;
 };
 
 }  // namespace lemark

@@ -51,13 +51,13 @@ void LedgerModel::append_leaf(ByteView encoded) {
 }
 
 void LedgerModel::check_execution(const Leaf& leaf) {
-  if (const auto* body = std::get_if<TransferBody>(&leaf.body)) {
-    ReferenceUse use = checkers_->execution.describe_use(leaf);
-    use.key = compute_reference_digest(body->fields.member, body->fields.reference);
+  const KeyedLeaf keyed_leaf(leaf);
+  if (leaf.kind == EntryKind::transfer) {
+    const ReferenceUse use = checkers_->execution.describe_use(keyed_leaf);
     const std::string violation = describe_failure([&] { checkers_->references.check_use(use); });
     require_condition(violation.empty(), "P7: {}", violation);
   }
-  const std::string violation = describe_failure([&] { checkers_->execution.check_leaf(leaf); });
+  const std::string violation = describe_failure([&] { checkers_->execution.check_leaf(keyed_leaf); });
   require_condition(violation.empty(), "{}", violation);
 }
 

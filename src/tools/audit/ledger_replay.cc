@@ -27,7 +27,7 @@ class LedgerReplay {
     result_.directory = directory;
     result_.known_recoveries = context.known_recoveries;
     result_.checkpoints.push_back({start ? start->get_checkpoint() : compute_checkpoint(ledger_, {})});
-    if (context.uses_execution_model) model_.emplace(context.genesis, start);
+    if (context.uses_execution_model) model_.emplace(context.pool, context.genesis, start);
     if (!start) return;
     const auto& [checkpoint, election, terms] = start->manifest.log;
     terms_ = terms;

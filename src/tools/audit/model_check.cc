@@ -12,21 +12,30 @@ constexpr size_t max_task_count = 16;
 // Each holds one partition of the references in memory.
 constexpr size_t partition_thread_count = 4;
 
-// The views point into the leaves.
-struct NamedUse {
-  std::string_view member;
-  std::string_view reference;
-  ReferenceUse use;
-};
+constexpr size_t prefetch_distance = 8;
 
-std::vector<NamedUse> check_frames(ExecutionModel& model, const std::vector<SharedHashedLeaves>& frames) {
-  std::vector<NamedUse> uses;
+using KeyedFrame = std::vector<KeyedLeaf>;
+
+std::vector<KeyedFrame> parse_frame_leaves(const std::vector<SharedHashedLeaves>& frames) {
+  std::vector<KeyedFrame> keyed_frames;
   for (const SharedHashedLeaves& frame : frames) {
-    for (size_t offset = 0; offset < frame->leaves.size(); ++offset) {
-      const Leaf leaf = parse_leaf(frame->leaves.get_leaf(offset));
-      if (const auto* body = std::get_if<TransferBody>(&leaf.body))
-        uses.push_back({body->fields.member, body->fields.reference, model.describe_use(leaf)});
-      model.check_leaf(leaf);
+    KeyedFrame& leaves = keyed_frames.emplace_back();
+    leaves.reserve(frame->leaves.size());
+    for (size_t offset = 0; offset < frame->leaves.size(); ++offset)
+      leaves.emplace_back(parse_leaf(frame->leaves.get_leaf(offset)));
+  }
+  return keyed_frames;
+}
+
+std::vector<ReferenceUse> check_frames(ExecutionModel& model, const std::vector<KeyedFrame>& frames) {
+  std::vector<ReferenceUse> uses;
+  uses.reserve(2 * group_leaf_count);
+  for (const KeyedFrame& leaves : frames) {
+    for (size_t offset = 0; offset < leaves.size(); ++offset) {
+      if (offset + prefetch_distance < leaves.size())
+        model.prefetch_accounts(leaves[offset + prefetch_distance]);
+      if (leaves[offset].kind == EntryKind::transfer) uses.push_back(model.describe_use(leaves[offset]));
+      model.check_leaf(leaves[offset]);
     }
     model.finish_frame();
   }
@@ -35,8 +44,9 @@ std::vector<NamedUse> check_frames(ExecutionModel& model, const std::vector<Shar
 
 }  // namespace
 
-ModelCheck::ModelCheck(const Configuration& genesis, const SharedStoredSnapshot& start)
-    : model_(start ? start->get_configurations().get_latest() : genesis,
+ModelCheck::ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start)
+    : pool_(pool),
+      model_(start ? start->get_configurations().get_latest() : genesis,
              start ? start->manifest.summary.retention_horizon : 0) {
   if (!start) return;
   tasks_.push_back(run_on_pool(account_thread_, [this, start] { restore_accounts(*start); }));
@@ -76,15 +86,15 @@ void ModelCheck::add_frame(SharedHashedLeaves leaves) {
 
 void ModelCheck::start_group() {
   leaf_count_ = 0;
-  auto uses = run_on_pool(account_thread_, [this, frames = frames_] { return check_frames(model_, frames); });
-  tasks_.push_back(run_on_pool(reference_thread_,
-                               [this, frames = std::exchange(frames_, {}), uses = std::move(uses)]() mutable {
-                                 for (auto& [member, reference, use] : uses.get()) {
-                                   use.key = compute_reference_digest(member, reference);
-                                   references_.add_use(use);
-                                 }
-                                 frames.clear();
-                               }));
+  auto leaves = run_on_pool(pool_, [frames = frames_] { return parse_frame_leaves(frames); });
+  // The parsed leaves point into `frames`.
+  auto uses = run_on_pool(account_thread_,
+                          [this, frames = std::exchange(frames_, {}), leaves = std::move(leaves)]() mutable {
+                            return check_frames(model_, leaves.get());
+                          });
+  tasks_.push_back(run_on_pool(reference_thread_, [this, uses = std::move(uses)]() mutable {
+    for (const ReferenceUse& use : uses.get()) references_.add_use(use);
+  }));
 }
 
 void ModelCheck::finish_oldest_task() {

@@ -14,7 +14,7 @@ namespace lemark {
 class ModelCheck {
  public:
   // Starts at `start`, or at genesis if that is null.
-  ModelCheck(const Configuration& genesis, const SharedStoredSnapshot& start);
+  ModelCheck(WorkerPool& pool, const Configuration& genesis, const SharedStoredSnapshot& start);
 
   void add_frame(SharedHashedLeaves leaves);
   void finish_check();
@@ -25,6 +25,7 @@ class ModelCheck {
   void start_group();
   void finish_oldest_task();
 
+  WorkerPool& pool_;  // Parses the leaves.
   ExecutionModel model_;
   ReferencePartitions references_;
   std::vector<SharedHashedLeaves> frames_;  // The next group.
