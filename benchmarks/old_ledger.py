@@ -28,8 +28,9 @@ from harness.common import (
 from harness.usage import read_thread_seconds
 
 KNOWN_REFERENCES = [f"synthesized-{number}" for number in range(5)]
-# The first snapshot is due after 400,000 entries.
-INITIAL_LOAD = Load(50_000, 9, "random", 0, ("--read-fraction", "0"))
+# A short load passes this interval, so the replica has a snapshot to add the window to.
+INITIAL_SNAPSHOT_SETTING = "snapshot_interval_entry_count = 200\n"
+SHORT_LOAD_ARGUMENTS = ("--accounts", "100")
 
 
 def submit_transfer(cluster: Cluster, *options: str) -> str:
@@ -53,16 +54,16 @@ def evict_cached_pages(directory: Path) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def measure_restart_seconds(cluster: Cluster) -> float:
-    """The time from the start of the killed replica, with a cold page cache, until it has receipted enough
-    new transfers to need every filter."""
+def measure_restart_seconds(cluster: Cluster, rate: float) -> float:
+    """The time from the start of the killed replica, with a cold page cache, until it has receipted one
+    second of new transfers at `rate`. With 25,000, they need every filter."""
     pid = cluster.get_replicas()[0]["pid"]
     os.kill(pid, signal.SIGKILL)
     cluster.run_command("cluster", "stop", "--replica", "r0")
     evict_cached_pages(cluster.directory / "data")
     start_time = time.monotonic()
     cluster.run_command("cluster", "start", "--replica", "r0")
-    report = cluster.start_bench(Load(25_000, 1, arguments=("--accounts", "100"))).wait_for_report()
+    report = cluster.start_bench(Load(rate, 1, arguments=SHORT_LOAD_ARGUMENTS)).wait_for_report()
     if report["missed_count"] > 0:
         raise RuntimeError(f"the restarted replica has missed transfers: {report}")
     return time.monotonic() - start_time
@@ -74,13 +75,19 @@ def measure_replica(cluster: Cluster, load: Load) -> Report:
     report = cluster.measure_load(load)
     cpu_seconds = sum(read_thread_seconds(pid).values()) - start_cpu_seconds
     return report | {"cpu_us_per_transfer": 1e6 * cpu_seconds / report["receipted_count"],
-                     "restart_seconds": measure_restart_seconds(cluster)}
+                     "restart_seconds": measure_restart_seconds(cluster, min(load.rate, 25_000))}
 
 
 def synthesize_window(cluster: Cluster, options: argparse.Namespace, overflow_directory: str) -> Report:
-    cluster.start_bench(INITIAL_LOAD).wait_for_report()
+    config_path = cluster.directory / "config/r0.toml"
+    config_text = config_path.read_text()
+    cluster.run_command("cluster", "stop", "--replica", "r0")
+    config_path.write_text(INITIAL_SNAPSHOT_SETTING + config_text)
+    cluster.run_command("cluster", "start", "--replica", "r0")
+    cluster.start_bench(Load(100, 1, arguments=SHORT_LOAD_ARGUMENTS)).wait_for_report()
     wait_until((cluster.directory / "data/r0/snapshots/certified").exists, "a snapshot is certified", 60)
     cluster.run_command("cluster", "stop", "--replica", "r0")
+    config_path.write_text(config_text)
     report = run_json_command(
         BIN_DIRECTORY / "window_synthesizer", "--directory", cluster.directory,
         "--references", options.references, "--overflow-directory", overflow_directory,

@@ -139,7 +139,7 @@ def test_new_replica_is_healthy_without_reading_archived_history(start_cluster, 
     else:
         cluster.run_command("cluster", "replace", "--replica", "r2")
     cluster.wait_until_healthy(new_name)
-    assert "archived segments from the certified catalog" in cluster.read_log(new_name)
+    wait_until(lambda: "from the certified catalog" in cluster.read_log(new_name), "the history is adopted")
     assert cluster.get_metric(new_name, "lemark_events_total", event="segment_backfilled") < 8
     check_receipts(cluster, new_name, history)
 

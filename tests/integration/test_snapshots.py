@@ -165,3 +165,20 @@ def test_old_receipts_benchmark_verifies_every_receipt(tmp_path):
     options += ["--sizes", 1000, "--cases", "disk:date:200", "--duration", 1, "--rate", 200]
     (result,) = run_benchmark("old_receipts.py", tmp_path / "cluster", *options, "--duplicate-window", 5)
     assert result["failed_count"] == [0]
+
+
+def run_old_ledger_benchmark(*options):
+    command = [sys.executable, SOURCE_DIRECTORY / "benchmarks/old_ledger.py", "--runs=1", *options]
+    return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
+
+
+def test_window_benchmark_gives_the_replica_real_references():
+    """The script fails unless the replica rejects synthesized references as duplicates."""
+    result = run_old_ledger_benchmark("window", "--references=2000000", "--rate=200", "--duration=2")
+    assert result["reference_count"] == pytest.approx(2_000_000, rel=0.05)
+
+
+def test_age_model_adopts_and_starts_without_reading_history():
+    result = run_old_ledger_benchmark("age", "--days=30")["30_days"]
+    assert result["segment_count"][0] > 490_000
+    assert (result["adoption_read_count"][0], result["start_read_count"][0]) == (2, 0)
