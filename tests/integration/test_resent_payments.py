@@ -159,6 +159,14 @@ def test_flagged_resend_in_a_new_message_with_another_uetr_or_none_is_a_replay(c
     assert sender.get_paid_minor() == 200
 
 
+def test_reason_that_names_another_reference_stays_valid_xml(cluster, tmp_path):
+    sender, reference = Sender(cluster, "submit", tmp_path), "<&>" * 11
+    assert sender.send_xml(remove_element(format_with_new_uetr(cluster, reference, "M"), "UETR")) == ["ACSC"]
+    text = format_with_new_uetr(cluster, reference, "M").replace("<Cdtr/>", "<Cdtr><Nm>Other</Nm></Cdtr>")
+    report = ElementTree.fromstring(sender.send_file(text, "application/xml"))
+    assert report.findtext(".//{*}AddtlInf").endswith(reference)
+
+
 def test_transactions_of_one_message_that_differ_only_in_their_uetr_each_pay_once(cluster, tmp_path):
     senders = [Sender(cluster, interface, tmp_path) for interface in ("submit", "gateway")] * 2
     bics = load_bics(cluster)
