@@ -127,6 +127,9 @@ def test_edited_run_is_repaired_from_a_peer_without_a_restart(start_cluster):
 
     pid = cluster.get_pid("r2")
     assert_retry_pays_nothing(cluster, client, transfer, receipt)
+    # Another origin can have answered the retry from its own copy of the run.
+    query = ("status", "--member", "bank01", "--reference", transfer.reference, "--replica", "r2")
+    assert cluster.run_json(*query)["transaction_id"] == str(receipt.leaf.transaction_id)
     wait_until(lambda: count_events(cluster, "r2", "snapshot_run_repaired"), "r2 repairs the run")
     assert "does not match its digest" in cluster.read_log("r2")
     cluster.wait_until_healthy()
