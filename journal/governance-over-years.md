@@ -53,12 +53,13 @@ so it would not notice the loss of that exclusion; a unit test does.
 ## Measurements
 
 `benchmarks/governance_by_age.py` applies the changes to a real cluster, with 70 replacements in the first ten years. Later years demote and promote
-a replica instead. Medians of three, on one ledger, with a load average near 90 on 32 cores. Times include the commands that start the replica and poll it, each of which loads the history.
+a replica instead. Medians of three, on one ledger, with a load average near 90 on 32 cores. Times include the commands that start the replica and poll it, each of which loads the history. The traces validated.
 
 | Years | Changes | History, MB | Evidence, KB | Verify it, s | `lemark transfer`, s | Restart, s | Empty disk, s | Replica memory, MB |
 |---|---|---|---|---|---|---|---|---|
 | 1 | 116 | 1.0 | 27 | 0.10 | 0.5 | 1.8 | 2.8 | 70 |
 | 10 | 1,160 | 9.7 | 243 | 0.19 | 2.9 | 8.7 | 8.0 | 117 |
+| 100 | 11,600 | 97 | 2,405 | 0.95 | 17.5 | 50 | 45 | 526 |
 
 Loading the history file is still linear, at 0.8 ms of CPU time per link. After that run, links became verified in parallel: 922 took 0.39 to 0.59 s instead of
 0.86 to 1.23 s on the same loaded host. Wrong guess: a profile showed 62% in libsodium, whose base64 decoder is constant-time, but Abseil's gained nothing measurable.
