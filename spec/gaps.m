@@ -258,7 +258,9 @@ begin
   end;
   -- Only a snapshot can show a term before its first frame does.
   if !history.terms[term].has_leader & term > history.certified_term then
-    history.first_known_index := index;
+    if index > history.first_known_index then
+      history.first_known_index := index;
+    end;
     rebuild_term(term, history.certified_term, history.certified_index);
     gaps.terms[term].is_base_guessed := true;
   end;
