@@ -244,6 +244,10 @@ begin
   if previous_term != term & (!history.terms[term].has_leader | gaps.terms[term].is_base_guessed) then
     rebuild_term(term, previous_term, first_index - 1);
     gaps.terms[term].is_base_guessed := false;
+  elsif !history.terms[term].has_leader & first_index <= history.first_known_index then
+    -- The frame follows a snapshot that is older than the one with which the known history begins.
+    rebuild_term(term, 0, 0);
+    gaps.terms[term].is_base_guessed := true;
   end;
   if !history.proposals[term][last_index].is_proposed then
     record_frame(term, last_index, is_checkpoint, root);
