@@ -94,6 +94,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [unbounded-proof](unbounded-proof.md) | The proof for any size, and one set of guards |
 | [trace-binding](trace-binding.md) | Binding traces to the specification |
 | [output-binding](output-binding.md) | Deriving steps from finished answers, receipts and signatures |
+| [planted-bugs](planted-bugs.md) | An independent test of the trace checks, the proof and the anchor |
 | [trace-anchor](trace-anchor.md) | Anchoring traces in the signer directory |
 | [lost-trace-tails](lost-trace-tails.md) | Checking traces whose tails were lost to power |
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |

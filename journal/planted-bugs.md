@@ -1,36 +1,105 @@
-# Thirty planted bugs
+# Planted bugs
 
-This list was written before its author read the spec, the answer gate or the validator. The promises are model-labelled.
+## Problem
 
-| Mutant | Promise | Bug |
+The author of a check tends to test it with bugs that it catches. So a model that wrote none of the checks chose 30 bugs from the
+promises and the replica's code, and committed the list before it read the specification, the answer gate or the validator.
+The first 15 are in answers, receipts and what is signed. The promises are model-labelled, and the mutant tables describe each bug.
+
+## Results
+
+| | Trace checks | Stopped otherwise | Escaped the trace checks |
+|---|---|---|---|
+| The 30, first round | 20 | 3 | 7 |
+| The 30, after the fixes | 26 | 3 | 1 |
+| 7 more of the escaped kinds, chosen with knowledge of the fixes | 5 | 0 | 2 |
+
+*Stopped* means that the replica exited or the cluster made no progress, with legal steps and no wrong answer. CI now detects all 37.
+Thirteen scenarios were added to trigger the bugs. A rule's name below means that the trace checks reject that step.
+
+| Mutant | Promise | First round | Final |
+|---|---|---|---|
+| `balance_has_uncommitted_sequence` | P3 | `answer_query` | `answer_query` |
+| `newest_account_is_not_found` | P3 | `answer_query` | `answer_query` |
+| `pending_id_is_invalid` | P4 | `answer_status` | `answer_status` |
+| `retry_is_answered_before_commit` | P1 | Stopped by an assertion | Stopped by an assertion |
+| `expiry_uses_uncommitted_time` | P4 | **Escaped**; simulator | `confirm_absence` |
+| `failed_search_counts_as_absence` | P4 | **Escaped**; scenario | `answer_expired` |
+| `feed_omits_incoming_payments` | P3 | `answer_query` | `answer_query` |
+| `evidence_has_first_payload` | P2 | `send_receipts` | `send_receipts` |
+| `missing_transfer_needs_no_barrier` | P3 | `answer_query` | `answer_query` |
+| `certificate_mislabels_signers` | P2 | `send_receipts` | `send_receipts` |
+| `response_has_cached_certificate` | P2 | **Escaped** | `answer_query` |
+| `encoded_balance_loses_sign` | P3 | **Escaped** | `answer_query` |
+| `cosignature_omits_configuration` | P2 | Stopped: peers refuse it | Stopped: peers refuse it |
+| `retry_is_pending_in_current_term` | P4 | `answer_pending` | `answer_pending` |
+| `vote_signs_own_checkpoint` | none | `send_vote` | `send_vote` |
+| `restored_signer_may_vote` | P8 | `restore_signer` | `restore_signer` |
+| `candidate_keeps_earlier_voters` | P2 | `become_leader` | `become_leader` |
+| `save_covers_later_changes` | P1 | `restart` | `restart` |
+| `mark_lowers_highest_signed` | P3 | `answer_barrier` | `answer_barrier` |
+| `copied_signer_state_is_trusted` | P8 | `restart` | `restart` |
+| `quorum_omits_next_voters` | P2 | Stopped by the ledger | Stopped by the ledger |
+| `truncation_keeps_quorum` | P2 | `confirm_barrier` | `confirm_barrier` |
+| `barrier_reply_differs_from_step` | P3 | `confirm_barrier` | `confirm_barrier` |
+| `barrier_ignores_min_commit_index` | P3 | `answer_query` | `answer_query` |
+| `origin_ignores_rollback` | P2 | `send_receipts` | `send_receipts` |
+| `signature_is_cached_before_check` | P5 | **Escaped**; new scenario | `recheck_signature` |
+| `unshared_block_is_not_verified` | P5 | **Escaped**; scenario | `recheck_signature` |
+| `rollback_keeps_credit` | P2 | `report_state` | `report_state` |
+| `log_directory_is_not_synced` | P1 | **Escaped**; simulator | **Escaped**; simulator |
+| `snapshot_loses_term_runs` | P4 | `answer_status` | `answer_status` |
+| `encoded_status_is_off_by_one` | P4 |  | `answer_query` |
+| `compact_receipt_repeats_sequence` | P2 |  | `answer_query` |
+| `only_first_signature_is_checked` | P5 |  | `recheck_signature` |
+| `failed_lookup_expires_transfer` | P4 |  | `answer_expired` |
+| `status_expires_by_executed_time` | P4 |  | `answer_expired` |
+| `log_file_is_not_synced` | P1 |  | **Escaped**; simulator |
+| `search_skips_sealed_segments` | P4 |  | **Escaped**; simulator |
+
+With `response_has_cached_certificate`, the first round's three payments still got valid receipts, so no client saw that bug.
+Only the new check showed the wrong responses.
+
+## Fixes
+
+| Kind | Fix | Not chosen |
 |---|---|---|
-| `balance_has_uncommitted_sequence` | P3 | A balance comes with the sequence number of the executed state. |
-| `newest_account_is_not_found` | P3 | The account that was opened last is reported as missing. |
-| `pending_id_is_invalid` | P4 | An ID beyond the commit index is `invalid` in the term of the commit too. |
-| `retry_is_answered_before_commit` | P1 | A retry is answered although its original has not committed. |
-| `expiry_uses_uncommitted_time` | P4 | `expired` follows from the ledger time of an uncommitted frame. |
-| `failed_search_counts_as_absence` | P4 | A search of the history that fails counts as one without a match. |
-| `feed_omits_incoming_payments` | P3 | A member's feed has only the transfers that it submitted. |
-| `evidence_has_first_payload` | P2 | A signed transfer comes with the payload of the first transfer of its batch. |
-| `missing_transfer_needs_no_barrier` | P3 | A lagging replica says that no transfer has committed at an index, without a barrier. |
-| `certificate_mislabels_signers` | P2 | A certificate lists its first two signatures under each other's replica. |
-| `response_has_cached_certificate` | P2 | The server reuses an encoded certificate for a whole term. |
-| `encoded_balance_loses_sign` | P3 | The server encodes a balance as an unsigned 32-bit number. |
-| `cosignature_omits_configuration` | P2 | The co-signed text always names configuration 0. |
-| `retry_is_pending_in_current_term` | P4 | The ID of a retry has the current term, and not that of its original. |
-| `vote_signs_own_checkpoint` | none | A voter signs its own last checkpoint, and not the candidate's. |
-| `restored_signer_may_vote` | P8 | A restored signer state has its vote unspent. |
-| `candidate_keeps_earlier_voters` | P2 | A candidate also counts the voters of its previous election. |
-| `save_covers_later_changes` | P1 | A save of the signer state counts for changes that were made while it ran. |
-| `mark_lowers_highest_signed` | P3 | Lowering the mark also lowers the highest co-signed checkpoint. |
-| `copied_signer_state_is_trusted` | P8 | A signer state that was restored from a copy is used. |
-| `quorum_omits_next_voters` | P2 | The quorum that is read from the ledger lacks the next voters of a pending change. |
-| `truncation_keeps_quorum` | P2 | A truncation keeps the quorum of a removed checkpoint. |
-| `barrier_reply_differs_from_step` | P3 | The reply to a barrier holds the commit, whatever its step returned. |
-| `barrier_ignores_min_commit_index` | P3 | A read does not wait for the index that its client has seen. |
-| `origin_ignores_rollback` | P2 | An origin keeps the positions of its batches in frames that were rolled back. |
-| `signature_is_cached_before_check` | P5 | A member's signature enters the cache before its check, so a repeated forgery passes. |
-| `unshared_block_is_not_verified` | P5 | In a frame with a shared block, a follower does not verify the signatures in the other blocks. |
-| `rollback_keeps_credit` | P2 | A rollback reverts the debit of a transfer, but not its credit. |
-| `log_directory_is_not_synced` | P1 | The directory entry of a new log file is not synced. |
-| `snapshot_loses_term_runs` | P4 | After a snapshot is installed, every entry in it has the term of its last one. |
+| `confirm_absence` took its arguments from the code that builds the answer | The search's own job reports the absence, and the horizon comes from the ledger's views for traces | A second search. It would share the index, and so the bug |
+| Encoding came after the last step | The server decodes a sample of its responses and compares them | Checking all. It would repeat each client's work on the replica |
+| No step covered members' signatures | `recheck_signature`, for a sample | Checking all, which doubles the largest cost of a follower. Another verifier, since one signature on which they differ would halt every follower |
+
+Both samples bound their rate, so under load they find a frequent bug and can miss a single occurrence. Their cost was not measured.
+
+## What still escapes
+
+- **An omitted sync.** The host may roll back the data directory, so a shorter log after a restart is a legal behaviour.
+- **A search of the history that misses an entry.** Nothing but that search reads the entry.
+
+## The proof
+
+Twenty guards were weakened one at a time, and the proof of the rule failed for 15.
+
+| Still proved without | Result |
+|---|---|
+| `answer_query`: the state is committed | No theorem needed it. `ghost.m` now asserts it |
+| `send_receipts`: `last_index <= index` | The same |
+| `answer_query`: `min_index`; `answer_expired`: the search | These are requirements, not means. Code mutants fail without them |
+| `truncate_log`: the mark in memory | The saved mark suffices for safety |
+
+## Removing signed steps
+
+Three real replicas, with r2 stopped so that every commit cites r1. The validator was down, and the host had no key.
+
+| The host of r1 | Verdict |
+|---|---|
+| Rolls back its trace file, with or without a restart, or also deletes the signer state | r1 is charged |
+| Deletes a middle file, or the trace directory | r1 is charged |
+| Rolls back its trace file, and deletes the anchor, replaces it by an old copy, or rolls it back in place | `partial`, with 42 to 70 lost events. Nobody is charged |
+
+The last row needs write access to the signer directory, and equals a destroyed disk.
+
+## Found on the way
+
+The new events moved a test's random cut, and exposed two false violations with pruned traces. Both need a replica that restarts from
+an older snapshot than the first one that the validator has seen. `assume_appended` now rebuilds that term, and `assume_proposed` no
+longer lowers the start of the known history.

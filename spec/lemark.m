@@ -1287,6 +1287,16 @@ ruleset self: Replica; term: Term; previous_term: Term; first_index: Index; last
   end;
 end;
 
+-- A follower has verified a member's signature in its last frame a second time, without the cache of verified ones.
+ruleset self: Replica; last_index: Index; is_valid: boolean do
+  rule "recheck_signature"
+    is_explored_feature(ENABLE_STATE_DIGESTS)
+    & last_index = replicas[self].last_index
+    & is_valid
+  ==> begin
+  end;
+end;
+
 -- The log is on disk through (term, index). The log store itself reports stored_index, the last entry that its
 -- latest sync covered.
 ruleset self: Replica; term: Term; index: Index; stored_index: Index do

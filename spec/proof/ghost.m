@@ -230,3 +230,15 @@ begin
     end;
   end;
 end;
+
+-- These two assertions follow from local guards, so traces need not check them.
+
+procedure track_answer_query(state_index: Index);
+begin
+  assert state_index <= history.certified_index "P2: an answer reflects only certified entries";
+end;
+
+procedure track_send_receipts(last_index: Index);
+begin
+  assert last_index <= history.certified_index "P1: the last entry of a range of receipts is certified";
+end;

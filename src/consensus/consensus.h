@@ -109,6 +109,7 @@ class Consensus {
   void append_frame(LogIndex last_index);
   ProposalToken append_frame(const Checkpoint& checkpoint);
   void accept_frame(EntryId previous_id, EntryId last_id, const Checkpoint* checkpoint, const Cause& cause);
+  void recheck_signature(bool is_valid);
   // `stored_index` is LogStore::get_synced_index.
   void sync_log(EntryId id, LogIndex stored_index);
   bool can_lower_mark(EntryId checkpoint) const;

@@ -66,6 +66,10 @@ void Consensus::accept_frame(EntryId previous_id, EntryId last_id, const Checkpo
               cause);
 }
 
+void Consensus::recheck_signature(bool is_valid) {
+  record_step(Step::recheck_signature, {get_last_id().index, is_valid});
+}
+
 void Consensus::sync_log(EntryId id, LogIndex stored_index) {
   durable_id_ = id;
   record_step(Step::sync_log, {id.term, id.index, stored_index});

@@ -125,6 +125,7 @@ class Ledger {
 
   // For the trace checks, which must not rely on the methods that answers use.
   StateReport report_committed_state() const;
+  Timestamp report_committed_horizon() const;
   // `expected` is empty for an account that does not exist.
   bool has_committed_account(LogIndex commit_index, std::string_view name, std::string_view currency,
                              const std::optional<AccountState>& expected) const;

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/sampler.h"
 #include "consensus/consensus.h"
 #include "ledger/frame_check.h"
 #include "pipeline/format_activation.h"
@@ -117,6 +118,7 @@ class FrameLog : public LogObserver {
   void start_encoding(const std::shared_ptr<const Execution>& execution);
   void append_encoded_frames();
   void discard_executed_frames();
+  void recheck_signatures(std::span<const SharedBatch> batches);
   void store_frame(SharedFrame frame, SharedHashedLeaves leaves, SharedElection election,
                    const FramePreparation& preparation);
   void evict_frames();
@@ -137,6 +139,8 @@ class FrameLog : public LogObserver {
   std::vector<FrameObserver*> observers_;
   LogIndex embedded_certificate_index_ = 0;
   FormatActivation format_activation_;
+  Sampler signature_sampler_{/*burst_count=*/4};
+  size_t rechecked_signature_count_ = 0;
   bool is_replaying_ = false;
 };
 

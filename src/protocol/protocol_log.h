@@ -57,6 +57,7 @@ class ProtocolLog {
   SharedElection verify_frame(const Frame& frame) const;
   // The ledger has just executed the verified `frame`, with the results and the root that it states.
   void accept_frame(const Frame& frame, SharedElection election, const Cause& cause);
+  void recheck_signature(bool is_valid) { consensus_.recheck_signature(is_valid); }
   // Lowers the mark to the common entry. Throws an Error unless the leader's `message` proves that this is
   // safe.
   void lower_mark(const Divergence& message, const Cause& cause);

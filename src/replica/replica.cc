@@ -122,6 +122,8 @@ void Replica::read_consistency(const ConsistencyQuery& query, Callback<Consisten
   components_->runtime.make_progress();
 }
 
+void Replica::report_misencoded_answer() { components_->answer_gate.record_misencoded_answer(); }
+
 void Replica::hand_over_leadership(ReplicaId target, Callback<ReplicaId> callback) {
   components_->placement.hand_over_leadership(target, std::move(callback));
   components_->runtime.make_progress();

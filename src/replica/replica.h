@@ -42,6 +42,8 @@ class Replica {
   void read_feed(WatchQuery query, Callback<WatchAnswer> callback);
   void read_signed_transfer(SignedTransferQuery query, Callback<SignedTransferAnswer> callback);
   void read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback);
+  // Reports that a response differs from the answer that it encodes. That is an illegal step.
+  void report_misencoded_answer();
 
   // The callback gets the link to the new configuration, once that is committed.
   void submit_proposal(const SignedProposal& signed_proposal, const Callback<std::string>& callback);

@@ -2,6 +2,7 @@
 
 #include "server/point_reads.h"
 #include "server/request_parsing.h"
+#include "server/response_check.h"
 
 namespace lemark {
 namespace {
@@ -116,7 +117,9 @@ void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnsw
     context_.metrics.count_request_error(error->get_code());
   if (response_.answers().empty())
     get_loop().defer_task([self = share_as<ReadSession>()] { self->send_answers(); });
-  *response_.add_answers() = to_proto(request.first_query_id + offset, answer);
+  const uint64_t query_id = request.first_query_id + offset;
+  auto& encoded = *response_.add_answers() = to_proto(query_id, answer);
+  if (!passes_response_check(encoded, answer)) encoded = to_proto(query_id, reject_misencoded_response());
   if (response_.answers_size() == max_read_query_count) send_answers();
 }
 

@@ -26,6 +26,13 @@ class ServerCall : public http2::Stream {
   // Governance may have rotated the key or suspended the member since the call started.
   SharedCaller get_current_caller() const { return context_.callers.get_caller(caller_->public_key); }
 
+  // Thread-safe. Halts the replica, and returns the error that replaces the response.
+  Error reject_misencoded_response() {
+    get_loop().post_task(
+        [&loop = loop_] { loop.post_request([](Replica& replica) { replica.report_misencoded_answer(); }); });
+    return {ErrorCode::unavailable, "the encoded response differs from the replica's answer"};
+  }
+
   // Runs `task` once the party's call rate permits `call_count` more, unless the call has ended by then.
   // A refusal would cost as much as an answer, and would let a polling loop run faster.
   void run_when_permitted(size_t call_count, const auto& task) {

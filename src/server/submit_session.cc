@@ -2,6 +2,7 @@
 
 #include "rpc/compact_receipts.h"
 #include "rpc/conversions.h"
+#include "server/response_check.h"
 
 namespace lemark {
 namespace {
@@ -269,7 +270,12 @@ void SubmitSession::add_response(SubmitJob& job, SubmitUpdate update) {
     if (!response_ && groups_responses_)
       get_loop().defer_task([self = share_as<SubmitSession>()] { self->send_responses(); });
     v1::SubmitResponse& response = response_ ? *response_->add_further_responses() : response_.emplace();
+    const Bytes expected = should_check_response() ? serialize_answer(update) : Bytes();
     response = encode_response(job, update);
+    if (!expected.empty() && !decodes_to_update(response, job.batch, expected)) {
+      update = {.error = reject_misencoded_response(), .is_final = update.is_final};
+      response = encode_response(job, update);
+    }
     response.set_format_version(context_.format_version);
     response_receipt_count_ += receipt_count;
   }

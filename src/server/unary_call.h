@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rpc/conversions.h"
+#include "server/response_check.h"
 #include "server/server_call.h"
 
 namespace lemark {
@@ -52,9 +53,13 @@ class UnaryCall final : public UnaryCallBase {
   template <typename Value, typename Builder>
   Callback<Value> create_callback(Builder build_response, ResponseThread thread = ResponseThread::rpc) {
     return [this, self = shared_from_this(), build_response, thread](Result<Value> result) {
-      post_response(thread, [build_response, result = std::move(result)]() mutable {
+      post_response(thread, [this, build_response, result = std::move(result)]() mutable {
         if (const auto* error = std::get_if<Error>(&result)) throw Error(*error);
-        const Response response = build_response(std::get<Value>(result));
+        auto& value = std::get<Value>(result);
+        const Response response = build_response(value);
+        if constexpr (requires { serialize_answer(value); }) {
+          if (!passes_response_check(response, value)) throw reject_misencoded_response();
+        }
         return response.SerializeAsString();
       });
     };

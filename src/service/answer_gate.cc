@@ -8,7 +8,6 @@ namespace {
 
 // Verifying a range proof costs about as much as hashing this many leaves.
 constexpr size_t range_overhead_leaf_count = 5;
-constexpr Duration signature_check_interval = std::chrono::milliseconds(20);
 
 EntryStatus to_entry_status(TransferStatus status) {
   switch (status) {
@@ -40,8 +39,7 @@ bool AnswerGate::passes_signature_check(const CommitCertificate& certificate) {
   const Configuration* configuration =
       configurations_.get_configurations()->find_configuration(certificate.checkpoint.configuration_number);
   if (configuration == nullptr) return false;
-  if (runtime_.get_time() < next_signature_check_time_) return true;
-  next_signature_check_time_ = runtime_.get_time() + signature_check_interval;
+  if (!certificate_sampler_.try_take_sample(runtime_.get_time())) return true;
   return describe_failure([&] { verify_commit_certificate(*configuration, certificate); }).empty();
 }
 
@@ -226,6 +224,10 @@ void AnswerGate::send_final_update(Submission submission, SubmitUpdate update,
       output->submission.callback.send_update_(std::move(output->update));
     };
   });
+}
+
+void AnswerGate::record_misencoded_answer() {
+  answer_steps_.answer_query({}, /*min_index=*/0, {.matches_ledger = false, .needs_barrier = false});
 }
 
 AnswerGate::ReceiptGroup AnswerGate::open_receipt_group() {

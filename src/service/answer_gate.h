@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/sampler.h"
 #include "protocol/answer_steps.h"
 #include "protocol/protocol_log.h"
 #include "runtime/runtime.h"
@@ -70,6 +71,8 @@ class AnswerGate {
   ExpiryToken record_expiry(const TransferFields& fields);
   void send_final_update(Submission submission, SubmitUpdate update,
                          std::span<const ExpiryToken> expiries = {});
+  // Takes the illegal answer_query step of a response that decodes to another answer than the checked one.
+  void record_misencoded_answer();
 
  private:
   // Every certificate was verified when it arrived, so this checks only a sample, at a bounded rate.
@@ -90,7 +93,7 @@ class AnswerGate {
   AnswerSteps& answer_steps_;
   const ProtocolLog& log_;
   AnswerInspector inspector_;
-  Duration next_signature_check_time_{};
+  Sampler certificate_sampler_{/*burst_count=*/1};
 };
 
 }  // namespace lemark

@@ -63,12 +63,17 @@ void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Call
       std::move(callback));
 }
 
-void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
+void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback,
+                                   std::shared_ptr<std::atomic<bool>> is_absent) {
   using Receipt = std::optional<ReceiptRange>;
   const std::string member = search.member;
   history_queries_.run_query<Receipt>(
       member, consensus_.get_commit_id().index,
-      [search = std::move(search)](const History& history) { return history.find_reference(search); },
+      [search = std::move(search), is_absent = std::move(is_absent)](const History& history) {
+        Receipt receipt = history.find_reference(search);
+        if (is_absent) *is_absent = !receipt;
+        return receipt;
+      },
       [this, callback = std::move(callback)](Result<Receipt> result) {
         if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
         callback(capture_error([&] {
@@ -79,16 +84,19 @@ void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optiona
       });
 }
 
+// The step depends on the search itself, and not on the result that the answer is built from.
 void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
   const Timestamp created_at = search.created_at.max_time;
-  const Timestamp horizon = ledger_.get_committed_retention_horizon();
+  const Timestamp horizon = ledger_.report_committed_horizon();
   const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
-  find_reference(std::move(search),
-                 [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
-                   if (const auto* receipt = std::get_if<0>(&result); receipt != nullptr && !*receipt)
-                     answer_steps_.confirm_absence(reference, created_at, horizon);
-                   callback(std::move(result));
-                 });
+  const auto is_absent = std::make_shared<std::atomic<bool>>(false);
+  find_reference(
+      std::move(search),
+      [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
+        if (*is_absent) answer_steps_.confirm_absence(reference, created_at, horizon);
+        callback(std::move(result));
+      },
+      is_absent);
 }
 
 void ReceiptLookup::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "api/requests.h"
 #include "consensus/consensus.h"
 #include "history/history.h"
@@ -35,8 +37,10 @@ class ReceiptLookup {
   void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
   // Returns nothing if the frames of `range` are not in memory, or the replica may not issue its receipts.
   std::optional<RecentReceipts> open_recent_receipts(IndexRange range);
-  // Searches every committed entry, as History::find_reference does.
-  void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
+  // Searches every committed entry, as History::find_reference does. Its job sets `is_absent` if it finishes
+  // without a match.
+  void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback,
+                      std::shared_ptr<std::atomic<bool>> is_absent = nullptr);
   // The same for times before the duplicate window. Without a match, it takes the confirm_absence step.
   void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
   // Waits for a read barrier first.

@@ -50,6 +50,7 @@ enum class Step : uint8_t {
   report_state,
   attest_snapshot,
   attest_catalog,
+  recheck_signature,
 };
 
 }  // namespace lemark

@@ -14,4 +14,9 @@ target_compile_definitions(protocol_mutant_test
 add_executable(lemark-mutant-sim EXCLUDE_FROM_ALL ${PROJECT_SOURCE_DIR}/apps/lemark-sim/main.cc)
 target_link_libraries(lemark-mutant-sim PRIVATE lemark_protocol_mutants lemark_simulation_recovery CLI11::CLI11)
 
+lemark_add_mutants(lemark_response_mutants response_mutants.toml lemark_server)
+add_executable(lemarkd-response-mutant ${PROJECT_SOURCE_DIR}/apps/lemarkd/main.cc)
+target_compile_definitions(lemarkd-response-mutant PRIVATE $<TARGET_PROPERTY:lemarkd,COMPILE_DEFINITIONS>)
+target_link_libraries(lemarkd-response-mutant PRIVATE lemark_response_mutants lemark_server CLI11::CLI11)
+
 add_subdirectory(execution)

@@ -20,6 +20,7 @@ struct Mutant {
   std::string detector;
   std::string rule;
   bool diverges_earlier = false;
+  bool corrupts_peers = false;
 };
 
 void PrintTo(const Mutant& mutant, std::ostream* stream) { *stream << mutant.name; }
@@ -31,7 +32,8 @@ std::vector<Mutant> load_mutants() {
       return fields[key].value<std::string>().value();
     };
     mutants.push_back({std::string(name.str()), get_field("scenario"), get_field("detector"),
-                       get_field("rule"), node.at_path("diverges_earlier").value_or(false)});
+                       get_field("rule"), node.at_path("diverges_earlier").value_or(false),
+                       node.at_path("corrupts_peers").value_or(false)});
   }
   return mutants;
 }
@@ -103,6 +105,7 @@ TEST_P(ProtocolMutantTest, IsDetected) {
   EXPECT_THAT(mutated.get_failures(), ElementsAre(StartsWith("P6"), is_halt_at_event));
   EXPECT_EQ(rejected + 1, events.end());
   EXPECT_FALSE(cluster.get_host(violation.replica).is_running());
+  if (mutant.corrupts_peers) return;
   // With the bug removed, the final ledger agrees with every receipt and answer of the run.
   mutated.get_script().repair_cluster();
   audit_ledger(cluster);

@@ -2,6 +2,7 @@
 // scenarios.
 
 #include "scenario/scripts/script.h"
+#include "testing/test_batch.h"
 
 namespace lemark::simulation {
 namespace {
@@ -89,6 +90,53 @@ LEMARK_SCENARIO(each_batch_of_frame_gets_its_own_answers, 3) {
   const auto proof = start_read(script, 1, &Replica::read_consistency, {old_checkpoint, new_checkpoint});
   verify_consistency(old_checkpoint.get_tree_size(), old_checkpoint.root, new_checkpoint.get_tree_size(),
                      new_checkpoint.root, wait_for_answer(script, proof).proof);
+}
+
+LEMARK_SCENARIO(opened_account_has_a_balance, 1) {
+  script.start_cluster(3);
+  script.commit_batch(make_test_batch("bank01", {{.operation = Operation::open_account,
+                                                  .debtor_account = "bank01/new",
+                                                  .creditor_account = "",
+                                                  .amount_minor = 0}}));
+  wait_for_answer(script, start_read(script, 1, &Replica::read_balance, {"bank01/new", "EUR"}));
+}
+
+LEMARK_SCENARIO(signed_transfer_has_its_own_payload, 1) {
+  script.start_cluster(3);
+  const SharedBatch batch = make_test_batch(
+      "bank01", {{.reference = "first", .payload = "first"}, {.reference = "second", .payload = "second"}});
+  const LogIndex index = get_first_leaf(script.commit_batch(batch)).id.index + 1;
+  const auto answer = wait_for_answer(script, start_read(script, 1, &Replica::read_signed_transfer, {index}));
+  LEMARK_REQUIRE(to_string_view(answer.payload) == "second");
+}
+
+LEMARK_SCENARIO(read_waits_for_min_commit_index, 1) {
+  script.start_cluster(3);
+  const auto balance =
+      start_read(script, 1, &Replica::read_balance, {"bank02", "EUR", script.get_status(0).commit_index + 1});
+  script.run_for(50ms);
+  script.commit_transfer();
+  LEMARK_REQUIRE(wait_for_answer(script, balance).balance_minor == 2);
+}
+
+LEMARK_SCENARIO(retry_in_later_term_is_pending_under_original_id, 1) {
+  script.start_cluster(3);
+  const EntryId id = get_first_leaf(script.commit_batch(make_test_batch("bank01", {TestTransfer{}}))).id;
+  script.wait_until_converged();
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(1);
+  LEMARK_REQUIRE(script.append_batch(1, make_test_batch("bank01", {{}, {.reference = "new"}})) == id);
+}
+
+LEMARK_SCENARIO(rebatched_retry_waits_for_commit_of_its_original, 1) {
+  script.start_cluster(3);
+  script.drop_messages<CoSignature>(all_replicas);
+  script.append_batch(0, make_test_batch("bank01", {{}, {.reference = "other"}}));
+  const auto retry = script.submit_batch(0, make_test_batch("bank01", {TestTransfer{}}));
+  script.run_for(20ms);
+  LEMARK_REQUIRE(!retry->final_update);
+  script.heal_network();
+  script.wait_until([&] { return retry->has_receipts(); });
 }
 
 }  // namespace lemark::simulation

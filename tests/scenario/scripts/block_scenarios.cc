@@ -38,13 +38,15 @@ void require_undisturbed_convergence(Script& script) {
   LEMARK_REQUIRE(script.get_counter("subscription_stalled") + script.get_counter("leader_distrusted") == 0);
 }
 
-// Returns a block whose batch has an invalid signature.
-SharedBytes forge_block(Script& script) {
+// Returns a batch with an invalid signature.
+SharedBatch forge_batch(Script& script) {
   const SharedBatch batch = script.make_batch();
   Bytes encoded = to_bytes(batch->encoded.get_view());
   *std::search(encoded.begin(), encoded.end(), batch->signature.begin(), batch->signature.end()) ^= 1;
-  return compress_batches(std::vector{parse_batch(SharedBytes(std::move(encoded)))});
+  return parse_batch(SharedBytes(std::move(encoded)));
 }
+
+SharedBytes forge_block(Script& script) { return compress_batches(std::vector{forge_batch(script)}); }
 
 // Returns a valid block of about 1 KB that decompresses to 1.8 MB.
 SharedBytes make_compressible_block(int number, std::string_view member = "bank01") {
@@ -244,6 +246,33 @@ LEMARK_SCENARIO(restarted_follower_catches_up_without_blocks, 2) {
   script.start_processes(make_set({6}));
   require_undisturbed_convergence(script);
   LEMARK_REQUIRE(script.get_counter("block_requested") == 0 && script.read_settled_count(6) == 6);
+}
+
+// Every replica has refused the block once when the leader gets it again.
+LEMARK_SCENARIO(repeated_forgery_never_commits, 1) {
+  start_sharing_cluster(script);
+  const SharedBytes forged = compress_batches(std::vector{script.make_batch(), forge_batch(script)});
+  for (const ReplicaId follower : {1, 2, 3, 4, 5}) script.forge_message(6, follower, BlockDelivery{forged});
+  for (const uint64_t sequence : {0, 1}) {
+    script.forge_message(6, 0,
+                         BatchGroup{1, sequence, {std::nullopt, std::nullopt}, /*is_shared=*/false, forged});
+    script.run_for(200ms);
+  }
+  LEMARK_REQUIRE(script.read_settled_count(1) == 1);
+}
+
+// The simulator omits the server's check of a submitted batch, so the leader orders the forgery with legal
+// steps.
+LEMARK_SCENARIO(forgery_beside_shared_block_never_commits, 1) {
+  script.get_options().replica.checkpoint_interval = 100ms;
+  start_sharing_cluster(script);
+  script.commit_transfer();
+  const auto record = script.submit_batch(1, script.make_batch(), /*may_forward=*/true);
+  script.submit_batch(0, forge_batch(script));
+  script.run_for(150ms);
+  script.get_network().isolate_group(make_set({0}));
+  script.wait_until([&] { return record->has_receipts(); });
+  LEMARK_REQUIRE(script.read_settled_count(1) == 3);
 }
 
 }  // namespace lemark::simulation

@@ -226,4 +226,34 @@ LEMARK_SCENARIO(late_completion_of_sync_causes_no_handover, 2) {
                  script.get_status(0).role == "leader");
 }
 
+// r2 votes in a later term while it saves its first vote, and loses power once a vote has left.
+LEMARK_SCENARIO(later_vote_needs_its_own_signer_sync, 3) {
+  script.start_cluster(3);
+  script.get_host(2).get_queues().set_stalled(JobQueue::signer, true);
+  script.drop_messages<PreVoteRequest>(make_set({2}));
+  script.crash_replicas(make_set({0}));
+  script.wait_for_step(2, Step::grant_vote);
+  script.wait_for_step(2, Step::grant_vote);
+  script.get_host(2).clear_faults();
+  script.wait_for_step(2, Step::send_vote);
+  const Term term = script.get_status(2).term;
+  script.crash_replicas(make_set({2}));
+  script.start_processes(make_set({2}));
+  LEMARK_REQUIRE(script.get_status(2).term == term);
+}
+
+LEMARK_SCENARIO(former_leader_needs_new_votes, 1) {
+  script.start_cluster(3);
+  script.get_network().isolate_group(make_set({0}));
+  script.elect_leader(1);
+  script.heal_network();
+  script.wait_until_converged();
+  script.drop_messages<VoteReply>(all_replicas);
+  script.drop_messages<PreVoteRequest>(make_set({2}));
+  script.crash_replicas(make_set({1}));
+  script.wait_for_step(0, Step::start_election);
+  script.run_for(100ms);
+  LEMARK_REQUIRE(script.get_status(0).role == "candidate");
+}
+
 }  // namespace lemark::simulation

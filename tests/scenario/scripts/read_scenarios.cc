@@ -198,4 +198,17 @@ LEMARK_SCENARIO(status_of_recent_reference_needs_no_job, 2) {
   LEMARK_REQUIRE(script.read_status(1, key) == TransferStatus::committed);
 }
 
+// r0 has dropped a checkpoint that it co-signed, and gets no later one.
+LEMARK_SCENARIO(replica_with_lowered_mark_answers_barrier, 1) {
+  script.start_cluster(3);
+  script.get_network().isolate_group(make_set({0}));
+  script.append_batch(0, script.make_batch());
+  script.drop_messages<CoSignature, FrameDelivery>(all_replicas);
+  script.elect_leader(1);
+  script.get_network().unblock_links(all_replicas, all_replicas);
+  script.wait_for_step(0, Step::lower_mark);
+  script.get_cluster().read_balance(1, {"bank02", "EUR"}, [](const auto&) {});
+  script.wait_for_step(0, Step::answer_barrier);
+}
+
 }  // namespace lemark::simulation

@@ -293,4 +293,24 @@ LEMARK_SCENARIO(saving_the_configuration_history_delays_no_commit, 2) {
   script.wait_until([&] { return leader.get_disk().has_path(path); });
 }
 
+LEMARK_SCENARIO(barrier_is_repeated_when_change_is_rolled_back, 1) {
+  start_with_learners(script);
+  script.get_network().isolate_group(make_set({0}));
+  begin_swap(script);
+  script.drop_messages<FrameDelivery, BarrierReply>(all_replicas);
+  script.elect_leader(1);
+  script.get_network().unblock_links(all_replicas, all_replicas);
+  script.wait_for_step(0, Step::observe_term);
+  script.get_host(0).post_call([](Replica& replica) {
+    replica.read_balance({"bank02", "EUR"}, [](const auto&) {});
+  });
+  script.wait_for_step(0, Step::truncate_log);
+  script.clear_message_rules();
+  script.drop_messages<FrameDelivery>(all_replicas);
+  script.wait_for_step(0, Step::confirm_barrier);
+  script.heal_network();
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("barrier_repeated_for_new_quorum") > 0);
+}
+
 }  // namespace lemark::simulation

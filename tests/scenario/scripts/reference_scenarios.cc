@@ -302,4 +302,14 @@ LEMARK_SCENARIO(leader_monotonic_clock_does_not_advance_ledger_time, 5) {
   LEMARK_REQUIRE(script.read_status(0, get_reference_key(batch)) == TransferStatus::committed);
 }
 
+LEMARK_SCENARIO(status_expires_only_in_committed_time, 1) {
+  start_cluster(script);
+  const ReferenceKey key = get_reference_key(make_batch(script, "late"));
+  script.run_for(duplicate_window + 1s);
+  script.drop_messages<FrameDelivery>(all_replicas);
+  script.get_host(0).get_queues().set_stalled(JobQueue::log, true);
+  script.append_batch(0, script.make_batch());
+  LEMARK_REQUIRE(script.read_status(0, key) == TransferStatus::unknown);
+}
+
 }  // namespace lemark::simulation

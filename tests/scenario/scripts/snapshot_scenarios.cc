@@ -579,4 +579,15 @@ LEMARK_SCENARIO(origin_answers_batches_that_snapshot_covers, 2) {
   for (const auto& record : records) LEMARK_REQUIRE(record->final_update);
 }
 
+LEMARK_SCENARIO(id_of_earlier_term_stays_committed_after_snapshot, 1) {
+  start_cluster(script);
+  const EntryId id = script.commit_transfer();
+  script.crash_replicas(all_replicas);
+  script.start_processes(all_replicas);
+  start_lagging_replica(script);
+  script.wait_for_step(2, Step::install_snapshot);
+  LEMARK_REQUIRE(std::get<StatusAnswer>(query_status(script.get_cluster(), 2, {id})).status ==
+                 TransferStatus::committed);
+}
+
 }  // namespace lemark::simulation
