@@ -18,7 +18,13 @@ MUTANTS = load_toml("mutants.toml")
 HINTS = load_hints()
 RULE_NAMES = [rule.name for rule in parse_specification(load_specification({})).rules]
 WALK_CONSTANTS = load_toml("configurations.toml")["walk_defaults"] | {"MAX_TERM": 4, "MAX_INDEX": 5}
-WALK_VARIANTS = [{"GENESIS_VOTERS": 0b011, "TARGET_VOTERS": 0b111}, {"ENABLE_RECOVERY": True}]
+WALK_VARIANTS = [
+    {"GENESIS_VOTERS": 0b011, "TARGET_VOTERS": 0b111},
+    {"ENABLE_RECOVERY": True},
+    # With every feature enabled, a walk rarely reaches lower_mark.
+    {"MAX_TERM": 3, "MAX_INDEX": 3}
+    | dict.fromkeys(["ENABLE_READS", "ENABLE_SIGNER_LOSS", "ENABLE_SNAPSHOTS", "ENABLE_DENIALS"], False),
+]
 WALK_COUNT = 400
 # A replica is a set with one member.
 BIT_VECTOR_DEFINITIONS = """
