@@ -11,9 +11,16 @@ namespace {
 
 constexpr std::string_view file_header = "lemark/archives/v1";
 constexpr size_t max_inspected_manifest_count = 64;
+constexpr std::string_view generation_directory = "generations/";
+constexpr uint64_t segments_per_generation = 4;
+constexpr uint64_t generations_per_directory = 1024;
 
 size_t count_names(const std::vector<std::string>& names, const std::string& prefix) {
   return std::ranges::count_if(names, [&](const std::string& name) { return name.starts_with(prefix); });
+}
+
+void require_marker(Archive& archive, const std::string& name) {
+  if (!has_object(archive, name)) throw_unknown_archive(archive, "it lacks this replica's identity marker");
 }
 
 }  // namespace
@@ -120,14 +127,36 @@ void ArchiveRegistry::claim_empty_archive(Archive& archive, const MarkerNames& n
                            required_claim_count_));
 }
 
-void ArchiveRegistry::register_archive(Archive& archive) {
-  const std::string name = fmt::format("{}/{}-{}-{:016x}", archive_marker_directory, ledger_id_,
-                                       format_replica_name(replica_), next_marker_number_++);
+std::string ArchiveRegistry::write_marker(Archive& archive, std::string_view prefix) {
+  std::string name =
+      fmt::format("{}{}-{:016x}", prefix, format_replica_name(replica_), next_marker_number_++);
   archive.write_object(
       name, to_byte_view(fmt::format("lemark/archive-marker/v1\n{}\n", history_->get_genesis().origin)));
+  return name;
+}
+
+void ArchiveRegistry::record_marker(const Archive& archive, std::string name) {
   MarkerNames names = read_marker_names();
-  names[archive.get_location()] = name;
+  names[archive.get_location()] = std::move(name);
   write_marker_names(names);
+}
+
+void ArchiveRegistry::register_archive(Archive& archive) {
+  record_marker(archive, write_marker(archive, fmt::format("{}/{}-", archive_marker_directory, ledger_id_)));
+}
+
+// These markers are outside archive_marker_directory, so that its listing stays short.
+void ArchiveRegistry::renew_marker(Archive& archive, uint64_t segment_count) {
+  const std::string current_name = read_marker_names()[archive.get_location()];
+  const uint64_t generation = segment_count / segments_per_generation;
+  const std::string prefix = fmt::format("{}{:08}/{:011}-", generation_directory,
+                                         generation / generations_per_directory, generation);
+  if (generation == 0 || (current_name.starts_with(generation_directory) && current_name >= prefix)) return;
+  std::string name = write_marker(archive, prefix);
+  // Another volume may have been mounted before the write.
+  require_marker(archive, current_name);
+  require_marker(archive, name);
+  record_marker(archive, std::move(name));
 }
 
 void ArchiveRegistry::adopt_archive(Archive& archive) {
@@ -169,9 +198,10 @@ void ArchiveRegistry::verify_archive(Archive& archive, const Catalog& catalog) {
     }
     register_archive(archive);
     spdlog::info("registered the archive {}", archive.get_location());
-  } else if (!has_object(archive, marker->second)) {
-    throw_unknown_archive(archive, "it lacks this replica's identity marker");
+  } else {
+    require_marker(archive, marker->second);
   }
+  renew_marker(archive, totals.segment_count - totals.unarchived_count);
   reject_duplicate(archive, read_marker_names());
 }
 

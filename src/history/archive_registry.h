@@ -16,6 +16,7 @@ constexpr const char* archive_claim_directory = "claims";
 //
 // At its first use, an archive gets a marker object with a random name, which the replica records in its
 // signer directory. An empty mount point, another volume or another bucket lacks that marker.
+// The replica replaces the marker as its history grows, so an outdated copy of the archive lacks it too.
 //
 // An empty location first gets only a claim object. It becomes an archive once it shows the claims of several
 // replicas, which storage that a host reaches by mistake does not.
@@ -53,7 +54,11 @@ class ArchiveRegistry {
   bool has_joined_running_ledger() const;
   // Throws unless the empty `archive` may become a new archive.
   void claim_empty_archive(Archive& archive, const MarkerNames& names);
+  // Returns the marker's name, which starts with `prefix`.
+  std::string write_marker(Archive& archive, std::string_view prefix);
+  void record_marker(const Archive& archive, std::string name);
   void register_archive(Archive& archive);
+  void renew_marker(Archive& archive, uint64_t segment_count);
   void reject_duplicate(Archive& archive, const MarkerNames& names) const;
 
   FileSystem& file_system_;

@@ -157,8 +157,12 @@ bool History::index_references(bool may_merge) const {
     has_progressed |= may_merge && reference_filter_.advance_merge();
     const auto record = reference_filter_.find_uncovered_segment(store_.get_catalog());
     if (!record) break;
-    if (record->state != SegmentState::evicted && record->range.first_index < first_appended_index_)
-      spellings_.add_leaves(store_.open_reader(*record)->read_leaves(record->range));
+    if (record->range.first_index < first_appended_index_) {
+      const auto segment = store_.open_reader(*record);
+      // The replica that wrote a member index has learned the patterns, and the certified catalog gets them.
+      if (record->state != SegmentState::evicted || !segment->has_member_index(compute_member_key("")))
+        spellings_.add_leaves(segment->read_leaves(record->range));
+    }
     spellings_.save_patterns();
     reference_filter_.add_segment(store_, *record);
     has_progressed = true;

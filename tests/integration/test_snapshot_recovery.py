@@ -73,6 +73,21 @@ def test_recovery_without_a_disk_starts_from_a_backup_of_a_snapshot(archived_clu
     check_recovered_ledger(cluster, archives[0], archived_history)
 
 
+def test_recovery_from_sources_that_end_before_a_snapshot_needs_consent(archived_cluster, archives, tmp_path):
+    cluster = archived_cluster
+    submit_archived_history(cluster, "before")
+    cluster.stop_all()
+    old_archive = copy_directory(archives[0], tmp_path / "archive")
+    cluster.start_all()
+    submit_archived_history(cluster, "after")
+    options = ("--snapshot", stop_after_replication(cluster)[0] / "snapshots")
+
+    result = prepare_recovery(cluster, [old_archive], NEW_NAMES, *options)
+    assert result.returncode != 0 and "but no source holds them" in result.stderr
+    result = prepare_recovery(cluster, [old_archive], ["r6", "r7", "r8"], *options, "--allow-damage")
+    assert result.returncode == 0 and "but no source holds them" in result.stderr
+
+
 def test_recovery_uses_no_tampered_snapshot_or_archive(archived_cluster, archives, tmp_path):
     cluster = archived_cluster
     for prefix in ("first", "second"):

@@ -131,16 +131,17 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   const ReplayedSources replayed =
       replay_sources(context, known_configurations, snapshot_directories, report_warning);
   const std::vector<AuditedLedger>& ledgers = replayed.ledgers;
+  const auto report_damage = [&](const std::string& message) {
+    if (!options.allow_damage)
+      throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage", message);
+    report_warning(message);
+  };
   for (const AuditedLedger& ledger : ledgers) {
     for (const Finding& warning : ledger.warnings)
       report_warning(fmt::format("{}: {}", ledger.directory.string(), warning.message));
     if (ledger.problems.empty()) continue;
-    const std::string message =
-        fmt::format("{} is usable only through index {}: {}", ledger.directory.string(), ledger.last_index,
-                    ledger.problems.front().message);
-    if (!options.allow_damage)
-      throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage", message);
-    report_warning(message);
+    report_damage(fmt::format("{} is usable only through index {}: {}", ledger.directory.string(),
+                              ledger.last_index, ledger.problems.front().message));
   }
   const ConfigurationHistory& history = select_current_configurations(known_configurations, ledgers);
   const auto get_progress = [&](const AuditedLedger& ledger) {
@@ -153,6 +154,13 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
                     format_transaction_id(list_recoveries(history).back().resume_id)));
   }
   if (selected.last_index == 0) throw_error(ErrorCode::not_found, "the sources hold no entry");
+  for (const RecoveryBase& candidate : replayed.snapshots) {
+    const LogIndex index = candidate.snapshot->id.last_id.index;
+    if (index <= selected.last_index || is_discarded_snapshot(history, *candidate.snapshot)) continue;
+    report_damage(
+        fmt::format("the snapshot of {} shows that entries {} to {} committed, but no source holds them",
+                    candidate.directory.string(), selected.last_index + 1, index));
+  }
   if (selected.history->get_latest().number != selected.checkpoints.back().checkpoint.configuration_number) {
     throw_error(ErrorCode::corrupt_data, "{} is damaged next to a configuration change; leave it out",
                 selected.directory.string());

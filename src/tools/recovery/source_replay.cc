@@ -97,6 +97,7 @@ ReplayedSources replay_sources(const AuditContext& context, const ConfigurationH
       configurations = &base.snapshot->get_configurations();
   }
   ReplayedSources replayed;
+  replayed.snapshots = bases;
   for (const RecoveryBase& base : bases) {
     const bool is_base_discarded = is_discarded_snapshot(*configurations, *base.snapshot);
     Paths sources;

@@ -16,6 +16,7 @@ struct RecoveryBase {
 };
 
 struct ReplayedSources {
+  std::vector<RecoveryBase> snapshots;  // Every one with a valid certificate, even if no replay starts at it.
   std::vector<AuditedLedger> ledgers;
   std::map<std::filesystem::path, RecoveryBase> bases;  // By source, unless its replay started at genesis.
 };

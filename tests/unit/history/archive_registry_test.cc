@@ -76,6 +76,32 @@ class ArchiveRegistryTest : public testing::Test {
   TestReplica replica_{file_system_, get_chain(), 32, 2};
 };
 
+TEST(ArchiveRegistry, EvictsNothingToOutdatedCopiesOfTheArchives) {
+  const TestChain chain(60, 16);
+  SimulatedFileSystem file_system(1);
+  TestReplica replica(file_system, chain, 32, 2);
+  replica.commit_from(1);
+  const auto archive_new_segments = [&](int segment_count) {
+    for (int count = 0; count < segment_count; ++count) replica.history->seal_segment();
+    return replica.archive_segments(0);
+  };
+  std::map<std::string, DirectoryImage> volumes;
+  const auto swap_volumes = [&] {
+    for (auto& [root, volume] : volumes)
+      file_system.restore_directory(root, std::exchange(volume, file_system.copy_directory(root)));
+  };
+  EXPECT_EQ(archive_new_segments(1), "");
+  for (const char* root : {"/archive0", "/archive1"}) volumes[root] = file_system.copy_directory(root);
+  EXPECT_EQ(archive_new_segments(5), "");
+
+  swap_volumes();
+  EXPECT_THAT(archive_new_segments(2), HasSubstr("identity marker"));
+  EXPECT_EQ(replica.get_totals().unarchived_count, 2);
+  swap_volumes();
+  EXPECT_EQ(archive_new_segments(0), "");
+  replica.expect_complete_history();
+}
+
 TEST_F(ArchiveRegistryTest, EmptyMountPointIsNeitherWrittenNorCounted) {
   const DirectoryImage volume = mount_volume("/archive1", {});
   expect_refusal("lacks this replica's identity marker");
