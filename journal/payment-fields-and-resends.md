@@ -96,3 +96,12 @@ A bank that reuses its STEP2 export says so once, with `--ignore-element ClrSys`
 
 `INDA` stays. It says that the instructed agent effects settlement on receipt, so nothing has moved yet, whereas with `INGA` the sender has already booked it. It names no account unless `SttlmAcct`
 does, and that is refused. Payer, payee, amount and date are then those of `CLRG`, and the payee gets the message only as the payload of a settled transfer.
+
+## Equal transactions, and answered UETRs
+
+A second independent check found two wrong results of the search for an original under another UETR.
+
+- Of two transactions that differed only in their UETR, one had settled. The resent message reported both as settled, and the second was never paid.
+  An original now belongs to one transaction of a message. Applying that to a whole file was rejected, since a file can hold a message and its resend.
+- A UETR that had got the status of another paid when it came in a new message without a flag. The state directory now records such aliases.
+  A host with another state directory still pays it.

@@ -71,3 +71,11 @@ Ed25519 is deterministic, so two callers who sent the same transfer to two repli
 batch in the log, and neither said `is_replay`. The libraries now salt every batch with a random seed, even one of a single transfer.
 That costs 16 bytes and two hashes per such batch, and a replica can no longer join a newly signed retry to the open original.
 The signature commitment in the leaf then also tells a library whether its own lost attempt executed, which a clock had to guess before.
+
+## Reuse after an unnormalised use
+
+An older client stored `RENT `, and after the window a new payment used `RENT`. Its retry as `RENT ` found the old transfer, was sent in that spelling without
+a check, and paid again. An exact spelling now loses its precedence when its use leaves the window, and a status returns the later of both uses.
+
+The spelling patterns also missed segments that 1.0.0 had evicted before the upgrade. Each replica now reads the leaves of 1.0.0's segments once, in the
+background, which delays its reference filter; that cost was not measured. Sampling them would miss a rare spelling.

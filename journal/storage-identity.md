@@ -37,3 +37,9 @@ The first run of the simulator archived nothing: its two archives are on differe
 An `identity` file alone would accept every directory of the first release, and content alone would refuse a directory whose first frame the
 host has edited, from which a replica must recover. So the file decides if it is intact, and otherwise content that has passed its checksum:
 the genesis in the snapshot, the first frame's root, or a certificate. A trace directory needs no file, because each segment names its key.
+
+## Outdated copies
+
+With old copies mounted in the place of both archives, the replicas found their markers, and evicted 8 segments to those copies. This can happen if an archive was
+copied to a volume that is then mounted over it. Requiring the last evicted manifest was rejected, because a lost object would then stop the scrub that repairs it.
+The marker is now replaced after every fourth archived segment. A copy that is newer than the last replacement still passes.
