@@ -150,6 +150,7 @@ std::vector<bool> History::match_references(std::span<const ReferenceName> names
 }
 
 bool History::index_references(bool may_merge) const {
+  spellings_.save_patterns();
   // The archiver's step, which follows this one, can take many times as long as sealing a segment.
   constexpr size_t max_step_segment_count = 16;
   bool has_progressed = false;

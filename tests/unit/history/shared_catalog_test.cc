@@ -205,7 +205,8 @@ TEST_F(SharedCatalogTest, EditedPagesCauseErrorsUntilOneArchiveIsIntact) {
   start_new_replica(root);
   const SharedCatalog catalog = open_catalog(new_replica_);
   catalog.adopt_root(root);
-  const DirectoryImage intact_archive = file_system_.copy_directory("/archive1");
+  std::map<std::filesystem::path, Bytes> intact_pages;
+  for (const auto& path : list_pages("/archive1")) intact_pages[path] = read_file(file_system_, path);
   for (const char* archive : {"/archive0", "/archive1"}) {
     for (const auto& path : list_pages(archive)) file_system_.corrupt_byte(path, 20);
   }
@@ -214,7 +215,7 @@ TEST_F(SharedCatalogTest, EditedPagesCauseErrorsUntilOneArchiveIsIntact) {
   EXPECT_EQ(catalog.adopt_root(root), 0);
   EXPECT_ERROR(new_replica_.history->find_reference(make_search(5)), unavailable, "");
 
-  file_system_.restore_directory("/archive1", intact_archive);
+  for (const auto& [path, content] : intact_pages) replace_file(file_system_, path, content);
   for (uint64_t step = 0; step < count_segments(root.segments) / 8; ++step) catalog.scrub_pages(root, step);
   for (const auto& path : list_pages("/archive1")) {
     EXPECT_EQ(read_file(file_system_, "/archive0" / path.lexically_relative("/archive1")),
