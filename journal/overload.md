@@ -36,3 +36,5 @@ Avoiding the leader gained 8 to 10% in overload, in one run on each set of machi
 - A resubmission at another origin is verified and stored again.
 - A poll of an open transfer still takes a job on the history thread.
 - In these runs 12 to 21 generator processes reported a limit, so the storm was weaker than scheduled.
+
+[origin-admission.md](origin-admission.md) continues from these limits.

@@ -1,0 +1,69 @@
+# Overload control in the replicas
+
+## Problem
+
+After [overload.md](overload.md), three times the capacity gave 54,500 receipts a second, with new terms, and relied on the C++ client's window. The first second
+of each surge gave 65,000 to 110,000, so the loss began with the resubmissions and polls. A batch waited about 140 ms between its origin and the log, where members do not take turns.
+
+## Steps
+
+Single runs on three sites, with surges of 9 to 14 s and 20,000 or 100,000 accounts. Other tenants took up to 3.8 cores of a machine, and block sharing changed
+between the rows, so most differences under 15% are noise. The changes were mostly measured in groups, not one by one.
+
+| Change | Result | What it showed |
+|---|---|---|
+| A window by commit latency at each origin, retries answered from the log, paced reads, refusals behind a standing backlog (0574d80, 11e825a) | All members: 72,800/s. One member: the others' p99 was 241 ms | Client windows settled just below the burst allowance of twice the window, where the origin held nothing back |
+| The allowance only for a brief demand (45423bd) | One member: 66,500/s, the others 96 ms. All members: 84,400/s, against 53,300 for the old replicas in the run before | |
+| A queueing delay of 10 ms instead of 25, with a least window of 512 or 256 KiB | One member: 34,200 and 36,800/s, the others 59 and 100 ms | Rejected |
+| 35 ms, and 640 KiB | One member: 84,700/s, the others 252 ms. All members: 66,500/s, against 81,900 | Rejected. No setting gave one member 90% of the peak and the others 100 ms |
+| A fixed 25 ms for `batched` | At 300,000/s the largest member had a standing backlog of 1.1 s | The delay now grows with the ledger's byte rate, and a transfer's credit is halved (d518119). Neither cause was isolated |
+| A refusal halves the client's window | Refused requests fell from 40 to 52% to 13 to 24%, but goodput did not rise: 59,800 and 65,900/s on other machines | Clients kept changing their origins, and handshakes took up to 0.4 cores |
+| A client that drops transfers waits 1.5 s before it leaves an origin | Cancelled batches fell tenfold on two of three replicas. 77,500/s, and 87,800 without the change | No gain in goodput is shown |
+| Client batches of at most 256 KiB, and equal turns for a member's streams | Beside a file of 250,000: small members 77 ms instead of 210, and all live payments 87 instead of 979 | |
+| Clients without congestion control | 40,700/s, and falling to 25,000 | Refusals counted as calls, which paused the stream. Everything that it then delivered was about to expire |
+| Such refusals count as input bytes instead | 43,400/s, falling to 40,000; 57,500 with a third of the resubmissions | Each replica refuses about 100,000 requests a second, and its network is the limit |
+| Reads paced while members hold 4 MiB of credit | `batched` at half of the capacity had a read p99 of 268 to 926 ms | The signal is now a saturated window |
+
+The new terms that I traced were handovers. One had the counter for placement: the leader's own load makes every other replica look better placed.
+
+## Retries at another origin
+
+| Where a copy is found | What it still costs |
+|---|---|
+| At the origin: open, in the log, or in the stored references | One signature check and a receipt, on that replica alone |
+| At the leader, while the first copy is uncommitted | Its way to the leader |
+| In a shared block, while the first copy is in flight | Network and storage. Removing it would make the leader send the rest of the block to every follower |
+
+I considered pausing the origin that loses such a race. With identical bytes neither origin can tell that it lost, and both would pause.
+
+Simulated receipts per second while a backlog drains, with resubmissions to random origins and a capacity of 500:
+
+| | Burst | Leader kill | Outage | After 2 s at three times the capacity |
+|---|---|---|---|---|
+| Before | 285 | 381 | 322 | |
+| The origin checks its log before it sends, and has the new window | 543 | 397 | 439 | |
+| The leader drops copies | 543 | 398 | 441 | |
+| Without that, but a signature cache for blocks and groups | 561 | 537 | 518 | 225 |
+| A follower's own pool is no stall of its source | | | | 234 |
+| The cache covers frames too | | | | 522 |
+
+The last column found a feedback loop: a lagging follower subscribed again, and verified everything again. The simulator charges almost only for signatures, so it overstates the cache's gain.
+The mutant that sends every retry passes the short leader-kill scenario, and fails the burst.
+
+## A leader that orders slowly
+
+The complaint timer restarted with every ordered batch. It now runs from each batch's sending, since a correct leader never holds more than the origins' windows.
+A leader that delays everything by 18 s still stays.
+
+## Results
+
+RESULTS
+
+## Limits
+
+- Shares are per origin. A member that uses more origins gets more.
+- A majority paces the origins, so a slower replica can lag, and delay its clients.
+- Identical bytes sent to several origins at once are charged to those origins at the leader, not to the member.
+- A member with at most 8 streams is only slowed down, so its own retries can fill its streams.
+- A poll of an open transfer still takes history jobs. Pacing bounds their rate.
+- After a step from idle to 200,000 or 250,000 `batched` transfers a second, the first second has a p99 of 170 to 280 ms. The window's start is the suspected cause.
