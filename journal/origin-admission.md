@@ -57,7 +57,19 @@ A leader that delays everything by 18 s still stays.
 
 ## Results
 
-RESULTS
+At about 7b72c7d, `bank` at 25,000/s with 100,000 accounts: the median of three runs, and the worst in parentheses. The release did not alternate. In the surges a
+transfer was given up after 3 s, not 30, and 1 to 21 load generators reported a limit. Other tenants took 0.6 to 2.7 cores. Every run passed the balance check and validated.
+The peak was 92,300 (90,000) receipts a second, of 95,000 offered for 12 s.
+
+| Case | Result | Goal |
+|---|---|---|
+| All members offer 255,000/s for 30 s | 75,300 (60,400)/s. Normal within 1 s of the backlog's end. One handover for placement in three runs. The worst small member's p99 is the timeout | Missed: 82% of the peak |
+| The same for 15 s, without the client's congestion control | 32,100 (28,500)/s. Normal within 1 s of the backlog's end. One new term in three runs | Missed: 35% |
+| One member raises the load to 165,000/s for 20 s | 63,300 (48,700)/s, and the others' p99 is 118 (168) ms. No new term | Missed. The goodput was 81,700 before |
+| Ten times the load for 2 s | Drains at 78,300 (71,500)/s | 85% (78%) of the peak, against 80% |
+| An outage of 10 s | Drains at 63,200 (55,800)/s, and is normal within 1 s of that: 9 (11) s after the restart | The rate is missed |
+| Files of 250,000, for 21 s | The worst small member's p99 is 144 (157) ms | Missed |
+| 10,000 old receipts a second, for 20 s | Live p99 59 (121) ms. The other cases had 47 to 69 before their fault | Missed |
 
 ## Limits
 
@@ -65,5 +77,6 @@ RESULTS
 - A majority paces the origins, so a slower replica can lag, and delay its clients.
 - Identical bytes sent to several origins at once are charged to those origins at the leader, not to the member.
 - A member with at most 8 streams is only slowed down, so its own retries can fill its streams.
+- A leader whose own clients have no backlog can still hand over for placement during an overload.
 - A poll of an open transfer still takes history jobs. Pacing bounds their rate.
 - After a step from idle to 200,000 or 250,000 `batched` transfers a second, the first second has a p99 of 170 to 280 ms. The window's start is the suspected cause.
