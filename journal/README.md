@@ -43,6 +43,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [duplicate-window](duplicate-window.md) | Keeping references on disk |
 | [snapshot-certification](snapshot-certification.md) | How a snapshot is taken and certified |
 | [sealed-segments](sealed-segments.md) | Old receipts from sealed segments |
+| [certified-catalog](certified-catalog.md) | Adopting archived history, and sharing its verification |
 | [storage-identity](storage-identity.md) | Detecting wrong archives and directories |
 | [hung-storage](hung-storage.md) | Archives and disks that do not respond |
 | [memory-corruption](memory-corruption.md) | Checksums of the state in memory |

@@ -136,6 +136,19 @@ against 0.37, 0.39 and 0.42, so that was dropped. The samples are on the loads t
 Together, on one contended host at 200,000/s, p50 fell from 108 to 58 ms. On another machine, 60 s at 200,000/s went from 405,000 refused transfers to 65,000;
 both runs met a period in which the disk itself slowed ([write-path-cost.md](write-path-cost.md)).
 
+## A window of a billion references
+
+`old_ledger.py window`, on a host with a load average of 70 to 110. A profile at 400 million showed 2 us per transfer in the probes, a third of it while following pointers from the tree's
+nodes to the filters. Commit a34ba69 indexed the nodes densely and prefetched each step, and 22d6722 removes that.
+
+| | CPU per transfer, empty and full, us | Throughput of full against empty, by run | Restart, s | Absent key at 200 million, us |
+|---|---|---|---|---|
+| Without | 18.3, 22.8 | 73%, 134%, 79% | 4.6 (7.0) | 0.93, 1.04 |
+| With | 18.8, 24.4 | 82%, 74%, 93% | 4.5 (4.6) | 0.89, 1.31 |
+
+The second row also has other changes of that half hour. No thread was a quarter busy, so latency bounded the rate. A frame's preparation took 33 to 40 ms instead of 16 to 18. The likely cause,
+not isolated, is false positives: with about 19 probes, one key in 850 reads a block from the busy disk. A wider fingerprint would cost another byte per reference and a new snapshot format.
+
 ## Known limits
 
 - Record keys are unkeyed hashes, because all replicas must agree on them. A member that grinds references can crowd one bucket,

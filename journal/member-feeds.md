@@ -65,3 +65,18 @@ later request wait. The last page has no `last_index`: with one, `--no-follow` w
 The recorded 4,900 transfers per second had the size of one replica's limit of 5,000 calls per second, and a rerun gave 38,800 with no
 change, about seven times that limit. When clients began to send 512 reads at a time to one replica, more than the limit's burst of 500, it fell to
 22,000 at p99 210 ms. A default limit of 10,000 gave 37,500 at p99 51 ms.
+
+## Feeds from archives
+
+A page read one block of 64 leaves per request: 1,024 serial reads, which never finished within a client's timeout.
+
+| Change | Its own effect |
+|---|---|
+| Member keys in the segment's key table | A member without entries decodes nothing, at two reads per segment. One with an entry in 40 is in most blocks, and gains little |
+| One read for four pages with their blocks, through a cache | Alone, a feed of one entry in 10 through 32,768 entries still took 1,671 reads |
+| The nodes at a segment's end have their own cache | That feed takes at most 16. Every proof needs those nodes, and each had read the last block again |
+| Two jobs per member, and a sixth of the threads, for each of live and lagging feeds | One member could occupy 18 threads, and can now occupy 4. Not measured |
+
+I expected to need parallel reads, but 17 serial ones per 131,072 entries are 13 times the ledger's rate at 15 ms. A new manifest version would have stopped release 1.0.0 from
+backfilling during an upgrade, so marker entries tell whether a table has member keys. A copy of each member's leaves with their proofs would make a page one read without hashing, at about
+1 KB per entry in every archive; it was not built.

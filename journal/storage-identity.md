@@ -43,3 +43,11 @@ the genesis in the snapshot, the first frame's root, or a certificate. A trace d
 With old copies mounted in the place of both archives, the replicas found their markers, and evicted 8 segments to those copies. This can happen if an archive was
 copied to a volume that is then mounted over it. Requiring the last evicted manifest was rejected, because a lost object would then stop the scrub that repairs it.
 The marker is now replaced after every fourth archived segment. A copy that is newer than the last replacement still passes.
+
+## The first use
+
+A mount point on a third file system and a mistyped bucket still passed. Requiring a command for every new archive closes both, but a new ledger that follows the release's instructions
+with two empty buckets would never archive. So an empty location must show other evidence. A directory must be the root of a file system, which an unmounted mount point never is. And
+every new location must show claims from a majority, which one host's typo or local disk cannot. A majority that shares a typo for an existing, writable bucket cannot be told from a correct setup.
+
+Waiting for claims first used the archiver's backoff of up to 8 s. In the full-disk scenario, the first replica to claim then stayed full while the others took writes, and stopped. It now polls.
