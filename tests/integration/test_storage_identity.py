@@ -197,6 +197,7 @@ def test_founding_replica_does_not_take_an_empty_mount_point_for_an_archive(
         for archive in archives:
             archive.rmdir()
             archive.symlink_to(tempfile.mkdtemp(dir=volume))
+
         # These may be the empty mount points of volumes below a third file system.
         def count_failures():
             return cluster.get_metric("r0", "lemark_events_total", event="archive_step_failed")
