@@ -75,7 +75,7 @@ A page read one block of 64 leaves per request: 1,024 serial reads, which never 
 | Member keys in the segment's key table | A member without entries decodes nothing, at two reads per segment. One with an entry in 40 is in most blocks, and gains little |
 | One read for four pages with their blocks, through a cache | Alone, a feed of one entry in 10 through 32,768 entries still took 1,671 reads |
 | The nodes at a segment's end have their own cache | That feed takes at most 16. Every proof needs those nodes, and each had read the last block again |
-| Two jobs per member, and a sixth of the threads, for each of live and lagging feeds | One member could occupy 18 threads, and can now occupy 4. Not measured |
+| Two jobs per member, and a sixth of the threads, for each of live and lagging feeds | One member could occupy 18 threads, and can now occupy 4. With the rows above, 256 concurrent scans left a replica at 2.1 cores instead of 15, in one run at a load average of 82 |
 
 I expected to need parallel reads, but 17 serial ones per 131,072 entries are 13 times the ledger's rate at 15 ms. A new manifest version would have stopped release 1.0.0 from
 backfilling during an upgrade, so marker entries tell whether a table has member keys. A copy of each member's leaves with their proofs would make a page one read without hashing, at about
