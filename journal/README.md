@@ -7,9 +7,11 @@ time. [docs/](../docs/architecture.md) describes the current product.
 
 | Entry | Subject |
 |---|---|
+| [replicated-execution](replicated-execution.md) | Why every replica executes every transfer |
 | [origins](origins.md) | Taking writes on every replica |
 | [shared-blocks](shared-blocks.md) | Spreading batches from their origins, to relieve the leader's uplink |
 | [overload](overload.md) | Goodput and latency beyond capacity |
+| [origin-admission](origin-admission.md) | Overload control in the replicas |
 | [packet-rate](packet-rate.md) | What sets the p99 on three sites, and how replicas send fewer packets |
 | [data-path-review](data-path-review.md) | Defects that a review found in origins, blocks and shared co-signatures |
 | [replication-topology](replication-topology.md) | The routes of frames between sites |
@@ -40,6 +42,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | Entry | Subject |
 |---|---|
 | [log-write-path](log-write-path.md) | How the log writes and syncs |
+| [signer-sync](signer-sync.md) | The second sync per checkpoint |
 | [duplicate-window](duplicate-window.md) | Keeping references on disk |
 | [snapshot-certification](snapshot-certification.md) | How a snapshot is taken and certified |
 | [sealed-segments](sealed-segments.md) | Old receipts from sealed segments |
@@ -76,12 +79,14 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [one-host-comparison](one-host-comparison.md) | The new data path against 1.0.0 on one host, and a misbehaving member |
 | [throughput](throughput.md) | The first tuning of throughput and latency |
 | [write-path-cost](write-path-cost.md) | The write path's CPU cost |
+| [cpu-per-transfer](cpu-per-transfer.md) | A replica's CPU time per transfer, against its roofline |
 | [seven-machine-latency](seven-machine-latency.md) | The p99 at 200,000/s on seven machines |
 | [single-signature](single-signature.md) | One signature per transfer |
 | [signature-tables](signature-tables.md) | Verifying signatures with a table per key |
 | [execution-speed](execution-speed.md) | The cost of executing a transfer |
 | [execution-thread](execution-thread.md) | Moving work off the replica thread |
 | [audit-speed](audit-speed.md) | The speed of auditing one directory |
+| [audit-age](audit-age.md) | Audits and recoveries of an old ledger, and the execution model |
 
 ## Verification
 
@@ -91,6 +96,7 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [simulation](simulation.md) | The simulator and mutants |
 | [fault-suite](fault-suite.md) | The black-box fault suite |
 | [bad-replica](bad-replica.md) | Testing against a replica that misuses its key |
+| [specification-language](specification-language.md) | Why the specification is in Murphi |
 | [model-checking-bounds](model-checking-bounds.md) | Making the specification searchable |
 | [unbounded-proof](unbounded-proof.md) | The proof for any size, and one set of guards |
 | [trace-binding](trace-binding.md) | Binding traces to the specification |

@@ -173,7 +173,7 @@ overflow of one member's 256 MiB client queue. In the other runs with the advers
 | | 8b4a67b | 25,000 | 40 | 55 | 8 of five kinds, with the adversary | 1,000,000 | 0 | 57,423 |
 | | 7f0b8ca | 25,000 | 100 | 62 | 25, with the adversary | 2,500,000 | 0 | 516,054 |
 | | 7f0b8ca | 200,000 | 30 | 63 | 6 | 6,000,000 | 117,411 | 304,496 |
-| 8 cores | 1cf5430 | 5,000 | 1,800 | 31 | 151 | 9,000,000 | 0 | 1,436,640 |
+| 8 cores | Not on main | 5,000 | 1,800 | 31 | 151 | 9,000,000 | 0 | 1,436,640 |
 | | 326bd55 | 5,000 | 420 | 34 | 70, with the adversary, without `corrupt_data` | 2,100,000 | 0 | 236,159 |
 | | 528fe27 | 5,000 | 1,800 | 33 | 209 | 9,000,000 | 0 | 1,009,471 |
 | | 38364f6 | 5,000 | 300 | 41 | 82 | 1,500,000 | 0 | 541,533 |

@@ -9,7 +9,7 @@ The requirements seemed to conflict:
 
 - A resend with the same UETR and a new `CreDtTm` gets the original's status at any age. It carries a time, and need not be flagged.
 - A payment that carries a time never waits for an archive.
-- A reference without a time may take two rounds of archive reads. But its reproduction allows none, and pays while the archives are down.
+- A reference without a time may take two rounds of archive reads. But a new one must need none, and pay while the archives are down.
 
 All three hold only if a replica can tell from its own disk that a reference was never used. A true resend may then read the archives: it moves no money, and needs the old receipt.
 So we gave up the rule that the local disk does not grow with history.
@@ -18,7 +18,7 @@ So we gave up the rule that the local disk does not grow with history.
 
 | Option | Result |
 |---|---|
-| A lookup per transfer, without a barrier | The previous design, until "Check references at the origin, and recognise resends under another reference" |
+| A lookup per transfer, without a barrier | The previous design, until 2a22a8b |
 | Look up only flagged resends and references without a time | Not built. An unflagged resend after the window pays twice |
 | No lookup while nothing has left the window | Not built alone. It helps for five days |
 | One lookup call per batch | Not built. A single payment still takes two round trips |

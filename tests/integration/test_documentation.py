@@ -4,7 +4,7 @@ import re
 
 from support.programs import SOURCE_DIRECTORY
 
-PAGE_PATTERNS = ("*.md", "docs/*.md", "benchmarks/README.md", "sdk/python/README.md")
+PAGE_PATTERNS = ("*.md", "docs/*.md", "journal/*.md", "benchmarks/README.md", "sdk/python/README.md")
 
 
 def read_files(*patterns):
