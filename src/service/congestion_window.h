@@ -11,8 +11,6 @@ namespace lemark {
 class CongestionWindow {
  public:
   static constexpr size_t min_bytes = size_t{1} << 20;
-  // Lets the measured rate follow a step of the load within one commit.
-  static constexpr size_t min_burst_bytes = 4 * min_bytes;
 
   struct Sample {
     Duration time{};
@@ -28,7 +26,7 @@ class CongestionWindow {
   size_t get_limit_bytes() const { return limit_bytes_; }
   bool is_saturated() const { return mean_demand_ratio_ >= 1; }
   // True if `demand_bytes` may all be in flight, because they exceed the limit only a little and briefly.
-  bool is_burst(size_t demand_bytes) const { return !is_saturated() && demand_bytes <= std::max(2 * limit_bytes_, min_burst_bytes); }
+  bool is_burst(size_t demand_bytes) const { return !is_saturated() && demand_bytes <= 2 * limit_bytes_; }
 
  private:
   size_t limit_bytes_ = min_bytes;
