@@ -51,3 +51,15 @@ Above about 5 MB/s, a link also has the [stalls of 200 ms](seven-machine-latency
 I suspected TCP's congestion window, since it counts small packets. The peers' sockets had windows of 15 to 58 packets with at most 10 in flight.
 I also suspected reads of the duplicate window behind snapshot writes. In 16 s at 300,000/s, no thread of the leader's write path waited 20 ms for the disk,
 while three pool threads waited that long for a core although two were idle.
+
+## Pacing at high rates
+
+[cpu-per-transfer.md](cpu-per-transfer.md) stretches the intervals of batches, groups and checkpoints under load, and was tuned on one host. On three sites, in alternating runs of 8 s of `batched`, p99 in ms:
+
+| Variant | 150,000/s | 300,000/s |
+|---|---|---|
+| As tuned; chosen | 249, 59 | 122, 70 |
+| With a burst allowance of at least 4 MiB per origin (3e0ad1e) | 53, 57 | 123, 93 |
+| That, with fixed intervals on the replicas and half the client's stretch | 79, 57 | 528, 151 |
+
+The allowance was meant to remove the first second's higher p99. That stayed at 68 to 115 ms, so the origin's window is not its main cause.

@@ -27,7 +27,7 @@ void add_traffic_options(CLI::App& command, BenchOptions& options) {
   command.add_flag("--independent-members", options.has_independent_members,
                    "Members share no threads, verified certificates or knowledge of the leader");
   command.add_flag("--uuid-references", options.has_uuid_references,
-                   "References are UUIDs, which the client looks up before each transfer");
+                   "References are UUIDs, which the origin checks against the whole history");
   add_bounded_option(command, "--burst-factor", options.burst_factor, 1, 1000,
                      "Multiplies each member's rate in a tenth of the 100 ms slots; the mean stays --rate");
   add_bounded_option(command, "--resubmit-interval", options.resubmit_seconds, 0, 3600,
