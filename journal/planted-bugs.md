@@ -12,7 +12,7 @@ The first 15 are in answers, receipts and what is signed. The promises are model
 |---|---|---|---|
 | The 30, first round | 20 | 3 | 7 |
 | The 30, after the fixes | 26 | 3 | 1 |
-| 7 more of the escaped kinds, chosen with knowledge of the fixes | 5 | 0 | 2 |
+| 7 more of the escaped kinds, chosen with knowledge of the fixes | 6 | 0 | 1 |
 
 *Stopped* means that the replica exited or the cluster made no progress, with legal steps and no wrong answer. CI now detects all 37.
 Thirteen scenarios were added to trigger the bugs. A rule's name below means that the trace checks reject that step.
@@ -55,7 +55,7 @@ Thirteen scenarios were added to trigger the bugs. A rule's name below means tha
 | `failed_lookup_expires_transfer` | P4 |  | `answer_expired` |
 | `status_expires_by_executed_time` | P4 |  | `answer_expired` |
 | `log_file_is_not_synced` | P1 |  | **Escaped**; simulator |
-| `search_skips_sealed_segments` | P4 |  | **Escaped**; simulator |
+| `search_skips_sealed_segments` | P4 | **Escaped**; simulator | `confirm_absence` |
 
 With `response_has_cached_certificate`, the first round's three payments still got valid receipts, so no client saw that bug.
 Only the new check showed the wrong responses.
@@ -65,6 +65,7 @@ Only the new check showed the wrong responses.
 | Kind | Fix | Not chosen |
 |---|---|---|
 | `confirm_absence` took its arguments from the code that builds the answer | The search's own job reports the absence, and the horizon comes from the ledger's views for traces | A second search. It would share the index, and so the bug |
+| A search could omit whole ranges | The search lists the ranges that it has searched or excluded. Unless they cover every committed index, `confirm_absence` gets the horizon 0 and fails. `search_skips_candidate_range` is a second mutant of this kind, by the author of the check | The covered index as an argument of the step. It would explain a violation better, but changes the specification and the trace format |
 | Encoding came after the last step | The server decodes a sample of its responses and compares them | Checking all. It would repeat each client's work on the replica |
 | No step covered members' signatures | `recheck_signature`, for a sample | Checking all, which doubles the largest cost of a follower. Another verifier, since one signature on which they differ would halt every follower |
 
@@ -73,7 +74,7 @@ Both samples bound their rate, so under load they find a frequent bug and can mi
 ## What still escapes
 
 - **An omitted sync.** The host may roll back the data directory, so a shorter log after a restart is a legal behaviour.
-- **A search of the history that misses an entry.** Nothing but that search reads the entry.
+- **A search of the history that misses an entry within a range, or a filter that wrongly excludes one.** Nothing but that search reads the entry.
 
 ## The proof
 
@@ -94,9 +95,9 @@ Three real replicas, with r2 stopped so that every commit cites r1. The validato
 |---|---|
 | Rolls back its trace file, with or without a restart, or also deletes the signer state | r1 is charged |
 | Deletes a middle file, or the trace directory | r1 is charged |
-| Rolls back its trace file, and deletes the anchor, replaces it by an old copy, or rolls it back in place | `partial`, with 42 to 70 lost events. Nobody is charged |
+| Rolls back its trace file, and deletes the anchor, replaces it by an old copy, or rolls it back in place | At first `partial`, with 42 to 70 lost events. Now r1 is [charged at its next start](trace-anchor.md#without-the-anchor) |
 
-The last row needs write access to the signer directory, and equals a destroyed disk.
+The last row needs write access to the signer directory. A host that also removes the signer state is not charged, since that equals a destroyed machine.
 
 ## Found on the way
 

@@ -33,6 +33,22 @@ I looked for a trusted sign of a power loss and found none: the boot ID misses a
 page back before the trace's, so "the anchor is ahead" would raise false alarms. The verdict therefore got a third value. `partial` means
 that every event is legal but some tail is lost or unconfirmed. At first it kept `valid: true` and exit status 0; lost-trace-verdict.md says why that changed.
 
+## Without the anchor
+
+A host that rolled back the trace, and deleted, replaced or rolled back the anchor, got `partial` and kept its signer state.
+
+| Option | Judgement |
+|---|---|
+| Store the anchor's identity in the signer state | Misses a rollback in place, and charges a replica that has lost only its anchor |
+| Treat a missing anchor as a lost signer state | Charges nobody, and the loss of a majority's anchors would stop the ledger |
+| Infer the synced position from the oldest backup in the ring | A damaged ring after a power loss would charge an honest replica |
+| Store the synced position in each backup (chosen) | 16 bytes per save, and no further sync |
+
+A start renews the state file, which dropped all backups, so one restart would have erased the evidence. The new file now keeps the newest.
+
+The cost is that removing the anchor alone no longer declares a destroyed trace disk. Two tests that did so now remove the state too.
+Not charged are a replica that never starts again, one that has made no save in format version 2, and a host that hides the state file during a start.
+
 ## Found on the way
 
 - The anchor must be renewed after the new header is synced. In the other order, a kill between the two would erase the evidence.

@@ -98,18 +98,22 @@ StoredTransfer History::read_transfer(LogIndex index) const {
   throw_error(ErrorCode::not_found, "entry {} is not a transfer", index);
 }
 
-std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search) const {
+std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& search,
+                                                    LogIndex* covered_index) const {
   const uint64_t loss_count = store_.get_catalog().get_loss_count();
   const UnsealedSegments unsealed = get_unsealed_segments();
   // Read before the records, so that a range that is filled meanwhile is either searched or reported.
   std::vector<IndexRange> missing_ranges = find_missing_ranges(unsealed);
   ReferenceFinder finder(search, options_.run_archive_loop);
   const auto search_unsealed = [&] {
-    return std::ranges::any_of(
-        search.is_forward() ? unsealed.builders : reverse_order(unsealed.builders), [&](const auto& builder) {
-          return builder->get_created_at_range().overlaps_range(search.created_at) &&
-                 finder.search_segment(*builder->open_reader(unsealed.certificate, log_));
-        });
+    return std::ranges::any_of(search.is_forward() ? unsealed.builders : reverse_order(unsealed.builders),
+                               [&](const auto& builder) {
+                                 const auto segment = builder->open_reader(unsealed.certificate, log_);
+                                 if (builder->get_created_at_range().overlaps_range(search.created_at))
+                                   return finder.search_segment(*segment);
+                                 finder.exclude_range(segment->get_range());
+                                 return false;
+                               });
   };
   const auto search_sealed = [&] {
     return finder.search_sealed_segments(store_, reference_tree_, reference_filter_);
@@ -131,6 +135,7 @@ std::optional<ReceiptRange> History::find_reference(const ReferenceSearch& searc
   if (store_.get_catalog().get_loss_count() != loss_count) {
     throw_error(ErrorCode::unavailable, "the catalog lost a page during the search");
   }
+  if (!result && covered_index != nullptr) *covered_index = finder.compute_covered_index();
   return result;
 }
 

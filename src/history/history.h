@@ -34,8 +34,10 @@ class History {
 
   // Returns the receipt of the first match in the search's order that is not a rejected duplicate, or else
   // of the first match.
-  // Returns nothing only if no entry through get_last_index matches.
-  std::optional<ReceiptRange> find_reference(const ReferenceSearch& search) const;
+  // Returns nothing only if no entry through get_last_index matches, and then sets `covered_index` to
+  // ReferenceFinder::compute_covered_index.
+  std::optional<ReceiptRange> find_reference(const ReferenceSearch& search,
+                                             LogIndex* covered_index = nullptr) const;
   // An element is false only if no transfer through `last_index` has that name and a time in `created_at`.
   // It reads no archive and throws no Error.
   std::vector<bool> match_references(std::span<const ReferenceName> names, TimeRange created_at,

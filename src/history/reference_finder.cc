@@ -13,11 +13,29 @@ constexpr size_t max_parallel_part_count = 128;
 
 }  // namespace
 
+LogIndex ReferenceFinder::compute_covered_index() {
+  std::ranges::sort(covered_ranges_, {}, &IndexRange::first_index);
+  LogIndex covered_index = 0;
+  for (const IndexRange range : covered_ranges_) {
+    if (range.first_index <= covered_index + 1) covered_index = std::max(covered_index, range.last_index);
+  }
+  return covered_index;
+}
+
+bool ReferenceFinder::search_segment(SegmentReader& segment) {
+  return search_segment(segment, covered_ranges_.emplace_back(segment.get_range()));
+}
+
 bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree& tree,
                                              const ReferenceFilter& filter) {
+  const LogIndex last_sealed_index = store.get_catalog().get_gaps().back().first_index - 1;
   const std::optional<IndexRange> range = store.get_catalog().find_range_created_in(search_.created_at);
-  if (!range) return false;
-  std::vector<IndexRange> ranges = filter.find_candidate_ranges(key_, *range);
+  std::vector<IndexRange> ranges;
+  if (range) ranges = filter.find_candidate_ranges(key_, *range);
+  LogIndex next_index = 1;
+  for (const IndexRange candidate : ranges)
+    exclude_range({std::exchange(next_index, candidate.last_index + 1), candidate.first_index - 1});
+  exclude_range({next_index, last_sealed_index});
   if (search_.is_forward())
     return std::ranges::any_of(ranges, [&](IndexRange part) { return search_range(store, tree, part); });
   while (!ranges.empty()) {
@@ -27,6 +45,7 @@ bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree&
 }
 
 bool ReferenceFinder::search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range) {
+  covered_ranges_.push_back(range);
   return tree.visit_candidates(key_, range, search_.is_forward(),
                                [&](const auto& candidate) { return search_candidate(store, candidate); });
 }
@@ -53,6 +72,7 @@ bool ReferenceFinder::search_last_parts(SegmentStore& store, ReferenceTree& tree
     const bool is_final = std::get<bool>(outcomes[index]);
     if (is_final || !result_) result_ = finders[index].take_result();
     if (is_final) return true;
+    std::ranges::copy(finders[index].covered_ranges_, std::back_inserter(covered_ranges_));
     segment_count += finders[index].searched_segment_count_ - searched_segment_count_;
   }
   searched_segment_count_ += segment_count;

@@ -23,9 +23,13 @@ class ReferenceFinder {
   ReferenceFinder(const ReferenceSearch& search, const ParallelLoop& run_loop)
       : search_(search), run_loop_(run_loop), key_(compute_reference_key(search.member, search.reference)) {}
 
-  bool search_segment(SegmentReader& segment) { return search_segment(segment, segment.get_range()); }
+  bool search_segment(SegmentReader& segment);
+  // Declares that a summary, such as a range of times or the filter, rules out a match in `range`.
+  void exclude_range(IndexRange range) { covered_ranges_.push_back(range); }
   bool search_sealed_segments(SegmentStore& store, ReferenceTree& tree, const ReferenceFilter& filter);
   std::optional<ReceiptRange> take_result() { return std::move(result_); }
+  // Without a result, every entry through the returned index has been searched or excluded.
+  LogIndex compute_covered_index();
 
  private:
   bool search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range);
@@ -40,6 +44,7 @@ class ReferenceFinder {
   const ParallelLoop& run_loop_;
   const SearchKey key_;
   size_t searched_segment_count_ = 0;
+  std::vector<IndexRange> covered_ranges_;
   std::optional<ReceiptRange> result_;
 };
 

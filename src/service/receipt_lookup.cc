@@ -64,14 +64,22 @@ void ReceiptLookup::read_receipts(LogIndex first_index, uint64_t max_count, Call
 }
 
 void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback,
-                                   std::shared_ptr<std::atomic<bool>> is_absent) {
+                                   std::shared_ptr<std::atomic<Absence>> absence) {
   using Receipt = std::optional<ReceiptRange>;
   const std::string member = search.member;
+  const LogIndex commit_index = consensus_.get_commit_id().index;
   history_queries_.run_query<Receipt>(
-      member, consensus_.get_commit_id().index,
-      [search = std::move(search), is_absent = std::move(is_absent)](const History& history) {
-        Receipt receipt = history.find_reference(search);
-        if (is_absent) *is_absent = !receipt;
+      member, commit_index,
+      [search = std::move(search), absence = std::move(absence), commit_index](const History& history) {
+        LogIndex covered_index = 0;
+        Receipt receipt = history.find_reference(search, &covered_index);
+        if (receipt) return receipt;
+        if (absence) {
+          *absence = covered_index < commit_index ? Absence::incomplete : Absence::complete;
+        } else if (covered_index < commit_index) {
+          throw_error(ErrorCode::unavailable, "the search of the history omitted entry {}",
+                      covered_index + 1);
+        }
         return receipt;
       },
       [this, callback = std::move(callback)](Result<Receipt> result) {
@@ -84,19 +92,21 @@ void ReceiptLookup::find_reference(ReferenceSearch search, Callback<std::optiona
       });
 }
 
-// The step depends on the search itself, and not on the result that the answer is built from.
+// The step depends on the search itself, and not on the result that the answer is built from. An incomplete
+// search establishes no horizon, so its step is illegal.
 void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback) {
   const Timestamp created_at = search.created_at.max_time;
   const Timestamp horizon = ledger_.report_committed_horizon();
   const uint64_t reference = compute_trace_reference(search.member, search.reference, created_at);
-  const auto is_absent = std::make_shared<std::atomic<bool>>(false);
+  const auto absence = std::make_shared<std::atomic<Absence>>(Absence::none);
   find_reference(
       std::move(search),
       [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
-        if (*is_absent) answer_steps_.confirm_absence(reference, created_at, horizon);
+        if (*absence != Absence::none)
+          answer_steps_.confirm_absence(reference, created_at, *absence == Absence::complete ? horizon : 0);
         callback(std::move(result));
       },
-      is_absent);
+      absence);
 }
 
 void ReceiptLookup::read_consistency(const ConsistencyQuery& query, Callback<ConsistencyAnswer> callback) {

@@ -16,6 +16,9 @@
 
 namespace lemark {
 
+// How a search of the history ended. An incomplete search has omitted a committed entry.
+enum class Absence : uint8_t { none, incomplete, complete };
+
 // Builds receipts for committed entries, from the frames in memory or from the history.
 // A callback may run synchronously. Unreadable or edited data is Error(unavailable).
 class ReceiptLookup {
@@ -37,10 +40,10 @@ class ReceiptLookup {
   void read_receipts(LogIndex first_index, uint64_t max_count, Callback<ReceiptRange> callback);
   // Returns nothing if the frames of `range` are not in memory, or the replica may not issue its receipts.
   std::optional<RecentReceipts> open_recent_receipts(IndexRange range);
-  // Searches every committed entry, as History::find_reference does. Its job sets `is_absent` if it finishes
+  // Searches every committed entry, as History::find_reference does. Its job sets `absence` if it finishes
   // without a match.
   void find_reference(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback,
-                      std::shared_ptr<std::atomic<bool>> is_absent = nullptr);
+                      std::shared_ptr<std::atomic<Absence>> absence = nullptr);
   // The same for times before the duplicate window. Without a match, it takes the confirm_absence step.
   void search_history(ReferenceSearch search, Callback<std::optional<ReceiptRange>> callback);
   // Waits for a read barrier first.

@@ -84,14 +84,16 @@ StateFile::StateFile(FileSystem& file_system, const std::filesystem::path& direc
                      const PublicKey& public_key)
     : file_system_(file_system), path_(get_path(directory)), public_key_(public_key) {
   StoredRecords records = load_records(file_system_, path_, public_key_);
+  ByteView attachment;
   if (records.loss_reason.empty()) {
     const StateRecord& newest = records.get_newest();
     initial_state_ = newest.state;
+    attachment = newest.attachment;
     if (newest.version == attachment_version) ring_bytes_ = newest.file_bytes;
     if (!newest.state) records.loss_reason = "records a loss that has not been recovered";
   }
   if (!initial_state_) spdlog::warn("signer state is lost: {} {}", path_.string(), records.loss_reason);
-  create_file(initial_state_, {});
+  create_file(initial_state_, attachment);
 }
 
 StateFile::StateFile(FileSystem& file_system, const std::filesystem::path& directory,

@@ -41,6 +41,7 @@ class StateFile {
                                                             const PublicKey& public_key);
 
   // Loads the state, and atomically replaces the file by a new one, so that earlier copies no longer match.
+  // The new file keeps the newest attachment.
   StateFile(FileSystem& file_system, const std::filesystem::path& directory, const PublicKey& public_key);
   // Creates the file of a new signer.
   StateFile(FileSystem& file_system, const std::filesystem::path& directory, const PublicKey& public_key,

@@ -58,6 +58,7 @@ void TraceBackupBuffer::add_records(TracePosition position, ByteView records) {
 void TraceBackupBuffer::drop_synced_records(TracePosition synced_position) {
   record_bytes_ -= remove_records_before(next_backup_.chunks, synced_position);
   next_backup_.start = std::max(next_backup_.start, synced_position);
+  next_backup_.synced_position = synced_position;
   for (; !unsynced_backups_.empty() && unsynced_backups_.front().end <= synced_position;
        unsynced_backups_.pop_front()) {
     unsynced_stored_bytes_ -= unsynced_backups_.front().stored_bytes;
@@ -87,18 +88,22 @@ size_t TraceBackupBuffer::get_next_stored_bytes() const {
 
 RestoredBackups restore_backups(const std::filesystem::path& directory, TracePosition synced_position,
                                 const std::vector<Bytes>& backups) {
-  TracePosition end = synced_position;
+  std::vector<TraceBackup> decoded_backups;
   for (const Bytes& content : backups) {
-    auto backup = decode_value<TraceBackup>(content);
+    decoded_backups.push_back(decode_value<TraceBackup>(content));
+    synced_position = std::max(synced_position, decoded_backups.back().synced_position);
+  }
+  TracePosition end = synced_position;
+  for (TraceBackup& backup : decoded_backups) {
     if (backup.end <= end) continue;
-    if (backup.start > end) return {};
+    if (backup.start > end) return {.synced_position = synced_position};
     remove_records_before(backup.chunks, end);
     for (const TraceChunk& chunk : backup.chunks) {
       if (!try_restore_chunk(directory, chunk)) return {.is_trace_edited = true};
     }
     end = backup.end;
   }
-  return {end};
+  return {end, synced_position};
 }
 
 }  // namespace lemark

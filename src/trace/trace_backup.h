@@ -14,8 +14,12 @@ struct TraceBackup {
   TracePosition start;
   TracePosition end;
   std::vector<TraceChunk> chunks;
+  // Repeats the anchor's field, so that the signer state alone determines how much trace must exist.
+  TracePosition synced_position;
 
-  static auto tie_fields(auto& self) { return std::tie(self.start, self.end, self.chunks); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.start, self.end, self.chunks, self.synced_position);
+  }
 };
 
 // Collects the next backup, and tracks the earlier ones that the signer must not overwrite yet.
@@ -51,11 +55,12 @@ struct RestoredBackups {
   // The trace is authentic through this position, which follows the last save of the signer state. Empty if a
   // backup is missing.
   std::optional<TracePosition> end;
+  TracePosition synced_position;  // The highest that the anchor or a backup states.
   bool is_trace_edited = false;
 };
 
-// Writes the records after `synced_position` back to the files of `directory`. `backups` has the oldest
-// first.
+// Writes the unsynced records back to the files of `directory`. `synced_position` is the anchor's, or zero
+// without an anchor. `backups` has the oldest first.
 RestoredBackups restore_backups(const std::filesystem::path& directory, TracePosition synced_position,
                                 const std::vector<Bytes>& backups);
 

@@ -88,15 +88,22 @@ TraceFileEnd classify_end(const std::filesystem::path& directory, const TraceFil
   return is_confirmed ? TraceFileEnd::killed : TraceFileEnd::unconfirmed;
 }
 
+// No power loss leaves a restored trace that ends before the returned position.
+TracePosition get_required_position(const RestoredBackups& restored) {
+  return restored.end.value_or(restored.synced_position);
+}
+
 // Refines `end`, which classify_end has returned, with what the signer's backups prove.
-TraceFileEnd apply_backups(TraceFileEnd end, const TraceFileScan& scan, const TraceAnchor& anchor,
-                           TracePosition volatile_position, const RestoredBackups& restored) {
-  if (restored.is_trace_edited) return TraceFileEnd::damaged;
+TraceFileEnd apply_backups(TraceFileEnd end, const TraceFileScan& scan,
+                           const std::optional<TraceAnchor>& anchor, TracePosition volatile_position,
+                           const RestoredBackups& restored) {
+  if (end == TraceFileEnd::damaged || restored.is_trace_edited) return TraceFileEnd::damaged;
+  if (scan.decoder.get_position() < get_required_position(restored)) return TraceFileEnd::dropped;
   if (!restored.end || (end != TraceFileEnd::lost && end != TraceFileEnd::unconfirmed)) return end;
-  if (scan.decoder.get_position() < *restored.end) return TraceFileEnd::dropped;
+  if (!anchor || anchor->is_copy || anchor->synced_position < restored.synced_position) return end;
   // A power loss of the machine cannot take the end of the trace and leave both of these intact.
   const bool has_kept_memory =
-      volatile_position.file_number != 0 && anchor.written_position >= volatile_position;
+      volatile_position.file_number != 0 && anchor->written_position >= volatile_position;
   return has_kept_memory ? end : TraceFileEnd::bounded;
 }
 
@@ -136,21 +143,22 @@ void VolatilePosition::remove_file() { get_posix_file_system().remove_file(file_
 TraceFileHeader recover_trace(const std::filesystem::path& directory,
                               const std::optional<TraceAnchor>& anchor, TracePosition volatile_position,
                               const std::optional<std::vector<Bytes>>& backups) {
-  const RestoredBackups restored = anchor && !anchor->is_copy && backups
-                                       ? restore_backups(directory, anchor->synced_position, *backups)
-                                       : RestoredBackups{};
+  const RestoredBackups restored =
+      backups ? restore_backups(directory, anchor ? anchor->synced_position : TracePosition{}, *backups)
+              : RestoredBackups{};
   std::vector<uint64_t> numbers = list_trace_files(directory);
-  TraceFileHeader header{.file_number = choose_file_number(numbers, anchor)};
+  const uint64_t required_file_number = get_required_position(restored).file_number;
+  TraceFileHeader header{.file_number =
+                             std::max(choose_file_number(numbers, anchor), required_file_number + 1)};
   std::erase_if(numbers, [&](uint64_t number) { return !is_trace_file_started(directory, number); });
   if (numbers.empty()) {
-    if (anchor) header.previous_end = TraceFileEnd::dropped;
+    if (anchor || required_file_number != 0) header.previous_end = TraceFileEnd::dropped;
     return header;
   }
 
   TraceFileScan scan = scan_last_file(directory, numbers);
   header.previous_end = classify_end(directory, scan, anchor, volatile_position);
-  if (anchor)
-    header.previous_end = apply_backups(header.previous_end, scan, *anchor, volatile_position, restored);
+  header.previous_end = apply_backups(header.previous_end, scan, anchor, volatile_position, restored);
   const bool has_extra_record = header.previous_end == TraceFileEnd::killed && anchor &&
                                 anchor->written_position < scan.decoder.get_position();
   if (header.previous_end == TraceFileEnd::lost || header.previous_end == TraceFileEnd::bounded ||

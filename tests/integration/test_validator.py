@@ -54,6 +54,12 @@ def list_events_before_last_save(cluster, name):
     return output[: output.rindex("raise_mark", 0, output.rindex("save_signer"))].splitlines()[:-1]
 
 
+def declare_trace_loss(cluster, name):
+    shutil.rmtree(cluster.directory / "traces" / name)
+    for file_name in ("trace-anchor", "state"):
+        (cluster.directory / "signers" / name / file_name).unlink()
+
+
 def stop_replicas_and_fetch_status(cluster):
     for name in cluster.get_replica_names():
         cluster.stop_replica(name)
@@ -235,12 +241,33 @@ def test_tail_lost_with_the_signers_backups_is_reported_and_rebuilt(cluster):
     assert cluster.fetch_page("validator", "/health")[0] == 200
 
 
-def test_replica_returns_without_its_trace_and_its_anchor(cluster):
+@pytest.mark.parametrize("anchor_edit", ["delete", "replace", "overwrite"])
+def test_host_that_rolls_back_the_trace_and_edits_the_anchor_is_charged(cluster, anchor_edit):
+    cluster.expect_violation = True
+    cluster.stop_replica("validator")
+    anchor_path = cluster.directory / "signers/r1/trace-anchor"
+    (segment,) = list_segments(cluster.directory / "traces/r1")
+    old_anchor, old_segment = anchor_path.read_bytes(), segment.read_bytes()
+    run_load(cluster)
+    # Each further commit needs the co-signature of r1.
+    cluster.stop_replica("r2")
+    run_load(cluster)
+    cluster.kill_replicas("r1")
+    segment.write_bytes(old_segment)
+    if anchor_edit != "overwrite":
+        anchor_path.unlink()
+    if anchor_edit != "delete":
+        anchor_path.write_bytes(old_anchor)
+    cluster.start_all()
+    for report in (stop_replicas_and_fetch_status(cluster), cluster.validate_traces()):
+        assert [violation["charged_replica"] for violation in report["violations"]] == ["r1"], report
+
+
+def test_replica_returns_without_its_trace_its_anchor_and_its_signer_state(cluster):
     cluster.allow_lost_events = True
     run_load(cluster)
     cluster.kill_replicas("r1")
-    shutil.rmtree(cluster.directory / "traces" / "r1")
-    (cluster.directory / "signers/r1/trace-anchor").unlink()
+    declare_trace_loss(cluster, "r1")
     cluster.start_all()
     run_load(cluster)
     assert_partial(stop_replicas_and_fetch_status(cluster))
@@ -255,8 +282,7 @@ def test_bench_fails_if_a_tail_is_lost_during_its_run(cluster, options):
     wait_until(lambda: " offered, " in bench.stderr.readline(), "the run has started")
     os.kill(bench.pid, signal.SIGSTOP)
     cluster.kill_replicas(name)
-    shutil.rmtree(cluster.directory / "traces" / name)
-    (cluster.directory / "signers" / name / "trace-anchor").unlink()
+    declare_trace_loss(cluster, name)
     cluster.start_all()
     wait_until(lambda: fetch_status(cluster)["lost_windows"], "the validator reports the window")
     os.kill(bench.pid, signal.SIGCONT)

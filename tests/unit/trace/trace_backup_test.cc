@@ -62,6 +62,11 @@ class TraceBackupTest : public TraceFileTest {
 
   void drop_volatile_position() const { VolatilePosition(directory_, key_.get_public_key()).remove_file(); }
 
+  void remove_all_files() const {
+    for (const auto& path : {directory_, anchor_path_, StateFile::get_path(root_.get_path())})
+      std::filesystem::remove_all(path);
+  }
+
   DecodedTrace restart_and_read() const {
     TraceWriter(make_options(64 << 10), key_).close_trace();
     return read_trace();
@@ -86,8 +91,7 @@ TEST_F(TraceBackupTest, APowerLossTakesNoEventBeforeTheLastSave) {
   for (const Case& test_case : {Case{3, 5, 1 << 20, 0}, Case{300, 3, 16 << 10, 0}, Case{40, 7, 8 << 10, 50},
                                 Case{30, 400, 1 << 20, 90}, Case{2, 3000, 1 << 20, 0}}) {
     SCOPED_TRACE(test_case.save_count);
-    std::filesystem::remove_all(directory_);
-    std::filesystem::remove(anchor_path_);
+    remove_all_files();
     save_and_kill(test_case.save_count, test_case.events_per_save, test_case.file_bytes);
     drop_unsynced_records(test_case.kept_percent);
     drop_volatile_position();
@@ -130,6 +134,28 @@ TEST_F(TraceBackupTest, AMissingBackupBoundsNothing) {
       .open_file(StateFile::get_path(root_.get_path()), OpenMode::read_write)
       ->write_at(8192, Bytes(8192));
   EXPECT_EQ(classify_end(), TraceFileEnd::lost);
+}
+
+TEST_F(TraceBackupTest, APowerLossWithoutAnAnchorIsLostAndKeepsTheSavedEvents) {
+  save_and_kill(300, 3, 16 << 10);
+  drop_unsynced_records();
+  drop_volatile_position();
+  std::filesystem::remove(anchor_path_);
+  const DecodedTrace trace = restart_and_read();
+  EXPECT_EQ(trace.headers.back().previous_end, TraceFileEnd::lost);
+  expect_first_events(trace, 900);
+  EXPECT_EQ(restart_and_read().headers.back().previous_end, TraceFileEnd::stopped);
+}
+
+TEST_F(TraceBackupTest, ARenewedStateFileStillRequiresTheTrace) {
+  save_and_kill(3, 5);
+  restart_and_read();
+  const StateFile renewed_file(get_posix_file_system(), root_.get_path(), key_.get_public_key());
+  std::filesystem::remove(anchor_path_);
+  EXPECT_EQ(classify_end(), TraceFileEnd::unconfirmed);
+  for (const uint64_t number : list_trace_files(directory_))
+    std::filesystem::remove(get_trace_file_path(directory_, number));
+  EXPECT_EQ(classify_end(), TraceFileEnd::dropped);
 }
 
 TEST_F(TraceBackupTest, HeartbeatsSyncTheLastEventsOfAnIdleReplica) {
