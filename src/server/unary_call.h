@@ -57,9 +57,10 @@ class UnaryCall final : public UnaryCallBase {
         if (const auto* error = std::get_if<Error>(&result)) throw Error(*error);
         auto& value = std::get<Value>(result);
         const Response response = build_response(value);
-        if constexpr (requires { serialize_answer(value); }) {
-          if (!passes_response_check(response, value)) throw reject_misencoded_response();
-        }
+        bool is_valid = true;
+        if constexpr (requires { serialize_answer(value); })
+          is_valid = passes_response_check(response, value);
+        if (!is_valid) throw reject_misencoded_response();
         return response.SerializeAsString();
       });
     };
