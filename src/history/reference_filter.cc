@@ -158,7 +158,9 @@ std::optional<SegmentRecord> ReferenceFilter::find_uncovered_segment(const Catal
 }
 
 void ReferenceFilter::add_segment(SegmentStore& store, const SegmentRecord& record) {
-  std::vector<uint64_t> entries = store.read_key_entries(record, store.read_manifest(record), 0, UINT64_MAX);
+  const SegmentManifest manifest = store.read_manifest(record);
+  if (record.state == SegmentState::evicted) store.save_layout(record, manifest);
+  std::vector<uint64_t> entries = store.read_key_entries(record, manifest, 0, UINT64_MAX);
   std::erase_if(entries, std::not_fn(is_reference_entry));
   // A rebuilt segment can have other boundaries than the one from which a neighbouring run was built.
   KeyRunWriter writer =

@@ -10,6 +10,8 @@ namespace {
 constexpr size_t max_searched_segment_count = 4096;
 // Ten years have at most 15 tables in each of 6 levels, and 16 further segments.
 constexpr size_t max_parallel_part_count = 128;
+// A table names several blocks after a hash collision or a rejected duplicate.
+constexpr size_t max_parallel_block_count = 8;
 
 }  // namespace
 
@@ -46,8 +48,20 @@ bool ReferenceFinder::search_sealed_segments(SegmentStore& store, ReferenceTree&
 
 bool ReferenceFinder::search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range) {
   covered_ranges_.push_back(range);
-  return tree.visit_candidates(key_, range, search_.is_forward(),
-                               [&](const auto& candidate) { return search_candidate(store, candidate); });
+  std::vector<ReferenceCandidate> pending_candidates;
+  const auto search_pending = [&] {
+    const auto candidates = std::exchange(pending_candidates, {});
+    return search_parts(store, candidates.size(), [&](ReferenceFinder& finder, size_t index) {
+      return finder.search_candidate(store, candidates[index]);
+    });
+  };
+  const auto visit_candidate = [&](const ReferenceCandidate& candidate) {
+    pending_candidates.push_back(candidate);
+    const bool is_deferred =
+        !search_.is_forward() && candidate.is_block && pending_candidates.size() < max_parallel_block_count;
+    return !is_deferred && search_pending();
+  };
+  return tree.visit_candidates(key_, range, search_.is_forward(), visit_candidate) || search_pending();
 }
 
 bool ReferenceFinder::search_last_parts(SegmentStore& store, ReferenceTree& tree,
@@ -57,17 +71,23 @@ bool ReferenceFinder::search_last_parts(SegmentStore& store, ReferenceTree& tree
     ranges.back().last_index = parts.emplace_back(tree.find_last_part(ranges.back())).first_index - 1;
     if (ranges.back().get_entry_count() == 0) ranges.pop_back();
   }
-  std::vector finders(parts.size(), ReferenceFinder(search_, run_loop_));
-  std::vector<Result<bool>> outcomes(parts.size());
-  const LoopBody search_part = [&](size_t index) {
+  return search_parts(store, parts.size(), [&](ReferenceFinder& finder, size_t index) {
+    return finder.search_range(store, tree, parts[index]);
+  });
+}
+
+bool ReferenceFinder::search_parts(SegmentStore& store, size_t part_count, const PartSearch& search_part) {
+  std::vector finders(part_count, ReferenceFinder(search_, run_loop_));
+  std::vector<Result<bool>> outcomes(part_count);
+  const LoopBody run_search = [&](size_t index) {
     finders[index].searched_segment_count_ = searched_segment_count_;
-    outcomes[index] = capture_error([&] { return finders[index].search_range(store, tree, parts[index]); });
+    outcomes[index] = capture_error([&] { return search_part(finders[index], index); });
   };
-  const bool is_parallel = parts.size() > 1 && store.get_catalog().get_totals().evicted_count > 0;
-  if (is_parallel) run_loop_(parts.size(), search_part);
+  const bool is_parallel = part_count > 1 && store.get_catalog().get_totals().evicted_count > 0;
+  if (is_parallel) run_loop_(part_count, run_search);
   size_t segment_count = 0;
-  for (size_t index = 0; index < parts.size(); ++index) {
-    if (!is_parallel) search_part(index);
+  for (size_t index = 0; index < part_count; ++index) {
+    if (!is_parallel) run_search(index);
     if (const auto* error = std::get_if<Error>(&outcomes[index])) throw *error;
     const bool is_final = std::get<bool>(outcomes[index]);
     if (is_final || !result_) result_ = finders[index].take_result();
@@ -89,16 +109,40 @@ bool ReferenceFinder::search_candidate(SegmentStore& store, const ReferenceCandi
     if (range.first_index > range.last_index) break;
     remaining = search_.is_forward() ? IndexRange{range.last_index + 1, remaining.last_index}
                                      : IndexRange{remaining.first_index, range.first_index - 1};
+    if (candidate.is_block && !search_.is_forward() && remaining.get_entry_count() > 0) {
+      // The block crosses a segment boundary.
+      return search_parts(store, 2, [&](ReferenceFinder& finder, size_t index) {
+        return finder.search_candidate(store, {index == 0 ? range : remaining, true});
+      });
+    }
     if (!record->created_at.overlaps_range(search_.created_at)) continue;
     if (++searched_segment_count_ > max_searched_segment_count) {
       throw_error(ErrorCode::unavailable,
                   "more than {} segments are not in this replica's reference tree yet",
                   max_searched_segment_count);
     }
+    if (record->state == SegmentState::evicted && !search_.is_forward()) {
+      if (search_evicted_segment(store, *record, {range, candidate.is_block})) return true;
+      continue;
+    }
     const auto segment = store.open_reader(*record);
     if (candidate.is_block ? search_leaves(*segment, range) : search_segment(*segment, range)) return true;
   }
   return false;
+}
+
+bool ReferenceFinder::search_evicted_segment(SegmentStore& store, const SegmentRecord& record,
+                                             const ReferenceCandidate& candidate) {
+  const std::vector<IndexRange> blocks =
+      candidate.is_block
+          ? std::vector{candidate.range}
+          : get_block_ranges(record.range, find_key_values(store.read_bucket(record, key_), key_));
+  if (blocks.empty()) return false;
+  const auto segment =
+      store.open_prefetched_reader(record, {blocks.front().first_index, blocks.back().last_index});
+  return std::any_of(blocks.rbegin(), blocks.rend(), [&](IndexRange block) {
+    return search_leaves(*segment, intersect_ranges(block, candidate.range));
+  });
 }
 
 bool ReferenceFinder::search_segment(SegmentReader& segment, IndexRange range) {

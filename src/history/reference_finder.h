@@ -32,10 +32,18 @@ class ReferenceFinder {
   LogIndex compute_covered_index();
 
  private:
+  using PartSearch = std::function<bool(ReferenceFinder& finder, size_t index)>;
+
+  // Calls `search_part` with a new finder for each index below `part_count`. The lowest index takes
+  // precedence.
+  bool search_parts(SegmentStore& store, size_t part_count, const PartSearch& search_part);
   bool search_range(SegmentStore& store, ReferenceTree& tree, IndexRange range);
   // Searches the last tables and segments of `ranges` at once, and removes them from it.
   bool search_last_parts(SegmentStore& store, ReferenceTree& tree, std::vector<IndexRange>& ranges);
   bool search_candidate(SegmentStore& store, const ReferenceCandidate& candidate);
+  // A backward search of `candidate`, which is inside `record`, in at most two rounds of reads.
+  bool search_evicted_segment(SegmentStore& store, const SegmentRecord& record,
+                              const ReferenceCandidate& candidate);
   bool search_segment(SegmentReader& segment, IndexRange range);
   bool search_leaves(SegmentReader& segment, IndexRange range);
   bool is_match(const TransferFields& fields) const;

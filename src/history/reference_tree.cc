@@ -17,6 +17,8 @@ constexpr uint8_t table_format_version = 2;
 constexpr unsigned max_level = 7;
 // Only references that were chosen for their hash can exceed this. Their table is then never built.
 constexpr size_t max_table_entry_count = 2 * fanout * max_segment_entry_count;
+// The layouts of 64 tables share a file.
+constexpr unsigned layout_file_shift = 6;
 
 constexpr unsigned get_prefix_bit_count(unsigned level) { return fanout_bit_count * (level - 1); }
 constexpr uint64_t get_partition(unsigned level, SearchKey key) {
@@ -61,7 +63,8 @@ ReferenceTree::ReferenceTree(FileSystem& file_system, const std::filesystem::pat
     : base_block_count_(
           std::clamp<uint64_t>(options.segment_entry_count >> block_level, 1, max_base_block_count)),
       segments_(segments),
-      tables_(file_system, directory, compute_sha256({mac_key, get_format_id()}), options, log) {}
+      tables_(file_system, directory, compute_sha256({mac_key, get_format_id()}), options, log,
+              layout_file_shift) {}
 
 Bytes ReferenceTree::get_format_id() const { return encode_fields(table_format_version, base_block_count_); }
 
@@ -87,17 +90,21 @@ bool ReferenceTree::visit_candidates(SearchKey key, IndexRange range, bool is_fo
 IndexRange ReferenceTree::find_last_part(IndexRange range) const {
   for (unsigned level = max_level; level > 0; --level) {
     const uint64_t span = range.last_index / (get_span_block_count(level) << block_level);
+    const IndexRange part = intersect_ranges(range, get_span_range(level, span));
     // The last partition of a span is built last.
-    if (find_table({level, span, get_partition(level, UINT64_MAX)}))
-      return intersect_ranges(range, get_span_range(level, span));
+    if (!is_short_range(part) && find_table({level, span, get_partition(level, UINT64_MAX)})) return part;
   }
   const auto record = segments_.get_catalog().find_record_through(range.last_index);
   return {std::max(range.first_index, record ? record->range.first_index : 0), range.last_index};
 }
 
+// A table costs one read, as a segment does.
+bool ReferenceTree::is_short_range(IndexRange range) const {
+  return range.get_entry_count() <= 2 * get_span_block_count(0) << block_level;
+}
+
 bool ReferenceTree::visit_spans(unsigned level, IndexRange range, const Search& search) {
-  // A table costs one read, as a segment does.
-  if (level == 0 || range.get_entry_count() <= 2 * get_span_block_count(0) << block_level) {
+  if (level == 0 || is_short_range(range)) {
     return search.visit_candidate({range});
   }
   const uint64_t entry_count = get_span_block_count(level) << block_level;
@@ -128,8 +135,7 @@ std::optional<std::vector<uint64_t>> ReferenceTree::find_blocks(unsigned level, 
   try {
     const auto record = find_table({level, span, get_partition(level, key)});
     if (!record) return std::nullopt;
-    for (const uint64_t entry :
-         tables_.read_key_entries(*record, *tables_.load_manifest(*record), stored_key, stored_key)) {
+    for (const uint64_t entry : tables_.read_bucket(*record, stored_key)) {
       if ((entry & ~block_mask) != stored_key) continue;
       blocks.push_back(span * get_span_block_count(level) + (entry & block_mask));
     }

@@ -48,6 +48,8 @@ class ReferenceTree {
 
   uint64_t get_span_block_count(unsigned level) const;
   IndexRange get_span_range(unsigned level, uint64_t span) const;
+  // True if `range` is searched in its segments, without a table.
+  bool is_short_range(IndexRange range) const;
   std::optional<SegmentRecord> find_table(TableId id) const;
   // Returns the blocks of the span that may hold `key`, in order, or nothing if its table is unavailable.
   std::optional<std::vector<uint64_t>> find_blocks(unsigned level, uint64_t span, SearchKey key);

@@ -83,14 +83,19 @@ std::vector<IndexRange> SegmentReader::find_key_ranges(SearchKey key, LogIndex f
   const uint64_t min_block = (first_index >> block_level) - (range_.first_index >> block_level);
   std::vector<uint16_t> blocks = find_key_blocks(key, min_block);
   std::erase_if(blocks, [&](uint16_t block) { return block < min_block; });
+  std::vector<IndexRange> ranges = get_block_ranges(range_, std::move(blocks));
+  if (!ranges.empty()) ranges.front().first_index = std::max(ranges.front().first_index, first_index);
+  return ranges;
+}
+
+std::vector<IndexRange> get_block_ranges(IndexRange segment_range, std::vector<uint16_t> blocks) {
   std::ranges::sort(blocks);
   blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
   std::vector<IndexRange> ranges;
   for (const uint16_t block : blocks) {
-    const LogIndex begin = ((range_.first_index >> block_level) + block) << block_level;
-    if (begin > range_.last_index) break;
-    ranges.push_back({std::max(begin, first_index),
-                      std::min(begin + (LogIndex{1} << block_level) - 1, range_.last_index)});
+    const LogIndex begin = ((segment_range.first_index >> block_level) + block) << block_level;
+    if (begin > segment_range.last_index) break;
+    ranges.push_back(intersect_ranges(segment_range, {begin, begin + (LogIndex{1} << block_level) - 1}));
   }
   return ranges;
 }

@@ -63,4 +63,8 @@ class SegmentReader {
   std::map<std::pair<unsigned, uint64_t>, Digest> end_nodes_;  // By level and position.
 };
 
+// Returns, in increasing order, the parts of `segment_range` in `blocks`, which are relative to its first
+// block.
+std::vector<IndexRange> get_block_ranges(IndexRange segment_range, std::vector<uint16_t> blocks);
+
 }  // namespace lemark

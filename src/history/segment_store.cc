@@ -16,11 +16,16 @@ constexpr std::array all_object_kinds{ObjectKind::manifest, ObjectKind::index, O
 class SealedSegmentReader final : public SegmentReader {
  public:
   SealedSegmentReader(SegmentStore& store, const SegmentRecord& record,
-                      const std::shared_ptr<const SegmentManifest>& manifest)
+                      const std::shared_ptr<const SegmentManifest>& manifest, IndexPart prefetched_part)
       : SegmentReader(manifest->range, {manifest, &manifest->certificate}),
         store_(store),
         record_(record),
-        manifest_(manifest) {}
+        manifest_(manifest),
+        prefetched_part_(std::make_shared<const IndexPart>(std::move(prefetched_part))) {
+    if (manifest->chunks.empty()) {
+      throw_error(ErrorCode::corrupt_data, "segment {} has no frames", record.range.first_index);
+    }
+  }
 
   bool has_member_index(SearchKey member_key) override {
     return has_member_index_marker(load_bucket(member_key), member_key);
@@ -34,9 +39,8 @@ class SealedSegmentReader final : public SegmentReader {
 
  private:
   Bytes read_extent(const Extent& extent) {
-    return prefetched_part_ && prefetched_part_->contains_extent(extent)
-               ? to_bytes(prefetched_part_->read_extent(extent))
-               : store_.read_index_extent(record_, *manifest_, extent);
+    const std::optional<ByteView> content = prefetched_part_->find_extent(extent);
+    return content ? to_bytes(*content) : store_.read_index_extent(record_, *manifest_, extent);
   }
 
   const std::vector<uint64_t>& load_bucket(SearchKey key) {
@@ -95,14 +99,22 @@ ByteView IndexPart::read_extent(const Extent& extent) const {
   return bytes;
 }
 
+std::optional<ByteView> IndexPart::find_extent(const Extent& extent) const {
+  std::optional<ByteView> bytes;
+  if (contains_extent(extent)) describe_failure([&] { bytes = read_extent(extent); });
+  return bytes;
+}
+
 SegmentStore::SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
-                           const HistoryOptions& options, const LogStore& log)
+                           const HistoryOptions& options, const LogStore& log, unsigned layout_file_shift)
     : file_system_(file_system),
       directory_(std::move(directory)),
       archive_reader_(options.archives),
       log_(log),
+      run_archive_loop_(options.run_archive_loop),
       catalog_(file_system, directory_ / "catalog", mac_key, options.catalog_page_entry_count,
                options.archives),
+      layouts_(file_system, directory_ / "layouts", layout_file_shift),
       manifests_(max_cached_manifest_bytes),
       index_parts_(max_cached_index_part_bytes) {}
 
@@ -135,6 +147,7 @@ void SegmentStore::add_segment(const EncodedSegment& segment, ByteView frames_ob
 }
 
 void SegmentStore::set_state(SegmentRecord record, SegmentState state) {
+  if (state == SegmentState::evicted) describe_failure([&] { save_layout(record, read_manifest(record)); });
   const std::lock_guard write_lock(write_mutex_);
   if (record.state == state || !is_current(record)) return;
   if (state == SegmentState::evicted) {
@@ -167,11 +180,60 @@ void SegmentStore::discard_lost_records() {
 }
 
 std::unique_ptr<SegmentReader> SegmentStore::open_reader(const SegmentRecord& record) {
-  const auto manifest = load_manifest(record);
-  if (manifest->chunks.empty()) {
-    throw_error(ErrorCode::corrupt_data, "segment {} has no frames", record.range.first_index);
+  return std::make_unique<SealedSegmentReader>(*this, record, load_manifest(record), IndexPart{});
+}
+
+std::unique_ptr<SegmentReader> SegmentStore::open_prefetched_reader(const SegmentRecord& record,
+                                                                    IndexRange range) {
+  auto [manifest, part] = load_manifest_and_part(
+      record, [&](const IndexLayout& layout) { return layout.get_page_extent(record.range, range); });
+  return std::make_unique<SealedSegmentReader>(*this, record, manifest, std::move(part));
+}
+
+std::vector<uint64_t> SegmentStore::read_bucket(const SegmentRecord& record, SearchKey key) {
+  const auto [manifest, part] = load_manifest_and_part(
+      record, [&](const IndexLayout& layout) { return layout.get_bucket_extent(key); });
+  const auto content = part.find_extent(manifest->buckets[get_bucket_index(key, manifest->buckets.size())]);
+  if (!content || content->size() < sizeof(uint64_t)) return read_key_entries(record, *manifest, key, key);
+  std::vector<uint64_t> entries(content->size() / sizeof(uint64_t));
+  std::memcpy(entries.data(), content->data(), entries.size() * sizeof(uint64_t));
+  return entries;
+}
+
+void SegmentStore::save_layout(const SegmentRecord& record, const SegmentManifest& manifest) {
+  layouts_.save_layout(record, make_index_layout(manifest));
+}
+
+std::pair<std::shared_ptr<const SegmentManifest>, IndexPart> SegmentStore::load_manifest_and_part(
+    const SegmentRecord& record, const std::function<Extent(const IndexLayout&)>& select_extent) {
+  if (record.state != SegmentState::evicted) return {load_manifest(record), IndexPart{}};
+  std::shared_ptr<const SegmentManifest> manifest;
+  IndexPart part;
+  // After a failure, the caller falls back to a verified read, which reports the cause.
+  const auto read_part = [&](const IndexLayout& layout) {
+    const Extent extent = select_extent(layout);
+    if (extent.size == 0) return;
+    archive_reader_.read_extent(
+        format_object_name(record.range, ObjectKind::index, layout.index_digest), extent,
+        [&](Bytes content) {
+          part = {extent.offset, std::move(content)};
+        },
+        [](const auto&...) {});
+  };
+  const std::optional<IndexLayout> cached_layout = layouts_.find_layout(record);
+  if (cached_layout) {
+    run_archive_loop_(2, [&](size_t index) {
+      if (index == 0) manifest = load_manifest(record);
+      if (index == 1) read_part(*cached_layout);
+    });
+  } else {
+    manifest = load_manifest(record);
   }
-  return std::make_unique<SealedSegmentReader>(*this, record, manifest);
+  if (const IndexLayout layout = make_index_layout(*manifest); layout != cached_layout) {
+    layouts_.save_layout(record, layout);
+    read_part(layout);
+  }
+  return {std::move(manifest), std::move(part)};
 }
 
 SegmentManifest SegmentStore::read_manifest(const SegmentRecord& record) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "history/catalog.h"
+#include "history/index_layout.h"
 #include "history/segment_builder.h"
 
 namespace lemark {
@@ -20,6 +21,8 @@ struct IndexPart {
   }
   // Throws an Error unless the part holds `extent` with its digest.
   ByteView read_extent(const Extent& extent) const;
+  // The same, but returns nothing instead of throwing.
+  std::optional<ByteView> find_extent(const Extent& extent) const;
 };
 
 // The sealed segments: their catalog, and their copies on the local disk and in the archives. A segment
@@ -27,8 +30,9 @@ struct IndexPart {
 // Thread-safe.
 class SegmentStore {
  public:
+  // `layout_file_shift` is the `file_shift` of the IndexLayoutCache.
   SegmentStore(FileSystem& file_system, std::filesystem::path directory, const Digest& mac_key,
-               const HistoryOptions& options, const LogStore& log);
+               const HistoryOptions& options, const LogStore& log, unsigned layout_file_shift = 24);
 
   const Catalog& get_catalog() const { return catalog_; }
   const std::vector<std::shared_ptr<Archive>>& get_archives() const { return archive_reader_.get_archives(); }
@@ -61,6 +65,12 @@ class SegmentStore {
   std::vector<SharedFrame> read_chunk(const SegmentRecord& record, const SegmentManifest& manifest,
                                       const FrameChunk& chunk);
 
+  // For an evicted segment with a cached layout, these two take one round of parallel reads, at the cost of
+  // more bytes. The reader holds the pages that overlap `range`, with their blocks.
+  std::unique_ptr<SegmentReader> open_prefetched_reader(const SegmentRecord& record, IndexRange range);
+  std::vector<uint64_t> read_bucket(const SegmentRecord& record, SearchKey key);
+  void save_layout(const SegmentRecord& record, const SegmentManifest& manifest);
+
   // `manifest` may be null unless `kind` is `frames`.
   LocalObject read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,
                                 ObjectKind kind);
@@ -75,6 +85,9 @@ class SegmentStore {
 
  private:
   std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
+  // Reads the manifest and, if the segment is evicted, the unverified extent that `select_extent` returns.
+  std::pair<std::shared_ptr<const SegmentManifest>, IndexPart> load_manifest_and_part(
+      const SegmentRecord& record, const std::function<Extent(const IndexLayout&)>& select_extent);
   bool is_current(const SegmentRecord& record) const;
   // `consume_bytes` throws if the bytes are not authentic.
   void read_any_copy(const SegmentRecord& record, ObjectKind kind, const Digest& object_digest,
@@ -86,7 +99,9 @@ class SegmentStore {
   const std::filesystem::path directory_;
   ArchiveReader archive_reader_;
   const LogStore& log_;
+  const ParallelLoop run_archive_loop_;
   Catalog catalog_;
+  IndexLayoutCache layouts_;
   LruCache<Digest, const SegmentManifest> manifests_;
   LruCache<std::tuple<Digest, size_t, size_t>, const IndexPart> index_parts_;
 

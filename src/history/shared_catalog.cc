@@ -187,7 +187,17 @@ void SharedCatalog::fold_entries(CatalogPage& entries) const {
                        });
 }
 
-void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_copy) const {
+void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_copy, bool allow_outage) const {
+  // verify_archive_ reports an empty location as unavailable too, so only a read can distinguish an outage.
+  const auto is_unreachable = [&](Archive* archive) {
+    try {
+      check_copy(*archive);
+      return false;
+    } catch (const Error& error) {
+      return error.get_code() == ErrorCode::unavailable || error.get_code() == ErrorCode::io_failure;
+    }
+  };
+  std::vector<Archive*> failed_archives;
   size_t copy_count = 0;
   std::string causes;
   for (const auto& archive : history_.get_options().archives) {
@@ -197,8 +207,12 @@ void SharedCatalog::require_copies(const std::function<void(Archive&)>& check_co
       ++copy_count;
     } catch (const Error& error) {
       causes += fmt::format("; {}: {}", archive->get_location(), error.what());
+      failed_archives.push_back(archive.get());
     }
   }
+  if (allow_outage && copy_count + 1 == min_verified_archive_count &&
+      std::ranges::any_of(failed_archives, is_unreachable))
+    return;
   if (copy_count < min_verified_archive_count)
     throw_error(ErrorCode::unavailable, "{} archives have a copy{}", copy_count, causes);
 }
@@ -239,12 +253,14 @@ void SharedCatalog::verify_checkpoint(const Checkpoint& checkpoint) const {
 uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
   const CatalogEntry& last_entry = root.segments.back();
   const Extent& extent = last_entry.record.manifest;
-  require_copies([&](Archive& archive) {
+  const auto check_copy = [&](Archive& archive) {
     verify_copy(
         archive,
         last_entry.level == 0 ? format_manifest_name(last_entry.record) : format_page_name(extent.digest),
         extent);
-  });
+  };
+  // A majority has verified two copies, and an adoption deletes none.
+  require_copies(check_copy, /*allow_outage=*/true);
   for (const Bytes& pattern : root.spelling_patterns) history_.get_spellings().add_patterns(pattern);
   history_.get_spellings().save_patterns();
   // The tables come first, or the replica would build them from the adopted segments.

@@ -44,7 +44,8 @@ class SharedCatalog {
   // entry.
   void verify_checkpoint(const Checkpoint& checkpoint) const;
   // Fills the missing ranges and the reference tree from `root`, whose checkpoint is verified. Returns the
-  // number of adopted segments. Throws an Error unless two archives hold the end of `root`.
+  // number of adopted segments. Throws an Error unless one archive holds the end of `root`, and another
+  // holds it or is unreachable.
   uint64_t adopt_root(const CatalogRoot& root) const;
   // Checks and repairs the archived pages above one segment or table. Successive values of `step_number`
   // cover all.
@@ -59,7 +60,8 @@ class SharedCatalog {
   // Error(unavailable) unless two archives then hold it.
   Bytes synchronize_object(const std::string& name, const Extent& extent, Bytes content = {}) const;
   // Throws Error(unavailable) unless `check_copy` succeeds for two archives that prove their identity.
-  void require_copies(const std::function<void(Archive&)>& check_copy) const;
+  // With `allow_outage`, one of the two may be unreachable instead, and `check_copy` must not write.
+  void require_copies(const std::function<void(Archive&)>& check_copy, bool allow_outage = false) const;
 
   const History& history_;
   ArchiveVerifier verify_archive_;

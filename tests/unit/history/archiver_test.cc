@@ -47,7 +47,8 @@ TEST_F(ArchiverTest, KeepsLocalCopiesUpToTheRetentionLimitUnlessTheDiskIsLow) {
   EXPECT_EQ(replica_.get_totals().unarchived_count, 0);
   replica_.archive_segments(UINT64_MAX, true);
   EXPECT_EQ(replica_.get_totals().resident_bytes, 0);
-  EXPECT_THAT(file_system_.list_directory("/data/history"), testing::ElementsAre("catalog", "filter"));
+  EXPECT_THAT(file_system_.list_directory("/data/history"),
+              testing::ElementsAre("catalog", "filter", "layouts"));
   EXPECT_FALSE(has_first_log_segment());
   restart_replica();
   replica_.expect_complete_history();

@@ -117,22 +117,6 @@ TEST_F(ReferenceFilterTest, EditedRunsHideNoReferenceAndAreRebuilt) {
   }
 }
 
-TEST_F(ReferenceFilterTest, SearchWithoutRunsTakesTwoRoundsOfReads) {
-  for (const auto& path : list_runs()) file_system_.remove_file(path);
-  size_t round_count = 0;
-  replica_.options.run_archive_loop = [&](size_t count, const LoopBody& body) {
-    size_t max_read_count = 0;
-    for (size_t index = 0; index < count; ++index) {
-      body(index);
-      max_read_count = std::max(max_read_count, std::exchange(archive_->read_count, 0));
-    }
-    round_count += max_read_count;
-  };
-  restart_replica();
-  EXPECT_FALSE(replica_.history->find_reference({"bank01", "absent"}));
-  EXPECT_EQ(round_count + archive_->read_count, 2);
-}
-
 struct FilterScenario {
   explicit FilterScenario(SimulatedFileSystem& file_system) : replica(file_system, get_short_chain(), 64) {
     replica.commit_from(1);

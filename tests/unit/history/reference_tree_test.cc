@@ -45,7 +45,7 @@ TEST_F(ReferenceTreeTest, NarrowsASearchToOneBlockAlsoFromArchives) {
   EXPECT_EQ(find_ranges("absent").size(), 32);
   replica_.archive_segments(0);
   EXPECT_THAT(file_system_.list_directory("/data/history/references"),
-              testing::ElementsAre("catalog", "catalog-pages"));
+              testing::ElementsAre("catalog", "catalog-pages", "layouts"));
   replica_.restart();
   replica_.commit_from(1);
   expect_exact_ranges();

@@ -200,6 +200,17 @@ TEST_F(SharedCatalogTest, NothingIsAdoptedUnlessTwoArchivesHoldIt) {
   EXPECT_ERROR(open_catalog(new_replica_).adopt_root(root), unavailable, "/archive1");
 }
 
+TEST_F(SharedCatalogTest, AdoptionToleratesOneUnreachableArchive) {
+  const CatalogRoot root = certify_history();
+  start_new_replica(root);
+  const DirectoryImage archive_image = file_system_.copy_directory("/archive1");
+  for (const char* archive : {"/archive0", "/archive1"}) file_system_.remove_directory(archive);
+  EXPECT_ERROR(open_catalog(new_replica_).adopt_root(root), unavailable, "0 archives have a copy");
+  file_system_.restore_directory("/archive1", archive_image);
+  EXPECT_EQ(open_catalog(new_replica_).adopt_root(root), proposer_.get_totals().segment_count);
+  new_replica_.expect_complete_history(7);
+}
+
 TEST_F(SharedCatalogTest, EditedPagesCauseErrorsUntilOneArchiveIsIntact) {
   const CatalogRoot root = certify_history();
   start_new_replica(root);
