@@ -163,12 +163,14 @@ bool History::index_references(bool may_merge) const {
     has_progressed |= may_merge && reference_filter_.advance_merge();
     const auto record = reference_filter_.find_uncovered_segment(store_.get_catalog());
     if (!record) break;
-    if (record->range.first_index < first_appended_index_) {
-      const auto segment = store_.open_reader(*record);
-      // The replica that wrote a member index has learned the patterns, and the certified catalog gets them.
-      if (record->state != SegmentState::evicted || !segment->has_member_index(compute_member_key("")))
-        spellings_.add_leaves(segment->read_leaves(record->range));
+    if (record->state == SegmentState::evicted) {
+      bool has_used_table = false;
+      describe_failure([&] { has_used_table = index_reference_table(*record); });
+      if (has_used_table) return true;
+      store_.cache_layout(*record);
     }
+    if (needs_spelling_scan(*record))
+      spellings_.add_leaves(store_.open_reader(*record)->read_leaves(record->range));
     spellings_.save_patterns();
     reference_filter_.add_segment(store_, *record);
     has_progressed = true;
@@ -176,6 +178,36 @@ bool History::index_references(bool may_merge) const {
     if (record->state == SegmentState::evicted) break;
   }
   return has_progressed;
+}
+
+// The replica that wrote a member index has learned the patterns, and the certified catalog gets them.
+bool History::needs_spelling_scan(const SegmentRecord& record) const {
+  return record.range.first_index < first_appended_index_ &&
+         (record.state != SegmentState::evicted ||
+          !store_.open_reader(record)->has_member_index(compute_member_key("")));
+}
+
+bool History::index_reference_table(const SegmentRecord& record) const {
+  // A segment's key table also has about two account keys per transfer.
+  constexpr uint64_t key_table_size_ratio = 3;
+  const IndexRange uncovered_range =
+      subtract_runs({1, record.range.last_index}, reference_filter_.get_runs()).back();
+  reference_tree_.cache_layouts(uncovered_range.last_index);
+  const auto table_range = reference_tree_.find_base_table_range(uncovered_range.last_index);
+  if (!table_range) return false;
+  const IndexRange range = intersect_ranges(uncovered_range, *table_range);
+  if (range.get_entry_count() * key_table_size_ratio < table_range->get_entry_count()) return false;
+  TimeRange created_at;
+  for (LogIndex index = range.last_index; index >= range.first_index;) {
+    const auto segment = store_.get_catalog().find_record_through(index);
+    if (!segment || !segment->range.contains_index(index) || needs_spelling_scan(*segment)) return false;
+    store_.cache_layout(*segment);
+    created_at = {std::min(created_at.min_time, segment->created_at.min_time),
+                  std::max(created_at.max_time, segment->created_at.max_time)};
+    index = segment->range.first_index - 1;
+  }
+  reference_filter_.add_run(range, created_at, reference_tree_.read_base_table(range.last_index));
+  return true;
 }
 
 std::optional<Timestamp> History::find_latest_created_at(TimeRange range) const {

@@ -80,6 +80,11 @@ class History {
     std::shared_ptr<const CommitCertificate> certificate;   // Null if `builders` is empty.
   };
 
+  // Builds a run of the filter from the reference table of the newest entry of `record` that no run covers.
+  // Returns false if the segments have to be read instead.
+  bool index_reference_table(const SegmentRecord& record) const;
+  // True if the spellings of `record` can be learned only from its leaves.
+  bool needs_spelling_scan(const SegmentRecord& record) const;
   UnsealedSegments get_unsealed_segments() const;
   std::vector<IndexRange> find_missing_ranges(const UnsealedSegments& unsealed) const;
 

@@ -158,13 +158,14 @@ std::optional<SegmentRecord> ReferenceFilter::find_uncovered_segment(const Catal
 }
 
 void ReferenceFilter::add_segment(SegmentStore& store, const SegmentRecord& record) {
-  const SegmentManifest manifest = store.read_manifest(record);
-  if (record.state == SegmentState::evicted) store.save_layout(record, manifest);
-  std::vector<uint64_t> entries = store.read_key_entries(record, manifest, 0, UINT64_MAX);
-  std::erase_if(entries, std::not_fn(is_reference_entry));
   // A rebuilt segment can have other boundaries than the one from which a neighbouring run was built.
-  KeyRunWriter writer =
-      create_writer({subtract_runs(record.range, get_runs()).at(0), record.created_at, entries.size()});
+  add_run(subtract_runs(record.range, get_runs()).at(0), record.created_at,
+          store.read_key_entries(record, store.read_manifest(record), 0, UINT64_MAX));
+}
+
+void ReferenceFilter::add_run(IndexRange range, TimeRange created_at, std::vector<uint64_t> entries) {
+  std::erase_if(entries, std::not_fn(is_reference_entry));
+  KeyRunWriter writer = create_writer({range, created_at, entries.size()});
   for (const uint64_t entry : sort_by_buckets(entries, std::identity(), std::identity()))
     writer.append_key(entry);
   publish_run(writer);

@@ -30,6 +30,8 @@ class ReferenceFilter {
   // Returns the newest sealed segment that has an entry outside the runs.
   std::optional<SegmentRecord> find_uncovered_segment(const Catalog& catalog) const;
   void add_segment(SegmentStore& store, const SegmentRecord& record);
+  // `entries` are key table entries that include every reference of `range`, which is outside the runs.
+  void add_run(IndexRange range, TimeRange created_at, std::vector<uint64_t> entries);
   // Merges a bounded number of keys. Returns false if no runs need merging.
   bool advance_merge();
 

@@ -72,6 +72,10 @@ uint64_t ReferenceTree::get_span_block_count(unsigned level) const {
   return base_block_count_ << (fanout_bit_count * level);
 }
 
+uint64_t ReferenceTree::get_span_number(unsigned level, LogIndex index) const {
+  return index / (get_span_block_count(level) << block_level);
+}
+
 IndexRange ReferenceTree::get_span_range(unsigned level, uint64_t span) const {
   const uint64_t entry_count = get_span_block_count(level) << block_level;
   return {std::max<LogIndex>(span * entry_count, 1), (span + 1) * entry_count - 1};
@@ -89,7 +93,7 @@ bool ReferenceTree::visit_candidates(SearchKey key, IndexRange range, bool is_fo
 
 IndexRange ReferenceTree::find_last_part(IndexRange range) const {
   for (unsigned level = max_level; level > 0; --level) {
-    const uint64_t span = range.last_index / (get_span_block_count(level) << block_level);
+    const uint64_t span = get_span_number(level, range.last_index);
     const IndexRange part = intersect_ranges(range, get_span_range(level, span));
     // The last partition of a span is built last.
     if (!is_short_range(part) && find_table({level, span, get_partition(level, UINT64_MAX)})) return part;
@@ -143,6 +147,26 @@ std::optional<std::vector<uint64_t>> ReferenceTree::find_blocks(unsigned level, 
     return std::nullopt;
   }
   return blocks;
+}
+
+std::optional<IndexRange> ReferenceTree::find_base_table_range(LogIndex index) const {
+  const uint64_t span = get_span_number(1, index);
+  return find_table({1, span}) ? std::optional(get_span_range(1, span)) : std::nullopt;
+}
+
+std::vector<uint64_t> ReferenceTree::read_base_table(LogIndex index) {
+  const auto record = find_table({1, get_span_number(1, index)});
+  if (!record) throw_error(ErrorCode::unavailable, "no reference table covers entry {}", index);
+  return tables_.read_key_entries(*record, tables_.read_manifest(*record), 0, UINT64_MAX);
+}
+
+// Each level has at most as many tables as level 1, and numbers them from 0.
+void ReferenceTree::cache_layouts(LogIndex index) {
+  for (unsigned level = 1; level <= max_level; ++level) {
+    const auto record =
+        find_table(TableId::from_index(TableId{level}.to_index() + get_span_number(1, index)));
+    if (record && record->state == SegmentState::evicted) tables_.cache_layout(*record);
+  }
 }
 
 // The tables of a level are built in the order of their IDs.

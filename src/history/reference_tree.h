@@ -34,6 +34,13 @@ class ReferenceTree {
                         const CandidateVisitor& visit_candidate);
   // Returns the longest suffix of `range` that one table or one segment covers.
   IndexRange find_last_part(IndexRange range) const;
+  // Returns the range of the span of level 1 that holds `index`, if it has a table.
+  std::optional<IndexRange> find_base_table_range(LogIndex index) const;
+  // Returns the entries of that span's table, in the format of a segment's. Throws an Error if it is
+  // unavailable.
+  std::vector<uint64_t> read_base_table(LogIndex index);
+  // Caches the layout of one table per level. Calls for all spans of level 1 cover all tables.
+  void cache_layouts(LogIndex index);
   // Builds one table that is damaged, or absent with complete inputs. Returns false if there is none.
   // Calls must not overlap.
   bool build_next_table();
@@ -47,6 +54,7 @@ class ReferenceTree {
   struct Search;
 
   uint64_t get_span_block_count(unsigned level) const;
+  uint64_t get_span_number(unsigned level, LogIndex index) const;
   IndexRange get_span_range(unsigned level, uint64_t span) const;
   // True if `range` is searched in its segments, without a table.
   bool is_short_range(IndexRange range) const;

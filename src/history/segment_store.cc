@@ -147,7 +147,7 @@ void SegmentStore::add_segment(const EncodedSegment& segment, ByteView frames_ob
 }
 
 void SegmentStore::set_state(SegmentRecord record, SegmentState state) {
-  if (state == SegmentState::evicted) describe_failure([&] { save_layout(record, read_manifest(record)); });
+  if (state == SegmentState::evicted) cache_layout(record);
   const std::lock_guard write_lock(write_mutex_);
   if (record.state == state || !is_current(record)) return;
   if (state == SegmentState::evicted) {
@@ -200,8 +200,9 @@ std::vector<uint64_t> SegmentStore::read_bucket(const SegmentRecord& record, Sea
   return entries;
 }
 
-void SegmentStore::save_layout(const SegmentRecord& record, const SegmentManifest& manifest) {
-  layouts_.save_layout(record, make_index_layout(manifest));
+void SegmentStore::cache_layout(const SegmentRecord& record) {
+  if (layouts_.find_layout(record)) return;
+  describe_failure([&] { layouts_.save_layout(record, make_index_layout(read_manifest(record))); });
 }
 
 std::pair<std::shared_ptr<const SegmentManifest>, IndexPart> SegmentStore::load_manifest_and_part(

@@ -69,7 +69,8 @@ class SegmentStore {
   // more bytes. The reader holds the pages that overlap `range`, with their blocks.
   std::unique_ptr<SegmentReader> open_prefetched_reader(const SegmentRecord& record, IndexRange range);
   std::vector<uint64_t> read_bucket(const SegmentRecord& record, SearchKey key);
-  void save_layout(const SegmentRecord& record, const SegmentManifest& manifest);
+  // Adds the layout of `record` to the cache if it is absent. Ignores an unreadable manifest.
+  void cache_layout(const SegmentRecord& record);
 
   // `manifest` may be null unless `kind` is `frames`.
   LocalObject read_local_object(const SegmentRecord& record, const SegmentManifest* manifest,

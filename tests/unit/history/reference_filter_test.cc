@@ -117,6 +117,26 @@ TEST_F(ReferenceFilterTest, EditedRunsHideNoReferenceAndAreRebuilt) {
   }
 }
 
+TEST_F(ReferenceFilterTest, RebuildUsesReferenceTablesOrElseSegments) {
+  const auto rebuild_filter = [&] {
+    file_system_.remove_directory("/data/history/filter");
+    restart_replica();
+    while (replica_.history->index_references(false)) {
+    }
+    expect_exact_matches(replica_);
+    replica_.expect_complete_history(37);
+    return list_runs().size();
+  };
+  EXPECT_LT(rebuild_filter(), replica_.get_totals().segment_count / 3);
+  const Catalog& tables = replica_.history->get_reference_tree().get_store().get_catalog();
+  const std::string table_directory = format_archive_directory(tables.find_record_at(0)->range.first_index);
+  for (const std::string archive : {"/archive0/", "/archive1/"}) {
+    for (const auto& path : replica_.list_files(archive + table_directory, ".index"))
+      file_system_.corrupt_byte(path, 7);
+  }
+  EXPECT_EQ(rebuild_filter(), replica_.get_totals().segment_count);
+}
+
 struct FilterScenario {
   explicit FilterScenario(SimulatedFileSystem& file_system) : replica(file_system, get_short_chain(), 64) {
     replica.commit_from(1);

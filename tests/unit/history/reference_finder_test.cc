@@ -6,11 +6,12 @@ namespace lemark {
 namespace {
 
 const TestChain& get_chain() {
-  static const TestChain chain(400, 100);
+  static const TestChain chain(900, 40);
   return chain;
 }
 
-// The parameter is segment_entry_count: 128 gives tables, and 8192 gives segments with several pages.
+// The parameter is segment_entry_count: 64 gives two levels of tables, and 8192 gives segments with several
+// pages.
 class ReferenceFinderTest : public testing::TestWithParam<uint64_t> {
  protected:
   ReferenceFinderTest() {
@@ -71,6 +72,14 @@ TEST_P(ReferenceFinderTest, AbsenceWithoutFilterTakesOneRoundOrTwoWithoutLayouts
   EXPECT_EQ(count_rounds(), 1);
 }
 
+TEST_P(ReferenceFinderTest, FilterRebuildRestoresTheLayouts) {
+  for (const std::string name : {"filter", "layouts", "references/layouts"})
+    file_system_.remove_directory("/data/history/" + name);
+  replica_.restart();
+  replica_.archive_segments(0);
+  EXPECT_EQ(measure_max_round_count(), 2);
+}
+
 TEST_P(ReferenceFinderTest, EditedLayoutsHideNoReferenceAndAreRewritten) {
   const auto paths = replica_.list_files("/data/history/layouts", "");
   ASSERT_FALSE(paths.empty());
@@ -90,7 +99,7 @@ TEST_P(ReferenceFinderTest, PrefetchFromAnEditedArchiveHidesNoReference) {
   EXPECT_GT(measure_max_round_count(), 2);
 }
 
-INSTANTIATE_TEST_SUITE_P(SegmentSizes, ReferenceFinderTest, testing::Values(128, 8192));
+INSTANTIATE_TEST_SUITE_P(SegmentSizes, ReferenceFinderTest, testing::Values(64, 8192));
 
 }  // namespace
 }  // namespace lemark
