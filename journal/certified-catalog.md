@@ -28,7 +28,10 @@ boundaries, or a catalog could end where only its proposer can continue it.
   this ledger's archive. An existing test caught both: the write checks again, and an unmarked archive needs a whole segment.
 - A backfill taught a replica the spellings of old references as a side effect, and adoption did not. The catalog now carries the patterns that a majority knows.
 
-The figures are in [performance.md](../docs/performance.md#an-old-ledger): 2 archive reads and 3 ms at 60 million segments. The reference filter is still rebuilt from every key table, in the background.
+The figures are in [performance.md](../docs/performance.md#an-old-ledger): 2 archive reads and 3 ms at 60 million segments. The reference filter is still [rebuilt](reference-check.md#two-rounds-for-a-resend), in the background.
+
+Adoption first required both archives, so one outage caused a full backfill. An unreachable archive is now tolerated, because the signers have verified two copies and an adoption deletes none.
+An archive that responds without the object still prevents it.
 
 ## Sharing the read-back
 

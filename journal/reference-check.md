@@ -75,10 +75,26 @@ Four earlier pairs of the pacs.008 case gave 45,000 against 40,000, with equal c
 
 I first blamed the Python list's remaining cost on the reference check. Timing each function showed the salts, which double the hashes of a batch, and then the other threads.
 
+## Two rounds for a resend
+
+A resend read a table's manifest, a bucket, a segment's manifest, a page and a block, each addressed by an earlier one: five serial rounds.
+
+| Option | Result |
+|---|---|
+| Keep every manifest locally | Not built. About 4 TB in 83 million files after ten years, and still three rounds |
+| Store each block's extent in the tables | Not built. A new format, six times as large |
+| Estimate a bucket's offset by interpolation | Not built. Account keys are not uniform |
+| Keep untrusted offsets locally, and read each manifest in parallel with its data | Chosen. No archived format changes. A resend reads about 300 KB of indexes instead of 20 KB |
+
+`ReferenceFinderTest` counts two rounds for a verified receipt and one for an absence, after a restart, with or without the filter. The first version took three where a block crosses a segment boundary.
+The latency and throughput of resends were not measured.
+
+A new replica now builds its filter from the certified tables of level 1: about 9 bytes per transfer with the manifests, instead of 25. Both figures are calculated.
+
 ## Known limits
 
-- A new replica rebuilds the filter from every segment's key table. Until then it returns each checked transfer, and the lookups can read archives. Fetching the runs from peers would need a certified digest.
+- A new replica rebuilds the filter from 8-byte table entries, over three times its own size. Until then it returns each checked transfer, and the lookups can read archives. Fetching the runs from peers would need a certified digest.
 - A hash has 47 bits, so 0.6% of new references are looked up after a year at 25,000/s, and 6% after ten. A longer hash needs a new key table.
-- A lookup that the filter cannot decide takes two rounds of parallel reads if no table has the hash. Reading a candidate's leaf takes three more.
+- A search takes more than two rounds if it lacks a layout or a catalog page, reads a bad copy, finds over eight blocks in one table, or spans over 128 tables and segments.
 - A filter beyond the page cache costs a disk read per run, on a pool thread. That was not measured.
 - A restart discards a merge in progress.

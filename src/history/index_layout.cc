@@ -52,8 +52,10 @@ std::optional<IndexLayout> IndexLayoutCache::find_layout(const SegmentRecord& re
   describe_failure([&] {
     const auto file = file_system_.open_file(get_file_path(record), OpenMode::read_only);
     const Bytes content = read_file_range(*file, 0, std::min(file->get_size(), max_file_bytes));
-    const auto match = std::ranges::find_end(content, record.manifest.digest);
-    if (!match.empty()) layout = ByteReader(ByteView(match.end(), content.end())).read_value<IndexLayout>();
+    const Digest& digest = record.manifest.digest;
+    const auto match = std::find_end(content.begin(), content.end(), digest.begin(), digest.end());
+    if (match != content.end())
+      layout = ByteReader(ByteView(match, content.end()).subspan(digest.size())).read_value<IndexLayout>();
   });
   return layout;
 }
