@@ -152,7 +152,14 @@ TraceFileHeader recover_trace(const std::filesystem::path& directory,
                              std::max(choose_file_number(numbers, anchor), required_file_number + 1)};
   std::erase_if(numbers, [&](uint64_t number) { return !is_trace_file_started(directory, number); });
   if (numbers.empty()) {
-    if (anchor || required_file_number != 0) header.previous_end = TraceFileEnd::dropped;
+    // The operator has probably lost the trace disk, and a start would charge the replica for good.
+    if (!anchor && required_file_number != 0) {
+      throw_error(ErrorCode::corrupt_data,
+                  "{} has no trace, but the signer state records one; mount its disk, or remove the file "
+                  "`state` from signer_directory to declare the loss",
+                  directory.string());
+    }
+    if (anchor) header.previous_end = TraceFileEnd::dropped;
     return header;
   }
 

@@ -155,7 +155,7 @@ TEST_F(TraceBackupTest, ARenewedStateFileStillRequiresTheTrace) {
   EXPECT_EQ(classify_end(), TraceFileEnd::unconfirmed);
   for (const uint64_t number : list_trace_files(directory_))
     std::filesystem::remove(get_trace_file_path(directory_, number));
-  EXPECT_EQ(classify_end(), TraceFileEnd::dropped);
+  EXPECT_THROW(classify_end(), Error);
 }
 
 TEST_F(TraceBackupTest, HeartbeatsSyncTheLastEventsOfAnIdleReplica) {
