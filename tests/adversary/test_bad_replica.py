@@ -241,6 +241,8 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
         assert not any("suspects" in problem for problem in audit["problems"]), audit
         assert any("have committed different entries" in problem["message"] for problem in audit["problems"])
     assert run_audit(cluster, data / "r0", data / "r1", data / "r2")["valid"]
-    assert not run_audit(cluster, data / "r4", "--receipts", load.save_receipts())["valid"]
+    # The client's origin can be in either half. Its receipts must contradict the other one.
+    receipts = load.save_receipts()
+    assert not all(run_audit(cluster, data / name, "--receipts", receipts)["valid"] for name in ("r0", "r4"))
     assert cluster.validate_traces()["verdict"] == "invalid"
     verify_traces(cluster)
