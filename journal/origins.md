@@ -70,3 +70,11 @@ serve Python and payment files too.
   In all four, the followers had committed and the leader had missed their co-signatures. A replica repeats only its own uncommitted co-signature, so nothing told a leader that
   had not signed and could append nothing further. A follower now answers the second heartbeat with a stale certificate by sending its own (28d10fb).
 - A bad leader that withholds certificates survived if the followers behind relays timed out later than the others. A stalled follower now keeps complaining (aed5054).
+
+At 17beb3c, 4 of 100,008 seeds failed, all by a timeout:
+
+| Seed | Cause |
+|---|---|
+| 28874, 90112 | Two of three clocks stepped forward, and one of those replicas failed before its frame committed. The third holds the frame back, as it must for a bad leader. The leader cannot drop it, since a certificate may exist. Not fixed |
+| 52465 | A learner kept fetching snapshots and was not promoted within 30 s. Not isolated |
+| 88331 | The simulator's final audit skipped a term whose leader had crashed within its first task. Fixed in the simulator |
