@@ -76,5 +76,5 @@ At 17beb3c, 4 of 100,008 seeds failed, all by a timeout:
 | Seed | Cause |
 |---|---|
 | 28874, 90112 | Two of three clocks stepped forward, and one of those replicas failed before its frame committed. The third holds the frame back, as it must for a bad leader. The leader cannot drop it, since a certificate may exist. Not fixed |
-| 52465 | A learner kept fetching snapshots and was not promoted within 30 s. Not isolated |
+| 52465 | Under message loss, each snapshot took a learner over 2 s, by which time the next was due. Its log made little progress too, so it was not promoted within 30 s. Not fixed |
 | 88331 | The simulator's final audit skipped a term whose leader had crashed within its first task. Fixed in the simulator |
