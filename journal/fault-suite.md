@@ -78,7 +78,7 @@ Since fcf0097, the integrations run beside those faults, on members of their own
 In four runs, that covered 38,388 transfers through the gateways with 189 kills, 361,350 in 511 files with 258 kills, and 255 statements. None differed.
 Three retries left a rejected entry in the gateways' feed, while the client got the settled original.
 
-Not checked from outside under faults: S3 archives and disaster recovery. They have their own tests. A full disk occurred only by accident, below.
+Those runs had no S3 archive and no disaster recovery; [the later ones](#every-transfer-on-three-sites) do. A full disk occurred only by accident, below.
 
 ## Findings
 
@@ -214,3 +214,61 @@ misses probably bias. The trial that filled a disk is not in the table: it passe
 A replacement takes as long as its backfill of the whole history. With seed 61, it grew from 6 s at 0.3 million entries to 67 s at 8.4 million. Of those 67 s,
 the snapshot took 2 and the backfill 58, at 145,000 entries/s on 8 cores that all replicas and clients share. With seed 64 it reached 86 s at 7.9 million entries, of which 71 s were backfill.
 On separate machines it took 21 s with 4 million entries under 25,000/s, and 152 s under 200,000/s, where the load ended after the first third.
+
+## Every transfer, on three sites
+
+A model that had written none of the product repeated the check after the redesign of the data path. Seven replicas had 8 cores each, in sites
+with round trips of 5, 10 and 15 ms. Six hosts ran 40 members, with 100,000 accounts (200,000 for `batched`).
+
+A JSON record is too large and the Python checker too slow for every transfer. So a patched `lemark bench` wrote 80 bytes per
+answer, also for each retry and status poll, which `--record` omits. A patched `lemark audit` wrote out every leaf that it had re-executed. A C++ program
+that shares no code with the product compared the two, by 64-bit hashes. The replicas and the client library were unchanged. The patches, that program and the
+driver are not in the repository. The suite's raw clients ran beside the load, except in the disaster, and their roots were compared with the same leaves.
+
+| Promise | Required of every recorded answer |
+|---|---|
+| P1 | A receipt's ID holds that transfer in the final ledger, with the same outcome, sequence numbers and time |
+| P2 | A receipt's root equals the root recomputed from the leaves. The audited replicas hold the same transfers |
+| P3 | A balance equals the ledger's at its commit index. No balance, `pending` or `unknown` is older than an answer that any member had received. Between hosts, the measured uncertainty of each clock, 2 to 10 ms, is allowed |
+| P4 | `committed` matches the final ledger, a pending ID names one transfer, and nothing of the load expires. The raw clients cover `invalid`, `expired` and outages |
+| P5 | A client sent every transfer of the ledger |
+| P6 | No violation, live and offline |
+| P7 | One entry per reference, and the same ID for every retry. Sequence numbers have no gaps, and no subaccount is overdrawn |
+| P8 | All of these, with raw reads from the restored replicas |
+
+Ten edits of the first run's record or ledger tested the checker: an ID, a root, an outcome, an expiry, a balance, a stale balance, a stale status, a lost tail,
+a forged entry and a second execution. Nine failed at once. The stale status passed, probably because that edit could select a poll that overlapped the commit, where `pending` is legal.
+On a read that followed the receipt, it failed too.
+
+The *process faults* are: kill and pause the leader, kill four, and then restart three together, one with an old data directory, one with an old signer directory too, and one empty.
+
+| Run | Commit | Load per second | Seconds | Faults | Entries of the load | Unanswered | Offline verdict |
+|---|---|---|---|---|---|---|---|
+| 1 | aeb37b2 | `bank` 25,000 | 60 | Process faults; four clocks, the leader's too, a year ahead and a year behind | 1,693,857 | 0 | `partial` |
+| 2 | aeb37b2 | `bank` 25,000 | 95 | Power loss of the leader, of its isolated site, and twice of all; four resume alone | 2,376,818 | 188,409 | `valid`, 16 bounded windows |
+| 3 | aeb37b2 | `bank` 50,000 | 85 | Process faults; one-way and three-way partitions; power loss of all | 4,424,068 | 24,727 | `partial`, 7 bounded windows |
+| 4 | aeb37b2 | `batched` 150,000 | 65 | Process faults; the leader's site cut off; power loss of all | 10,131,001 | 0 | `partial`, 7 bounded windows |
+| 5 | 7c88a75 to aeb37b2 | `bank` 25,000 | 75 | Rolling upgrade; a mock S3 fails, hangs, corrupts reads and drops writes; an empty disk meanwhile; a replacement | 2,069,018 | 0 | `valid` |
+| 6 | 118fc27 | `bank` 25,000 | 64 | The adversary: ten attacks as origin and follower; `forge_transfer`, `alter_outcome` and `ignore_clients` as leader | 1,804,535 | 0 | `valid` |
+| 7 | 118fc27 | `bank` 25,000 | 16 | Disaster recovery from one disk that is 3 s old; every transfer is then sent again | 592,891 | 0 after that | `valid` before and after |
+| 8 | 118fc27 | `bank` 25,000 | 60 | Paused leader; old and empty disks; power loss of the leader, and of all | 1,687,291 | 0 | `valid`, 8 bounded windows |
+
+No answer broke a promise. That covers 24,779,479 entries of the load, 99,798 of the raw clients, 1,562,733 balances, 387,629 repeated receipts, and 22,100
+pending answers whose IDs were rolled back outside the disaster. Each `partial` names only the replica with the restored signer directory, as traces.md says. In run 5 the live verdict was
+`partial` for the replaced replica, and two replicas were audited, each with one archive. The other runs audited all seven.
+
+| Finding | Outcome |
+|---|---|
+| **Two of the seven audits failed in run 4.** The driver had restored those directories with `cp` and no `sync`, and the power failed 18 s later. `lemarkd` does not sync all the files that it finds. The one whose log was read had an unusable snapshot piece, moved its log to `damaged/`, and installed a newer snapshot. Both then reported healthy without the frames of 2.4 million entries | Not fixed. history.md states that only a read, an upload or a scrub notices missing frames. The run ended before a scrub reached that range, so its repair was not observed. With `sync` after the copy, in run 8 at a lower rate, all seven passed |
+| In run 3, 24,727 transfers and 349 reads had no answer after 60 s, although 45,000 to 90,000 entries committed in most seconds. 98% of those transfers were from the host of the largest member | Not investigated. The faults followed each other before the retries had drained |
+| In run 7, the checker reported that the resume checkpoint has the ID of the first discarded transfer | Known: api.md tells clients to treat that ID as `invalid`, and both libraries do |
+| The disaster lost 75,147 receipted transfers. The audit of one lost disk listed 75,052, all as resubmitted | That replica was probably killed just before the others; their disks were not audited. Every transfer is in the recovered ledger once |
+| The validator charged nobody in run 6 | As in earlier runs: `valid` does not show that nobody sent forgeries |
+| In a trial on one host, `report_false_pending` gave many transfers one pending ID | Known: `pending` rests on one replica's word. Run 6 left that attack out |
+
+The driver caused two more failures. In run 2 it mistook zombie processes for running replicas, so one outage lasted 63 s, beyond the clients' timeout.
+In run 3 the power loss emptied an unsynced copy of a key, and that replica refused to start until the key was copied again.
+
+Not checked: a real S3 service; a leader that sends several logs; `repeat_transfers` and `alter_relayed_frame`, which were enabled but never attempted; a wipe of one of exactly four signers;
+edited, slow or full disks; the gateway, payment files and statements. The clock steps, upgrade, archive faults, replacement, adversary and disaster ran only at 25,000/s, as did the power loss
+of one leader or site. History lookups and trace recovery changed between the two commits, and runs 1 to 5 were not repeated in full.
