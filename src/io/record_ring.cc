@@ -32,7 +32,7 @@ std::vector<Bytes> RecordRing::read_copies(const File& file) {
     ByteReader reader(ByteView(content).subspan(offset));
     const auto checksum = reader.read_value<uint64_t>();
     const auto size = reader.read_value<uint32_t>();
-    if (size > reader.get_remaining().size()) continue;
+    if (size == 0 || size > reader.get_remaining().size()) continue;
     const ByteView record = reader.read_raw(size);
     if (checksum == compute_checksum(record)) copies.push_back(to_bytes(record));
   }
