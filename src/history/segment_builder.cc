@@ -157,14 +157,14 @@ void SegmentBuilder::index_leaf(LogIndex index, ByteView encoded_leaf) {
   partial_block_.reset_block();
 }
 
-// Drops most repeats of a busy account or member within one block.
+// Drops most repeats of a busy account or member within one block. An unused slot equals the valid entry 0.
 void SegmentBuilder::add_account_entry(uint64_t entry) {
   if (std::exchange(recent_account_entries_[entry >> 56], entry) != entry) key_entries_.push_back(entry);
 }
 
 void SegmentBuilder::add_member_entry(uint64_t entry) {
   uint64_t& recent_entry = recent_member_entries_[(entry >> 32) % recent_member_entries_.size()];
-  if (std::exchange(recent_entry, entry) != entry) member_entries_.push_back(entry);
+  if (std::exchange(recent_entry, entry) != entry || entry == 0) member_entries_.push_back(entry);
 }
 
 void SegmentBuilder::close_before(SegmentReader& successor) {
