@@ -118,12 +118,18 @@ struct SnapshotObjects {
   static auto tie_fields(auto& self) { return std::tie(self.proof, self.manifest); }
 };
 
+const ConfigurationHistory& get_configurations() {
+  static const ConfigurationHistory configurations =
+      parse_configuration_history(get_samples().genesis, get_samples().history_text);
+  return configurations;
+}
+
 std::vector<Bytes> create_snapshot_seeds() {
   SimulatedFileSystem disk(1);
   disk.create_directories("/data");
   disk.restore_directory("/data", get_samples().data_directory);
   const CertifiedSnapshot certified =
-      SnapshotStore(disk, "/data/snapshots").read_certified(get_samples().genesis).value();
+      SnapshotStore(disk, "/data/snapshots").read_certified(get_configurations()).value();
   return {encode_fields(SnapshotObjects{certified.proof, encode_manifest(certified.snapshot->manifest)})};
 }
 
@@ -131,7 +137,7 @@ std::vector<Bytes> create_snapshot_seeds() {
 void parse_snapshot(const SharedBytes& input) {
   auto [proof, manifest] = decode_value<SnapshotObjects>(input);
   simulation::replace_attested_manifest(proof, compute_piece_id(manifest));
-  verify_manifest(ConfigurationHistory(get_samples().genesis), proof, manifest);
+  verify_manifest(get_configurations(), proof, manifest);
 }
 
 std::vector<Bytes> create_trace_seeds() {
