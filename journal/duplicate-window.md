@@ -149,6 +149,9 @@ nodes to the filters. Commit a34ba69 indexed the nodes densely and prefetched ea
 The second row also has other changes of that half hour. No thread was a quarter busy, so latency bounded the rate. A frame's preparation took 33 to 40 ms instead of 16 to 18. The likely cause,
 not isolated, is false positives: with about 19 probes, one key in 850 reads a block from the busy disk. A wider fingerprint would cost another byte per reference and a new snapshot format.
 
+On an idle host, ba6caf6 (without the prefetch) completed 597,100, 596,400 and 597,800 of 600,000 transfers/s with the full window, and 570,600, 599,000 and 599,000 when empty.
+The offered rate bounded both. CPU per transfer was 18.4 us against 14.8, and a restart took 2.4 (2.5) s. The synthesizer ran with 16 threads.
+
 ## Known limits
 
 - Record keys are unkeyed hashes, because all replicas must agree on them. A member that grinds references can crowd one bucket,

@@ -1,7 +1,7 @@
 # The new data path on one host
 
 The goal was that nothing on one host is slower than release 1.0.0, and that the `replica` thread needs at most 1 us per transfer. Both are missed.
-Commit af8726b alternated with 7c88a75 three times on an idle 32-core virtual machine. [docs/performance.md](../docs/performance.md#one-host) has the commands, medians and worst runs.
+Commit af8726b alternated with 7c88a75 three times on an idle 32-core virtual machine. [docs/performance.md](../docs/performance.md#one-host) has the commands, and the figures of the second comparison.
 The runs were shorter than [those of the release](release-figures.md). They predate 94ea40e, which changes the origins' windows.
 
 | Runs of 8 s | af8726b | 7c88a75 |
@@ -16,6 +16,25 @@ The runs were shorter than [those of the release](release-figures.md). They pred
 | Median follower's | 18.8, 19.2, 20.1 | 9.3, 9.1, 8.9 |
 
 The cause of the lower peak was not profiled. The leader's `replica` thread is about 55% busy at the peak, and already about 50% at 25,000/s.
+
+## The second comparison
+
+Commit ba6caf6 alternated with 7c88a75 in the same way. The release ran with the current `throughput.py`, `integrations.py` and `harness/usage.py`.
+The rows of `submit-csv` and `python` with `--numbered-references` were dropped, since a UUID no longer costs a lookup.
+
+| | ba6caf6 | 7c88a75 |
+|---|---|---|
+| Completed/s of 450,000 | 251,200, 270,800, 279,700 | 336,400, 342,000, 340,800 |
+| Transfers per signature in those runs | 67, 70, 71 | 194, 192, 191 |
+| p99 ms at 250,000/s | 250, 127, 122 | 52, 57, 50 |
+| Leader's `replica` thread at 250,000/s, us per transfer | 1.95, 2.05, 1.97 | 2.53, 2.43, 2.51 |
+| Leader's at 25,000/s | 21.3, 20.2, 19.9 | 12.5, 12.1, 11.9 |
+| Transfers per signature at 25,000/s | 2.3, 2.3, 2.3 | 7.4, 7.3, 7.3 |
+| `submit-csv` with UUIDs, transfers/s; 61,000 at af8726b | 222,000, 221,800, 195,200 | 193,300, 200,700, 200,000 |
+| Python's list with UUIDs, transfers/s; 9,360 at af8726b | 31,600, 35,500, 35,800 | 32,500, 33,600, 35,400 |
+| Audit, millions of transfers/s; 1.33 at af8726b | 1.13, 1.01, 1.06 | 1.28, 1.27, 1.44 |
+
+In the first round of ba6caf6, the virtual CPUs waited 68 s in total for the host's, against 1 to 12 s in the other rounds. The slower audit was not profiled.
 
 ## A misbehaving member
 
