@@ -172,7 +172,7 @@ void SimulatedCluster::handle_sent_message(ReplicaId sender, ReplicaId receiver,
 void SimulatedCluster::handle_trace_event(ReplicaId replica, const TraceEvent& event) {
   trace_monitor_.record_event(replica, event);
   // A leader can send its first frame and crash before its task has finished.
-  if (event.step == Step::become_leader) leaders_.try_emplace(Term(event.arguments[0]), replica);
+  if (event.step == Step::become_leader) led_terms_.emplace(event.arguments[0]);
   if (event_observer_) event_observer_(replica, event);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "receipt/recovery.h"
 #include "simulation/host.h"
 #include "simulation/network.h"
@@ -64,8 +66,8 @@ class SimulatedCluster final : private HostObserver {
       if (term <= recovery.resume_id.term)
         return (term < recovery.resume_id.term ? term : recovery.get_base_term()) + 1;
     }
-    const auto next = leaders_.upper_bound(term);
-    return next == leaders_.end() ? term + 1 : next->first;
+    const auto next = led_terms_.upper_bound(term);
+    return next == led_terms_.end() ? term + 1 : *next;
   }
 
   // Client requests. A request arrives after a network delay, and its callback may never run.
@@ -105,6 +107,7 @@ class SimulatedCluster final : private HostObserver {
   TraceMonitor trace_monitor_;
   EventObserver event_observer_;
   std::map<Term, ReplicaId> leaders_;
+  std::set<Term> led_terms_;
   std::array<SimulatedFileSystem, 2> archive_disks_{SimulatedFileSystem(1), SimulatedFileSystem(2)};
   std::map<ReplicaId, std::unique_ptr<SimulatedHost>> hosts_;
 };
