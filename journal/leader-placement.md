@@ -26,6 +26,20 @@ Longest wait in the simulator, at 200 transfers a second from all surviving orig
 | Is paused or cut off | 302 to 347 |
 | Loses its site | 343 to 388 |
 
+## The cost of a far leader
+
+A leader in site b or c was reported to cost 15 ms more than its distance explains. Single runs of 10 s on three sites, with `batched` at 25,000/s, in ms:
+
+| The leader is in site | a | b | c |
+|---|---|---|---|
+| 1.0.0: p50 of the members beside the leader | 28.4 | 33.0 | 32.4 |
+| 1.0.0: p99 of the worst site | 51 | 62 | 58 |
+| 17beb3c: p50 of the members beside the leader | 24.7 | 18.2 | 27.0 |
+| 17beb3c: p99 of the worst site | 47 | 54 | 50 |
+| 17beb3c: the leader's commit stage | 10.1 | 8.9 | 16.2 |
+
+The commit stage follows the round trip to a majority, which is 5, 5 and 10 ms. The extra 15 ms appeared in neither version, so its cause is not known.
+
 ## A wrong guess
 
 Comparing the leader's probe delay with the followers' was meant to rule out overload by itself. With every replica running 20 ms of each 100,

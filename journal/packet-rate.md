@@ -63,3 +63,15 @@ while three pool threads waited that long for a core although two were idle.
 | That, with fixed intervals on the replicas and half the client's stretch | 79, 57 | 528, 151 |
 
 The allowance was meant to remove the first second's higher p99. That stayed at 68 to 115 ms, so the origin's window is not its main cause.
+
+## Results against the roofline
+
+[docs/performance.md](../docs/performance.md#three-sites) has the figures of 17beb3c. Its highest rates for 60 s, at any latency:
+
+| Traffic | Receipts/s | Bound | Share |
+|---|---|---|---|
+| `bank` | 99,000, which was all that was offered | 990,000: eight cores that do only the [necessary work](cpu-per-transfer.md#roofline) | 10% |
+| `batched` | 369,000 | 2,800,000, in the same way | 13% |
+| Incompressible | 99,500, which was all that was offered | About 170,000, from an earlier measurement of the network | 59% |
+
+The CPU bounds omit sockets, TLS and wakeups. Both `batched` at 300,000/s and `bank` at 100,000/s had one run in three with a backlog of seconds, whose cause was not isolated.
