@@ -151,6 +151,7 @@ not isolated, is false positives: with about 19 probes, one key in 850 reads a b
 
 On an idle host, ba6caf6 (without the prefetch) completed 597,100, 596,400 and 597,800 of 600,000 transfers/s with the full window, and 570,600, 599,000 and 599,000 when empty.
 The offered rate bounded both. CPU per transfer was 18.4 us against 14.8, and a restart took 2.4 (2.5) s. The synthesizer ran with 16 threads.
+Offered 1,200,000/s for 5 s on a busier host, eb0937c completed 407,200, 464,100 and 433,200 against 438,700, 447,700 and 465,600, at 17.9 us against 13.7.
 
 ## Known limits
 
