@@ -21,6 +21,7 @@ BIN_DIRECTORY = Path(
 TIMEOUT_SECONDS = 120
 PORT_BLOCK_SIZE = 40
 PROCESS_RESERVATIONS = ExitStack()
+UNUSED_RESERVED_PORTS = []
 
 
 def run_program(name, *arguments, check=True, timeout=TIMEOUT_SECONDS, **options):
@@ -72,8 +73,11 @@ def reserve_ports(count):
 
 
 def find_free_ports(count):
-    """Returns ports that stay reserved until this process exits."""
-    return PROCESS_RESERVATIONS.enter_context(reserve_ports(count))
+    """Returns consecutive ports that stay reserved until this process exits. Small counts share a block."""
+    if len(UNUSED_RESERVED_PORTS) < count:
+        block = reserve_ports(max(count, PORT_BLOCK_SIZE - 1))
+        UNUSED_RESERVED_PORTS[:] = PROCESS_RESERVATIONS.enter_context(block)
+    return [UNUSED_RESERVED_PORTS.pop(0) for _ in range(count)]
 
 
 def install_conda_program(package_name, program_name):
