@@ -68,3 +68,14 @@ Blame now uses each branch only up to its first resume checkpoint, so an equivoc
 
 The salvage reads real files on a thread pool. Porting it to the simulated file system was an option, and so was a model of it.
 Copying the simulated disks to a temporary directory runs the production code unchanged, for about one CPU second per seed.
+
+## A discarded branch that is longer than the recovered one
+
+The test of a second recovery gave both branches the same length, and failed once. With a discarded branch of twice the length, it showed two bugs.
+
+| Bug | Fix |
+|---|---|
+| `recovery prepare` replayed a discarded log from the recovered branch's snapshot if the log started after it, and then refused the source as damaged | A log that ends in an earlier term than a snapshot does not start at it |
+| A discarded segment covered the indexes of the log's unarchived tail. The new replica took the tail for archived, and never rebuilt its history | A segment counts as the log's only if their frames agree on an entry's ID |
+
+Without a certified catalog, a replica still chooses among older segments by trial, and logs a warning for each discarded one that it tries.

@@ -1,6 +1,7 @@
 #include "history/rebuild.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "common/codec.h"
 
@@ -130,27 +131,49 @@ class ArchiveSource final : public HistorySource {
   static constexpr size_t max_recent_record_count = 16;
 
   // The newest entries may be in the log alone, which lacks the frontier at their start. Returns the index
-  // after the last archived segment, if that is among `candidates` and the log has it.
+  // after the last archived segment of the log's branch, if that is among `candidates` and the log has it.
   std::optional<LogIndex> find_unarchived_start(IndexRange candidates) {
     const auto is_in_log = [&](LogIndex index) {
       return capture_error([&] { return log_.read_frames(index, 1); }).index() == 0;
     };
     const LogIndex last_index = candidates.last_index;
     if (!is_in_log(last_index)) return std::nullopt;
-    LogIndex end_index = 0;
+    std::multimap<LogIndex, std::string, std::greater<>> names_by_end_index;
     for (LogIndex directory_index = last_index;; directory_index -= archive_directory_entry_count) {
       for (const std::string& name : archive_.list_objects(format_archive_directory(directory_index))) {
         const auto range = parse_manifest_name(name);
-        if (range && range->first_index <= last_index) end_index = std::max(end_index, range->last_index + 1);
+        if (range && range->first_index <= last_index)
+          names_by_end_index.emplace(range->last_index + 1, name);
       }
       // A segment that starts in the previous directory may reach into this one.
       const LogIndex directory_end_index =
           std::min(last_index, directory_index + archive_directory_entry_count);
-      if (end_index > 0 || directory_index < archive_directory_entry_count || !is_in_log(directory_end_index))
+      if (!names_by_end_index.empty() || directory_index < archive_directory_entry_count ||
+          !is_in_log(directory_end_index))
         break;
     }
-    return candidates.contains_index(end_index) && is_in_log(end_index) ? std::optional(end_index)
-                                                                        : std::nullopt;
+    for (const auto& [end_index, name] : names_by_end_index) {
+      const bool holds_last_index = end_index > last_index;
+      if (!holds_last_index && (!candidates.contains_index(end_index) || !is_in_log(end_index))) break;
+      const FrameHeader header = log_.read_frames(std::min(end_index, last_index), 1).front()->header;
+      if (try_select_segment(name, holds_last_index ? header.get_last_id() : header.get_previous_id()))
+        return holds_last_index ? std::nullopt : std::optional(end_index);
+    }
+    return std::nullopt;
+  }
+
+  // Makes find_record use the segment with manifest `name`, if one of its frames ends with `id`. An archive
+  // also keeps the segments that a disaster recovery has discarded.
+  bool try_select_segment(const std::string& name, EntryId id) {
+    const auto result = capture_error([&] {
+      const SegmentRecord record = read_record(name, id.index);
+      if (store_.open_reader(record)->read_frames(id.index).front()->header.get_last_id() != id) return false;
+      const std::lock_guard lock(mutex_);
+      // This copy may be damaged elsewhere, so half of the seeds, of every remainder, choose by themselves.
+      if (std::popcount(seed_) % 2 == 0) cache_record(record);
+      return true;
+    });
+    return result.index() == 0 && std::get<bool>(result);
   }
 
   SegmentRecord find_record(LogIndex index) {
@@ -166,7 +189,10 @@ class ArchiveSource final : public HistorySource {
     if (names.empty()) {
       throw_error(ErrorCode::not_found, "{} has no segment with entry {}", archive_.get_location(), index);
     }
-    const std::string& name = names[seed_ % names.size()];
+    return cache_record(read_record(names[seed_ % names.size()], index));
+  }
+
+  SegmentRecord read_record(const std::string& name, LogIndex index) {
     const Bytes encoded = archive_.read_range(name, 0, max_segment_manifest_bytes);
     const SegmentRecord record{
         .range = parse_segment_manifest(encoded).range,
@@ -175,6 +201,11 @@ class ArchiveSource final : public HistorySource {
     if (!record.range.contains_index(index)) {
       throw_error(ErrorCode::corrupt_data, "{} does not hold entry {}", name, index);
     }
+    return record;
+  }
+
+  // The caller holds mutex_.
+  SegmentRecord cache_record(const SegmentRecord& record) {
     if (recent_records_.size() == max_recent_record_count) recent_records_.pop_front();
     return recent_records_.emplace_back(record);
   }

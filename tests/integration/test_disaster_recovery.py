@@ -134,7 +134,10 @@ def test_audit_lists_what_a_recovery_discarded_and_names_no_replica(cluster, tmp
     assert get_balance(cluster) == 200
 
 
-def test_archive_with_discarded_segments_serves_the_audit_and_the_next_recovery(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_discarded_branch_longer", [False, True])
+def test_archive_with_discarded_segments_serves_the_audit_and_the_next_recovery(
+    start_cluster, tmp_path, is_discarded_branch_longer
+):
     archives = [tmp_path / name for name in ("first", "second")]
     for archive in archives:
         archive.mkdir()
@@ -145,6 +148,8 @@ def test_archive_with_discarded_segments_serves_the_audit_and_the_next_recovery(
     kept = cluster.connect_client("bank01").get_status("kept").receipt
     backup = back_up_replica(cluster, "r0", tmp_path / "backup", kept.index)
     lost = submit_history(cluster.connect_client("bank01"), "lost")
+    if is_discarded_branch_longer:  # The log of r1 then starts after the snapshot of r4.
+        lost += submit_history(cluster.connect_client("bank01"), "lost-later")
     wait_until_evicted(cluster)
     wait_for_replication(cluster, "r1")
     cluster.stop_all()

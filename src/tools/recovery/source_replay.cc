@@ -43,8 +43,11 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
                   bool is_base_discarded) {
   if (source == base.directory) return true;
   const EntryId snapshot_id = base.snapshot->id.last_id;
-  if (const EntryId last_id = read_last_log_id(source); last_id.index <= snapshot_id.index)
+  const EntryId last_id = read_last_log_id(source);
+  if (last_id.index <= snapshot_id.index)
     return !is_base_discarded && base.snapshot->manifest.log.terms.holds_entry(last_id);
+  // Terms never decrease along a branch, so this log is on another, such as one that a recovery discarded.
+  if (last_id.term < snapshot_id.term) return false;
   EntryId previous_id;
   const auto visit_record = [&](const LogRecord& record) {
     const auto* frame = std::get_if<SharedFrame>(&record);
