@@ -49,7 +49,7 @@ SharedHashedLeaves reexecute_frame(Ledger& ledger, const Frame& frame, const Fra
   const auto& [batches, lookup, transfers, stated_leaves, block_references] = preparation;
   const FrameOutput output = ledger.execute_frame(
       {header.term, header.ledger_time, frame.control_entries, batches, frame.proposal.has_value(),
-       frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true});
+       frame.salt_key, lookup ? &*lookup : nullptr, transfers, /*defers_leaves=*/true, frame.version});
   const bool results_match = output.entry_count == header.entry_count &&
                              std::ranges::equal(encode_results(output.results), frame.results.get_view());
   if (results_match) {

@@ -204,7 +204,8 @@ FrameContent make_frame_content(const FrameInput& input, const FrameOutput& outp
   FrameContent content{.header = {input.term, output.previous_term, output.first_index,
                                   static_cast<uint32_t>(output.entry_count), input.ledger_time},
                        .control_entries = {input.control_entries.begin(), input.control_entries.end()},
-                       .salt_key = input.salt_key};
+                       .salt_key = input.salt_key,
+                       .version = input.version};
   if (input.ends_with_checkpoint) content.proposal.emplace();
   return content;
 }

@@ -28,6 +28,7 @@ struct FrameInput {
   SharedPreparedTransfers prepared;
   // If set, no leaf is encoded, and the tree lacks the frame's entries until append_nodes.
   bool defers_leaves = false;
+  FormatVersion version = initial_format_version;  // From version 2 on, `salt_key` is required.
 };
 
 struct FrameOutput {

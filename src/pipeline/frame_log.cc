@@ -75,11 +75,11 @@ std::shared_ptr<const std::vector<TransferResult>> FrameLog::append_frame(FrameD
                    .lookup = preparation.lookup ? &*preparation.lookup : nullptr,
                    .prepared = preparation.transfers,
                    .defers_leaves = true};
-  const FormatVersion version =
+  input.version =
       ledger_.get_tree().get_size() == 1
           ? FormatActivation::get_founding_version(runtime_.environment, *configurations_.get_latest())
           : get_format_version();
-  if (version >= salted_format_version) input.salt_key = draw_salt_key(runtime_.environment);
+  if (input.version >= salted_format_version) input.salt_key = draw_salt_key(runtime_.environment);
   FrameOutput output = ledger_.execute_frame(input);
   // An origin looks for its batches in the log, so a frame of retries needs an entry too.
   if (output.entry_count == 0) {

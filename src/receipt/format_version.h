@@ -13,6 +13,8 @@ using FormatVersion = uint32_t;
 constexpr FormatVersion initial_format_version = 1;
 // Batches and leaves have salts, so that the hashes in a proof do not disclose other parties' transfers.
 constexpr FormatVersion salted_format_version = 2;
-constexpr FormatVersion max_format_version = salted_format_version;
+// Frames have the layout of version 2. docs/formats.md lists the rules and messages that depend on it.
+constexpr FormatVersion guarded_format_version = 3;
+constexpr FormatVersion max_format_version = guarded_format_version;
 
 }  // namespace lemark

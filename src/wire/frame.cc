@@ -65,13 +65,13 @@ SharedFrame decode_frame(SharedBytes encoded) {
   auto frame = std::make_shared<Frame>();
   frame->encoded = std::move(encoded);
   ByteReader reader(frame->encoded);
-  const auto version = reader.read_value<uint8_t>();
-  if (version != initial_format_version && version != salted_format_version) {
-    throw_error(ErrorCode::invalid_argument, "frame version is {}, expected {} or {}", version,
-                initial_format_version, salted_format_version);
+  frame->version = reader.read_value<uint8_t>();
+  if (frame->version < initial_format_version || frame->version > max_format_version) {
+    throw_error(ErrorCode::invalid_argument, "frame version is {}, expected {} to {}", frame->version,
+                initial_format_version, max_format_version);
   }
   reader.read_fields(static_cast<FrameContent&>(*frame));
-  if (version == salted_format_version) reader.read_fields(frame->salt_key.emplace());
+  if (frame->version >= salted_format_version) reader.read_fields(frame->salt_key.emplace());
   reader.expect_end();
   return frame;
 }

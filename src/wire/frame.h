@@ -71,9 +71,10 @@ struct FrameContent {
   SharedBytes batches;  // compress_batches.
   // The leader's latest, for an earlier checkpoint. It lets a reader of the log commit as it goes.
   std::optional<CommitCertificate> certificate;
-  std::optional<SaltKey> salt_key;  // Absent in version 1.
+  std::optional<SaltKey> salt_key;  // Present exactly from version 2 on.
+  FormatVersion version = initial_format_version;
 
-  FormatVersion get_version() const { return salt_key ? salted_format_version : initial_format_version; }
+  FormatVersion get_version() const { return version; }
   // The fields of every version.
   static auto tie_fields(auto& self) {
     return std::tie(self.header, self.control_entries, self.proposal, self.certificate, self.results,

@@ -66,8 +66,11 @@ class SimulatedHost final : private Environment, private TraceSink {
   void set_operation_costs(OperationCosts costs) { costs_ = costs; }
   void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
   void advance_monotonic_clock(Duration amount) { monotonic_clock_offset_ += amount; }
-  // To this host, `peers` announce only the initial format version.
-  void set_outdated_peers(ReplicaSet peers) { outdated_peers_ = peers; }
+  // To this host, `peers` announce only `version`.
+  void set_outdated_peers(ReplicaSet peers, FormatVersion version = initial_format_version) {
+    outdated_peers_ = peers;
+    outdated_version_ = version;
+  }
 
   // These alter the directories of a stopped process. An empty image empties the directory.
   void restore_data_directory(const DirectoryImage& image);
@@ -98,7 +101,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   void send_message(ReplicaId peer, Channel channel, Bytes head, SharedBytes tail) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
   FormatVersion get_announced_version(ReplicaId replica) override {
-    return contains_replica(outdated_peers_, replica) ? initial_format_version : max_format_version;
+    return contains_replica(outdated_peers_, replica) ? outdated_version_ : max_format_version;
   }
   Duration get_monotonic_time() override { return context_.get_time() + monotonic_clock_offset_; }
   Timestamp get_wall_time() override { return context_.get_wall_time() + wall_clock_offset_.count(); }
@@ -130,6 +133,7 @@ class SimulatedHost final : private Environment, private TraceSink {
   std::optional<Duration> read_stall_start_time_;
   ReplicaSet peers_ = 0;
   ReplicaSet outdated_peers_ = 0;
+  FormatVersion outdated_version_ = initial_format_version;
   bool is_damaged_ = false;
   bool was_disk_limited_ = false;
   bool was_data_corrupted_ = false;

@@ -1,4 +1,4 @@
-"""Builds the previous release from the repository's history, and runs its programs."""
+"""Builds the earlier releases from the repository's history, and runs their programs."""
 
 import fcntl
 import json
@@ -10,8 +10,16 @@ import pytest
 from support.cluster import Cluster
 from support.programs import SOURCE_DIRECTORY, run_program
 
-RELEASE_COMMIT = "7c88a751f46f5d4f05e6d521065d3c419c8c18a7"
-RELEASE_DIRECTORY = SOURCE_DIRECTORY / "build" / f"source-{RELEASE_COMMIT[:7]}"
+# By format version.
+RELEASE_COMMITS = {
+    1: "7c88a751f46f5d4f05e6d521065d3c419c8c18a7",
+    2: "449eaa94e0fae6032c50b0a901077aacca2c2a58",
+}
+RELEASE_DIRECTORIES = {
+    version: SOURCE_DIRECTORY / "build" / f"source-{commit[:7]}"
+    for version, commit in RELEASE_COMMITS.items()
+}
+RELEASE_DIRECTORY = RELEASE_DIRECTORIES[1]
 BUILD_SCRIPT = """
 set -euo pipefail
 mkdir -p "$1"
@@ -21,28 +29,35 @@ build_preset release lemark lemarkd
 """
 
 
-def build_previous_release():
-    """Builds lemark and lemarkd in RELEASE_DIRECTORY, once."""
-    marker_path = RELEASE_DIRECTORY / "build" / "complete"
-    RELEASE_DIRECTORY.parent.mkdir(exist_ok=True)
-    with open(RELEASE_DIRECTORY.with_suffix(".lock"), "w") as lock_file:
+def build_previous_release(format_version=1):
+    """Builds lemark and lemarkd in RELEASE_DIRECTORIES[format_version], once."""
+    commit, directory = RELEASE_COMMITS[format_version], RELEASE_DIRECTORIES[format_version]
+    marker_path = directory / "build" / "complete"
+    directory.parent.mkdir(exist_ok=True)
+    with open(directory.with_suffix(".lock"), "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if marker_path.exists():
             return
-        if subprocess.run(f"git cat-file -e {RELEASE_COMMIT}", shell=True, cwd=SOURCE_DIRECTORY).returncode:
-            reason = f"the git history lacks commit {RELEASE_COMMIT}"
+        if subprocess.run(f"git cat-file -e {commit}", shell=True, cwd=SOURCE_DIRECTORY).returncode:
+            reason = f"the git history lacks commit {commit}"
             assert os.environ.get("CI") != "true", f"{reason}, which is required when CI=true"
             pytest.skip(reason)
-        command = ["bash", "-c", BUILD_SCRIPT, RELEASE_COMMIT, RELEASE_DIRECTORY]
+        command = ["bash", "-c", BUILD_SCRIPT, commit, directory]
         subprocess.run(command, cwd=SOURCE_DIRECTORY, check=True)
         marker_path.touch()
 
 
 class PreviousReleaseCluster(Cluster):
-    """Its commands, and the processes that they start, are those of the previous release."""
+    """Its commands, and the processes that they start, are those of the release with `format_version`."""
+
+    def __init__(self, directory, format_version=1):
+        super().__init__(directory)
+        self.format_version = format_version
+        self.source_directory = RELEASE_DIRECTORIES[format_version]
+        self.bin_directory = self.source_directory / "build/release/bin"
 
     def run_command(self, *arguments, **options):
-        program = RELEASE_DIRECTORY / "build/release/bin/lemark"
+        program = self.bin_directory / "lemark"
         return run_program(program, *arguments, "--directory", self.directory, **options)
 
     def run_json(self, *arguments, **options):

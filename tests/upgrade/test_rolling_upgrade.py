@@ -1,4 +1,4 @@
-"""A ledger of the previous release is upgraded one process at a time, under load from clients of both."""
+"""A ledger of each earlier release is upgraded one process at a time, under load from clients of both."""
 
 import json
 import shutil
@@ -11,7 +11,7 @@ from client_load import BenchLoad, PythonLoad, start_python_client
 from lemark import Verifier, verify_evidence
 from support.cluster import Cluster
 from support.history import SMALL_HISTORY, format_directories_option, get_history_metric
-from support.previous_release import RELEASE_DIRECTORY, PreviousReleaseCluster, build_previous_release
+from support.previous_release import RELEASE_COMMITS, PreviousReleaseCluster, build_previous_release
 from support.programs import (
     BIN_DIRECTORY,
     SOURCE_DIRECTORY,
@@ -32,8 +32,8 @@ FILE_ROW_COUNT = 300
 class Upgrade:
     """`old` and `new` run the commands of the two releases on the same cluster."""
 
-    def __init__(self, directory):
-        self.old = PreviousReleaseCluster(directory / "cluster")
+    def __init__(self, directory, format_version):
+        self.old = PreviousReleaseCluster(directory / "cluster", format_version)
         self.new = Cluster(directory / "cluster")
         self.archives = [directory / "archive0", directory / "archive1"]
         self.file_directory = directory / "files"
@@ -98,7 +98,7 @@ class Upgrade:
     def verify_files(self, label):
         for kind in ("receipt", "evidence", "statement"):
             arguments = kind, "verify", self.get_file_path(label, kind), "--genesis", self.new.genesis_path
-            for bin_directory in (BIN_DIRECTORY, RELEASE_DIRECTORY / "build/release/bin"):
+            for bin_directory in (BIN_DIRECTORY, self.old.bin_directory):
                 run_program(bin_directory / "lemark", *arguments)
         verifier = Verifier.load_files(self.new.genesis_path)
         assert verifier.verify_receipt(self.get_file_path(label, "receipt").read_text()).is_settled
@@ -111,11 +111,11 @@ def read_feed(cluster, member, *options):
     return [entry for entry in entries if entry["operation"] == "transfer"]
 
 
-@pytest.fixture
-def upgrade(tmp_path):
+@pytest.fixture(params=RELEASE_COMMITS)
+def upgrade(request, tmp_path):
     """Its teardown validates the traces of both releases."""
-    build_previous_release()
-    upgrade = Upgrade(tmp_path)
+    build_previous_release(request.param)
+    upgrade = Upgrade(tmp_path, request.param)
     with reserve_ports(3 * len(REPLICA_NAMES) + 2) as ports, ExitStack() as stack:
         stack.callback(upgrade.new.tear_down)
         upgrade.old.start_all(
@@ -146,13 +146,13 @@ def upgrade_processes(upgrade):
     assert upgrade.count_events("r1", "snapshot_restored") == 1
     upgrade.restart_process(old, "r2", erases_data=True)
     upgrade.move_leadership("r2")
-    assert [new.get_metric(name, "lemark_format_version") for name in ("r0", "r1")] == [1, 1]
+    assert [new.get_metric(name, "lemark_format_version") for name in ("r0", "r1")] == [old.format_version] * 2
 
     new.kill_replicas("r2")
     new.start_replica("r2")
     new.wait_until_healthy()
     latest_version = new.run_json("replica", "list")["replicas"][0]["max_peer_protocol_version"]
-    assert latest_version > 1
+    assert latest_version > old.format_version
     for name in REPLICA_NAMES:
         wait_until(
             lambda: new.get_metric(name, "lemark_format_version") == latest_version,
@@ -219,7 +219,7 @@ def test_rolling_upgrade_under_load_loses_nothing(upgrade):
     assert len(read_feed(old, "bank02", "--cursor-file", cursor_path)) == FILE_ROW_COUNT
 
     with (
-        start_python_client(RELEASE_DIRECTORY, old, "bank07", "bank08") as pay_with_old_sdk,
+        start_python_client(old.source_directory, old, "bank07", "bank08") as pay_with_old_sdk,
         start_python_client(SOURCE_DIRECTORY, new, "bank09", "bank10") as pay_with_new_sdk,
         PythonLoad(old, pay_with_old_sdk, upgrade.receipt_directory) as old_python_load,
         PythonLoad(new, pay_with_new_sdk, upgrade.receipt_directory) as new_python_load,
@@ -232,7 +232,7 @@ def test_rolling_upgrade_under_load_loses_nothing(upgrade):
         upgrade_processes(upgrade)
 
     check_python_retries(upgrade, old_python_load, SOURCE_DIRECTORY, "bank07", "bank08")
-    check_python_retries(upgrade, new_python_load, RELEASE_DIRECTORY, "bank09", "bank10")
+    check_python_retries(upgrade, new_python_load, old.source_directory, "bank09", "bank10")
     check_receipted_transfers(upgrade)
     check_files(upgrade, cursor_path)
     for name in REPLICA_NAMES:
