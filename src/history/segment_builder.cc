@@ -40,6 +40,14 @@ bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t 
          end_index / options.segment_entry_count != frame.header.first_index / options.segment_entry_count;
 }
 
+void append_to_chunks(const Frame& frame, std::vector<FrameChunk>& chunks) {
+  if (chunks.empty() || chunks.back().extent.size >= chunk_target_bytes) {
+    const Extent previous = chunks.empty() ? Extent{} : chunks.back().extent;
+    chunks.push_back({.extent = {.offset = previous.offset + previous.size}});
+  }
+  chunks.back().add_frame(frame);
+}
+
 std::vector<SharedFrame> read_chunk_from_log(const LogStore& log, const FrameChunk& chunk) {
   std::vector<SharedFrame> frames;
   FrameChunk actual{.range = {0, chunk.range.first_index - 1}};
@@ -131,11 +139,7 @@ void SegmentBuilder::append_frame(const CommittedFrame& committed) {
   }
   for (const Digest& root : committed.block_roots) block_tree_.append_leaf_hash(root);
   end_frontier_ = committed.end_frontier;
-  if (chunks_.empty() || chunks_.back().extent.size >= chunk_target_bytes) {
-    const Extent previous = chunks_.empty() ? Extent{} : chunks_.back().extent;
-    chunks_.push_back({.extent = {.offset = previous.offset + previous.size}});
-  }
-  chunks_.back().add_frame(frame);
+  append_to_chunks(frame, chunks_);
   frame_bytes_ += frame.encoded.size();
 }
 

@@ -24,6 +24,9 @@ CommittedFrame make_committed_frame(SharedFrame frame, std::shared_ptr<const Lea
 // True if a segment ends with `frame`. `frame_bytes` is the size of its frames, including `frame`.
 bool is_segment_end(const HistoryOptions& options, const Frame& frame, uint64_t frame_bytes);
 
+// Adds the next frame of a segment to its `chunks`, whose encoding gives the digest of the frames object.
+void append_to_chunks(const Frame& frame, std::vector<FrameChunk>& chunks);
+
 // Reads the frames of `chunk` from `log`, and checks them against its digest.
 std::vector<SharedFrame> read_chunk_from_log(const LogStore& log, const FrameChunk& chunk);
 

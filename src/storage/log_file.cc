@@ -105,11 +105,12 @@ struct LogFileReader::RecordHeader {
 };
 
 LogFileReader::LogFileReader(std::shared_ptr<const File> file, LogIndex file_index, uint64_t offset,
-                             uint64_t end_offset)
+                             uint64_t end_offset, uint64_t base_offset)
     : file_(std::move(file)),
       file_index_(file_index),
       offset_(offset),
-      end_offset_(std::min(end_offset, file_->get_size())) {
+      end_offset_(std::min(end_offset, base_offset + file_->get_size())),
+      base_offset_(base_offset) {
   const auto header = offset == 0 ? read_header() : std::nullopt;
   const auto payload = header ? read_payload(*header) : std::nullopt;
   if (!payload) return;
@@ -122,7 +123,7 @@ LogFileReader::LogFileReader(std::shared_ptr<const File> file, LogIndex file_ind
 
 std::optional<LogFileReader::RecordHeader> LogFileReader::read_header() const {
   std::array<uint8_t, record_header_bytes> encoded{};
-  file_->read_at(offset_, encoded);
+  read_bytes(offset_, encoded);
   const auto header = decode_value<RecordHeader>(ByteView(encoded));
   const size_t payload_size = header.fields.payload_size;
   if (payload_size == 0 || payload_size > max_frame_bytes) return std::nullopt;
@@ -132,7 +133,7 @@ std::optional<LogFileReader::RecordHeader> LogFileReader::read_header() const {
 
 std::optional<Bytes> LogFileReader::read_payload(const RecordHeader& header) const {
   Bytes payload(header.fields.payload_size);
-  file_->read_at(offset_ + record_header_bytes, payload);
+  read_bytes(offset_ + record_header_bytes, payload);
   if (header.checksum != compute_record_checksum(header.fields, payload, file_index_, offset_)) {
     return std::nullopt;
   }
@@ -165,11 +166,62 @@ uint64_t LogFileReader::find_data_end() const {
   Bytes chunk;
   for (uint64_t end = end_offset_; end > offset_; end -= chunk.size()) {
     chunk.assign(std::min(chunk_bytes, end - offset_), 0);
-    file_->read_at(end - chunk.size(), chunk);
+    read_bytes(end - chunk.size(), chunk);
     if (std::equal(chunk.begin(), chunk.end(), zeros.begin())) continue;
     return end - (std::find_if(chunk.rbegin(), chunk.rend(), std::identity()) - chunk.rbegin());
   }
   return offset_;
+}
+
+bool LogFileReader::is_torn_record(uint64_t data_end) const {
+  constexpr uint64_t sector_bytes = 512;
+  std::array<uint8_t, record_header_bytes> encoded{};
+  read_bytes(offset_, encoded);
+  const auto header = decode_value<RecordHeader>(ByteView(encoded));
+  const uint64_t payload_size =
+      header.fields.payload_size <= max_frame_bytes ? header.fields.payload_size : 0;
+  const uint64_t record_end = offset_ + record_header_bytes + payload_size;
+  if (record_end > data_end) return true;
+  for (uint64_t offset = offset_; offset < record_end;) {
+    Bytes sector(sector_bytes - offset % sector_bytes);
+    read_bytes(offset, sector);
+    if (std::ranges::none_of(sector, std::identity())) return true;
+    offset += sector.size();
+  }
+  return false;
+}
+
+// A checksum is valid at one offset only, so every offset can be tried.
+bool LogFileReader::try_skip_to_record(uint64_t data_end) {
+  constexpr uint64_t chunk_bytes = uint64_t{1} << 20;
+  Bytes chunk;
+  for (uint64_t start = offset_ + 1; start < data_end; start += chunk_bytes) {
+    chunk.assign(std::min(chunk_bytes, data_end - start) + record_header_bytes, 0);
+    read_bytes(start, chunk);
+    for (size_t position = 0; position + record_header_bytes < chunk.size(); ++position) {
+      const RecordFields fields =
+          decode_value<RecordHeader>(ByteView(chunk).subspan(position, record_header_bytes)).fields;
+      const bool is_plausible = fields.type == RecordType::frame
+                                    ? fields.first_index - file_index_ <= UINT32_MAX
+                                    : fields.type == RecordType::certificate && fields.first_index == 0;
+      if (!is_plausible) continue;
+      offset_ = start + position;
+      if (!read_record()) continue;
+      offset_ = start + position;
+      return true;
+    }
+  }
+  offset_ = data_end;
+  return false;
+}
+
+std::optional<DamagedRange> LogFileReader::skip_damage() {
+  const uint64_t first_offset = offset_;
+  const uint64_t data_end = find_data_end();
+  if (data_end == first_offset) return std::nullopt;
+  const bool is_incomplete = is_torn_record(data_end);
+  const bool has_later_record = try_skip_to_record(data_end);
+  return DamagedRange{first_offset, offset_, is_incomplete && !has_later_record};
 }
 
 std::optional<std::string> scan_log_file(FileSystem& file_system, const std::filesystem::path& directory,

@@ -38,18 +38,30 @@ class FrameOffsetTable {
   std::vector<Entry> entries_;
 };
 
+// Bytes of a log file that hold no valid record.
+struct DamagedRange {
+  uint64_t offset = 0;
+  uint64_t end_offset = 0;
+  // No valid record follows, and part of the first record is zero, as an interrupted write leaves it.
+  bool is_torn = false;
+};
+
 // Reads the records of the file that starts at `file_index`, from `offset` to `end_offset`.
 class LogFileReader {
  public:
   // At offset 0 it passes a valid file header, and throws Error(corrupt_data) on an unknown version.
+  // `file` lacks the first `base_offset` bytes of the log file, which all other offsets include.
   LogFileReader(std::shared_ptr<const File> file, LogIndex file_index, uint64_t offset = 0,
-                uint64_t end_offset = UINT64_MAX);
+                uint64_t end_offset = UINT64_MAX, uint64_t base_offset = 0);
 
   // Returns nothing, and does not advance, unless a valid record is next.
   std::optional<LogRecord> read_record();
   // Advances to the frame that holds `index`, reading only record headers. Adds the frames that it
   // passes to `table`, if it is not null.
   void skip_to_frame(LogIndex index, FrameOffsetTable* table = nullptr);
+  // Call after read_record has returned nothing. Advances to the next valid record, or to the end of the
+  // data. Returns nothing if only zeros follow.
+  std::optional<DamagedRange> skip_damage();
 
   uint64_t get_offset() const { return offset_; }
   bool is_at_end() const { return offset_ >= end_offset_; }
@@ -60,11 +72,17 @@ class LogFileReader {
   struct RecordHeader;
   std::optional<RecordHeader> read_header() const;
   std::optional<Bytes> read_payload(const RecordHeader& header) const;
+  bool is_torn_record(uint64_t data_end) const;
+  bool try_skip_to_record(uint64_t data_end);
+  void read_bytes(uint64_t offset, std::span<uint8_t> output) const {
+    file_->read_at(offset - base_offset_, output);
+  }
 
   std::shared_ptr<const File> file_;
   LogIndex file_index_;
   uint64_t offset_;
   uint64_t end_offset_;
+  uint64_t base_offset_;
 };
 
 }  // namespace lemark
