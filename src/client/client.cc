@@ -78,6 +78,11 @@ void Client::submit_unused_reference_async(const TransferRequest& transfer,
                               SendCondition::require_unused_reference(lookup_index));
 }
 
+void Client::submit_duplicate_async(TransferRequest transfer, const Receipt& original,
+                                    Callback<TransferAnswer> callback) {
+  resolver_->submit_duplicate(std::move(transfer), original, std::move(callback));
+}
+
 std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<TransferRequest>& transfers) {
   // The window keeps the pipeline full, and keeps a transfer's timeout from elapsing in the queue.
   const ClientOptions& options = connections_->get_options();

@@ -48,6 +48,11 @@ class Client {
   // has found it unused, after that answer's commit_index `lookup_index`. The answer is then `unknown`.
   void submit_unused_reference_async(const TransferRequest& transfer, std::optional<LogIndex> lookup_index,
                                      Callback<TransferAnswer> callback);
+  // Asks the ledger to reject `transfer`, whose reference `original` has used with other content. It is sent
+  // in the original's spelling and with no later created_at, so it cannot settle. The answer has the AM05
+  // receipt, or that of an identical entry. Fails with `invalid_argument` if that time has expired.
+  void submit_duplicate_async(TransferRequest transfer, const Receipt& original,
+                              Callback<TransferAnswer> callback);
   // Submits any number of transfers, waiting for queue capacity as needed. Returns one result each.
   std::vector<Result<TransferAnswer>> submit_transfers(const std::vector<TransferRequest>& transfers);
 

@@ -9,6 +9,11 @@ bool is_retryable(const Error& error) {
   return code == ErrorCode::not_leader || code == ErrorCode::unavailable || code == ErrorCode::overloaded;
 }
 
+Error mark_outcome_unknown(const Error& error) {
+  if (error.get_code() != ErrorCode::overloaded) return error;
+  return {ErrorCode::unavailable, "the client is too busy to retry the transfer, which may have executed"};
+}
+
 Error create_timeout_error(Duration timeout, std::string_view last_failure) {
   return {ErrorCode::unavailable, fmt::format("timed out after {:g} s; last failure: {}",
                                               std::chrono::duration<double>(timeout).count(), last_failure)};

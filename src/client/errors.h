@@ -6,6 +6,8 @@
 namespace lemark {
 
 bool is_retryable(const Error& error);
+// For a transfer that has been sent before. Replaces `overloaded`, which says that it cannot execute.
+Error mark_outcome_unknown(const Error& error);
 Error create_timeout_error(Duration timeout, std::string_view last_failure);
 // Prefixes the message of `error` with the name of `replica`.
 Error attribute_error(ReplicaId replica, const Error& error);

@@ -17,6 +17,17 @@ inline bool has_same_payload(const TransferRequest& transfer, const TransferFiel
   return original.payload_digest == compute_sha256({to_byte_view(transfer.payload)});
 }
 
+inline bool has_same_content(const TransferRequest& transfer, const TransferFields& original) {
+  return moves_same_money(transfer, original) && has_same_payload(transfer, original);
+}
+
+inline Error create_other_content_error(const Receipt& original) {
+  return {
+      ErrorCode::invalid_argument,
+      fmt::format("reference '{}' belongs to transaction {}, with other content",
+                  original.get_transfer().fields.reference, format_transaction_id(original.get_leaf().id))};
+}
+
 // True if the ledger retains the reference long enough to reject another payment under it with AM05.
 inline bool is_safely_retained(const TransferFields& original, const Configuration& configuration) {
   constexpr Duration min_remaining_retention = std::chrono::hours(1);

@@ -29,7 +29,7 @@ Error create_reused_reference_error(const Leaf& leaf) {
       ErrorCode::invalid_argument,
       fmt::format(
           "reference {} was already used before the duplicate window, by the {} transaction {}, so this "
-          "request moved no money. To get that transfer's receipt, repeat the request with created_at {}. "
+          "transfer moved no money. To get that transfer's receipt, repeat the request with created_at {}. "
           "To make a new payment, use a new reference{}",
           quote_text(original.fields.reference),
           original.result.outcome == Outcome::settled ? "settled" : "rejected",
@@ -37,6 +37,21 @@ Error create_reused_reference_error(const Leaf& leaf) {
           is_uuid(normalize_reference(original.fields.reference))
               ? ""
               : ", or set created_at to the current time")};
+}
+
+TransferAnswer create_replay_answer(const Receipt& original) {
+  return {TransferStatus::committed, original.get_leaf().id, original, /*is_replay=*/true};
+}
+
+// Returns the callback for the rest of a call whose transfer has come back in `unsent`.
+Callback<TransferAnswer> continue_call(const TransferAnswer& unsent, Callback<TransferAnswer> callback) {
+  return [attempts = unsent.attempts, callback = std::move(callback)](Result<TransferAnswer> result) {
+    if (const auto* error = std::get_if<Error>(&result)) return callback(mark_outcome_unknown(*error));
+    auto& answer = std::get<TransferAnswer>(result);
+    if (answer.receipt && answer.is_replay)
+      answer.is_replay = attempts->resolve_replay(answer.receipt->get_leaf(), true);
+    callback(std::move(result));
+  };
 }
 
 }  // namespace
@@ -102,7 +117,7 @@ void ReferenceResolver::send_first_attempt(const TransferRequest& transfer,
   submitter_.submit_transfer(transfer, [this, callback = std::move(callback)](Result<TransferAnswer> result) {
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer == nullptr || !answer->unsent_transfer) return callback(std::move(result));
-    create_ordered_call(*answer->unsent_transfer, callback, 1);
+    create_ordered_call(*answer->unsent_transfer, continue_call(*answer, callback), 1);
   });
 }
 
@@ -111,8 +126,7 @@ void ReferenceResolver::create_ordered_call(const TransferRequest& transfer,
   const ClientOptions& options = connections_.get_options();
   const size_t byte_count = estimate_transfer_bytes(transfer.get_view());
   if (waiting_bytes_ + byte_count > options.max_queue_bytes) {
-    // Only a transfer that was never sent is certain not to execute.
-    return callback(Error(attempt_count == 0 ? ErrorCode::overloaded : ErrorCode::unavailable,
+    return callback(Error(ErrorCode::overloaded,
                           fmt::format("the transfers that wait for a lookup exceed max_queue_bytes {}",
                                       options.max_queue_bytes)));
   }
@@ -167,6 +181,7 @@ void ReferenceResolver::submit_unused_uuid(const SharedOrderedCall& call, LogInd
     const auto* answer = std::get_if<TransferAnswer>(&result);
     if (answer == nullptr || !answer->unsent_transfer) return call->callback(std::move(result));
     ++call->attempt_count;
+    call->callback = continue_call(*answer, std::move(call->callback));
     if (Clock::now() < call->deadline) return start_ordered_call(call);
     call->callback(
         create_timeout_error(connections_.get_options().timeout, "the lookup of its reference was outdated"));
@@ -176,25 +191,43 @@ void ReferenceResolver::submit_unused_uuid(const SharedOrderedCall& call, LogInd
 }
 
 void ReferenceResolver::submit_used_reference(OrderedCall& call, const Receipt& original) {
-  const Leaf leaf = original.get_leaf();
-  const TransferFields& fields = std::get<TransferBody>(leaf.body).fields;
-  const auto configuration = connections_.get_context().get_configuration();
-  const Duration window = std::chrono::seconds(configuration->duplicate_window_seconds);
+  const TransferFields fields = original.get_transfer().fields;
   TransferRequest& transfer = call.transfer;
-  // Such a time can be that of an even earlier use, whose receipt the ledger returns.
-  const bool had_expired = transfer.created_at + window.count() < leaf.ledger_time;
-  if (is_uuid(normalize_reference(fields.reference)) && !had_expired) {
-    if (moves_same_money(transfer, fields) && has_same_payload(transfer, fields))
-      return call.callback(TransferAnswer{TransferStatus::committed, leaf.id, original, /*is_replay=*/true});
-    if (transfer.created_at > fields.created_at && !is_safely_retained(fields, *configuration)) {
-      return call.callback(Error(
-          ErrorCode::invalid_argument,
-          fmt::format("reference '{}' belongs to transaction {}, with other content; a UUID cannot be reused",
-                      fields.reference, format_transaction_id(leaf.id))));
-    }
-  }
   transfer.reference = fields.reference;
-  submitter_.submit_transfer(transfer, std::move(call.callback), SendCondition{});
+  if (!is_uuid(normalize_reference(fields.reference)))
+    return submitter_.submit_transfer(transfer, std::move(call.callback), SendCondition{});
+  if (has_same_content(transfer, fields)) return answer_with_original(call, original);
+  submit_duplicate(std::move(transfer), original, std::move(call.callback));
+}
+
+// A client without reference checks can have paid a UUID several times, and each use keeps its own receipt.
+void ReferenceResolver::answer_with_original(OrderedCall& call, const Receipt& original) {
+  const TransferRequest& transfer = call.transfer;
+  if (transfer.created_at >= original.get_transfer().fields.created_at)
+    return call.callback(create_replay_answer(original));
+  read_status({.key = ReferenceKey{connections_.get_name(), transfer.reference, transfer.created_at},
+               .include_receipt = true},
+              {}, [transfer, original, callback = std::move(call.callback)](Result<TransferAnswer> result) {
+                if (const auto* error = std::get_if<Error>(&result)) return callback(*error);
+                const auto& use = std::get<TransferAnswer>(result).receipt;
+                const bool is_match = use && has_same_content(transfer, use->get_transfer().fields);
+                callback(create_replay_answer(is_match ? *use : original));
+              });
+}
+
+// The ledger retains the original for as long as a created_at up to the original's can execute. So the
+// result depends on no clock and no duplicate window that this client knows.
+void ReferenceResolver::submit_duplicate(TransferRequest transfer, const Receipt& original,
+                                         Callback<TransferAnswer> callback) {
+  const TransferFields fields = original.get_transfer().fields;
+  transfer.reference = fields.reference;
+  transfer.created_at = std::min(transfer.created_at, fields.created_at);
+  auto handle_result = [original, callback = std::move(callback)](Result<TransferAnswer> result) {
+    const auto* answer = std::get_if<TransferAnswer>(&result);
+    if (answer == nullptr || answer->receipt) return callback(std::move(result));
+    callback(create_other_content_error(original));
+  };
+  submitter_.submit_transfer(transfer, std::move(handle_result), SendCondition{});
 }
 
 void ReferenceResolver::submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback) {
@@ -235,7 +268,10 @@ void ReferenceResolver::submit_as_new(const SharedCall& call, std::optional<LogI
         (answer->status == TransferStatus::expired && std::exchange(call->has_expired, true))) {
       return call->callback(std::move(result));
     }
-    if (answer->unsent_transfer) call->transfer.reference = answer->unsent_transfer->reference;
+    if (answer->unsent_transfer) {
+      call->transfer.reference = answer->unsent_transfer->reference;
+      call->callback = continue_call(*answer, std::move(call->callback));
+    }
     start_lookup(call);
   };
   submitter_.submit_transfer(transfer, std::move(handle_result),

@@ -25,6 +25,8 @@ class ReferenceResolver {
   void submit_transfer(const TransferRequest& transfer, Callback<TransferAnswer> callback);
   // Ignores the created_at of `transfer`.
   void submit_by_reference(TransferRequest transfer, Callback<TransferAnswer> callback);
+  // As Client::submit_duplicate_async.
+  void submit_duplicate(TransferRequest transfer, const Receipt& original, Callback<TransferAnswer> callback);
 
  private:
   struct Call {
@@ -62,6 +64,7 @@ class ReferenceResolver {
   void send_ordered_call(const SharedOrderedCall& call, const Result<TransferAnswer>& lookup_result);
   void submit_unused_uuid(const SharedOrderedCall& call, LogIndex lookup_index);
   void submit_used_reference(OrderedCall& call, const Receipt& original);
+  void answer_with_original(OrderedCall& call, const Receipt& original);
   void start_lookup(const SharedCall& call);
   void submit_as_new(const SharedCall& call, std::optional<LogIndex> lookup_index);
   void submit_as_retry(const SharedCall& call, const Receipt& original);

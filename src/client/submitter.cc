@@ -1,6 +1,7 @@
 #include "client/submitter.h"
 
 #include "api/reference.h"
+#include "client/original_transfer.h"
 #include "rpc/compact_receipts.h"
 
 namespace lemark {
@@ -24,10 +25,12 @@ Transfer to_transfer(const BatchItem& item) {
 }
 
 // Ignores a `spelling` that is not one of the transfer's reference.
-TransferAnswer create_unsent_answer(const BatchItem& item, std::string_view spelling = {}) {
+TransferAnswer create_unsent_answer(const BatchItem& item, std::shared_ptr<BatchAttempts> attempts,
+                                    std::string_view spelling = {}) {
   TransferRequest transfer = TransferRequest::from_view(to_transfer(item));
   if (normalize_reference(spelling) == transfer.reference) transfer.reference = spelling;
-  return {.unsent_transfer = std::make_shared<TransferRequest>(std::move(transfer))};
+  return {.unsent_transfer = std::make_shared<TransferRequest>(std::move(transfer)),
+          .attempts = std::move(attempts)};
 }
 
 void check_offsets(uint64_t first_offset, uint64_t count, size_t batch_size) {
@@ -49,18 +52,17 @@ bool check_leaf_fields(const Leaf& leaf, const TransferFields& fields) {
 }
 
 // Interprets a second replica's answer about a transfer that the origin reported as too old to execute.
-TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const TransferFields& fields) {
+TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const TransferFields& fields,
+                                   BatchAttempts& attempts) {
   if (const auto* error = std::get_if<Error>(&result)) throw *error;
   auto& answer = std::get<TransferAnswer>(result);
-  if (answer.receipt && answer.receipt->get_transfer().fields != fields) {
-    throw_error(ErrorCode::invalid_argument, "reference '{}' belongs to transaction {}, with other content",
-                fields.reference, format_transaction_id(answer.receipt->get_leaf().id));
-  }
+  if (answer.receipt && answer.receipt->get_transfer().fields != fields)
+    throw create_other_content_error(*answer.receipt);
   if (!answer.receipt && answer.status != TransferStatus::expired) {
     throw_error(ErrorCode::unavailable, "a second replica did not confirm that transfer '{}' expired",
                 fields.reference);
   }
-  answer.is_replay = answer.receipt.has_value();
+  answer.is_replay = answer.receipt && attempts.resolve_replay(answer.receipt->get_leaf(), true);
   return std::move(answer);
 }
 
@@ -226,7 +228,7 @@ void Submitter::send_batch(BatchMap::iterator position) {
   }
   if (has_changed && !has_unanswered_transfer(batch.callbacks)) return erase_batch(position);
   if (has_changed) sign_unanswered_transfers(batch);
-  batch.attempt_commitments.push_back(batch.signed_batch->signature_commitment);
+  batch.attempts->add_attempt(batch.signed_batch->signature_commitment);
   batch.retry_time.reset();
   batch.send_time = Clock::now();
   window_.record_request(position->first, batch.send_time);
@@ -297,7 +299,8 @@ void Submitter::handle_update(uint64_t request_id, SubmitUpdate update, Duration
 }
 
 void Submitter::return_transfer(Batch& batch, size_t offset, std::string_view spelling) {
-  run_callback(batch.callbacks[offset], create_unsent_answer(batch.signed_batch->items[offset], spelling));
+  run_callback(batch.callbacks[offset],
+               create_unsent_answer(batch.signed_batch->items[offset], batch.attempts, spelling));
 }
 
 bool Submitter::return_refused_transfers(Batch& batch, const SubmitUpdate& update) {
@@ -343,14 +346,9 @@ void Submitter::deliver_receipts(Batch& batch, ReceiptRun run) {
         return_transfer(batch, batch_offset);
         continue;
       }
-      // To the caller, the library's own retry is no replay.
-      const bool is_own_entry =
-          batch.attempt_commitments.size() > 1 &&
-          std::ranges::count(batch.attempt_commitments,
-                             std::get<TransferBody>(leaf.body).signature_commitment) > 0;
+      const bool is_replay = batch.attempts->resolve_replay(leaf, run.is_replay);
       run_callback(batch.callbacks[batch_offset],
-                   TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt),
-                                  run.is_replay && !is_own_entry});
+                   TransferAnswer{TransferStatus::committed, leaf.id, std::move(receipt), is_replay});
     } else {
       // A transfer from before the duplicate window gets no AM05 entry, only the original's receipt. That
       // receipt does not prove that this transfer never executed, so a second replica is asked.
@@ -367,12 +365,14 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
   reader_.read_status(
       {.key = key, .include_receipt = true}, {.unconfirmed_replica = stream_.get_replica()},
       [signed_batch = batch.signed_batch, offset, condition = batch.conditions[offset],
+       attempts = batch.attempts,
        callback = std::exchange(batch.callbacks[offset], nullptr)](Result<TransferAnswer> result) {
         const auto* answer = std::get_if<TransferAnswer>(&result);
         if (condition.requires_unused_reference() && answer != nullptr && answer->receipt)
-          return callback(create_unsent_answer(signed_batch->items[offset]));
-        callback(capture_error(
-            [&] { return check_expiry_answer(std::move(result), signed_batch->items[offset].fields); }));
+          return callback(create_unsent_answer(signed_batch->items[offset], attempts));
+        callback(capture_error([&] {
+          return check_expiry_answer(std::move(result), signed_batch->items[offset].fields, *attempts);
+        }));
       });
 }
 

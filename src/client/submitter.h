@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/batch_attempts.h"
 #include "client/batch_pacer.h"
 #include "client/origin_stream.h"
 #include "client/reader.h"
@@ -40,8 +41,8 @@ class Submitter {
     std::optional<TimePoint> retry_time;  // Set while the batch waits to be sent again.
     Backoff backoff{std::chrono::milliseconds(20), std::chrono::milliseconds(500)};
     std::string failure_message;
-    std::vector<SendCondition> conditions;    // One per transfer.
-    std::vector<Digest> attempt_commitments;  // The signature commitment of each attempt.
+    std::vector<SendCondition> conditions;  // One per transfer.
+    std::shared_ptr<BatchAttempts> attempts = std::make_shared<BatchAttempts>();
   };
   using BatchMap = std::map<uint64_t, Batch>;
 

@@ -9,6 +9,8 @@
 
 namespace lemark {
 
+class BatchAttempts;
+
 // A transfer that owns its data. Every retry must repeat all fields, created_at included.
 struct TransferRequest {
   Operation operation = Operation::transfer;
@@ -47,6 +49,7 @@ struct TransferAnswer {
   LogIndex commit_index = 0;  // Of a status query: the state that it has read.
   // Of submit_unused_reference_async, with `unknown`: the transfer, with the spelling to look up.
   std::shared_ptr<const TransferRequest> unsent_transfer;
+  std::shared_ptr<BatchAttempts> attempts;  // With unsent_transfer. One of them may still execute it.
 };
 
 inline bool is_rejected_as_duplicate(const Result<TransferAnswer>& result) {

@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import pytest
 
-from lemark import InvalidArgumentError, Transfer, UnavailableError, submitter
+from lemark import InvalidArgumentError, Outcome, Transfer, UnavailableError, submitter
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
 from support.gateway import Gateway
@@ -257,12 +257,15 @@ def test_uuid_with_a_new_time_pays_once_at_any_age(start_cluster, tmp_path):
     same_id, other_id = (
         str(answer.receipt.leaf.transaction_id) for answer in client.submit_transfers([same, other])
     )
+    changed = Transfer(other.reference, "bank01", "bank02", 102, "EUR", datetime.now(timezone.utc))
+    assert client.submit_transfer(changed).receipt.transfer.outcome == Outcome.DUPLICATE
     for start_time in (0, expiry_time + 1):
         time.sleep(max(0, start_time - time.time()))
         for interface in interfaces:
             assert interface.submit_transfer(same.reference, datetime.now(timezone.utc)) == (same_id, True)
-            with pytest.raises(InvalidArgumentError, match=f"transaction {other_id}, with other content"):
-                interface.submit_transfer(other.reference, datetime.now(timezone.utc))
+    for interface in interfaces:
+        with pytest.raises(InvalidArgumentError, match=f"transaction {other_id}, with other content"):
+            interface.submit_transfer(other.reference, datetime.now(timezone.utc))
     assert count_payments(cluster) == 2
 
 

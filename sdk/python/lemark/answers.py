@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from enum import IntEnum
 
+from .batch_attempts import BatchAttempts
 from .leaf import TransactionId
 from .receipt import Receipt
 from .transfer import Transfer
@@ -35,6 +36,14 @@ class UnsentTransfer(Answer):
     """Internal: the reference may have been used. `transfer` has the spelling to look up."""
 
     transfer: Transfer
+    attempts: BatchAttempts  # One of them may still execute it.
+
+
+def resolve_own_replay(result: Answer | Exception, unsent_transfers: list[UnsentTransfer]) -> None:
+    """Clears is_replay if an attempt of the same call, which then came back unsent, executed the transfer."""
+    if isinstance(result, Answer) and result.receipt and result.is_replay:
+        receipt = result.receipt
+        result.is_replay = all(item.attempts.resolve_replay(receipt, True) for item in unsent_transfers)
 
 
 @dataclass(frozen=True)

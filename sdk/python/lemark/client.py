@@ -2,18 +2,17 @@
 
 import time
 import tomllib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 from functools import partial
 from pathlib import Path
-from queue import SimpleQueue
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answer_future import AnswerFuture
-from .answers import Answer, Balance, Status, UnsentTransfer
+from .answers import Answer, Balance, Status, UnsentTransfer, resolve_own_replay
 from .configuration import Configuration
 from .connections import Connections
 from .encoding import parse_decimal, to_microseconds
@@ -26,54 +25,13 @@ from .reader import read_balance, read_status
 from .receipt import Receipt
 from .references import list_spellings, resolve_transfers, select_answer, select_check
 from .submitter import ResultCallback, Submission, Submitter
-from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer, encode_transfer, validate_transfer
+from .transfer import Transfer, encode_transfer, validate_transfer
+from .transfer_list import StartFunction, check_deadline, submit_list
 from .v1 import ledger_pb2
 from .verifier import Verifier
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
-
-# Either raises an error, or delivers one result per index.
-StartFunction = Callable[[list[Transfer], ResultCallback, range], None]
-
-
-def _check_deadline(deadline: float) -> None:
-    if time.monotonic() >= deadline:
-        raise UnavailableError("the request timed out; it reached the leader too late to execute")
-
-
-def _respell_transfer(transfer: Transfer, answer: Answer) -> Transfer:
-    if not isinstance(answer, UnsentTransfer):
-        return transfer
-    return replace(transfer, reference=answer.transfer.reference)
-
-
-def _send_transfers(transfers: list[Transfer], start_transfers: StartFunction) -> list[Answer]:
-    answers = [Answer(Status.UNKNOWN)] * len(transfers)
-    errors: list[Exception] = []
-    completions: SimpleQueue[None] = SimpleQueue()
-
-    def deliver_result(index: int, result: Answer | Exception) -> None:
-        if isinstance(result, Exception):
-            errors.append(result)
-        else:
-            answers[index] = result
-        completions.put(None)
-
-    sent_count = 0
-    while sent_count < len(transfers) and not errors:
-        group = transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT]
-        try:
-            start_transfers(group, deliver_result, range(sent_count, sent_count + len(group)))
-        except LemarkError as error:
-            errors.append(error)
-            break
-        sent_count += len(group)
-    for _ in range(sent_count):
-        completions.get()
-    if errors:
-        raise errors[0]
-    return answers
 
 
 class Client:
@@ -179,33 +137,17 @@ class Client:
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
-        """Checks all transfers, sends them in order, and returns their answers or raises the first error.
+        """Checks all transfers, sends them in order, and returns their answers.
 
-        After an error, call it again with the same transfers: none is paid twice.
+        If one fails, the others may still be paid: the error's `results` has each one's answer or error.
+        After UnavailableError, call it again with the same transfers: none is paid twice.
         """
         transfers = list(transfers)
         is_normalized = list(map(validate_transfer, transfers)) == [item.reference for item in transfers]
         start_lookups = partial(self._start_with_lookups, call_time=datetime.now(timezone.utc))
         start_first_attempts: StartFunction = partial(start_lookups, is_first_attempt=True)
-        answers = _send_transfers(transfers, self._start_directly if is_normalized else start_first_attempts)
-        deadline = self._get_deadline()
-        # The reference may have been used, or the time that this call chose has expired.
-        indexes = [
-            index
-            for index, answer in enumerate(answers)
-            if answer.receipt is None
-            and (transfers[index].created_at is None or answer.status == Status.UNKNOWN)
-        ]
-        while indexes:
-            _check_deadline(deadline)
-            for index in indexes:
-                transfers[index] = _respell_transfer(transfers[index], answers[index])
-            repeated_transfers = [transfers[index] for index in indexes]
-            repeated_answers = _send_transfers(repeated_transfers, start_lookups)
-            for index, answer in zip(indexes, repeated_answers):
-                answers[index] = answer
-            indexes = [index for index in indexes if answers[index].status == Status.UNKNOWN]
-        return answers
+        start_list: StartFunction = self._start_directly if is_normalized else start_first_attempts
+        return submit_list(transfers, start_list, start_lookups, self._timeout)
 
     def get_balance(self, account: str, currency: str) -> Balance:
         return read_balance(self._connections, account, currency, self._get_deadline())
@@ -324,9 +266,11 @@ class Client:
 
     def _finish_async_call(self, call: AsyncCall, result: Answer | Exception) -> None:
         if not isinstance(result, UnsentTransfer):
+            resolve_own_replay(result, call.unsent_transfers)
             return call.future.set_outcome(result)
         try:
-            _check_deadline(call.deadline)
+            check_deadline(call.deadline)
+            call.unsent_transfers.append(result)
             call.transfer = result.transfer
             self._retry_queue.add_call(call, may_block=False)
         except UnavailableError as error:
@@ -340,8 +284,17 @@ class Client:
         created_at: datetime,
         reference_check: int,
         lookup_index: int | None = None,
+        expiry_error: LemarkError | None = None,
     ) -> Submission:
         record, fields = encode_transfer(self.name, transfer, created_at)
         return Submission(
-            transfer.reference, created_at, record, fields, deliver_result, key, reference_check, lookup_index
+            transfer.reference,
+            created_at,
+            record,
+            fields,
+            deliver_result,
+            key,
+            reference_check,
+            lookup_index,
+            expiry_error,
         )

@@ -16,6 +16,7 @@ KEY_SIZE = 32
 SIGNATURE_SIZE = 64
 _MAX_TEXT_FILE_BYTES = 512 << 20
 _EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+_MAX_TIME = datetime.max.replace(tzinfo=timezone.utc)
 _MICROSECOND = timedelta(microseconds=1)
 
 
@@ -33,8 +34,8 @@ def encode_list(elements: Sequence[Element], encode_element: Callable[[Element],
 
 
 def validate_time(time: datetime) -> None:
-    if time.tzinfo is None or time < _EPOCH:
-        raise InvalidArgumentError(f"time {time} must have a time zone and be after 1970")
+    if time.tzinfo is None or not _EPOCH <= time <= _MAX_TIME:
+        raise InvalidArgumentError(f"time {time} must have a time zone and be after 1970, and before 10000")
 
 
 def to_microseconds(time: datetime) -> int:

@@ -2,9 +2,10 @@
 
 import threading
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .answer_future import AnswerFuture
+from .answers import UnsentTransfer
 from .errors import UnavailableError
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer
 
@@ -14,6 +15,7 @@ class AsyncCall:
     transfer: Transfer
     future: AnswerFuture
     deadline: float
+    unsent_transfers: list[UnsentTransfer] = field(default_factory=list)
 
 
 class LookupQueue:

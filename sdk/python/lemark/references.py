@@ -15,15 +15,16 @@ from operator import attrgetter
 
 from .answers import Answer, Status
 from .connections import Connections, RetrySchedule
+from .encoding import to_microseconds
 from .errors import InvalidArgumentError, ReusedReferenceError
-from .reader import MAX_QUERY_COUNT, read_references
+from .reader import MAX_QUERY_COUNT, read_references, read_status
 from .receipt import Receipt
 from .transfer import Transfer, is_uuid, is_valid_name, normalize_reference
-from .v1.ledger_pb2 import SubmitRequest
+from .v1.ledger_pb2 import GetStatusRequest, SubmitRequest
 
-# A transfer as it is sent, its created_at, the replica's check of its reference, and the commit index of a
-# lookup that has found the reference unused.
-ResolvedTransfer = tuple[Transfer, datetime, int, int | None]
+# A transfer as it is sent, its created_at, the replica's check of its reference, the commit index of a
+# lookup that has found the reference unused, and the error that replaces EXPIRED.
+ResolvedTransfer = tuple[Transfer, datetime, int, int | None, InvalidArgumentError | None]
 # The lookup can also end a call, without a submission.
 Resolution = ResolvedTransfer | Answer | InvalidArgumentError
 
@@ -80,38 +81,55 @@ def _find_originals(
     return answers
 
 
-def _require_inside_window(original: Receipt, window_start: datetime) -> None:
-    """Beyond it, the caller may as well mean a new payment, such as the next month's rent."""
+def create_other_content_error(original: Receipt) -> InvalidArgumentError:
+    return InvalidArgumentError(
+        f"reference {original.transfer.reference!r} belongs to transaction {original.leaf.transaction_id}, "
+        "with other content"
+    )
+
+
+def _create_reused_reference_error(original: Receipt) -> ReusedReferenceError:
     transfer = original.transfer
-    if transfer.created_at < window_start:
-        raise ReusedReferenceError(
-            f"reference {transfer.reference!r} was already used before the duplicate window, by the "
-            f"{'settled' if original.is_settled else 'rejected'} transaction {original.leaf.transaction_id}, "
-            "so this request moved no money. To get that transfer's receipt, repeat the request with "
-            f"created_at {transfer.created_at.isoformat()}. "
-            "To make a new payment, use a new reference"
-            + ("" if is_uuid(transfer.reference.strip()) else ", or set created_at to the current time")
-        )
+    return ReusedReferenceError(
+        f"reference {transfer.reference!r} was already used before the duplicate window, by the "
+        f"{'settled' if original.is_settled else 'rejected'} transaction {original.leaf.transaction_id}, "
+        "so this transfer moved no money. To get that transfer's receipt, repeat the request with "
+        f"created_at {transfer.created_at.isoformat()}. "
+        "To make a new payment, use a new reference"
+        + ("" if is_uuid(transfer.reference.strip()) else ", or set created_at to the current time")
+    )
 
 
-def _resolve_used_reference(transfer: Transfer, original: Receipt, window: timedelta) -> Resolution:
+def _has_same_content(transfer: Transfer, original: Receipt) -> bool:
     fields = original.transfer
+    return (
+        _get_money_fields(transfer) == _get_money_fields(fields)
+        and sha256(transfer.payload).digest() == fields.payload_digest
+    )
+
+
+def _resolve_used_reference(
+    connections: Connections, transfer: Transfer, original: Receipt, deadline: float
+) -> Resolution:
+    fields = original.transfer
+    transfer = replace(transfer, reference=fields.reference)
     created_at = transfer.created_at or fields.created_at
-    # A time that had expired can be that of an even earlier use, whose receipt the ledger returns.
-    if is_uuid(fields.reference.strip()) and created_at >= original.leaf.ledger_time - window:
-        if (
-            _get_money_fields(transfer) == _get_money_fields(fields)
-            and sha256(transfer.payload).digest() == fields.payload_digest
-        ):
-            return Answer(Status.COMMITTED, original, is_replay=True)
-        # While the ledger retains the reference, it rejects the transfer itself, with a receipt.
-        is_safely_retained = datetime.now(timezone.utc) - fields.created_at < window - timedelta(hours=1)
-        if created_at > fields.created_at and not is_safely_retained:
-            return InvalidArgumentError(
-                f"reference {fields.reference!r} belongs to transaction {original.leaf.transaction_id}, "
-                "with other content; a UUID cannot be reused"
-            )
-    return replace(transfer, reference=fields.reference), created_at, SubmitRequest.NONE, None
+    if not is_uuid(fields.reference.strip()):
+        return transfer, created_at, SubmitRequest.NONE, None, None
+    if not _has_same_content(transfer, original):
+        # The ledger retains the original for as long as a created_at up to the original's can execute. So
+        # the transfer cannot settle, whichever clock and duplicate window this client has.
+        created_at = min(created_at, fields.created_at)
+        return transfer, created_at, SubmitRequest.NONE, None, create_other_content_error(original)
+    # A client without reference checks can have paid a UUID several times, and each use keeps its receipt.
+    if created_at < fields.created_at:
+        key = GetStatusRequest.Reference(
+            member=fields.member, reference=fields.reference, created_at=to_microseconds(created_at)
+        )
+        use = read_status(connections, GetStatusRequest(reference=key), deadline).receipt
+        if use and _has_same_content(transfer, use):
+            original = use
+    return Answer(Status.COMMITTED, original, is_replay=True)
 
 
 def _list_lookups(transfer: Transfer, is_first_attempt: bool) -> list[str]:
@@ -139,19 +157,20 @@ def resolve_transfers(
         created_at = transfer.created_at
         uses = (answers[text] for text in texts)
         if texts and (original := select_answer(uses, created_at, now - window).receipt):
-            if created_at is None:
-                _require_inside_window(original, call_time - window)
+            # The caller may as well mean a new payment, such as the next month's rent.
+            if created_at is None and original.transfer.created_at < call_time - window:
+                return _create_reused_reference_error(original)
             # A later attempt has no check by the replica, so it must not depend on this host's clock.
             if created_at is None or not is_expired_spelling(
                 original, created_at, (now if is_first_attempt else created_at) - window
             ):
-                return _resolve_used_reference(transfer, original, window)
+                return _resolve_used_reference(connections, transfer, original, deadline)
         reference = normalize_reference(transfer.reference)
         if reference != transfer.reference:
             transfer = replace(transfer, reference=reference)
         if is_first_attempt:
-            return transfer, transfer.created_at or now, select_check(transfer), None
+            return transfer, transfer.created_at or now, select_check(transfer), None, None
         lookup_index = answers[reference].commit_index if reference in texts else None
-        return transfer, transfer.created_at or now, SubmitRequest.NONE, lookup_index
+        return transfer, transfer.created_at or now, SubmitRequest.NONE, lookup_index, None
 
     return list(map(resolve_transfer, transfers, spellings))

@@ -13,6 +13,7 @@ import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .answers import Answer, Status, UnsentTransfer
+from .batch_attempts import BatchAttempts
 from .configuration import Replica
 from .connections import Connections, RetrySchedule
 from .encoding import DIGEST_SIZE, to_microseconds
@@ -26,6 +27,7 @@ from .errors import (
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
+from .references import create_other_content_error
 from .submit_stream import SubmitStream
 from .transfer import (
     MAX_BATCH_BYTES,
@@ -70,6 +72,7 @@ class Submission:
     # If either of these two finds a possible use of the reference, the result is an UnsentTransfer.
     reference_check: int
     lookup_index: int | None  # The commit index at which the reference was unused.
+    expiry_error: LemarkError | None = None  # Replaces the result EXPIRED.
     deadline: float = 0.0
     is_answered: bool = False
 
@@ -78,11 +81,11 @@ class Submission:
             self.is_answered = True
             self.deliver_result(self.key, result)
 
-    def return_transfer(self, spelling: str = "") -> None:
+    def return_transfer(self, attempts: BatchAttempts, spelling: str = "") -> None:
         transfer = decode_transfer(self.record)
         if normalize_reference(spelling) == transfer.reference:
             transfer.reference = spelling
-        self.set_result(UnsentTransfer(Status.UNKNOWN, transfer=transfer))
+        self.set_result(UnsentTransfer(Status.UNKNOWN, transfer=transfer, attempts=attempts))
 
     def requires_unused_reference(self) -> bool:
         return self.lookup_index is not None or self.reference_check == ledger_pb2.SubmitRequest.ANY_AGE
@@ -92,22 +95,24 @@ class Submission:
         return leaf[BODY_OFFSET:_FIELDS_END] == self.fields and leaf[:_PREFIX_END] == _TRANSFER_LEAF_PREFIX
 
 
-def _refuse_unchecked_submissions(batch: list[Submission]) -> list[Submission]:
+def _refuse_unchecked_submissions(batch: list[Submission], attempts: BatchAttempts) -> list[Submission]:
     """For format version 1, whose replicas may ignore reference_checks. Returns the other submissions."""
     for submission in batch:
         if submission.reference_check == ledger_pb2.SubmitRequest.ANY_AGE:
-            submission.return_transfer()
+            submission.return_transfer(attempts)
     return [submission for submission in batch if not submission.is_answered]
 
 
-def _report_used_references(batch: list[Submission], response: ledger_pb2.SubmitResponse) -> None:
+def _report_used_references(
+    batch: list[Submission], response: ledger_pb2.SubmitResponse, attempts: BatchAttempts
+) -> None:
     for used in response.used_references:
         if used.offset < len(batch):
-            batch[used.offset].return_transfer(used.spelling)
+            batch[used.offset].return_transfer(attempts, used.spelling)
     if response.is_lookup_stale:
         for submission in batch:
             if submission.lookup_index is not None:
-                submission.return_transfer()
+                submission.return_transfer(attempts)
 
 
 class _SendTurn:
@@ -221,7 +226,8 @@ class Submitter:
 
     def _submit_batch(self, batch: list[Submission], deadline: float, turn: _SendTurn) -> None:
         schedule = RetrySchedule(deadline, self._connections.is_closed)
-        commitments: list[bytes] = []  # The signature commitment of each attempt.
+        attempts = BatchAttempts()
+        commitments: list[bytes] = []  # The signature commitment of each encoding.
         first_version = self._connections.format_version
         # Before the first response, the format version is not known.
         first_encoding = self._sign_batch(batch, first_version, commitments) if self._stream else b""
@@ -238,13 +244,14 @@ class Submitter:
                 continue
             configuration_number = self._connections.verifier.configuration.number
             version = self._connections.format_version
-            if version <= 1 and not (batch := _refuse_unchecked_submissions(batch)):
+            if version <= 1 and not (batch := _refuse_unchecked_submissions(batch, attempts)):
                 return
             is_unchanged = first_encoding and (version, len(batch)) == (first_version, transfer_count)
             encoded = first_encoding if is_unchanged else self._sign_batch(batch, version, commitments)
+            attempts.add_attempt(commitments[0 if is_unchanged else -1])
             try:
                 response = self._send_batch(target, batch, encoded, timeout, turn, should_forward)
-                self._deliver_answers(target, batch, response, deadline, commitments)
+                self._deliver_answers(target, batch, response, deadline, attempts)
             except (grpc.RpcError, LemarkError) as error:
                 self._record_failure(target)
                 failure = self._connections.review_error(error, configuration_number)
@@ -323,7 +330,7 @@ class Submitter:
         batch: list[Submission],
         response: ledger_pb2.SubmitResponse,
         deadline: float,
-        commitments: list[bytes],
+        attempts: BatchAttempts,
     ) -> None:
         for run in response.receipts:
             for submission, receipt in zip(
@@ -331,26 +338,25 @@ class Submitter:
             ):
                 is_duplicate = receipt.leaf_bytes[OUTCOME_OFFSET] == _DUPLICATE_OUTCOME
                 if is_duplicate and submission.requires_unused_reference():
-                    submission.return_transfer()
+                    submission.return_transfer(attempts)
                 elif submission.matches_receipt(receipt):
-                    # To the caller, the library's own retry is no replay.
-                    is_replay = run.is_replay and (
-                        receipt.transfer.signature_commitment not in commitments[:-1]
-                    )
+                    is_replay = attempts.resolve_replay(receipt, run.is_replay)
                     submission.set_result(Answer(_COMMITTED, receipt, None, is_replay))
                 elif receipt.transfer.reference == submission.reference:
                     # A transfer from before the duplicate window gets the original's receipt, not AM05.
-                    self._confirm_expiry(source, submission, deadline)
+                    self._confirm_expiry(source, submission, deadline, attempts)
                 else:
                     raise VerificationError(
                         f"the receipt for {submission.reference!r} is that of another transfer"
                     )
         for offset in response.expired_offsets:
             if offset < len(batch):
-                self._confirm_expiry(source, batch[offset], deadline)
-        _report_used_references(batch, response)
+                self._confirm_expiry(source, batch[offset], deadline, attempts)
+        _report_used_references(batch, response, attempts)
 
-    def _confirm_expiry(self, source: Replica, submission: Submission, deadline: float) -> None:
+    def _confirm_expiry(
+        self, source: Replica, submission: Submission, deadline: float, attempts: BatchAttempts
+    ) -> None:
         request = ledger_pb2.GetStatusRequest(
             reference=ledger_pb2.GetStatusRequest.Reference(
                 member=self._member,
@@ -359,15 +365,13 @@ class Submitter:
             )
         )
         answer = read_status(self._connections, request, deadline, source)
-        answer.is_replay = answer.receipt is not None
-        if answer.receipt and submission.requires_unused_reference():
-            submission.return_transfer()
-        elif answer.receipt and not submission.matches_receipt(answer.receipt):
-            submission.set_result(
-                InvalidArgumentError(
-                    f"reference {submission.reference!r} belongs to transaction "
-                    f"{answer.receipt.leaf.transaction_id}, with other content"
-                )
-            )
-        elif answer.status in (Status.COMMITTED, Status.EXPIRED):
+        if answer.receipt is None:
+            if answer.status == Status.EXPIRED:
+                submission.set_result(submission.expiry_error or answer)
+        elif submission.requires_unused_reference():
+            submission.return_transfer(attempts)
+        elif submission.matches_receipt(answer.receipt):
+            answer.is_replay = attempts.resolve_replay(answer.receipt, True)
             submission.set_result(answer)
+        else:
+            submission.set_result(create_other_content_error(answer.receipt))

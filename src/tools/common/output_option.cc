@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <climits>
+
 #include "common/error.h"
 #include "common/file.h"
 
@@ -14,6 +16,8 @@ struct ProtectedFormat {
   std::optional<OutputKind> replacing_kind;
 };
 
+// replace_file appends a suffix for its temporary file.
+constexpr size_t max_file_name_bytes = NAME_MAX - std::string_view(".XXXXXX").size();
 constexpr size_t max_prefix_bytes = 32;
 constexpr ProtectedFormat protected_formats[] = {
     {"-----BEGIN ", "a key or a certificate", std::nullopt},
@@ -31,11 +35,18 @@ bool is_writable_file_path(const std::filesystem::path& path) {
          access(directory.c_str(), W_OK) == 0;
 }
 
+}  // namespace
+
 void check_output_path(const std::string& option_name, const std::filesystem::path& path, OutputKind kind) {
+  if (path.filename().native().size() > max_file_name_bytes) {
+    throw_error(ErrorCode::invalid_argument, "the file name of {} {} exceeds {} bytes", option_name,
+                path.string(), max_file_name_bytes);
+  }
   if (path.empty() || !is_writable_file_path(path)) {
     throw_error(ErrorCode::invalid_argument, "{} {} is not a file in a writable directory", option_name,
                 path.string());
   }
+  if (kind != OutputKind::other) check_replaceable_path(path);
   if (!std::filesystem::is_regular_file(path)) return;
   std::string prefix(max_prefix_bytes, '\0');
   open_input_file(path).read(prefix.data(), std::ssize(prefix));
@@ -46,8 +57,6 @@ void check_output_path(const std::string& option_name, const std::filesystem::pa
     }
   }
 }
-
-}  // namespace
 
 CLI::Option* add_output_option(CLI::App& command, const std::string& name, std::filesystem::path& path,
                                const std::string& description, OutputKind kind) {

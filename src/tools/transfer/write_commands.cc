@@ -48,6 +48,24 @@ TransferAnswer submit_request(Client& client, const TransferRequest& request, bo
   }
 }
 
+// The transfer has executed, so a failure to save its receipt must not hide the outcome.
+Json save_submitted_receipt(const Receipt& receipt, std::filesystem::path path) try {
+  // The receipt of a duplicate must not replace that of the original.
+  if (receipt.get_transfer().result.outcome == Outcome::duplicate && std::filesystem::is_regular_file(path)) {
+    path += ".duplicate";
+    check_output_path("--receipt", path, OutputKind::receipt);
+  }
+  return save_and_describe_receipt(receipt, path);
+} catch (const std::exception& error) {
+  fmt::print(stderr,
+             "lemark: warning: transaction {0} has committed, but its receipt was not saved: {1}\n"
+             "To save it, run `lemark receipt get --transaction-id {0} --receipt FILE`\n",
+             format_transaction_id(receipt.get_leaf().id), error.what());
+  Json report = save_and_describe_receipt(receipt, {});
+  report["receipt_error"] = error.what();
+  return report;
+}
+
 void run_write_command(const WriteOptions& options) {
   const auto client = connect_client(options.connection, get_account_owner(options.request.debtor_account));
   const TransferRequest request = build_request(options, *client);
@@ -69,11 +87,7 @@ void run_write_command(const WriteOptions& options) {
     throw CLI::RuntimeError(rejected_exit_status);
   }
   const Outcome outcome = answer.receipt->get_transfer().result.outcome;
-  std::filesystem::path receipt_path = options.receipt_path;
-  // The receipt of a duplicate must not replace that of the original.
-  if (outcome == Outcome::duplicate && std::filesystem::is_regular_file(receipt_path))
-    receipt_path += ".duplicate";
-  Json report = save_and_describe_receipt(*answer.receipt, receipt_path);
+  Json report = save_submitted_receipt(*answer.receipt, options.receipt_path);
   report["is_replay"] = answer.is_replay;
   print_receipt_report(report, options.use_json);
   if (outcome != Outcome::settled) throw CLI::RuntimeError(rejected_exit_status);

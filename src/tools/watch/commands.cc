@@ -7,6 +7,7 @@
 #include "common/file.h"
 #include "tools/common/connect.h"
 #include "tools/common/feed_reader.h"
+#include "tools/common/output_option.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -104,8 +105,9 @@ void register_watch_commands(CLI::App& app) {
                                            "Start after this cursor (default: the ledger's start)");
   command.add_flag("--from-now", options->starts_at_end, "Start after the latest committed entry")
       ->excludes(cursor);
-  command.add_option("--cursor-file", options->cursor_path,
-                     "Saves the cursor after each page. If the file exists, the watch resumes from it");
+  add_output_option(command, "--cursor-file", options->cursor_path,
+                    "Saves the cursor after each page. If the file exists, the watch resumes from it",
+                    OutputKind::cursor);
   command.add_flag("--no-follow", options->stops_at_end, "Exit after the latest committed entry");
   command.add_option("--count", options->max_count, "Exit after this many transfers")
       ->check(CLI::PositiveNumber);

@@ -118,6 +118,39 @@ TEST_F(SubmitTest, OverloadIsRetriedAndPermanentErrorIsNot) {
   EXPECT_EQ(cluster_.get_log(1).batches.size() + cluster_.get_log(2).batches.size(), 1);
 }
 
+// Withholds the receipts of a batch that has executed. `is_used` lists its first transfer in used_references.
+void refuse_executed_batch(v1::SubmitResponse& response, bool is_used) {
+  response.clear_receipts();
+  response.mutable_error()->set_code(v1::SubmitError::UNAVAILABLE);
+  if (is_used) response.add_used_references();
+}
+
+TEST(RefusedRetryTest, OwnEarlierAttemptIsNoReplay) {
+  MockCluster cluster(1, max_format_version);
+  cluster.set_behavior(0, {.edit_submit_response = [count = 0](v1::SubmitResponse& response) mutable {
+                         if (response.receipts_size() > 0 && ++count <= 2)
+                           refuse_executed_batch(response, count == 2);
+                       }});
+  const TransferRequest transfer = make_transfer("0a1b2c3d-0000-4000-8000-00000000000a");
+  const auto client = cluster.create_client();
+  EXPECT_FALSE(client->submit_transfer(transfer).is_replay);
+  EXPECT_TRUE(client->submit_transfer(transfer).is_replay);
+}
+
+TEST(RefusedRetryTest, FullQueueLeavesTheOutcomeUnknown) {
+  MockCluster cluster(1, max_format_version);
+  const auto client = cluster.create_client({.max_queue_bytes = 250});
+  const auto refuse_batch = [count = 0](v1::SubmitResponse& response) mutable {
+    if (response.receipts_size() > 0) refuse_executed_batch(response, ++count == 1);
+  };
+  const auto fill_queue = [&](v1::GetStatusResponse&) {
+    client->submit_transfer_async(make_transfer("b"), [](const auto&) {});
+  };
+  cluster.set_behavior(0, {.edit_submit_response = refuse_batch, .edit_status_response = fill_queue});
+  EXPECT_ERROR(client->submit_by_reference(make_transfer("a")), unavailable, "may have executed");
+  cluster.set_behavior(0, {});
+}
+
 TEST_F(SubmitTest, FalseRefusalOfTheLeaderIsBypassed) {
   cluster_.set_behavior(0, {.refuse_batch = [] { return Error(ErrorCode::permission_denied, "suspended"); }});
   EXPECT_EQ(client_->submit_transfer(make_transfer("a")).status, TransferStatus::committed);

@@ -1,0 +1,103 @@
+"""Submits a list of transfers, and keeps the result of each if another one fails."""
+
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from queue import SimpleQueue
+
+from .answers import Answer, Status, UnsentTransfer, resolve_own_replay
+from .errors import InvalidArgumentError, LemarkError, UnavailableError
+from .submitter import ResultCallback
+from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer
+
+# Either raises an error, or delivers one result per index.
+StartFunction = Callable[[list[Transfer], ResultCallback, range], None]
+
+
+def check_deadline(deadline: float) -> None:
+    if time.monotonic() >= deadline:
+        raise UnavailableError("the request timed out; it reached the leader too late to execute")
+
+
+def _send_transfers(transfers: list[Transfer], start_transfers: StartFunction) -> list[Answer | Exception]:
+    """Stops at an error that is not specific to one transfer. The remaining transfers get that error."""
+    results: list[Answer | Exception] = [Answer(Status.UNKNOWN)] * len(transfers)
+    failures: list[Exception] = []
+    completions: SimpleQueue[None] = SimpleQueue()
+
+    def deliver_result(index: int, result: Answer | Exception) -> None:
+        if isinstance(result, Exception) and not isinstance(result, InvalidArgumentError):
+            failures.append(result)
+        results[index] = result
+        completions.put(None)
+
+    sent_count = 0
+    while sent_count < len(transfers) and not failures:
+        group = transfers[sent_count : sent_count + MAX_BATCH_TRANSFER_COUNT]
+        try:
+            start_transfers(group, deliver_result, range(sent_count, sent_count + len(group)))
+        except LemarkError as error:
+            failures.append(error)
+            break
+        sent_count += len(group)
+    for _ in range(sent_count):
+        completions.get()
+    results[sent_count:] = failures[:1] * (len(transfers) - sent_count)
+    return results
+
+
+def _create_list_error(results: list[Answer | Exception]) -> Exception:
+    """No permanent error hides an unknown outcome."""
+    errors = [(index, result) for index, result in enumerate(results) if isinstance(result, Exception)]
+    index, cause = min(
+        errors, key=lambda item: (isinstance(item[1], LemarkError), not isinstance(item[1], UnavailableError))
+    )
+    if not isinstance(cause, LemarkError):
+        return cause
+    settled_count = sum(isinstance(result, Answer) and result.is_settled for result in results)
+    summary = (
+        f"of {len(results)} transfers, {settled_count} have settled and {len(errors)} have an error "
+        f"(see `results`); the transfer at index {index}: "
+    )
+    # Other calls with transfers in the same batch share `cause`.
+    error = type(cause)(f"{summary if len(results) > 1 else ''}{cause}")
+    error.results, error.__cause__ = results, cause.__cause__
+    return error
+
+
+def submit_list(
+    transfers: list[Transfer],
+    start_first_attempts: StartFunction,
+    start_lookups: StartFunction,
+    timeout: float,
+) -> list[Answer]:
+    results = _send_transfers(transfers, start_first_attempts)
+    deadline = time.monotonic() + timeout
+    # The reference may have been used, or the time that this call chose has expired.
+    unsent_transfers: dict[int, list[UnsentTransfer]] = {
+        index: []
+        for index, result in enumerate(results)
+        if isinstance(result, Answer)
+        and result.receipt is None
+        and (transfers[index].created_at is None or isinstance(result, UnsentTransfer))
+    }
+
+    def start_retries(group: list[Transfer], deliver_result: ResultCallback, keys: range) -> None:
+        check_deadline(deadline)
+        start_lookups(group, deliver_result, keys)
+
+    indexes = list(unsent_transfers)
+    while indexes:
+        for index in indexes:
+            if isinstance(unsent := results[index], UnsentTransfer):
+                unsent_transfers[index].append(unsent)
+                transfers[index] = replace(transfers[index], reference=unsent.transfer.reference)
+        retry_results = _send_transfers([transfers[index] for index in indexes], start_retries)
+        for index, result in zip(indexes, retry_results):
+            resolve_own_replay(result, unsent_transfers[index])
+            results[index] = result
+        indexes = [index for index in indexes if isinstance(results[index], UnsentTransfer)]
+    answers = [result for result in results if isinstance(result, Answer)]
+    if len(answers) < len(results):
+        raise _create_list_error(results)
+    return answers

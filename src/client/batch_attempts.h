@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "receipt/leaf.h"
+
+namespace lemark {
+
+// The attempts to send one batch. It decides is_replay, since the library's own retry is no replay to the
+// caller. Not thread-safe.
+class BatchAttempts {
+ public:
+  void add_attempt(const Digest& signature_commitment) { commitments_.push_back(signature_commitment); }
+
+  // Returns is_replay for an answer with the transfer `leaf`. Of the answers with an entry that one of these
+  // attempts has executed, only the first is no replay.
+  bool resolve_replay(const Leaf& leaf, bool is_reported_as_replay) {
+    const LogIndex index = leaf.id.index;
+    if (is_reported_as_replay && (!has_executed(leaf) || is_claimed(index))) return true;
+    if (claims_.empty() || claims_.back().end_index != index) claims_.push_back({index, index});
+    ++claims_.back().end_index;
+    return false;
+  }
+
+ private:
+  struct Claim {
+    LogIndex first_index = 0;
+    LogIndex end_index = 0;
+  };
+
+  // An earlier call can have signed an identical batch, so the replica's word decides after one attempt.
+  bool has_executed(const Leaf& leaf) const {
+    return commitments_.size() > 1 &&
+           std::ranges::count(commitments_, std::get<TransferBody>(leaf.body).signature_commitment) > 0;
+  }
+  bool is_claimed(LogIndex index) const {
+    return std::ranges::any_of(
+        claims_, [&](const Claim& claim) { return claim.first_index <= index && index < claim.end_index; });
+  }
+
+  std::vector<Digest> commitments_;
+  std::vector<Claim> claims_;  // The entries that were answered without is_replay.
+};
+
+}  // namespace lemark
