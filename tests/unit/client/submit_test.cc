@@ -128,8 +128,9 @@ void refuse_executed_batch(v1::SubmitResponse& response, bool is_used) {
 TEST(RefusedRetryTest, OwnEarlierAttemptIsNoReplay) {
   MockCluster cluster(1, max_format_version);
   cluster.set_behavior(0, {.edit_submit_response = [count = 0](v1::SubmitResponse& response) mutable {
-                         if (response.receipts_size() > 0 && ++count <= 2)
-                           refuse_executed_batch(response, count == 2);
+                         if (response.receipts_size() == 0) return;
+                         response.mutable_receipts(0)->set_is_replay(true);
+                         if (++count <= 2) refuse_executed_batch(response, count == 2);
                        }});
   const TransferRequest transfer = make_transfer("0a1b2c3d-0000-4000-8000-00000000000a");
   const auto client = cluster.create_client();
