@@ -74,6 +74,7 @@ void HistoryBackfill::handle_tick() {
       ranges.erase(ranges.begin() + static_cast<ptrdiff_t>(position));
     }
   }
+  range_count_ = ranges.size();
   const auto [range, is_repair] = ranges[failed_round_count_ % ranges.size()];
   start_attempt(range, is_repair);
 }

@@ -29,6 +29,9 @@ class HistoryBackfill : public Component {
         history_exchange_(history_exchange),
         catalog_adopter_(catalog_adopter) {}
 
+  // True if every source has failed twice for every range since the last installed segment.
+  bool has_exhausted_sources() const { return failed_round_count_ >= 2 * range_count_; }
+
   void handle_tick() override;
 
  private:
@@ -86,6 +89,7 @@ class HistoryBackfill : public Component {
   size_t running_job_count_ = 0;
   size_t source_position_ = 0;
   uint64_t failed_round_count_ = 0;  // Passes over all sources since the last installed segment.
+  size_t range_count_ = 1;           // The ranges that take turns.
   Duration next_attempt_time_{};
 };
 

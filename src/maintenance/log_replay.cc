@@ -7,6 +7,8 @@ namespace {
 
 // A certificate costs several signature checks, so only one per this many entries is verified.
 constexpr uint64_t entries_per_commit = 20'000;
+// In election timeouts.
+constexpr int snapshot_wait_timeout = 20;
 
 }  // namespace
 
@@ -107,7 +109,39 @@ void LogReplay::apply_certificate() {
   certificate_.reset();
 }
 
+void LogReplay::start_replay() {
+  // A voter that is not recovering has promised nothing in that log, and may lead before a snapshot arrives.
+  const bool may_wait = consensus_.is_recovering() || !consensus_.is_voter(runtime_.get_self());
+  if (!may_wait || !snapshotter_.has_unusable_snapshot()) return replay_log();
+  const LogIndex start_index = log_writer_.get_store().find_contiguous_start();
+  if (start_index <= 1) return replay_log();
+  spdlog::warn("the log is complete only from index {} on, so its replay waits for a peer's snapshot",
+               start_index);
+  runtime_.environment.increment_counter("replay_deferred");
+  log_writer_.set_required_snapshot_index(start_index - 1);
+  last_tick_time_ = runtime_.get_time();
+}
+
+void LogReplay::handle_tick() {
+  if (!log_writer_.get_required_snapshot_index()) return;
+  const Duration elapsed_time = runtime_.get_time() - std::exchange(last_tick_time_, runtime_.get_time());
+  const EntryId peer_checkpoint = election_.get_candidate_checkpoint();
+  const bool has_source = leader_monitor_.get_leader() != no_replica ||
+                          (!consensus_.is_signer_lost() && peer_checkpoint.index > 0 &&
+                           peer_checkpoint >= consensus_.get_signer_state().mark);
+  if (!has_source || snapshot_fetcher_.is_downloading()) return;
+  wait_duration_ += elapsed_time;
+  if (wait_duration_ < runtime_.options.election_timeout * snapshot_wait_timeout) return;
+  spdlog::warn("no peer has sent a snapshot that the log continues, so the log is replayed from genesis");
+  replay_log();
+}
+
+void LogReplay::make_progress() {
+  if (log_writer_.get_required_snapshot_index() && snapshotter_.get_certified()) replay_log();
+}
+
 void LogReplay::replay_log() {
+  log_writer_.set_required_snapshot_index(std::nullopt);
   runtime_.environment.register_keys(*ledger_.get_configuration());
   frame_log_.set_replaying(true);
   LogStore& store = log_writer_.get_store();

@@ -26,7 +26,8 @@ bool SnapshotFetcher::should_pause_replication() const {
   const bool is_far_behind = log_.get_highest_certified_id().index >= consensus_.get_last_id().index +
                                                                           options.catch_up_entry_count +
                                                                           options.interval_entry_count;
-  return get_target_index() != 0 || (is_far_behind && runtime_.get_time() < startup_deadline_);
+  return get_target_index() != 0 || log_writer_.get_required_snapshot_index() ||
+         (is_far_behind && runtime_.get_time() < startup_deadline_);
 }
 
 LogIndex SnapshotFetcher::get_target_index() const {
@@ -45,6 +46,8 @@ bool SnapshotFetcher::lacks_entry(EntryId id) const {
 bool SnapshotFetcher::should_fetch(LogIndex snapshot_index) const {
   // The pieces would use up the reserve, without which the replica can neither run nor archive.
   if (!log_writer_.has_space_for_writes()) return false;
+  if (const auto required_index = log_writer_.get_required_snapshot_index())
+    return snapshot_index >= *required_index;
   const LogIndex last_index = consensus_.get_last_id().index;
   if (snapshot_index > last_index &&
       snapshot_index - last_index >= runtime_.options.snapshots.catch_up_entry_count) {

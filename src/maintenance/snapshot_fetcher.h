@@ -38,6 +38,7 @@ class SnapshotFetcher : public Component {
 
   // The index of the verified snapshot that is being fetched to replace the log, or 0.
   LogIndex get_target_index() const;
+  bool is_downloading() const { return download_.has_value(); }
   // True while frames would probably be wasted, because a snapshot is about to replace the log.
   bool should_pause_replication() const;
 

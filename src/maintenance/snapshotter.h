@@ -50,7 +50,10 @@ class Snapshotter : public Component, public LogObserver {
 
   // Starts from the stored snapshot if there is a valid one. Call it before the log is replayed.
   void restore_snapshot(const ConfigurationHistory& known);
-  // Replaces the ledger and the log. `certified` is saved, and the log lacks its checkpoint.
+  // True if restore_snapshot has found files of a snapshot, but none that it could load.
+  bool has_unusable_snapshot() const { return has_unusable_snapshot_; }
+  // Replaces the ledger, and the log unless that awaits its replay. `certified` is saved, and the consensus
+  // state lacks its checkpoint.
   void install_snapshot(const CertifiedSnapshot& certified, LoadedSnapshot loaded, const Cause& cause);
   // Uses a peer's certified `snapshot` as the result of the queued builds through it, if it is among them.
   // If its checkpoint is in the log but not yet committed here, only the lookups use it.
@@ -75,6 +78,7 @@ class Snapshotter : public Component, public LogObserver {
     LedgerDelta delta;
   };
 
+  void prepare_replay(const CertifiedSnapshot& certified, LoadedSnapshot loaded, const Cause& cause);
   void adopt_snapshot(const CertifiedSnapshot& certified, Ledger ledger, const Cause& cause);
   // Loads the filters of the runs of `state` in the background.
   void load_filters(const BuilderState& state);
@@ -114,6 +118,7 @@ class Snapshotter : public Component, public LogObserver {
   std::deque<std::shared_ptr<const BuildInput>> build_queue_;
   Duration last_point_time_;  // When the latest snapshot point committed.
   Duration next_build_time_{};
+  bool has_unusable_snapshot_ = false;
   bool is_building_ = false;
   bool is_saving_ = false;
   // Since the last snapshot point, among committed frames.

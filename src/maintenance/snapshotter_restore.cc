@@ -67,28 +67,42 @@ void Snapshotter::restore_snapshot(const ConfigurationHistory& known) {
   std::optional<LoadedSnapshot> loaded;
   try {
     certified = store_.read_certified(known);
-    if (!certified) return;
+    if (!certified) {
+      has_unusable_snapshot_ = store_.get_pieces().has_any_piece();
+      return;
+    }
     loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number());
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;
-    spdlog::error("the stored snapshot is unusable, so the log is replayed from genesis: {}", error.what());
+    spdlog::error("the stored snapshot is unusable: {}", error.what());
+    has_unusable_snapshot_ = true;
     runtime_.environment.increment_counter("stored_snapshot_invalid");
     return;
   }
-  load_filters(loaded->builder_state);
-  store_.reset_builder(std::move(loaded->builder_state));
-  adopt_snapshot(*certified, std::move(loaded->ledger), {});
+  prepare_replay(*certified, std::move(*loaded), {});
   runtime_.environment.increment_counter("snapshot_restored");
+}
+
+// The replay builds snapshots on this thread, and no job uses the builder before it ends.
+void Snapshotter::prepare_replay(const CertifiedSnapshot& certified, LoadedSnapshot loaded,
+                                 const Cause& cause) {
+  load_filters(loaded.builder_state);
+  store_.reset_builder(std::move(loaded.builder_state));
+  adopt_snapshot(certified, std::move(loaded.ledger), cause);
 }
 
 void Snapshotter::install_snapshot(const CertifiedSnapshot& certified, LoadedSnapshot loaded,
                                    const Cause& cause) {
   const LogIndex index = certified.snapshot->id.last_id.index;
-  reset_builder(std::move(loaded.builder_state));
-  free_on_snapshot_queue(std::make_shared<Ledger>(std::move(ledger_)));
-  adopt_snapshot(certified, std::move(loaded.ledger), cause);
-  log_writer_.rewrite_log([index](LogStore& store) { store.restart_at(index + 1); });
-  certifier_.learn_certificate(certified.proof.certificate, cause);
+  if (log_writer_.get_required_snapshot_index()) {
+    prepare_replay(certified, std::move(loaded), cause);
+  } else {
+    reset_builder(std::move(loaded.builder_state));
+    free_on_snapshot_queue(std::make_shared<Ledger>(std::move(ledger_)));
+    adopt_snapshot(certified, std::move(loaded.ledger), cause);
+    log_writer_.rewrite_log([index](LogStore& store) { store.restart_at(index + 1); });
+    certifier_.learn_certificate(certified.proof.certificate, cause);
+  }
   runtime_.environment.increment_counter("snapshot_installed");
   spdlog::info("installed the snapshot at index {} from {}", index, format_replica_name(cause.sender));
 }

@@ -66,6 +66,7 @@ void LogWriter::make_progress() {
 }
 
 void LogWriter::start_job() {
+  if (required_snapshot_index_) return;
   if (certificate_) {
     operations_.emplace_back([certificate = std::exchange(certificate_, {})](LogStore& store) {
       store.append_record(*certificate);

@@ -20,6 +20,11 @@ class LogWriter : public Component {
   // Jobs may call the store's thread-safe methods. Other methods are for startup only.
   LogStore& get_store() { return store_; }
 
+  // Set while the stored log is not replayed, because it needs a snapshot at this index or a later one. No
+  // job runs meanwhile.
+  std::optional<LogIndex> get_required_snapshot_index() const { return required_snapshot_index_; }
+  void set_required_snapshot_index(std::optional<LogIndex> index) { required_snapshot_index_ = index; }
+
   void write_frame(const SharedFrame& frame);
   // A certificate promises nothing, so it waits for the next write or an idle moment.
   void write_certificate(std::shared_ptr<const CommitCertificate> certificate);
@@ -46,6 +51,7 @@ class LogWriter : public Component {
   ProtocolLog& log_;
 
   LogStore store_;
+  std::optional<LogIndex> required_snapshot_index_;
   std::vector<StoreOperation> operations_;
   std::shared_ptr<const CommitCertificate> certificate_;
   bool needs_sync_ = false;

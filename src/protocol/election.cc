@@ -135,6 +135,7 @@ void Election::send_requests() {
 }
 
 void Election::handle_message(const Cause& cause, const PreVoteRequest& message) {
+  candidate_checkpoint_ = std::max(candidate_checkpoint_, message.checkpoint);
   const bool is_open = is_open_to_candidate(cause.sender);
   if (is_open) yield_learner_log(message.checkpoint);
   const EntryId own_checkpoint = consensus_.get_last_checkpoint().id;

@@ -64,6 +64,9 @@ class Election : public Component {
   // Handles the vote request of `successor`, if it overtook the leader's announcement of the handover.
   void handle_early_request(ReplicaId successor);
 
+  // The highest checkpoint that a pre-vote request has claimed for its sender.
+  EntryId get_candidate_checkpoint() const { return candidate_checkpoint_; }
+
   void handle_tick() override;
   void make_progress() override;
 
@@ -112,6 +115,7 @@ class Election : public Component {
   // As a voter.
   std::optional<Ballot> unsent_ballot_;  // Waits for the vote to become durable.
   Checkpoint checkpoint_at_request_;
+  EntryId candidate_checkpoint_;
   std::optional<std::pair<Cause, VoteRequest>>
       early_request_;                                        // The latest that arrived under a live leader.
   std::array<int, max_replica_count> unused_vote_counts_{};  // Votes given since the last leader.

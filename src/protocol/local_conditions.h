@@ -24,7 +24,7 @@ class LocalConditions {
   // True if a read of the local disk that has not returned delays the queries of history, or the next frame.
   virtual bool has_hung_query() const = 0;
   virtual bool has_hung_frame() const = 0;
-  // True if the history lacks entries.
+  // True if a learner's history may lack entries, or if a voter's lacks entries that no source has supplied.
   virtual bool is_backfilling() const = 0;
   // True while a run of the duplicate window is damaged, so that the frames which need it wait.
   virtual bool is_repairing() const = 0;

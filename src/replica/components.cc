@@ -25,4 +25,12 @@ ReplicaComponents::ReplicaComponents(ReplicaOptions options, Environment& enviro
                 runtime),
       configurations(load_configurations(runtime), consensus) {}
 
+bool ReplicaComponents::is_backfilling() const {
+  const HistoryStatus status = history_indexer.get_status();
+  const bool lacks_entries = status.missing_entry_count > 0 || status.damaged_segment_count > 0;
+  if (consensus.is_voter(runtime.get_self()))
+    return lacks_entries && history_backfill.has_exhausted_sources();
+  return lacks_entries || history_verifier.get_unverified_count() > 0;
+}
+
 }  // namespace lemark

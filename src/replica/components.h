@@ -9,6 +9,7 @@
 #include "maintenance/history_exchange.h"
 #include "maintenance/history_indexer.h"
 #include "maintenance/history_queries.h"
+#include "maintenance/history_verifier.h"
 #include "maintenance/log_replay.h"
 #include "maintenance/memory_scrub.h"
 #include "maintenance/replay_check.h"
@@ -72,7 +73,7 @@ struct ReplicaComponents final : LocalConditions {
   bool has_hung_frame() const override {
     return history_queries.is_delayed_by_hung_read(proposer.get_preparation_duration());
   }
-  bool is_backfilling() const override { return history_indexer.get_status().missing_entry_count > 0; }
+  bool is_backfilling() const override;
   bool is_repairing() const override { return snapshotter.is_repairing(); }
   Duration get_repair_duration() const override { return snapshotter.get_repair_duration(); }
   bool is_replay_checked() const override { return replay_check.is_finished(); }
@@ -144,6 +145,7 @@ struct ReplicaComponents final : LocalConditions {
                                    leader_monitor, log,       log_writer,     snapshotter};
   HistoryIndexer history_indexer{runtime,    ledger,  consensus, configurations, log,
                                  log_writer, history, frame_log, snapshotter};
+  HistoryVerifier history_verifier{runtime, consensus, history};
   HistoryQueries history_queries{runtime, history, history_indexer};
   HistoryExchange history_exchange{runtime, consensus, messenger, history_queries};
   SharedCatalog shared_catalog{history, history_indexer.get_archive_verifier()};
@@ -152,8 +154,9 @@ struct ReplicaComponents final : LocalConditions {
                                      signer,  shared_catalog, catalog_adopter};
   HistoryBackfill history_backfill{runtime,         configurations,   log_writer,     history,
                                    history_indexer, history_exchange, catalog_adopter};
-  LogReplay log_replay{runtime,   ledger,     consensus, signatures,   log,
-                       certifier, log_writer, frame_log, replay_check, snapshotter};
+  LogReplay log_replay{runtime,      ledger,      consensus,       signatures, leader_monitor,
+                       log,          certifier,   election,        log_writer, frame_log,
+                       replay_check, snapshotter, snapshot_fetcher};
 
   AnswerGate answer_gate{runtime, ledger, consensus, configurations, answer_steps, log, frame_log};
   ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,

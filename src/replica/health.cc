@@ -31,6 +31,10 @@ std::string describe_health_problem(const ReplicaComponents& components) {
   }
   if (!components.configurations.has_replica(components.runtime.get_self()))
     return "governors have removed this replica";
+  if (const auto index = components.log_writer.get_required_snapshot_index()) {
+    return fmt::format("the stored snapshot is unusable; waiting for a peer's snapshot at index {} or later",
+                       *index);
+  }
   if (consensus.is_signer_lost()) {
     return "the signer state is lost; waiting for the other replicas to certify this replica's nonce";
   }
@@ -59,7 +63,10 @@ std::string describe_health_problem(const ReplicaComponents& components) {
   if (std::string problem = describe_write_problem(components); !problem.empty()) return problem;
   if (components.snapshotter.is_repairing()) return "repairing the duplicate window from a peer";
   if (!components.replay_check.is_finished()) return "loading the duplicate window";
-  return components.history_indexer.describe_health_problem();
+  if (std::string problem = components.history_indexer.describe_health_problem(); !problem.empty())
+    return problem;
+  const size_t unverified_count = components.history_verifier.get_unverified_count();
+  return unverified_count == 0 ? "" : fmt::format("verifying {} segments of history", unverified_count);
 }
 
 }  // namespace lemark

@@ -30,7 +30,7 @@ Replica::Replica(ReplicaOptions options, Environment& environment)
   components_->consensus.load_configuration(components_->runtime.options.genesis.get_voters());
   components_->recovery.load_latest_recovery();
   components_->snapshotter.restore_snapshot(*get_configurations());
-  components_->log_replay.replay_log();
+  components_->log_replay.start_replay();
   components_->configuration_exchange.make_progress();
   components_->election.postpone_election();
   components_->runtime.start_ticks();

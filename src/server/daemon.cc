@@ -10,6 +10,7 @@
 #include "receipt/weak_keys.h"
 #include "server/certificate_source.h"
 #include "server/directory_identity.h"
+#include "server/directory_sync.h"
 #include "server/monitor.h"
 #include "server/private_directories.h"
 #include "server/process.h"
@@ -218,6 +219,8 @@ void run_daemon(const ServerConfig& config) {
     verify_directory_identities(config, key.get_public_key());
     reject_weak_genesis_at_first_start(config.replica);
     lock_directories(config);
+    sync_directory_trees(
+        {config.replica.signer_directory, config.replica.data_directory, config.trace_directory});
     write_directory_identities(config, key.get_public_key());
     restrict_replica_directories(config);
     Daemon daemon(config, key);

@@ -29,6 +29,11 @@ struct PieceStore::State {
   std::set<std::string> temporary_names;  // Of the writes in progress.
 };
 
+bool is_piece_name(std::string_view name) {
+  return name.size() == 2 * sizeof(Digest) &&
+         name.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 std::vector<Digest> hash_piece_blocks(ByteView content) {
   std::vector<ByteView> blocks;
   for (size_t offset = 0; offset < content.size(); offset += piece_block_bytes) {
@@ -87,11 +92,16 @@ void PieceStore::remove_other_pieces(const std::set<PieceId>& retained_pieces) c
   lock.unlock();
   for (const PieceId& id : retained_pieces) retained_names.insert(to_hex(id.digest));
   for (const std::string& name : names) {
+    if (!is_piece_name(name) && !(name.starts_with("piece-") && name.ends_with(".tmp"))) continue;
     // A temporary file that is not retained may have been renamed since the listing.
     if (!retained_names.contains(name) && state_->file_system.has_path(state_->directory / name)) {
       state_->file_system.remove_file(state_->directory / name);
     }
   }
+}
+
+bool PieceStore::has_any_piece() const {
+  return std::ranges::any_of(state_->file_system.list_directory(state_->directory), is_piece_name);
 }
 
 std::vector<PieceId> PieceStore::list_missing_pieces(const std::set<PieceId>& pieces) const {

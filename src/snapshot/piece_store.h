@@ -13,6 +13,7 @@ constexpr size_t piece_block_bytes = 10'240;
 std::vector<Digest> hash_piece_blocks(ByteView content);
 PieceId combine_block_digests(std::span<const Digest> block_digests, uint64_t piece_size);
 PieceId compute_piece_id(ByteView content);
+bool is_piece_name(std::string_view name);
 
 // A directory of immutable files, each named by the digest of its content. A file has its name only
 // once its content is durable. Copies are cheap and share their state. Thread-safe.
@@ -27,6 +28,7 @@ class PieceStore {
   void sync_names() const;
   void remove_other_pieces(const std::set<PieceId>& retained_pieces) const;
 
+  bool has_any_piece() const;
   // Returns those of `pieces` that have no file or are damaged.
   std::vector<PieceId> list_missing_pieces(const std::set<PieceId>& pieces) const;
   // If the content does not match `id`, removes the piece and throws Error(corrupt_data).

@@ -200,6 +200,9 @@ struct LogStore::State {
 
   void replay_log(LogIndex first_index, const RecordFilter& accept_record,
                   const FramePreview& preview_frames = {}) {
+    const std::lock_guard lock(mutex);
+    ++truncation_count;
+    cached_tables.clear();
     active_file.reset();
     highest_certificate.reset();
     auto log_file = log_files.upper_bound(first_index);
@@ -304,7 +307,7 @@ struct LogStore::State {
   std::optional<CommitCertificate> highest_certificate;
   std::shared_ptr<File> previous_file;
 
-  // `mutex` guards these. An append or a sync never holds it during I/O; a truncation does.
+  // `mutex` guards these. An append or a sync never holds it during I/O; a truncation or a replay does.
   struct CachedTable {
     LogIndex log_file = 0;
     std::shared_ptr<File> file;
@@ -327,6 +330,20 @@ LogStore::LogStore(FileSystem& file_system, const std::filesystem::path& directo
 }
 
 LogStore::~LogStore() = default;
+
+LogIndex LogStore::find_contiguous_start() const {
+  const std::set<LogIndex>& log_files = state_->log_files;
+  if (log_files.empty()) return 1;
+  LogIndex start_index = *log_files.rbegin();
+  for (auto log_file = std::next(log_files.rbegin()); log_file != log_files.rend(); ++log_file) {
+    LogFileReader reader(state_->file_system.open_file(state_->get_file_path(*log_file), OpenMode::read_only),
+                         *log_file);
+    reader.skip_to_frame(start_index - 1);
+    if (!reader.read_record()) break;
+    start_index = *log_file;
+  }
+  return start_index;
+}
 
 void LogStore::replay_records(LogIndex first_index, const RecordFilter& accept_record,
                               const FramePreview& preview_frames) {

@@ -25,11 +25,15 @@ class LogStore {
   LogStore(FileSystem& file_system, const std::filesystem::path& directory, LogStoreOptions options);
   ~LogStore();
 
-  // Call once, before any other method except restart_at. Passes the records from the frame at `first_index`
-  // on to `accept_record`, in order, and ends the log before the first record that is torn or damaged, or for
-  // which `accept_record` returns false. Everything accepted is durable on return, and the rest is moved to
-  // the subdirectory "damaged". If the log ends before `first_index` or starts after it, the next appended
-  // frame starts at `first_index`. Certificates are passed in increasing order.
+  // Returns the first index of the last files that continue each other, or 1 if there is no file. It reads
+  // only record headers and changes nothing. Call it before replay_records.
+  LogIndex find_contiguous_start() const;
+
+  // Call once, before any other mutating method except restart_at. Passes the records from the frame at
+  // `first_index` on to `accept_record`, in order, and ends the log before the first record that is torn or
+  // damaged, or for which `accept_record` returns false. Everything accepted is durable on return, and the
+  // rest is moved to the subdirectory "damaged". If the log ends before `first_index` or starts after it, the
+  // next appended frame starts at `first_index`. Certificates are passed in increasing order.
   // `preview_frames`, if set, gets each group of frames before `accept_record` gets the first of them.
   using FramePreview = std::function<void(std::span<const SharedFrame>)>;
   void replay_records(LogIndex first_index, const std::function<bool(const LogRecord&)>& accept_record,

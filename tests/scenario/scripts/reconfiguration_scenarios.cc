@@ -210,6 +210,31 @@ LEMARK_SCENARIO(learner_is_promoted_only_after_backfill, 4) {
   commit_change(script, new_voters, old_voters);
 }
 
+// Voters that are still filling their gaps may together hold every entry.
+LEMARK_SCENARIO(learner_is_not_promoted_while_voters_can_fill_their_gaps, 2) {
+  script.get_options().replica.snapshots = {.interval_entry_count = 100, .catch_up_entry_count = 1};
+  script.get_options().replica.history.segment_entry_count = 32;
+  script.start_cluster(3);
+  while (script.get_counter("snapshot_certified") < 9) script.commit_batch(script.make_batch(20));
+  script.drop_messages<HistoryReply>(all_replicas);
+  commit_change(script, old_voters, new_voters);
+  script.run_for(3s);
+  script.crash_replicas(old_voters);
+  for (const ReplicaId voter : list_replica_ids(old_voters)) {
+    SimulatedHost& host = script.get_host(voter);
+    host.get_disk().remove_file(host.get_options().data_directory / "history/catalog");
+    script.start_processes(make_set({voter}));
+    host.get_queues().set_stalled(JobQueue::history, true);
+  }
+  script.run_for(3s);
+  const auto record = submit_change(script, wait_for_leader(script.get_cluster(), old_voters),
+                                    make_replica_proposal(script.get_cluster(), new_voters, old_voters));
+  script.wait_until([&] { return record->has_value(); });
+  const auto* error = std::get_if<Error>(&**record);
+  LEMARK_REQUIRE(error != nullptr &&
+                 std::string_view(error->what()).ends_with("still backfilling old entries"));
+}
+
 // Former voters that kept their keys sign a later term. A replica that has committed their demotion refuses
 // it.
 LEMARK_SCENARIO(demoted_voters_cannot_elect_leader, 1) {

@@ -3,6 +3,7 @@
 #include "common/text.h"
 #include "scenario/scripts/script.h"
 #include "snapshot/snapshot_store.h"
+#include "storage/log_file.h"
 #include "testing/test_batch.h"
 
 namespace lemark::simulation {
@@ -312,6 +313,32 @@ LEMARK_SCENARIO(edited_filter_is_repaired_after_restart, 3) {
   script.wait_until_converged();
   LEMARK_REQUIRE(script.get_counter("stored_snapshot_invalid") == 0);
   LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
+}
+
+// With seed 1 a peer sends its snapshot. With seed 2 none does, but the leader can replace the log.
+LEMARK_SCENARIO(replay_waits_for_a_snapshot_only_while_the_log_is_needed, 2) {
+  start_cluster(script);
+  grow_ledger(script);
+  script.wait_until_converged();
+  script.crash_replicas(all_replicas);
+  SimulatedHost& host = script.get_host(2);
+  const std::filesystem::path directory = host.get_options().data_directory;
+  host.mark_data_corrupted();
+  host.get_disk().remove_file(directory / "snapshots/certified");
+  if (const auto path = directory / "log" / format_log_file_name(1); host.get_disk().has_path(path))
+    host.get_disk().remove_file(path);
+  const std::vector<LogIndex> log_files = list_log_files(host.get_disk(), directory / "log");
+  script.start_processes(make_set({2}));
+  script.run_for(20s);
+  LEMARK_REQUIRE(list_log_files(host.get_disk(), directory / "log") == log_files);
+
+  const bool has_snapshot_source = script.get_options().seed == 1;
+  if (!has_snapshot_source) script.drop_messages<SnapshotAnnouncement>(all_replicas);
+  script.start_processes(make_set({0, 1}));
+  script.wait_until_converged();
+  LEMARK_REQUIRE(script.get_counter("snapshot_installed") == (has_snapshot_source ? 1 : 0));
+  if (has_snapshot_source)
+    LEMARK_REQUIRE(list_log_files(host.get_disk(), directory / "log").back() >= log_files.back());
 }
 
 // Until the first snapshot is certified, no peer announces one.

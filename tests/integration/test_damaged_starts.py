@@ -1,0 +1,122 @@
+"""A start makes the files that it finds durable, notices missing frames, and keeps an intact log."""
+
+import os
+import shutil
+
+import pytest
+
+from support.audit import flip_byte, run_audit
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
+from support.programs import BIN_DIRECTORY, run_program, wait_until
+
+UNSCRUBBED_HISTORY = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
+
+
+def get_event_count(cluster, name, event):
+    return cluster.get_metric(name, "lemark_events_total", event=event)
+
+
+def wait_for_health_detail(cluster, name, text):
+    wait_until(lambda: text in cluster.fetch_page(name, "/healthz")[1], f"{name} reports {text!r}")
+
+
+def flip_account_pieces(data_directory):
+    """Leaves the manifest intact."""
+    proof = (data_directory / "snapshots/certified").read_bytes()
+    for path in (data_directory / "snapshots/pieces").glob("?" * 64):
+        if b"bank02" in path.read_bytes() and bytes.fromhex(path.name) not in proof:
+            flip_byte(path)
+
+
+def submit_with_snapshot(cluster, *names):
+    history = submit_history(cluster.connect_client("bank01"), "old")
+    for name in names:
+        wait_until(lambda: get_event_count(cluster, name, "snapshot_certified") >= 2, f"{name} has snapshots")
+        wait_until(lambda: get_event_count(cluster, name, "segment_sealed") >= 5, f"{name} has segments")
+    return history
+
+
+@pytest.mark.parametrize("directory_name", ["data/r0/snapshots/pieces", "data/r0/history", "data/r0/log"])
+def test_start_syncs_the_files_that_it_finds(start_cluster, directory_name):
+    """The sync of one old file fails, so a start that syncs it must stop."""
+    cluster = start_cluster(replicas=1, settings=UNSCRUBBED_HISTORY)
+    submit_with_snapshot(cluster, "r0")
+    cluster.stop_replica("r0")
+    old_path = min(path for path in (cluster.directory / directory_name).iterdir() if path.is_file())
+    failing_directory = cluster.directory.resolve() / "failing"
+    failing_directory.mkdir()
+    old_path.symlink_to(shutil.move(old_path, failing_directory))
+    failing_directory.with_suffix(".fail").touch()
+    environment = {
+        **os.environ,
+        "LD_PRELOAD": str(BIN_DIRECTORY / "libsync_failure.so"),
+        "LEMARK_FAILING_DIRECTORY": str(failing_directory),
+    }
+    result = run_program("lemarkd", "--config", cluster.get_config_path("r0"), check=False, env=environment)
+    assert result.returncode == 1 and f"cannot sync {old_path}" in result.stderr
+
+
+@pytest.mark.parametrize("fault", ["remove", "truncate", "flip"])
+def test_replica_is_healthy_only_with_all_its_frames(start_cluster, fault):
+    cluster = start_cluster(settings=UNSCRUBBED_HISTORY)
+    submit_with_snapshot(cluster, "r2")
+    cluster.stop_replica("r2")
+    data_directory = cluster.directory / "data/r2"
+    path = sorted(data_directory.glob("log/*.log"))[1]
+    {"remove": os.unlink, "truncate": lambda path: os.truncate(path, 40), "flip": flip_byte}[fault](path)
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy("r2")
+    assert get_event_count(cluster, "r2", "segment_repaired") > 0
+    if fault == "remove":
+        cluster.stop_replica("r2")
+        assert run_audit(cluster, data_directory)["problems"] == []
+
+
+def test_check_stop_does_not_count_replicas_that_lack_frames(start_cluster):
+    cluster = start_cluster(settings=UNSCRUBBED_HISTORY)
+    receipt = submit_with_snapshot(cluster, "r0", "r1", "r2")[50][1]
+    cluster.stop_all()
+    for name in ("r1", "r2"):
+        paths = (cluster.directory / "data" / name).glob("log/*.log")
+        max(path for path in paths if int(path.stem) <= receipt.index).unlink()
+        cluster.start_replica(name)
+    for name in ("r1", "r2"):
+        wait_for_health_detail(cluster, name, "damaged segments")
+    result = cluster.run_command("replica", "check-stop", "--replica", "r0", check=False)
+    assert result.returncode != 0 and "damaged segments" in result.stdout + result.stderr
+    cluster.start_all()
+
+
+@pytest.mark.parametrize("fault", ["piece", "certified"])
+def test_unusable_snapshot_does_not_cost_the_log(start_cluster, archives, fault):
+    """Only r0 and r1 hold the last transfer, and r1 stays down."""
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    client = cluster.connect_client("bank01")
+    history = submit_with_snapshot(cluster, "r0")
+    wait_until_evicted(cluster)
+    data_directory = cluster.directory / "data/r0"
+    wait_until(lambda: int(min(data_directory.glob("log/*.log")).stem) > 1, "r0 has trimmed its log")
+    # From here on r0 trims no further, so its log continues every later snapshot of r2.
+    cluster.stop_replica("r0")
+    cluster.start_replica("r0", settings={"history.local_retention_bytes": 1 << 30})
+    snapshot_count = get_event_count(cluster, "r2", "snapshot_certified")
+    history += submit_history(client, "later", batch_count=24)
+    wait_until(
+        lambda: get_event_count(cluster, "r2", "snapshot_certified") >= snapshot_count + 2, "r2 has snapshots"
+    )
+    cluster.wait_until_healthy()
+    cluster.kill_replicas("r2")
+    history += submit_history(client, "new", batch_count=1)
+    cluster.kill_replicas("r0", "r1")
+    if fault == "piece":
+        flip_account_pieces(data_directory)
+    else:
+        (data_directory / "snapshots/certified").unlink()
+
+    cluster.start_replica("r0")
+    assert not list(data_directory.glob("log/damaged/*.from-0.*"))
+    wait_for_health_detail(cluster, "r0", "the stored snapshot is unusable")
+    cluster.start_replica("r2")
+    cluster.wait_until_healthy("r0", "r2")
+    assert client.get_balance("bank01", "EUR").balance_minor == -len(history)
+    assert not list(data_directory.glob("log/damaged/*.from-0.*"))
