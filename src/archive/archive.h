@@ -34,6 +34,18 @@ class Archive {
   virtual std::vector<std::string> list_objects(const std::string& directory) = 0;
   // True from a call's timeout until the next response. It does not block.
   virtual bool is_stalled() const { return false; }
+
+  // Between two calls of this method, write_object, read_back_object and read_object_identity all reach one
+  // volume, or throw Error(unavailable). It does not block.
+  virtual void reset_volume_binding() {}
+  // Returns a value without white space that differs for a copy of the object, or "" if the storage has none.
+  // Throws Error(unavailable) if the storage is going to delete the object.
+  virtual std::string read_object_identity(const std::string& name) {
+    read_back_object(name, 1);
+    return "";
+  }
+  // Returns the name of something in the same bucket or directory that no replica has written, or "".
+  virtual std::string find_foreign_object() { return ""; }
 };
 
 // Throws an Error if `archive` cannot be reached.
@@ -47,9 +59,14 @@ constexpr size_t min_archive_bytes_per_second = size_t{128} << 10;
 std::shared_ptr<Archive> make_timeout_archive(std::shared_ptr<Archive> archive, Duration timeout);
 
 // `root` must exist; otherwise the archive counts as unreachable.
-// `writer_name` is unique among the processes that share `root`.
+// `writer_name` is unique among the instances that share `root`.
 std::shared_ptr<Archive> make_directory_archive(FileSystem& file_system, std::filesystem::path root,
                                                 std::string writer_name);
+
+// A directory archive on the host's file system, where any volume can be mounted on `root` at any time.
+// `writer_name` need not be unique.
+std::shared_ptr<Archive> make_volume_archive(const std::filesystem::path& root,
+                                             const std::string& writer_name);
 
 struct S3Credentials {
   std::string access_key_id;

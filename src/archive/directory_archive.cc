@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <atomic>
 
 #include "archive/archive.h"
 #include "common/error.h"
@@ -21,12 +22,18 @@ class DirectoryArchive final : public Archive {
   void write_object(const std::string& name, ByteView content) override {
     require_root();
     const auto path = root_ / name;
-    const auto temporary_path = path.parent_path() / (writer_name_ + ".tmp");
+    // A write that has timed out may still be running, so no two writes share a temporary file.
+    const auto temporary_path = path.parent_path() / fmt::format("{}-{}.tmp", writer_name_, ++write_count_);
     file_system_.create_directories(path.parent_path());
     const auto file = file_system_.open_file(temporary_path, OpenMode::create_or_truncate);
-    file->write_content(content);
-    file->sync_data();
-    publish_file(file_system_, temporary_path, path);
+    try {
+      file->write_content(content);
+      file->sync_data();
+      publish_file(file_system_, temporary_path, path);
+    } catch (const Error&) {
+      describe_failure([&] { file_system_.remove_file(temporary_path); });
+      throw;
+    }
   }
 
   Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
@@ -70,6 +77,7 @@ class DirectoryArchive final : public Archive {
   FileSystem& file_system_;
   std::filesystem::path root_;
   std::string writer_name_;
+  std::atomic<uint64_t> write_count_ = 0;
 };
 
 }  // namespace

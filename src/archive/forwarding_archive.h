@@ -22,6 +22,11 @@ class ForwardingArchive : public Archive {
   std::vector<std::string> list_objects(const std::string& directory) override {
     return archive_->list_objects(directory);
   }
+  void reset_volume_binding() override { archive_->reset_volume_binding(); }
+  std::string read_object_identity(const std::string& name) override {
+    return archive_->read_object_identity(name);
+  }
+  std::string find_foreign_object() override { return archive_->find_foreign_object(); }
 
  private:
   std::shared_ptr<Archive> archive_;

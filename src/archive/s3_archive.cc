@@ -5,6 +5,7 @@
 #include <mutex>
 #include <pugixml.hpp>
 #include <random>
+#include <regex>
 #include <thread>
 
 #include "archive/archive.h"
@@ -16,6 +17,8 @@ namespace {
 
 constexpr size_t max_listing_bytes = size_t{4} << 20;
 constexpr size_t max_listed_object_count = 1'000'000;
+constexpr size_t max_listing_page_count = 10'000;
+constexpr size_t max_inspected_key_count = 1000;
 constexpr size_t max_error_body_bytes = 4096;
 constexpr long min_bytes_per_second = 1024;
 constexpr unsigned max_attempt_count = 6;
@@ -38,6 +41,8 @@ struct HttpResponse {
   long status = 0;
   Bytes body;
   size_t max_body_bytes = 0;
+  curl_off_t modification_time = -1;  // From Last-Modified.
+  bool has_expiration = false;        // A lifecycle rule of the bucket is going to delete the object.
 };
 
 size_t append_response_bytes(char* data, size_t /*element_size*/, size_t size, void* context) {
@@ -55,14 +60,21 @@ size_t copy_request_bytes(char* output, size_t element_size, size_t element_coun
   return size;
 }
 
-// Every request is idempotent. A timeout or a refused connection is left to the caller, which has another
-// copy.
+std::string parse_error_code(const HttpResponse& response) {
+  pugi::xml_document document;
+  document.load_buffer(response.body.data(), response.body.size());
+  return document.child("Error").child_value("Code");
+}
+
+// Every request is idempotent. The client's timeout or a refused connection is left to the caller, which has
+// another copy.
 bool is_transient_failure(const HttpResponse& response) {
-  constexpr std::array transient_codes{CURLE_SEND_ERROR, CURLE_RECV_ERROR, CURLE_GOT_NOTHING,
-                                       CURLE_PARTIAL_FILE, CURLE_SEND_FAIL_REWIND};
-  constexpr std::array<long, 6> transient_statuses{409, 429, 500, 502, 503, 504};
+  constexpr std::array transient_codes{CURLE_SEND_ERROR,   CURLE_RECV_ERROR,       CURLE_GOT_NOTHING,
+                                       CURLE_PARTIAL_FILE, CURLE_SEND_FAIL_REWIND, CURLE_SSL_CONNECT_ERROR};
+  constexpr std::array<long, 7> transient_statuses{408, 409, 429, 500, 502, 503, 504};
   return std::ranges::count(transient_codes, response.curl_code) > 0 ||
-         std::ranges::count(transient_statuses, response.status) > 0;
+         std::ranges::count(transient_statuses, response.status) > 0 ||
+         (response.status == 400 && parse_error_code(response) == "RequestTimeout");
 }
 
 CurlHeaders build_headers(const HttpRequest& request, const S3Credentials& credentials) {
@@ -139,36 +151,80 @@ class S3Archive final : public Archive {
   }
 
   std::vector<std::string> list_objects(const std::string& directory) override {
-    std::vector<std::string> names;
-    const std::string prefix = fmt::format("{}{}/", key_prefix_, directory);
-    for (bool is_truncated = true; is_truncated && names.size() < max_listed_object_count;) {
-      // libcurl signs the query as written, so its parameters must be sorted and escaped.
-      HttpRequest request{
-          .url = fmt::format("{}?list-type=2&prefix={}", bucket_url_, escape_url_text(prefix)),
-          .max_response_bytes = max_listing_bytes};
-      if (!names.empty()) request.url += "&start-after=" + escape_url_text(key_prefix_ + names.back());
-      const HttpResponse response = send_request(request);
-      require_success(request, response);
-      pugi::xml_document document;
-      document.load_buffer(response.body.data(), response.body.size());
-      const auto listing = document.child("ListBucketResult");
-      if (!listing) throw_error(ErrorCode::unavailable, "{} did not return an S3 listing", request.url);
-      const size_t previous_count = names.size();
-      for (const auto object : listing.children("Contents")) {
-        const std::string_view key = object.child_value("Key");
-        if (key.starts_with(prefix)) names.emplace_back(key.substr(key_prefix_.size()));
-      }
-      is_truncated = listing.child("IsTruncated").text().as_bool() && names.size() > previous_count;
-    }
+    std::vector<std::string> names =
+        list_keys(fmt::format("{}{}/", key_prefix_, directory), max_listed_object_count);
+    for (std::string& name : names) name.erase(0, key_prefix_.size());
     return names;
   }
 
+  std::string read_object_identity(const std::string& name) override {
+    const HttpRequest request{.url = get_location() + name, .range = "0-0", .max_response_bytes = 1};
+    const HttpResponse response = send_request(request);
+    require_success(request, response);
+    if (response.has_expiration) {
+      throw_error(ErrorCode::unavailable,
+                  "a lifecycle rule of the bucket deletes its objects; remove the expiration from {}",
+                  get_location());
+    }
+    return response.modification_time < 0 ? "" : std::to_string(response.modification_time);
+  }
+
+  // A key that ends with '/' is the placeholder of a directory.
+  std::string find_foreign_object() override {
+    static const std::regex expected_keys(
+        R"(/$|(^|/)((claims|identity|(catalog|checks)-[0-9a-f]+)/[0-9a-f]{32}|generations/\d{8}/|\d+/\d{20}-\d{20}-))");
+    for (const std::string& key : sample_bucket_keys()) {
+      if (!std::regex_search(key, expected_keys)) return key;
+    }
+    return "";
+  }
+
  private:
+  // A server that fails a listing without a prefix is asked for each initial letter and digit.
+  std::vector<std::string> sample_bucket_keys() {
+    std::vector<std::string> keys;
+    if (describe_failure([&] { keys = list_keys("", max_inspected_key_count); }).empty()) return keys;
+    for (char initial = '0'; initial <= 'z' && keys.size() < max_inspected_key_count; ++initial) {
+      if (std::isalnum(initial) != 0)
+        std::ranges::move(list_keys({initial}, max_inspected_key_count), std::back_inserter(keys));
+    }
+    return keys;
+  }
+
+  // Requests no further page once it has `max_count` keys. A page that is not the last may have no key.
+  std::vector<std::string> list_keys(const std::string& prefix, size_t max_count) {
+    std::vector<std::string> keys;
+    std::string token;
+    for (size_t page_count = 0; page_count < max_listing_page_count; ++page_count) {
+      // libcurl signs the query as written, so its parameters must be sorted and escaped.
+      HttpRequest request{
+          .url = fmt::format("{}?{}list-type=2&prefix={}", bucket_url_,
+                             token.empty() ? "" : "continuation-token=" + escape_url_text(token) + "&",
+                             escape_url_text(prefix)),
+          .max_response_bytes = max_listing_bytes};
+      if (token.empty() && !keys.empty()) request.url += "&start-after=" + escape_url_text(keys.back());
+      const HttpResponse response = send_request(request);
+      require_success(request, response);
+      pugi::xml_document document;
+      const bool is_complete = document.load_buffer(response.body.data(), response.body.size());
+      const auto listing = document.child("ListBucketResult");
+      if (!is_complete || !listing)
+        throw_error(ErrorCode::unavailable, "{} did not return an S3 listing", request.url);
+      const size_t previous_count = keys.size();
+      for (const auto object : listing.children("Contents")) {
+        const std::string_view key = object.child_value("Key");
+        if (key.starts_with(prefix)) keys.emplace_back(key);
+      }
+      if (!listing.child("IsTruncated").text().as_bool() || keys.size() >= max_count) return keys;
+      token = listing.child_value("NextContinuationToken");
+      if (token.empty() && keys.size() == previous_count) break;
+    }
+    throw_error(ErrorCode::unavailable, "the listing of {}/{} does not end", bucket_url_, prefix);
+  }
+
   static void require_success(const HttpRequest& request, const HttpResponse& response) {
     if (response.status / 100 == 2) return;
-    pugi::xml_document document;
-    document.load_buffer(response.body.data(), response.body.size());
-    const std::string_view code = document.child("Error").child_value("Code");
+    const std::string code = parse_error_code(response);
     throw_error(code == "NoSuchKey" ? ErrorCode::not_found : ErrorCode::unavailable,
                 "{} returned HTTP status {} with error code {}", request.url, response.status,
                 quote_text(code));
@@ -187,6 +243,7 @@ class S3Archive final : public Archive {
     const auto timeout_seconds = static_cast<long>(options_.timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_AWS_SIGV4, fmt::format("aws:amz:{}:s3", options_.region).c_str());
     curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(handle, CURLOPT_FILETIME, 1L);
     curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, timeout_seconds);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, min_bytes_per_second);
@@ -229,8 +286,13 @@ class S3Archive final : public Archive {
                        static_cast<curl_off_t>(request.content.size()));
     }
     response.curl_code = curl_easy_perform(handle.get());
-    if (response.curl_code != CURLE_OK) return response;
     curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
+    if (response.curl_code != CURLE_OK) return response;
+    curl_easy_getinfo(handle.get(), CURLINFO_FILETIME_T, &response.modification_time);
+    curl_header* header = nullptr;
+    response.has_expiration =
+        curl_easy_header(handle.get(), "x-amz-expiration", 0, CURLH_HEADER, -1, &header) == CURLHE_OK &&
+        std::string_view(header->value).find("expiry-date") != std::string_view::npos;
     curl_easy_reset(handle.get());
     const std::lock_guard lock(mutex_);
     idle_handles_.push_back(std::move(handle));

@@ -161,6 +161,18 @@ class TimeoutArchive final : public Archive {
     return run_call(size_t{1} << 20, [=](Archive& archive) { return archive.list_objects(directory); });
   }
 
+  void reset_volume_binding() override { archive_->reset_volume_binding(); }
+
+  std::string read_object_identity(const std::string& name) override {
+    tracker_->admit_background_call();
+    return run_call(0, [=](Archive& archive) { return archive.read_object_identity(name); });
+  }
+
+  std::string find_foreign_object() override {
+    tracker_->admit_background_call();
+    return run_call(size_t{1} << 20, [](Archive& archive) { return archive.find_foreign_object(); });
+  }
+
  private:
   // Returns nothing after `timeout`. `call` may outlive this object.
   template <typename Call, typename Value = std::invoke_result_t<Call, Archive&>>

@@ -19,8 +19,24 @@ size_t count_names(const std::vector<std::string>& names, const std::string& pre
   return std::ranges::count_if(names, [&](const std::string& name) { return name.starts_with(prefix); });
 }
 
-void require_marker(Archive& archive, const std::string& name) {
-  if (!has_object(archive, name)) throw_unknown_archive(archive, "it lacks this replica's identity marker");
+std::string read_marker_identity(Archive& archive, const std::string& name) {
+  try {
+    return archive.read_object_identity(name);
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::not_found) throw;
+    throw_unknown_archive(archive, "it lacks this replica's identity marker");
+  }
+}
+
+// Storage that has another use is more likely to be named by mistake, and to be emptied by its owner.
+void reject_shared_storage(Archive& archive) {
+  std::string name;
+  if (const std::string failure = describe_failure([&] { name = archive.find_foreign_object(); });
+      !failure.empty())
+    throw_unknown_archive(archive, fmt::format("it is new, and its storage cannot be listed ({})", failure));
+  if (!name.empty())
+    throw_unknown_archive(archive,
+                          fmt::format("it is new, and its storage holds the unrelated {}", quote_text(name)));
 }
 
 }  // namespace
@@ -45,14 +61,19 @@ ArchiveRegistry::ArchiveRegistry(FileSystem& file_system, const std::filesystem:
       ledger_id_(to_hex(compute_configuration_digest(history_->get_genesis()))),
       next_marker_number_(seed) {}
 
-// After the header, each line is a marker's name, a space and a location.
+// After the header, each line is a marker's name, a space and a location, or '=' and the identity of
+// the preceding marker. Readers that know no identities ignore a line without a space.
 ArchiveRegistry::MarkerNames ArchiveRegistry::read_marker_names() const {
   MarkerNames names;
   if (!file_system_.has_path(path_)) return names;
   std::istringstream lines{std::string(to_string_view(read_file(file_system_, path_)))};
+  Marker* marker = nullptr;
   for (std::string line; std::getline(lines, line);) {
     if (const size_t separator = line.find(' '); separator != std::string::npos) {
-      names[line.substr(separator + 1)] = line.substr(0, separator);
+      marker = &names[line.substr(separator + 1)];
+      marker->name = line.substr(0, separator);
+    } else if (marker != nullptr && line.starts_with('=')) {
+      marker->identity = line.substr(1);
     }
   }
   return names;
@@ -60,8 +81,17 @@ ArchiveRegistry::MarkerNames ArchiveRegistry::read_marker_names() const {
 
 void ArchiveRegistry::write_marker_names(const MarkerNames& names) {
   std::string text = fmt::format("{}\n", file_header);
-  for (const auto& [location, name] : names) text += fmt::format("{} {}\n", name, location);
+  for (const auto& [location, marker] : names)
+    text += fmt::format("{} {}\n={}\n", marker.name, location, marker.identity);
   replace_file(file_system_, path_, to_byte_view(text));
+}
+
+void ArchiveRegistry::verify_marker(Archive& archive, const Marker& marker) {
+  std::string identity = read_marker_identity(archive, marker.name);
+  if (identity == marker.identity) return;
+  if (!marker.identity.empty())
+    throw_unknown_archive(archive, "it has only a copy of this replica's identity marker");
+  record_marker(archive, {marker.name, std::move(identity)});
 }
 
 LedgerMatch ArchiveRegistry::match_segments(Archive& archive, LogIndex index) const {
@@ -117,6 +147,7 @@ void ArchiveRegistry::claim_empty_archive(Archive& archive, const MarkerNames& n
   }
   const std::string prefix = fmt::format("{}/{}-", archive_claim_directory, ledger_id_);
   if (const std::string name = prefix + format_replica_name(replica_); !has_object(archive, name)) {
+    reject_shared_storage(archive);
     archive.write_object(name, to_byte_view("lemark/archive-claim/v1\n"));
   }
   const size_t claim_count = count_names(archive.list_objects(archive_claim_directory), prefix);
@@ -127,17 +158,17 @@ void ArchiveRegistry::claim_empty_archive(Archive& archive, const MarkerNames& n
                            required_claim_count_));
 }
 
-std::string ArchiveRegistry::write_marker(Archive& archive, std::string_view prefix) {
-  std::string name =
+ArchiveRegistry::Marker ArchiveRegistry::write_marker(Archive& archive, std::string_view prefix) {
+  const std::string name =
       fmt::format("{}{}-{:016x}", prefix, format_replica_name(replica_), next_marker_number_++);
   archive.write_object(
       name, to_byte_view(fmt::format("lemark/archive-marker/v1\n{}\n", history_->get_genesis().origin)));
-  return name;
+  return {name, read_marker_identity(archive, name)};
 }
 
-void ArchiveRegistry::record_marker(const Archive& archive, std::string name) {
+void ArchiveRegistry::record_marker(const Archive& archive, Marker marker) {
   MarkerNames names = read_marker_names();
-  names[archive.get_location()] = std::move(name);
+  names[archive.get_location()] = std::move(marker);
   write_marker_names(names);
 }
 
@@ -147,19 +178,20 @@ void ArchiveRegistry::register_archive(Archive& archive) {
 
 // These markers are outside archive_marker_directory, so that its listing stays short.
 void ArchiveRegistry::renew_marker(Archive& archive, uint64_t segment_count) {
-  const std::string current_name = read_marker_names()[archive.get_location()];
+  const Marker current = read_marker_names()[archive.get_location()];
   const uint64_t generation = segment_count / segments_per_generation;
   const std::string prefix = fmt::format("{}{:08}/{:011}-", generation_directory,
                                          generation / generations_per_directory, generation);
-  if (generation == 0 || (current_name.starts_with(generation_directory) && current_name >= prefix)) return;
-  std::string name = write_marker(archive, prefix);
-  // Another volume may have been mounted before the write.
-  require_marker(archive, current_name);
-  require_marker(archive, name);
-  record_marker(archive, std::move(name));
+  if (generation == 0 || (current.name.starts_with(generation_directory) && current.name >= prefix)) return;
+  Marker marker = write_marker(archive, prefix);
+  // The location may have come to name other storage before the write.
+  verify_marker(archive, current);
+  verify_marker(archive, marker);
+  record_marker(archive, std::move(marker));
 }
 
 void ArchiveRegistry::adopt_archive(Archive& archive) {
+  archive.reset_volume_binding();
   holds_own_ledger(archive, 0);
   if (read_marker_names().empty()) record_all_as_used();
   register_archive(archive);
@@ -176,10 +208,11 @@ void ArchiveRegistry::reject_duplicate(Archive& archive, const MarkerNames& name
   for (const auto& earlier : archives_) {
     if (earlier.get() == &archive) return;
     const auto marker = names.find(earlier->get_location());
-    if (marker == names.end() || marker->second.empty() || !has_object(archive, marker->second)) continue;
+    if (marker == names.end() || marker->second.name.empty() || !has_object(archive, marker->second.name))
+      continue;
     // An unreachable archive is not counted itself.
     const auto is_mutual =
-        capture_error([&] { return has_object(*earlier, names.at(archive.get_location())); });
+        capture_error([&] { return has_object(*earlier, names.at(archive.get_location()).name); });
     if (is_mutual.index() == 0 && std::get<bool>(is_mutual)) {
       throw_error(ErrorCode::unavailable, "it is the same storage as the archive {}",
                   earlier->get_location());
@@ -188,18 +221,19 @@ void ArchiveRegistry::reject_duplicate(Archive& archive, const MarkerNames& name
 }
 
 void ArchiveRegistry::verify_archive(Archive& archive, const Catalog& catalog) {
+  archive.reset_volume_binding();
   const CatalogTotals totals = catalog.get_totals();
   if (totals.segment_count > totals.unarchived_count && read_marker_names().empty()) record_all_as_used();
   const MarkerNames names = read_marker_names();
   const auto marker = names.find(archive.get_location());
-  if (marker == names.end() || marker->second.empty()) {
+  if (marker == names.end() || marker->second.name.empty()) {
     if (!holds_own_ledger(archive, catalog.get_gaps().back().first_index - 1)) {
       claim_empty_archive(archive, names);
     }
     register_archive(archive);
     spdlog::info("registered the archive {}", archive.get_location());
   } else {
-    require_marker(archive, marker->second);
+    verify_marker(archive, marker->second);
   }
   renew_marker(archive, totals.segment_count - totals.unarchived_count);
   reject_duplicate(archive, read_marker_names());

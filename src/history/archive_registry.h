@@ -16,7 +16,8 @@ constexpr const char* archive_claim_directory = "claims";
 //
 // At its first use, an archive gets a marker object with a random name, which the replica records in its
 // signer directory. An empty mount point, another volume or another bucket lacks that marker.
-// The replica replaces the marker as its history grows, so an outdated copy of the archive lacks it too.
+// The replica replaces the marker as its history grows, so an outdated copy of the archive lacks it too. A
+// recent copy has it, but with another Archive::read_object_identity, which the replica also records.
 //
 // An empty location first gets only a claim object. It becomes an archive once it shows the claims of several
 // replicas, which storage that a host reaches by mistake does not.
@@ -30,7 +31,8 @@ class ArchiveRegistry {
                   std::vector<std::shared_ptr<Archive>> archives, size_t required_claim_count, uint64_t seed);
 
   // Throws an Error unless `archive` may be written and counted as a copy. Registers it at its first use.
-  // `catalog` is that of the replica's segments.
+  // `catalog` is that of the replica's segments. Until the next call, writes and read-backs of `archive`
+  // reach the verified volume or fail.
   void verify_archive(Archive& archive, const Catalog& catalog);
   // Registers `archive` instead of the one that was at its location. It may be empty, but must not belong to
   // another ledger. A replica that runs in another process notices this at its next verify_archive.
@@ -40,11 +42,16 @@ class ArchiveRegistry {
   bool take_claim_wait() { return std::exchange(is_awaiting_claims_, false); }
 
  private:
-  // By location. The name is empty for an archive that was used before markers existed.
-  using MarkerNames = std::map<std::string, std::string>;
+  struct Marker {
+    std::string name;      // Empty for an archive that was used before markers existed.
+    std::string identity;  // Empty if it is unknown.
+  };
+  using MarkerNames = std::map<std::string, Marker>;  // By location.
 
   MarkerNames read_marker_names() const;
   void write_marker_names(const MarkerNames& names);
+  // Throws an Error unless `archive` holds the original of `marker`.
+  void verify_marker(Archive& archive, const Marker& marker);
   void record_all_as_used();
   // Returns false if `archive` is empty, and throws if it belongs to another ledger. Without markers, the
   // segments near index 0 and near `recent_index` decide.
@@ -54,9 +61,9 @@ class ArchiveRegistry {
   bool has_joined_running_ledger() const;
   // Throws unless the empty `archive` may become a new archive.
   void claim_empty_archive(Archive& archive, const MarkerNames& names);
-  // Returns the marker's name, which starts with `prefix`.
-  std::string write_marker(Archive& archive, std::string_view prefix);
-  void record_marker(const Archive& archive, std::string name);
+  // The marker's name starts with `prefix`.
+  Marker write_marker(Archive& archive, std::string_view prefix);
+  void record_marker(const Archive& archive, Marker marker);
   void register_archive(Archive& archive);
   void renew_marker(Archive& archive, uint64_t segment_count);
   void reject_duplicate(Archive& archive, const MarkerNames& names) const;

@@ -4,51 +4,15 @@
 
 #include <algorithm>
 
-#include "common/codec.h"
-#include "common/text.h"
-#include "io/checksum.h"
-
 namespace lemark {
 namespace {
-
-// For a smaller segment, a note costs more than it saves.
-constexpr uint64_t min_noted_segment_bytes = uint64_t{64} << 10;
-constexpr size_t sample_bytes = 4096;
-// Idle steps are 0.5 s apart, so a replica waits 5 s for the note of a segment of 40 MB.
-constexpr uint64_t bytes_per_waiting_step = uint64_t{4} << 20;
-// A replica that is more segments behind does not wait.
-constexpr uint64_t max_waiting_segment_count = 8;
-constexpr uint64_t full_check_count_after_failure = 16;
-
-// Returns "" if the segment has no note. The name omits the manifest, which differs between replicas.
-std::string format_note_name(SegmentStore& store, const SegmentRecord& record, const CheckRotation& rotation,
-                             bool should_evict) {
-  if (rotation.replica_count == 1 || record.stored_bytes < min_noted_segment_bytes) return "";
-  const auto result = capture_error([&] { return store.read_manifest(record); });
-  const auto* manifest = std::get_if<SegmentManifest>(&result);
-  if (manifest == nullptr) return "";
-  return fmt::format("checks-{}/{}-{}", format_archive_directory(rotation.commit_index),
-                     to_hex(compute_sha256(
-                         {encode_fields(manifest->range, manifest->index_object, manifest->frames_object)})),
-                     should_evict ? "eviction" : "upload");
-}
-
-bool has_equal_end(Archive& archive, const std::string& name, ByteView content) {
-  const ByteView sample = content.last(std::min(content.size(), sample_bytes));
-  return std::ranges::equal(archive.read_range(name, content.size() - sample.size(), sample.size() + 1),
-                            sample);
-}
 
 // One pass over all copies of one segment.
 class SegmentCheck {
  public:
   SegmentCheck(SegmentStore& store, const ArchiveVerifier& verify_archive, const SegmentRecord& record,
-               std::string note_name, ArchiverStep& step)
-      : store_(store),
-        verify_archive_(verify_archive),
-        record_(record),
-        note_name_(std::move(note_name)),
-        step_(step) {
+               ArchiverStep& step)
+      : store_(store), verify_archive_(verify_archive), record_(record), step_(step) {
     for (const auto& archive : store.get_archives()) verified_archives_.push_back(archive.get());
   }
 
@@ -56,11 +20,24 @@ class SegmentCheck {
   // A volume can be unmounted at any time, so the identities are checked before and afterwards.
   bool synchronize_copies() {
     drop_unverified_archives();
-    if (!note_name_.empty()) find_notes();
     const bool is_complete = synchronize_objects();
-    if (is_complete && !note_name_.empty()) write_notes();
     drop_unverified_archives();
+    store_.record_check(record_, is_complete && verified_archives_.size() >= min_verified_archive_count);
     return is_complete;
+  }
+
+  // Drops the archives that lack an object, without reading their content.
+  void find_copies() {
+    manifest_ = store_.read_manifest(record_);
+    visit_archives([&](Archive& archive) {
+      const auto find_object = [&](ObjectKind kind, const Extent& extent) {
+        archive.read_back_object(format_object_name(record_.range, kind, extent.digest), 1);
+      };
+      verify_archive_(archive);
+      find_object(ObjectKind::manifest, record_.manifest);
+      find_object(ObjectKind::index, manifest_.index_object);
+      if (!manifest_.chunks.empty()) find_object(ObjectKind::frames, manifest_.frames_object);
+    });
   }
 
   // The number of archives in which every object was verified in this pass.
@@ -79,20 +56,6 @@ class SegmentCheck {
   }
 
   void drop_unverified_archives() { visit_archives(verify_archive_); }
-
-  void find_notes() {
-    visit_archives([&](Archive& archive) {
-      if (has_object(archive, note_name_)) noted_archives_.insert(&archive);
-    });
-  }
-
-  void write_notes() {
-    visit_archives([&](Archive& archive) {
-      if (noted_archives_.contains(&archive)) return;
-      verify_archive_(archive);
-      archive.write_object(note_name_, to_byte_view("lemark/archive-check/v1\n"));
-    });
-  }
 
   bool synchronize_objects() {
     const auto manifest = synchronize_object(ObjectKind::manifest, record_.manifest);
@@ -147,9 +110,7 @@ class SegmentCheck {
     std::vector<Archive*> incomplete_archives;
     for (Archive* archive : std::vector(verified_archives_)) {
       try {
-        const bool is_noted = content && kind != ObjectKind::manifest && noted_archives_.contains(archive);
-        if (!is_noted || !has_equal_end(*archive, name, content->get_view()))
-          content = read_back_copy(archive);
+        content = read_back_copy(archive);
       } catch (const Error& error) {
         if (error.get_code() == ErrorCode::unavailable) {
           drop_archive(archive, error);
@@ -180,61 +141,112 @@ class SegmentCheck {
   SegmentStore& store_;
   const ArchiveVerifier& verify_archive_;
   const SegmentRecord& record_;
-  const std::string note_name_;
   ArchiverStep& step_;
   SegmentManifest manifest_;
   std::vector<Archive*> verified_archives_;
-  std::set<Archive*> noted_archives_;
   uint64_t bad_copy_count_ = 0;
 };
 
+LogIndex find_first_resident_index(const Catalog& catalog) {
+  LogIndex index = catalog.get_gaps().front().first_index;
+  for (const SegmentState state : {SegmentState::local, SegmentState::archived}) {
+    if (const auto record = catalog.find_record_from(0, state)) {
+      index = std::min(index, record->range.first_index);
+    }
+  }
+  return index;
+}
+
 }  // namespace
+
+void ArchiverStep::add_step(const ArchiverStep& other) {
+  has_progressed = has_progressed || other.has_progressed;
+  repaired_copy_count += other.repaired_copy_count;
+  if (!other.error.empty()) error = other.error;
+}
 
 size_t count_verified_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
                              const SegmentRecord& record) {
   ArchiverStep step;
-  SegmentCheck check(store, verify_archive, record, "", step);
+  SegmentCheck check(store, verify_archive, record, step);
   return check.synchronize_copies() ? check.get_verified_archive_count() : 0;
 }
 
-ArchiverStep Archiver::run_step(bool is_disk_low, const CheckRotation& rotation) {
+// The state `archived` proves nothing: it may date from when other archives were configured.
+void require_verified_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
+                             const SegmentRecord& record) {
+  if (store.is_recently_verified(record)) {
+    ArchiverStep step;
+    SegmentCheck check(store, verify_archive, record, step);
+    check.find_copies();
+    if (check.get_verified_archive_count() >= min_verified_archive_count) return;
+  }
+  if (count_verified_copies(store, verify_archive, record) < min_verified_archive_count)
+    throw_error(ErrorCode::unavailable, "segment {} is not in two archives", record.range.first_index);
+}
+
+ArchiverStep Archiver::run_step(bool is_disk_low) {
   const size_t archive_count = store_.get_archives().size();
   const bool should_evict =
       archive_count >= min_verified_archive_count &&
       (is_disk_low || store_.get_catalog().get_totals().resident_bytes > local_retention_bytes_);
   store_.discard_lost_records();
-  auto record = store_.take_suspect_segment();
-  if (record) return process_segment(*record, false);
-  if (should_evict) record = find_undamaged_record(0, SegmentState::archived);
-  if (!record && archive_count > 0) {
-    // While one archive is down, the cursor lets the others receive every segment.
-    record = find_undamaged_record(upload_index_, SegmentState::local);
-    if (!record) record = find_undamaged_record(0, SegmentState::local);
-    if (record) upload_index_ = record->range.last_index + 1;
-  }
-  if (!record) return {};
-  const std::string note_name =
-      remaining_full_check_count_ > 0 ? "" : format_note_name(store_, *record, rotation, should_evict);
-  if (!is_disk_low && !note_name.empty() && should_await_note(*record, rotation, note_name)) return {};
-  waiting_step_count_ = 0;
-  return process_segment(*record, should_evict, note_name);
+  // A step that fails must not keep the others from their turn.
+  ArchiverStep step;
+  if (const auto record = store_.take_suspect_segment()) step = process_segment(*record, false).step;
+  if (!step.has_progressed && should_evict) step.add_step(evict_segment());
+  if (!step.has_progressed && archive_count > 0) step.add_step(upload_segment(should_evict));
+  return step;
 }
 
-bool Archiver::should_await_note(const SegmentRecord& record, const CheckRotation& rotation,
-                                 const std::string& note_name) {
-  const CatalogTotals totals = store_.get_catalog().get_totals();
-  const uint64_t excess_bytes =
-      totals.resident_bytes - std::min(totals.resident_bytes, local_retention_bytes_);
-  if (compute_checksum(to_byte_view(note_name)) % rotation.replica_count == rotation.replica_index ||
-      std::max(totals.unarchived_count, excess_bytes / record.stored_bytes) > max_waiting_segment_count ||
-      ++waiting_step_count_ > record.stored_bytes / bytes_per_waiting_step) {
-    return false;
+ArchiverStep Archiver::evict_segment() {
+  const auto record = find_next_record(eviction_index_, SegmentState::archived);
+  if (!record) return {};
+  const ArchiverStep step = process_segment(*record, true).step;
+  eviction_index_ = step.has_progressed ? 0 : record->range.last_index + 1;
+  return step;
+}
+
+// While one archive is down, the segments that no archive has come first.
+std::optional<SegmentRecord> Archiver::select_upload() const {
+  const auto first_record = find_next_record(upload_index_, SegmentState::local);
+  auto record = first_record;
+  // The bound holds even if another thread changes the catalog.
+  for (size_t count = single_copy_indexes_.size(); record; --count) {
+    if (!single_copy_indexes_.contains(record->range.first_index)) return record;
+    if (count == 0) break;
+    record = find_next_record(record->range.last_index + 1, SegmentState::local);
   }
-  const auto lacks_note = capture_error([&] {
-    return !std::ranges::all_of(store_.get_archives(),
-                                [&](const auto& archive) { return has_object(*archive, note_name); });
-  });
-  return lacks_note.index() == 0 && std::get<bool>(lacks_note);
+  return first_record;
+}
+
+ArchiverStep Archiver::upload_segment(bool should_evict) {
+  const auto record = select_upload();
+  if (!record) return {};
+  upload_index_ = record->range.last_index + 1;
+  auto [step, verified_archive_count] = process_segment(*record, should_evict);
+  if (step.has_progressed) {
+    single_copy_indexes_.erase(record->range.first_index);
+  } else if (verified_archive_count > 0) {
+    step.has_progressed = single_copy_indexes_.insert(record->range.first_index).second;
+  }
+  return step;
+}
+
+ArchiverStep Archiver::verify_logged_segment(const LogStore& log) {
+  const Catalog& catalog = store_.get_catalog();
+  const LogIndex end_index = find_first_resident_index(catalog);
+  if (first_unverified_index_ >= end_index || store_.get_archives().size() < min_verified_archive_count)
+    return {};
+  const auto frames = capture_error([&] { return log.read_frames(first_unverified_index_, 1); });
+  if (const auto* error = std::get_if<Error>(&frames);
+      error != nullptr && error->get_code() == ErrorCode::not_found) {
+    first_unverified_index_ = std::min(end_index, log.find_next_file_index(first_unverified_index_));
+    return {.has_progressed = true};
+  }
+  const auto record = catalog.find_record_from(first_unverified_index_);
+  if (!record || std::ranges::count(store_.get_damaged_ranges(), record->range) > 0) return {};
+  return process_segment(*record, false).step;
 }
 
 ArchiverStep Archiver::scrub_segment() {
@@ -243,18 +255,16 @@ ArchiverStep Archiver::scrub_segment() {
   const uint64_t position = scrub_position_ % segment_count;
   scrub_position_ = position + 1;
   const auto record = store_.get_catalog().find_record_at(position);
-  return record ? process_segment(*record, false) : ArchiverStep{};
+  return record ? process_segment(*record, false).step : ArchiverStep{};
 }
 
 LogIndex Archiver::get_first_resident_index() const {
-  const Catalog& catalog = store_.get_catalog();
-  LogIndex index = catalog.get_gaps().front().first_index;
-  for (const SegmentState state : {SegmentState::local, SegmentState::archived}) {
-    if (const auto record = catalog.find_record_from(0, state)) {
-      index = std::min(index, record->range.first_index);
-    }
-  }
-  return index;
+  return std::min(first_unverified_index_, find_first_resident_index(store_.get_catalog()));
+}
+
+std::optional<SegmentRecord> Archiver::find_next_record(LogIndex index, SegmentState state) const {
+  const auto record = find_undamaged_record(index, state);
+  return record ? record : find_undamaged_record(0, state);
 }
 
 std::optional<SegmentRecord> Archiver::find_undamaged_record(LogIndex index, SegmentState state) const {
@@ -266,34 +276,34 @@ std::optional<SegmentRecord> Archiver::find_undamaged_record(LogIndex index, Seg
   return record;
 }
 
-ArchiverStep Archiver::process_segment(const SegmentRecord& record, bool should_evict,
-                                       const std::string& note_name) {
-  ArchiverStep step;
+Archiver::CheckResult Archiver::process_segment(const SegmentRecord& record, bool should_evict) {
+  CheckResult result;
+  ArchiverStep& step = result.step;
   const size_t archive_count = store_.get_archives().size();
   try {
-    SegmentCheck check(store_, verify_archive_, record, note_name, step);
-    const bool is_complete = check.synchronize_copies();
-    if (remaining_full_check_count_ > 0) --remaining_full_check_count_;
-    if (!step.error.empty() || step.repaired_copy_count > 0)
-      remaining_full_check_count_ = full_check_count_after_failure;
-    if (!is_complete) {
+    SegmentCheck check(store_, verify_archive_, record, step);
+    if (!check.synchronize_copies()) {
       // An unreachable archive probably still has the segment. Fetching it again would fill the disk.
       const bool has_unreachable_archive = check.get_verified_archive_count() < archive_count;
-      if (record.state == SegmentState::evicted && has_unreachable_archive) return step;
+      if (record.state == SegmentState::evicted && has_unreachable_archive) return result;
       spdlog::error("segment {} has no good copy; rebuilding it", record.range.first_index);
       store_.mark_damaged(record);
       step.has_progressed = true;
-      return step;
+      return result;
     }
-    if (check.get_verified_archive_count() < std::min(archive_count, min_verified_archive_count)) return step;
+    result.verified_archive_count = check.get_verified_archive_count();
+    if (result.verified_archive_count < std::min(archive_count, min_verified_archive_count)) return result;
     if (record.state != SegmentState::evicted && archive_count > 0) {
       store_.set_state(record, should_evict ? SegmentState::evicted : SegmentState::archived);
     }
+    if ((should_evict || record.state == SegmentState::evicted) &&
+        archive_count >= min_verified_archive_count && record.range.contains_index(first_unverified_index_))
+      first_unverified_index_ = record.range.last_index + 1;
     step.has_progressed = true;
   } catch (const Error& error) {
     step.error = error.what();
   }
-  return step;
+  return result;
 }
 
 }  // namespace lemark

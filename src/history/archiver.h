@@ -9,6 +9,9 @@ struct ArchiverStep {
   std::string error;            // Why a copy could not be verified or repaired, or empty.
   uint64_t repaired_copy_count = 0;
   bool is_awaiting_claims = false;  // A new archive lacks those of other replicas.
+
+  // Keeps the later error.
+  void add_step(const ArchiverStep& other);
 };
 
 // Throws an Error unless the archive may be written and counted as a copy.
@@ -16,17 +19,14 @@ using ArchiveVerifier = std::function<void(Archive&)>;
 
 constexpr size_t min_verified_archive_count = 2;
 
-// Replicas take turns at reading a segment back in full, before they count it as archived and again before
-// they evict it. That replica leaves a note in the archive, and the others then check only each object's end.
-struct CheckRotation {
-  size_t replica_index = 0;
-  size_t replica_count = 1;
-  LogIndex commit_index = 0;  // A note expires when this index enters another directory of the archive.
-};
-
 // Reads every copy of `record` in full, and repairs the bad ones. The record need not be in the catalog.
 // Returns the number of archives that hold it.
 size_t count_verified_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
+                             const SegmentRecord& record);
+
+// Throws Error(unavailable) unless two archives hold the resident or evicted `record` of `store`. It reads
+// and repairs every copy, unless that has been done recently and the objects are still there.
+void require_verified_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
                              const SegmentRecord& record);
 
 // Uploads, verifies, repairs and evicts sealed segments. Every step can be interrupted and repeated.
@@ -41,29 +41,39 @@ class Archiver {
         scrub_position_(seed) {}
 
   // Both throw an Error if the catalog is unreadable or unwritable.
-  // Handles one segment, if any is suspect, due for eviction or not yet archived.
-  ArchiverStep run_step(bool is_disk_low, const CheckRotation& rotation = {});
+  // Checks a suspect segment, or evicts or uploads one, as far as any is due.
+  ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment.
   ArchiverStep scrub_segment();
-  // No sealed segment needs the log's frames before this index.
+  // Verifies the oldest evicted segment whose frames are in `log`, unless this object has evicted it. An
+  // adoption or a restart leaves such segments.
+  ArchiverStep verify_logged_segment(const LogStore& log);
+  // The log's frames before this index are in two verified archives.
   LogIndex get_first_resident_index() const;
 
  private:
+  struct CheckResult {
+    ArchiverStep step;
+    size_t verified_archive_count = 0;
+  };
+
   std::optional<SegmentRecord> find_undamaged_record(LogIndex index, SegmentState state) const;
-  // True while the replica whose turn it is may still write the note `note_name`.
-  bool should_await_note(const SegmentRecord& record, const CheckRotation& rotation,
-                         const std::string& note_name);
-  // With an empty `note_name`, it reads every copy in full.
-  ArchiverStep process_segment(const SegmentRecord& record, bool should_evict,
-                               const std::string& note_name = "");
+  // Continues at the oldest record after the newest.
+  std::optional<SegmentRecord> find_next_record(LogIndex index, SegmentState state) const;
+  std::optional<SegmentRecord> select_upload() const;
+  ArchiverStep evict_segment();
+  ArchiverStep upload_segment(bool should_evict);
+  CheckResult process_segment(const SegmentRecord& record, bool should_evict);
 
   SegmentStore& store_;
   ArchiveVerifier verify_archive_;
   const uint64_t local_retention_bytes_;
   uint64_t scrub_position_;
   LogIndex upload_index_ = 0;
-  uint64_t waiting_step_count_ = 0;
-  uint64_t remaining_full_check_count_ = 0;  // After a failure, notes are ignored for this many segments.
+  LogIndex eviction_index_ = 0;  // Nonzero while older segments cannot be evicted.
+  // The first indexes of the unarchived segments that one archive has.
+  std::set<LogIndex> single_copy_indexes_;
+  LogIndex first_unverified_index_ = 1;  // Earlier frames are verified in two archives, or not in the log.
 };
 
 }  // namespace lemark

@@ -11,9 +11,7 @@ constexpr uint64_t table_share_divisor = 8;
 void merge_step(const std::function<ArchiverStep()>& run_step, ArchiverStep& total) {
   ArchiverStep step;
   if (std::string error = describe_failure([&] { step = run_step(); }); !error.empty()) step.error = error;
-  total.has_progressed = total.has_progressed || step.has_progressed;
-  total.repaired_copy_count += step.repaired_copy_count;
-  if (!step.error.empty()) total.error = step.error;
+  total.add_step(step);
 }
 
 }  // namespace
@@ -33,15 +31,16 @@ HistoryMaintenance::HistoryMaintenance(const History& history, ArchiveRegistry& 
       table_archiver_(reference_tree_.get_store(), bind_archive_verifier(history, registry),
                       local_retention_bytes / table_share_divisor, seed) {}
 
-ArchiverStep HistoryMaintenance::run_step(bool is_disk_low, const CheckRotation& rotation) {
+ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   ArchiverStep total;
   // A table only speeds up searches, so it waits while space is short.
   if (!is_disk_low) {
     total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
   }
   merge_step([&] { return ArchiverStep{.has_progressed = history_.index_references(!is_disk_low)}; }, total);
-  merge_step([&] { return table_archiver_.run_step(is_disk_low, rotation); }, total);
-  merge_step([&] { return segment_archiver_.run_step(is_disk_low, rotation); }, total);
+  merge_step([&] { return table_archiver_.run_step(is_disk_low); }, total);
+  merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, total);
+  merge_step([&] { return segment_archiver_.verify_logged_segment(history_.get_log()); }, total);
   return total;
 }
 

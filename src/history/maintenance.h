@@ -17,10 +17,10 @@ class HistoryMaintenance {
                      uint64_t seed);
 
   // Builds a reference table if one is due, and runs a step of each archiver.
-  ArchiverStep run_step(bool is_disk_low, const CheckRotation& rotation = {});
+  ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment, and after every few segments of the next table.
   ArchiverStep scrub_segment();
-  // No sealed segment needs the log's frames before this index.
+  // The log's frames before this index are in two verified archives.
   LogIndex get_first_resident_index() const { return segment_archiver_.get_first_resident_index(); }
 
  private:

@@ -68,6 +68,11 @@ ReferenceTree::ReferenceTree(FileSystem& file_system, const std::filesystem::pat
 
 Bytes ReferenceTree::get_format_id() const { return encode_fields(table_format_version, base_block_count_); }
 
+LogIndex ReferenceTree::get_last_covered_index(const SegmentRecord& record) const {
+  const TableId id = TableId::from_index(record.range.last_index);
+  return get_span_range(id.level, id.span).last_index;
+}
+
 uint64_t ReferenceTree::get_span_block_count(unsigned level) const {
   return base_block_count_ << (fanout_bit_count * level);
 }

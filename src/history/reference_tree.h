@@ -45,6 +45,9 @@ class ReferenceTree {
   // Calls must not overlap.
   bool build_next_table();
 
+  // The last entry that the tables of `record` cover. It is that of one table, or of a catalog page of them.
+  LogIndex get_last_covered_index(const SegmentRecord& record) const;
+
   SegmentStore& get_store() { return tables_; }
   // Trees with equal IDs build equal tables.
   Bytes get_format_id() const;

@@ -11,6 +11,7 @@ constexpr size_t max_cached_manifest_bytes = size_t{64} << 20;
 // About one part for each of 40 feeds.
 constexpr size_t max_cached_index_part_bytes = size_t{64} << 20;
 constexpr size_t max_suspect_count = 1024;
+constexpr size_t max_recent_check_count = 128;
 constexpr std::array all_object_kinds{ObjectKind::manifest, ObjectKind::index, ObjectKind::frames};
 
 class SealedSegmentReader final : public SegmentReader {
@@ -386,6 +387,19 @@ void SegmentStore::mark_damaged(const SegmentRecord& record) {
   // The repair is verified against the successor, so that is checked next.
   const LogIndex next_index = record.range.last_index + 1;
   if (!damaged_ranges_.contains(next_index)) suspect_indexes_.insert(next_index);
+}
+
+void SegmentStore::record_check(const SegmentRecord& record, bool has_two_copies) {
+  const std::lock_guard lock(mutex_);
+  if (recent_checks_.size() == max_recent_check_count) recent_checks_.pop_back();
+  recent_checks_.emplace_front(record.manifest.digest, has_two_copies);
+}
+
+bool SegmentStore::is_recently_verified(const SegmentRecord& record) const {
+  const std::lock_guard lock(mutex_);
+  const auto check =
+      std::ranges::find(recent_checks_, record.manifest.digest, &std::pair<Digest, bool>::first);
+  return check != recent_checks_.end() && check->second;
 }
 
 bool SegmentStore::has_suspect_segment() const {

@@ -84,6 +84,11 @@ class SegmentStore {
   // In index order.
   std::vector<IndexRange> get_damaged_ranges() const;
 
+  // Records whether a full read has found two archived copies. Only the latest checks are remembered, so
+  // scrubbing expires a result.
+  void record_check(const SegmentRecord& record, bool has_two_copies);
+  bool is_recently_verified(const SegmentRecord& record) const;
+
  private:
   std::filesystem::path get_local_path(IndexRange range, ObjectKind kind) const;
   // Reads the manifest and, if the segment is evicted, the unverified extent that `select_extent` returns.
@@ -111,6 +116,7 @@ class SegmentStore {
   mutable std::mutex mutex_;  // Guards the rest.
   std::set<LogIndex> suspect_indexes_;
   std::map<LogIndex, IndexRange> damaged_ranges_;
+  std::deque<std::pair<Digest, bool>> recent_checks_;  // By the digest of the manifest, newest first.
 };
 
 }  // namespace lemark

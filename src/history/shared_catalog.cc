@@ -24,6 +24,21 @@ std::optional<SegmentRecord> find_archived_record(const SegmentStore& store, Log
   return record;
 }
 
+LogIndex get_extended_last_index(const CatalogRoot& base, const CatalogExtension& extension) {
+  return extension.segments.empty() ? base.get_last_index() : extension.segments.back().range.last_index;
+}
+
+// A disaster recovery can discard the entries after a catalog's segments, and reuse their indexes. So a table
+// that covers such entries is not trusted, although earlier releases have certified it.
+CatalogPage list_trusted_tables(const ReferenceTree& tree, const CatalogRoot& root) {
+  if (root.table_format_id != tree.get_format_id()) return {};
+  CatalogPage tables = root.tables;
+  std::erase_if(tables, [&](const CatalogEntry& entry) {
+    return tree.get_last_covered_index(entry.record) > root.get_last_index();
+  });
+  return tables;
+}
+
 SegmentRebuild rebuild_segment(const History& history, IndexRange range) {
   const auto source = make_history_source(history);
   SegmentRebuild rebuild(source->find_segment_start({range.first_index, range.first_index}), range.last_index,
@@ -69,6 +84,7 @@ std::optional<CatalogExtension> SharedCatalog::build_extension(const CatalogRoot
     if (!record || record->range.first_index != index) break;
     index = extension.segments.emplace_back(*record).range.last_index + 1;
   }
+  const LogIndex last_index = get_extended_last_index(base, extension);
   // Tables follow once a segment has brought their format into the catalog.
   for (LogIndex index = 1; base.table_format_id == extension.table_format_id &&
                            extension.tables.size() < max_extension_record_count;) {
@@ -80,7 +96,7 @@ std::optional<CatalogExtension> SharedCatalog::build_extension(const CatalogRoot
     const auto record = find_archived_record(tree.get_store(), index);
     if (!record) break;
     if (std::exchange(index, record->range.first_index) != record->range.first_index) continue;
-    extension.tables.push_back(*record);
+    if (tree.get_last_covered_index(*record) <= last_index) extension.tables.push_back(*record);
     ++index;
   }
   if (extension.segments.empty() && extension.tables.empty()) return std::nullopt;
@@ -99,12 +115,13 @@ CatalogRoot SharedCatalog::apply_extension(CatalogRoot base, const CatalogExtens
     throw_error(ErrorCode::unavailable, "the proposer has another history.segment_entry_count");
   }
   // A majority must be able to continue the catalog, so it ends only where their own segments do.
-  const LogIndex last_index =
-      extension.segments.empty() ? base.get_last_index() : extension.segments.back().range.last_index;
+  const LogIndex last_index = get_extended_last_index(base, extension);
   if (const auto record = find_archived_record(history_.get_store(), last_index);
       !record || record->range.last_index != last_index) {
     throw_error(ErrorCode::unavailable, "no archived segment of this replica ends at index {}", last_index);
   }
+  base.tables = list_trusted_tables(history_.get_reference_tree(), base);
+  base.table_format_id = extension.table_format_id;
   base.configuration_number = extension.configuration_number;
   for (const SegmentRecord& record : extension.segments) {
     if (record.range.first_index != base.get_last_index() + 1 ||
@@ -118,10 +135,12 @@ CatalogRoot SharedCatalog::apply_extension(CatalogRoot base, const CatalogExtens
     base.segments.push_back({record});
   }
   verify_checkpoint(base.checkpoint);
-  if (std::exchange(base.table_format_id, extension.table_format_id) != extension.table_format_id)
-    base.tables.clear();
   for (const SegmentRecord& record : extension.tables) {
     verify_table(record);
+    if (history_.get_reference_tree().get_last_covered_index(record) > last_index) {
+      throw_error(ErrorCode::unavailable, "table {} covers entries after the catalog's last index {}",
+                  record.range.first_index, last_index);
+    }
     const auto successor = find_entry_from(base.tables, record.range.first_index);
     if (successor != base.tables.end() && successor->record.range.contains_index(record.range.first_index)) {
       throw_error(ErrorCode::bad_signature, "table {} is already in the catalog", record.range.first_index);
@@ -154,8 +173,10 @@ Checkpoint SharedCatalog::verify_segment(const SegmentRecord& record,
     return encode_fields(expected) == encode_fields(record);
   };
   const auto own_record = find_archived_record(store, record.range.first_index);
-  if (own_record && own_record->range == record.range && is_equivalent(store.read_manifest(*own_record)))
+  if (own_record && own_record->range == record.range && is_equivalent(store.read_manifest(*own_record))) {
+    require_own_copies(store, record.range);
     return checkpoint;
+  }
   SegmentRebuild rebuild = rebuild_segment(history_, record.range);
   const SegmentBuilder& builder = rebuild.close_segment(history_);
   if (!is_equivalent(builder.encode_segment(true).manifest) &&
@@ -163,9 +184,7 @@ Checkpoint SharedCatalog::verify_segment(const SegmentRecord& record,
     throw_error(ErrorCode::bad_signature, "segment {} differs from this replica's entries",
                 record.range.first_index);
   }
-  if (count_verified_copies(store, verify_archive_, record) < min_verified_archive_count) {
-    throw_error(ErrorCode::unavailable, "segment {} is not in two archives", record.range.first_index);
-  }
+  require_verified_copies(store, verify_archive_, record);
   return checkpoint;
 }
 
@@ -178,6 +197,15 @@ void SharedCatalog::verify_table(const SegmentRecord& record) const {
   if (encode_fields(*own_record) != encode_fields(record)) {
     throw_error(ErrorCode::bad_signature, "table {} differs from this replica's", record.range.first_index);
   }
+  require_own_copies(history_.get_reference_tree().get_store(), record.range);
+}
+
+// The catalog's record has the actual state, with which a local copy can fill an archive.
+void SharedCatalog::require_own_copies(SegmentStore& store, IndexRange range) const {
+  const auto record = store.get_catalog().find_record_from(range.first_index);
+  if (!record || record->range != range)
+    throw_error(ErrorCode::unavailable, "the catalog has lost segment {}", range.first_index);
+  require_verified_copies(store, verify_archive_, *record);
 }
 
 void SharedCatalog::fold_entries(CatalogPage& entries) const {
@@ -259,17 +287,32 @@ uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
         last_entry.level == 0 ? format_manifest_name(last_entry.record) : format_page_name(extent.digest),
         extent);
   };
-  // A majority has verified two copies, and an adoption deletes none.
+  // A majority has verified two copies, and the log keeps its frames until this replica has.
   require_copies(check_copy, /*allow_outage=*/true);
   for (const Bytes& pattern : root.spelling_patterns) history_.get_spellings().add_patterns(pattern);
   history_.get_spellings().save_patterns();
   // The tables come first, or the replica would build them from the adopted segments.
   ReferenceTree& tree = history_.get_reference_tree();
-  if (root.table_format_id == tree.get_format_id()) tree.get_store().adopt_entries(root.tables, UINT64_MAX);
+  tree.get_store().adopt_entries(list_trusted_tables(tree, root), UINT64_MAX);
   const std::vector<IndexRange> missing_ranges = history_.get_missing_ranges();
   return missing_ranges.empty()
              ? 0
              : history_.get_store().adopt_entries(root.segments, missing_ranges.back().last_index);
+}
+
+void SharedCatalog::scrub_manifest(const CatalogRoot& root, uint64_t step_number) const {
+  if (root.segments.empty()) return;
+  const SegmentRecord record = synchronize_pages(root.segments, step_number % count_segments(root.segments));
+  synchronize_object(format_manifest_name(record), record.manifest);
+}
+
+SegmentRecord SharedCatalog::synchronize_pages(CatalogPage entries, uint64_t position) const {
+  while (true) {
+    const CatalogEntry entry = *find_entry_at(entries, position);
+    if (entry.level == 0) return entry.record;
+    const Extent& extent = entry.record.manifest;
+    entries = decode_catalog_page(synchronize_object(format_page_name(extent.digest), extent));
+  }
 }
 
 void SharedCatalog::scrub_pages(const CatalogRoot& root, uint64_t step_number) const {
@@ -279,12 +322,7 @@ void SharedCatalog::scrub_pages(const CatalogRoot& root, uint64_t step_number) c
   const size_t page_entry_count = history_.get_options().catalog_page_entry_count;
   const uint64_t page_count = count_segments(entries) / page_entry_count;
   if (page_count == 0) return;
-  uint64_t position = step_number % page_count * page_entry_count;
-  for (auto entry = find_entry_at(entries, position); entry->level > 0;
-       entry = find_entry_at(entries, position)) {
-    const Extent extent = entry->record.manifest;
-    entries = decode_catalog_page(synchronize_object(format_page_name(extent.digest), extent));
-  }
+  synchronize_pages(std::move(entries), step_number % page_count * page_entry_count);
 }
 
 }  // namespace lemark

@@ -50,12 +50,17 @@ class SharedCatalog {
   // Checks and repairs the archived pages above one segment or table. Successive values of `step_number`
   // cover all.
   void scrub_pages(const CatalogRoot& root, uint64_t step_number) const;
+  // The same for the certified manifest of one segment, which only its proposer has in its own catalog.
+  void scrub_manifest(const CatalogRoot& root, uint64_t step_number) const;
 
  private:
   // Returns the checkpoint of its closing certificate.
   Checkpoint verify_segment(const SegmentRecord& record, const ConfigurationHistory& configurations) const;
   void verify_table(const SegmentRecord& record) const;
+  void require_own_copies(SegmentStore& store, IndexRange range) const;
   void fold_entries(CatalogPage& entries) const;
+  // Returns the record at `position`, after it has repaired the pages above it.
+  SegmentRecord synchronize_pages(CatalogPage entries, uint64_t position) const;
   // Repairs the copies of an object from `content` or from each other, and returns it. Throws
   // Error(unavailable) unless two archives then hold it.
   Bytes synchronize_object(const std::string& name, const Extent& extent, Bytes content = {}) const;

@@ -175,6 +175,8 @@ void CatalogAdopter::scrub_pages() {
   run_job(
       [this, root = get_root(), step_number = scrub_step_number_++] {
         shared_catalog_.scrub_pages(*root, step_number);
+        for (int offset = 0; offset < segment_scrubs_per_page; ++offset)
+          shared_catalog_.scrub_manifest(*root, step_number * segment_scrubs_per_page + offset);
         return 0;
       },
       [this](const Result<uint64_t>& result) {

@@ -121,18 +121,11 @@ void HistoryIndexer::run_archiver() {
   // A restart replays the log from the certified snapshot.
   const LogIndex limit = snapshotter_.get_certified_index() + 1;
   LogStore& log = log_writer_.get_store();
-  const auto configuration = configurations_.get_latest();
-  const std::vector<ReplicaRecord>& replicas = configuration->replicas;
-  const CheckRotation rotation{
-      static_cast<size_t>(std::ranges::find(replicas, runtime_.get_self(), &ReplicaRecord::id) -
-                          replicas.begin()),
-      replicas.size(), indexed_index_};
   runtime_.submit_job(JobQueue::archive, [=, this, &file_system, &log]() -> Completion {
     const ReplicaOptions& options = runtime_.options;
     const bool is_disk_low =
         file_system.get_available_bytes(options.data_directory) / 2 < options.min_available_disk_bytes;
-    ArchiverStep step =
-        is_scrub ? maintenance_.scrub_segment() : maintenance_.run_step(is_disk_low, rotation);
+    ArchiverStep step = is_scrub ? maintenance_.scrub_segment() : maintenance_.run_step(is_disk_low);
     const std::string removal_error = describe_failure(
         [&] { log.remove_files_below(std::min(limit, maintenance_.get_first_resident_index())); });
     step.is_awaiting_claims = archive_registry_.take_claim_wait();

@@ -33,7 +33,7 @@ std::shared_ptr<Archive> read_directory_archive(TomlReader& table,
   if (is_inside(root, options.data_directory)) {
     table.throw_key_error("directory", "must be outside data_directory");
   }
-  const auto archive = make_directory_archive(get_posix_file_system(), root, format_replica_name(options.id));
+  const auto archive = make_volume_archive(root, format_replica_name(options.id));
   return allow_local_archives ? archive : make_mount_guard(archive, options.data_directory);
 }
 

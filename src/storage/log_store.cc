@@ -411,6 +411,12 @@ void LogStore::remove_files_below(LogIndex index) {
   }
 }
 
+LogIndex LogStore::find_next_file_index(LogIndex index) const {
+  const std::lock_guard lock(state_->mutex);
+  const auto log_file = state_->log_files.upper_bound(index);
+  return log_file == state_->log_files.end() ? UINT64_MAX : *log_file;
+}
+
 std::vector<SharedFrame> LogStore::read_frames(LogIndex index, size_t max_bytes) const {
   while (true) {
     const uint64_t truncation_count = state_->get_truncation_count();

@@ -52,6 +52,9 @@ class LogStore {
   void restart_at(LogIndex next_index);
   // Removes the closed files whose entries all precede `index`. Any thread may call it.
   void remove_files_below(LogIndex index);
+  // Returns the first index of the first file that starts after `index`, or UINT64_MAX. Any thread may call
+  // it.
+  LogIndex find_next_file_index(LogIndex index) const;
 
   // Returns consecutive frames from the one that holds `index`: at least one, and more while their
   // size is under `max_bytes`. Sees every frame through the last sync_records.

@@ -22,7 +22,7 @@ from support.history import (
     submit_history,
     wait_until_evicted,
 )
-from support.programs import wait_until
+from support.programs import run_program, wait_until
 
 
 class RequestHandler(BaseHTTPRequestHandler):
@@ -51,7 +51,7 @@ class RequestHandler(BaseHTTPRequestHandler):
             % 8
             < 2
         ):
-            return 503, "SlowDown"
+            return self.server.throttling_response
         if self.command == "PUT":
             if (
                 self.headers["Content-MD5"]
@@ -61,10 +61,7 @@ class RequestHandler(BaseHTTPRequestHandler):
             objects[key] = body
             return 200, b""
         if url.query:
-            prefix = dict(urllib.parse.parse_qsl(url.query))["prefix"]
-            keys = sorted(key for key in list(objects) if key.startswith(prefix))
-            contents = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys)
-            return 200, f"<ListBucketResult>{contents}</ListBucketResult>".encode()
+            return 200, self.build_listing(dict(urllib.parse.parse_qsl(url.query)))
         self.server.read_keys.append(key)
         first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
         return (
@@ -72,6 +69,15 @@ class RequestHandler(BaseHTTPRequestHandler):
             if key in objects
             else (404, "NoSuchKey")
         )
+
+    def build_listing(self, query):
+        if self.server.has_empty_first_page and "continuation-token" not in query:
+            content = "<IsTruncated>true</IsTruncated><NextContinuationToken>a+b=</NextContinuationToken>"
+        else:
+            assert query.get("continuation-token", "a+b=") == "a+b="
+            keys = sorted(key for key in list(self.server.objects) if key.startswith(query.get("prefix", "")))
+            content = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys)
+        return f"<ListBucketResult>{content}</ListBucketResult>".encode()
 
     def do_GET(self):
         status, body = self.build_response(
@@ -81,6 +87,8 @@ class RequestHandler(BaseHTTPRequestHandler):
             body = f"<Error><Code>{body}</Code></Error>".encode()
         self.send_response(status)
         self.send_header("Content-Length", len(body))
+        for name, value in list(self.server.extra_headers.items()):
+            self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body)
 
@@ -93,7 +101,8 @@ class RequestHandler(BaseHTTPRequestHandler):
 def s3_mock():
     with ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as server:
         server.objects, server.counters, server.token = {}, {}, "first-token"
-        server.read_keys = []
+        server.read_keys, server.extra_headers, server.has_empty_first_page = [], {}, False
+        server.throttling_response = 503, "SlowDown"
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever).start()
         yield server
@@ -174,6 +183,53 @@ def test_mistyped_empty_bucket_is_no_copy(s3_mock, start_cluster, monkeypatch):
     wait_until_evicted(cluster, "r0", "r1")
     assert get_history_metric(cluster, "r2", "evicted_segments") == 0
     assert {key.split("/")[1] for key in list(s3_mock.objects) if key.startswith("mistyped/")} == {"claims"}
+
+
+def adopt_archives(s3_mock, cluster):
+    for prefix in "ab":
+        url = f"{s3_mock.url}/bucket/{prefix}"
+        run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", url)
+
+
+def test_bucket_with_unrelated_objects_needs_adoption(s3_mock, start_cluster, monkeypatch):
+    s3_mock.objects["builds/output.log"] = b"unrelated"
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    wait_until(lambda: "builds/output.log" in cluster.read_log("r0"), "r0 refuses the bucket")
+    assert list(s3_mock.objects) == ["builds/output.log"]
+    adopt_archives(s3_mock, cluster)
+    wait_until_evicted(cluster)
+
+
+def test_bucket_whose_objects_expire_is_no_copy(s3_mock, start_cluster, monkeypatch):
+    s3_mock.extra_headers["x-amz-expiration"] = 'expiry-date="Fri, 01 Jan 2100 00:00:00 GMT", rule-id="all"'
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    wait_until(lambda: "lifecycle rule" in cluster.read_log("r0"), "r0 refuses the bucket")
+    assert get_history_metric(cluster, "r0", "evicted_segments") == 0
+    s3_mock.extra_headers.clear()
+    wait_until_evicted(cluster)
+
+
+def test_copy_of_a_bucket_needs_adoption(s3_mock, start_cluster, monkeypatch):
+    s3_mock.extra_headers["Last-Modified"] = "Mon, 01 Jan 2024 00:00:00 GMT"
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    client = cluster.connect_client("bank01")
+    submit_history(client, "original", batch_count=7)
+    wait_until_evicted(cluster)
+    s3_mock.extra_headers["Last-Modified"] = "Tue, 02 Jan 2024 00:00:00 GMT"
+    submit_history(client, "copy", batch_count=4)
+    wait_until(lambda: "only a copy" in cluster.read_log("r0"), "r0 refuses the copy")
+    adopt_archives(s3_mock, cluster)
+    wait_until_evicted(cluster)
+
+
+def test_empty_listing_pages_and_request_timeouts_are_no_failure(s3_mock, start_cluster, monkeypatch):
+    s3_mock.has_empty_first_page, s3_mock.throttling_response = True, (400, "RequestTimeout")
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    wait_until_evicted(cluster)
+    assert cluster.get_metric("r0", "lemark_events_total", event="archive_step_failed") == 0
 
 
 def test_feed_reads_a_few_objects_per_archived_segment(s3_mock, start_cluster, monkeypatch):

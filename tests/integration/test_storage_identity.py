@@ -150,6 +150,26 @@ def test_unmounted_archive_is_an_outage_until_it_is_mounted_or_adopted(
     check_receipts(cluster, "r0", history)
 
 
+def test_recent_copy_of_an_archive_counts_only_after_its_adoption(start_cluster, archives):
+    cluster = start_archiving_cluster(start_cluster, archives)
+    client = cluster.connect_client("bank01")
+    history = submit_history(client, "original")
+    wait_until_evicted(cluster)
+    cluster.stop_all()
+    for archive in archives:
+        shutil.copytree(archive.rename(archive.with_suffix(".original")), archive)
+    expected_files = [read_files(archive) for archive in archives]
+    cluster.start_all()
+    history += submit_history(client, "copy")
+    wait_for_log(cluster, "r0", "only a copy of this replica's identity marker")
+    wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") > 3, "segments accumulate")
+    assert [read_files(archive) for archive in archives] == expected_files
+    for archive in archives:
+        run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archive)
+    wait_until_evicted(cluster)
+    check_receipts(cluster, "r0", history)
+
+
 def test_new_replica_does_not_take_an_empty_mount_point_for_an_archive(
     start_cluster, archives
 ):

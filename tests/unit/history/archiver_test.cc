@@ -130,48 +130,56 @@ TEST_F(ArchiverTest, ReplicasShareArchivedFramesAndIndexes) {
   EXPECT_EQ(replica_.list_files("/archive0", "").size(), object_count);
 }
 
-// Returns the bytes of indexes and frames that one of seven replicas reads until it has evicted everything.
-uint64_t evict_as_replica(SimulatedFileSystem& file_system, size_t replica_index) {
-  static const TestChain chain(12, 1000);
-  TestReplica replica(file_system, chain, 4096, 2, fmt::format("/data{}", replica_index));
-  replica.rotation = {replica_index, 7};
-  const auto counts = count_archive_reads(replica);
-  replica.restart();
+TEST_F(ArchiverTest, HealthyArchiveGetsEverySegmentWhileEvictionFails) {
+  TestReplica replica(file_system_, get_chain(), 32, 2, "/other");
   replica.commit_from(1);
-  replica.seal_segments();
+  replica.history->seal_segment();
   replica.archive_segments(UINT64_MAX);
-  EXPECT_EQ(replica.archive_segments(0), "");
-  EXPECT_EQ(replica.get_totals().resident_bytes, 0);
-  return counts->content_bytes;
+  replica.seal_segments();
+  file_system_.remove_directory("/archive1");
+  EXPECT_THAT(replica.archive_segments(0), testing::HasSubstr("/archive1 does not exist"));
+  EXPECT_THAT(replica.list_files("/archive0", ".frames"),
+              testing::SizeIs(replica.get_totals().segment_count));
+  EXPECT_EQ(replica.get_totals().evicted_count, 0);
 }
 
-TEST(SharedCheckTest, SevenReplicasReadEachArchiveAboutTwice) {
-  SimulatedFileSystem file_system(1);
-  uint64_t read_bytes = 0;
-  for (size_t index = 0; index < 7; ++index) read_bytes += evict_as_replica(file_system, index);
-  uint64_t stored_bytes = 0;
-  for (const auto& [path, image] : file_system.copy_directory("/archive0").files) {
-    if (path.extension() == ".index" || path.extension() == ".frames")
-      stored_bytes += 2 * read_file(file_system, "/archive0" / path).size();
-  }
-  EXPECT_GE(read_bytes, 2 * stored_bytes);
-  EXPECT_LT(read_bytes, 3 * stored_bytes);
+TEST_F(ArchiverTest, SegmentThatAnArchiveRefusesBlocksNoOtherEviction) {
+  struct RefusingArchive final : ForwardingArchive {
+    using ForwardingArchive::ForwardingArchive;
+
+    Bytes read_back_object(const std::string& name, size_t max_bytes) override {
+      if (name.find(fmt::format("/{:020}-", 1)) != std::string::npos)
+        throw_error(ErrorCode::unavailable, "refused");
+      return ForwardingArchive::read_back_object(name, max_bytes);
+    }
+  };
+  replica_.archive_segments(UINT64_MAX);
+  replica_.options.archives[1] = std::make_shared<RefusingArchive>(replica_.options.archives[1]);
+  restart_replica();
+  Archiver archiver(replica_.history->get_store(), replica_.bind_verifier(), 0, 0);
+  const uint64_t segment_count = replica_.get_totals().segment_count;
+  for (uint64_t step = 0; step < 2 * segment_count; ++step) archiver.run_step(false);
+  EXPECT_EQ(replica_.get_totals().evicted_count, segment_count - 1);
 }
 
-TEST(SharedCheckTest, NoteDoesNotHideAMissingOrTruncatedObject) {
+TEST(SharedArchiveTest, LastReplicaRepairsBothArchivesBeforeItEvicts) {
+  const TestChain chain(12, 1000);
   SimulatedFileSystem file_system(1);
-  evict_as_replica(file_system, 0);
-  const DirectoryImage expected = file_system.copy_directory("/archive0");
-  for (const auto& [path, image] : expected.files) {
-    if (path.extension() == ".index") file_system.remove_file("/archive0" / path);
-    if (path.extension() == ".frames")
-      file_system.open_file("/archive0" / path, OpenMode::read_write)->truncate_to(9);
+  TestReplica first(file_system, chain, 4096, 2, "/first");
+  TestReplica last(file_system, chain, 4096, 2, "/last");
+  for (TestReplica* replica : {&first, &last}) {
+    replica->commit_from(1);
+    replica->seal_segments();
+    replica->archive_segments(UINT64_MAX);
   }
-  evict_as_replica(file_system, 1);
-  for (const auto& [path, image] : expected.files) {
-    if (!path.has_extension()) continue;
-    EXPECT_EQ(read_file(file_system, "/archive0" / path), read_file(file_system, "/archive1" / path));
+  first.archive_segments(0);
+  for (const char* root : {"/archive0", "/archive1"}) {
+    for (const auto& path : last.list_files(root, ".frames")) file_system.corrupt_byte(path, 100);
   }
+  EXPECT_EQ(last.archive_segments(0), "");
+  EXPECT_EQ(last.get_totals().resident_bytes, 0);
+  file_system.remove_directory("/archive0");
+  first.expect_complete_history(97);
 }
 
 // Seal, upload, read back, delete and repair, with a fault at any call.

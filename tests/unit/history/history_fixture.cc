@@ -153,7 +153,7 @@ void TestReplica::remove_member_index() {
 std::string TestReplica::archive_segments(uint64_t local_retention_bytes, bool is_disk_low) {
   HistoryMaintenance archiver(*history, *registry, local_retention_bytes, 0);
   ArchiverStep step{.has_progressed = true};
-  while (step.has_progressed) step = archiver.run_step(is_disk_low, rotation);
+  while (step.has_progressed) step = archiver.run_step(is_disk_low);
   log->remove_files_below(archiver.get_first_resident_index());
   return step.error;
 }

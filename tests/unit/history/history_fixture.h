@@ -59,7 +59,6 @@ struct TestReplica {
   std::optional<LogStore> log;
   std::optional<History> history;
   std::optional<ArchiveRegistry> registry;
-  CheckRotation rotation;
   uint64_t start_count = 0;
   LogIndex last_logged_index = 0;
 };

@@ -36,6 +36,9 @@ class SharedCatalogTest : public testing::Test {
   CatalogRoot certify_history(TestReplica& proposer, TestReplica& signer) {
     proposer.archive_segments(0);
     signer.archive_segments(0);
+    return certify_archived_history(proposer, signer);
+  }
+  CatalogRoot certify_archived_history(TestReplica& proposer, TestReplica& signer) {
     CatalogRoot root;
     while (const auto extension = open_catalog(proposer).build_extension(root, 0)) {
       const CatalogRoot signed_root = open_catalog(signer).apply_extension(root, *extension, configurations_);
@@ -198,6 +201,86 @@ TEST_F(SharedCatalogTest, NothingIsAdoptedUnlessTwoArchivesHoldIt) {
   start_new_replica(root);
   file_system_.restore_directory("/archive1", {});
   EXPECT_ERROR(open_catalog(new_replica_).adopt_root(root), unavailable, "/archive1");
+}
+
+TEST_F(SharedCatalogTest, CertificationFillsAnArchiveThatWasAddedLater) {
+  signer_.commit_from(1);
+  signer_.seal_segments();
+  for (TestReplica* replica : {&proposer_, &signer_}) {
+    const auto archives = replica->options.archives;
+    replica->options.archives.pop_back();
+    replica->restart();
+    replica->commit_from(1);
+    replica->archive_segments(UINT64_MAX);
+    replica->options.archives = archives;
+    replica->restart();
+    replica->commit_from(1);
+  }
+  const CatalogRoot root = certify_archived_history(proposer_, signer_);
+  EXPECT_EQ(proposer_.list_files("/archive1", "").size(), proposer_.list_files("/archive0", "").size());
+  start_new_replica(root);
+  open_catalog(new_replica_).adopt_root(root);
+  file_system_.remove_directory("/archive0");
+  new_replica_.expect_complete_history(7);
+}
+
+TEST_F(SharedCatalogTest, CertificationFillsAnArchiveThatWasJustReplaced) {
+  proposer_.archive_segments(UINT64_MAX);
+  file_system_.restore_directory("/archive1", {});
+  proposer_.registry->adopt_archive(*proposer_.options.archives[1]);
+  certify_archived_history(proposer_, proposer_);
+  EXPECT_EQ(proposer_.list_files("/archive1", "").size(), proposer_.list_files("/archive0", "").size());
+}
+
+TEST_F(SharedCatalogTest, TablesBeyondTheSegmentsAreNeitherCertifiedNorAdopted) {
+  const CatalogRoot full_root = certify_history();
+  const SharedCatalog catalog = open_catalog(proposer_);
+  const ReferenceTree& tree = proposer_.history->get_reference_tree();
+  CatalogRoot root = catalog.apply_extension({}, catalog.build_extension({}, 0).value(), configurations_);
+  const SegmentRecord late_table = full_root.tables.back().record;
+  ASSERT_GT(tree.get_last_covered_index(late_table), root.get_last_index());
+  CatalogExtension extension{.table_format_id = root.table_format_id, .tables = {late_table}};
+  EXPECT_ERROR(catalog.apply_extension(root, extension, configurations_), unavailable,
+               "after the catalog's last index");
+
+  // As an earlier release has certified it.
+  root.tables = {{late_table}};
+  start_new_replica(root);
+  open_catalog(new_replica_).adopt_root(root);
+  EXPECT_EQ(new_replica_.history->get_reference_tree().get_store().get_catalog().get_totals().segment_count,
+            0);
+  extension = catalog.build_extension(root, 0).value();
+  extension.tables.clear();
+  EXPECT_THAT(catalog.apply_extension(root, extension, configurations_).tables, IsEmpty());
+}
+
+TEST_F(SharedCatalogTest, LogKeepsAdoptedFramesUntilTwoArchivesAreVerified) {
+  const CatalogRoot root = certify_history();
+  new_replica_.commit_from(1);
+  start_new_replica(root);
+  ASSERT_GT(open_catalog(new_replica_).adopt_root(root), 0);
+  for (const char* archive : {"/archive0", "/archive1"})
+    file_system_.corrupt_byte(proposer_.list_files(archive, ".frames").at(20), 100);
+  new_replica_.archive_segments(0);
+  const std::vector<IndexRange> damaged_ranges = new_replica_.history->get_store().get_damaged_ranges();
+  ASSERT_THAT(damaged_ranges, testing::SizeIs(1));
+  EXPECT_ERROR(new_replica_.log->read_frames(1, 1), not_found, "");
+  new_replica_.rebuild_range(*make_log_source(*new_replica_.history, *new_replica_.log, new_replica_.options),
+                             damaged_ranges.front(), true);
+  new_replica_.archive_segments(0);
+  EXPECT_ERROR(new_replica_.log->read_frames(root.get_last_index() / 2, 1), not_found, "");
+  new_replica_.expect_complete_history();
+}
+
+TEST_F(SharedCatalogTest, ScrubbingRepairsTheManifestsOfAnotherProposer) {
+  const CatalogRoot root = certify_history();
+  const auto paths = proposer_.list_files("/archive1", ".manifest");
+  for (const auto& path : paths) {
+    if (path.parent_path().filename() == format_archive_directory(0)) file_system_.remove_file(path);
+  }
+  for (uint64_t step = 0; step < count_segments(root.segments); ++step)
+    open_catalog(new_replica_).scrub_manifest(root, step);
+  EXPECT_EQ(proposer_.list_files("/archive1", ".manifest"), paths);
 }
 
 TEST_F(SharedCatalogTest, AdoptionToleratesOneUnreachableArchive) {
