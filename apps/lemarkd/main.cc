@@ -30,8 +30,7 @@ int run_command(int argument_count, char** arguments) {
   app.require_subcommand(0, 1)->fallthrough();
   std::filesystem::path config_path = "/etc/lemark/lemarkd.toml";
   app.add_option("--config", config_path, "TOML config file")->capture_default_str();
-  const CLI::App* check_command =
-      app.add_subcommand("check", "Check the config, the key, the directories and the certificate");
+  app.add_subcommand("check", "Check the config, the key, the directories and the certificate");
   std::string archive_location;
   CLI::App* adopt_command = app.add_subcommand(
       "adopt-archive",
@@ -39,6 +38,7 @@ int run_command(int argument_count, char** arguments) {
   adopt_command->add_option("location", archive_location, "The archive's directory or URL")->required();
   CLI11_PARSE(app, argument_count, arguments);
 
+  if (app.get_subcommands().empty()) run_daemon(load_config_for_start(config_path));
   const ServerConfig config = load_server_config(config_path);
   if (adopt_command->parsed()) {
     adopt_configured_archive(config.replica, archive_location);
@@ -46,7 +46,6 @@ int run_command(int argument_count, char** arguments) {
                archive_location);
     return 0;
   }
-  if (!check_command->parsed()) run_daemon(config);
   check_config(config);
   return 0;
 }

@@ -7,22 +7,16 @@
 namespace lemark {
 namespace {
 
-// In election timeouts.
-constexpr int removal_notice_duration = 3;
 // The replica thread verifies a page in about 20 ms.
 constexpr size_t page_target_bytes = size_t{256} << 10;
 
 }  // namespace
 
-void ConfigurationExchange::send_links(ReplicaId peer, uint64_t first_number) {
-  messenger_.send_message(peer,
-                          ConfigurationReply{first_number, configurations_.get_configurations()->get_page(
-                                                               first_number, page_target_bytes)});
-}
-
 void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationRequest& message) {
   if (message.first_number == 0 || message.first_number > configurations_.get_latest()->number) return;
-  send_links(cause.sender, message.first_number);
+  messenger_.send_message(
+      cause.sender, ConfigurationReply{message.first_number, configurations_.get_configurations()->get_page(
+                                                                 message.first_number, page_target_bytes)});
 }
 
 void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationReply& message) {
@@ -38,7 +32,6 @@ void ConfigurationExchange::handle_message(const Cause& cause, const Configurati
 }
 
 void ConfigurationExchange::handle_tick() {
-  if (!removed_replicas_.empty()) notify_removed_replicas();
   if (runtime_.get_time() < next_poll_time_) return;
   next_poll_time_ = runtime_.get_time() + runtime_.options.election_timeout;
   // The leader may be a replica that this one does not know yet.
@@ -47,37 +40,11 @@ void ConfigurationExchange::handle_tick() {
   }
 }
 
-void ConfigurationExchange::notify_removed_replicas() {
-  if (runtime_.get_time() >= notice_deadline_) {
-    removed_replicas_.clear();
-    return announce_configuration();
-  }
-  if (!consensus_.is_leader() || runtime_.get_time() < next_notice_time_) return;
-  next_notice_time_ = runtime_.get_time() + runtime_.options.election_timeout / 4;
-  // The link before the removal is the one that demoted the replica, which it may lack too.
-  const uint64_t first_number = std::max<uint64_t>(configurations_.get_latest()->number - 1, 1);
-  for (const ReplicaRecord& replica : removed_replicas_) send_links(replica.id, first_number);
-}
-
-void ConfigurationExchange::announce_configuration() {
-  auto configuration = std::make_shared<Configuration>(configurations_.get_configurations()->get_latest());
-  for (const ReplicaRecord& replica : removed_replicas_) configuration->replicas.push_back(replica);
-  runtime_.environment.apply_configuration(std::move(configuration));
-}
-
 void ConfigurationExchange::make_progress() {
   const uint64_t number = configurations_.get_latest()->number;
   if (announced_number_ == number) return;
-  removed_replicas_.clear();
-  if (announced_number_ && consensus_.is_leader()) {
-    for (const ReplicaRecord& replica :
-         configurations_.get_configurations()->find_configuration(*announced_number_)->replicas) {
-      if (!configurations_.has_replica(replica.id)) removed_replicas_.push_back(replica);
-    }
-    notice_deadline_ = runtime_.get_time() + runtime_.options.election_timeout * removal_notice_duration;
-  }
   const uint64_t saved_number = std::exchange(announced_number_, number).value_or(0);
-  announce_configuration();
+  runtime_.environment.apply_configuration(std::make_shared<Configuration>(*configurations_.get_latest()));
   if (number == 0) return;
   spdlog::info("the latest known configuration is {}", number);
   // Replacing a file can take seconds on a busy disk. On the signer queue it would delay every co-signature.

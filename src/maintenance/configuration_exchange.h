@@ -1,6 +1,5 @@
 #pragma once
 
-#include "consensus/consensus.h"
 #include "protocol/configuration_chain.h"
 #include "protocol/durable_signer.h"
 #include "protocol/leader_monitor.h"
@@ -13,10 +12,9 @@ namespace lemark {
 // Exchanges configurations with the peers, and saves and announces the latest.
 class ConfigurationExchange : public Component {
  public:
-  ConfigurationExchange(Runtime& runtime, const Consensus& consensus, ConfigurationChain& configurations,
-                        Messenger& messenger, LeaderMonitor& leader_monitor, DurableSigner& signer)
+  ConfigurationExchange(Runtime& runtime, ConfigurationChain& configurations, Messenger& messenger,
+                        LeaderMonitor& leader_monitor, DurableSigner& signer)
       : Component(runtime),
-        consensus_(consensus),
         configurations_(configurations),
         messenger_(messenger),
         leader_monitor_(leader_monitor),
@@ -30,21 +28,12 @@ class ConfigurationExchange : public Component {
   void make_progress() override;
 
  private:
-  void send_links(ReplicaId peer, uint64_t first_number);
-  void announce_configuration();
-  void notify_removed_replicas();
-
-  const Consensus& consensus_;
   ConfigurationChain& configurations_;
   Messenger& messenger_;
   LeaderMonitor& leader_monitor_;
   DurableSigner& signer_;
 
   std::optional<uint64_t> announced_number_;
-  // Replicas that the latest change removed. They stay connected until notice_deadline_, only to learn of it.
-  std::vector<ReplicaRecord> removed_replicas_;
-  Duration notice_deadline_{};
-  Duration next_notice_time_{};
   Duration next_poll_time_{};
 };
 

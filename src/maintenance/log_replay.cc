@@ -85,6 +85,7 @@ bool LogReplay::accept_frame(const SharedFrame& frame) {
     runtime_.environment.increment_counter("stored_frame_invalid");
     return false;
   }
+  runtime_.environment.record_format_version(frame->get_version());
   replay_check_.accept_frame(frame->header.get_last_id());
   if (frame->certificate) remember_certificate(*frame->certificate);
   return true;

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "common/error.h"
+#include "signer/signer.h"
 
 namespace lemark {
 
@@ -21,6 +24,20 @@ ConfigurationHistory load_known_configurations(FileSystem& file_system, const Re
     spdlog::warn("ignored the rest of {}: {}", path.string(), error.what());
   }
   return history;
+}
+
+bool erase_removed_key(FileSystem& file_system, const ReplicaOptions& options) {
+  const auto key = capture_error([&] { return Signer::load_key(file_system, options.signer_directory); });
+  if (std::holds_alternative<Error>(key)) return false;
+  const auto has_key = [public_key =
+                            std::get<SigningKey>(key).get_public_key()](const Configuration* configuration) {
+    return std::ranges::count(configuration->replicas, public_key, &ReplicaRecord::public_key) > 0;
+  };
+  const ConfigurationHistory& history = options.configuration_history.value();
+  if (has_key(&history.get_latest()) || std::ranges::none_of(history.list_configurations(), has_key))
+    return false;
+  Signer::erase_key(file_system, options.signer_directory);
+  return true;
 }
 
 void save_configurations(FileSystem& file_system, const std::filesystem::path& signer_directory,

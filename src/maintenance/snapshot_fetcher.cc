@@ -244,6 +244,8 @@ void SnapshotFetcher::load_snapshot() {
        hash_seed = runtime_.environment.draw_random_number()](SnapshotStore& store) -> Completion {
         const auto loaded =
             std::make_shared<LoadedSnapshot>(store.load_snapshot(certified.snapshot, hash_seed));
+        if (certified.snapshot->manifest.summary.manifest_version > 1)
+          runtime_.environment.record_format_version(salted_format_version);
         if (!is_repair) store.save_certified(certified);
         return [this, certified, loaded, is_repair] {
           const Cause cause = download_->cause;

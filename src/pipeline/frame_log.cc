@@ -48,11 +48,13 @@ uint64_t FrameLog::count_bytes_after(LogIndex index) const {
   return first == nullptr ? 0 : get_end_offset(frames_.back()) - first->memory_offset;
 }
 
+FormatVersion FrameLog::get_log_format_version() const {
+  return frames_.empty() ? initial_format_version : frames_.back().frame->get_version();
+}
+
 FormatVersion FrameLog::get_format_version() const {
   // Followers must read the frames of this log before any later one, also those that have not committed.
-  const FormatVersion log_version =
-      frames_.empty() ? initial_format_version : frames_.back().frame->get_version();
-  return std::max(log_version,
+  return std::max(get_log_format_version(),
                   format_activation_.get_active_version(runtime_.environment, *configurations_.get_latest()));
 }
 

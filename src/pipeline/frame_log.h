@@ -91,6 +91,8 @@ class FrameLog : public LogObserver {
   uint64_t get_appended_bytes() const { return appended_bytes_; }
   // The latest version that every replica reads.
   FormatVersion get_format_version() const;
+  // That of the last frame in memory.
+  FormatVersion get_log_format_version() const;
 
   // False if `lookup` predates the latest snapshot or has failed. Execution would then read the disk on this
   // thread.

@@ -29,7 +29,10 @@ uint64_t LogWriter::read_available_bytes() const {
 }
 
 void LogWriter::write_frame(const SharedFrame& frame) {
-  operations_.emplace_back([frame](LogStore& store) { store.append_record(frame); });
+  operations_.emplace_back([frame, &environment = runtime_.environment](LogStore& store) {
+    environment.record_format_version(frame->get_version());
+    store.append_record(frame);
+  });
   queued_bytes_ += frame->encoded.size();
   needs_sync_ = needs_sync_ || frame->proposal.has_value();
 }

@@ -117,7 +117,7 @@ void Certifier::apply_certificates() {
 
 void Certifier::make_progress() {
   cosignatures_.erase(cosignatures_.begin(), cosignatures_.upper_bound(consensus_.get_commit_id()));
-  if (conditions_.get_format_version() > initial_format_version) signer_.enable_trace_backups();
+  if (conditions_.get_log_format_version() > initial_format_version) signer_.enable_trace_backups();
   signer_.restore_state(log_.get_commit_signers());
   apply_early_cosignatures();
   if (!consensus_.is_voter(runtime_.get_self())) return;

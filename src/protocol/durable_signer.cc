@@ -8,7 +8,8 @@ namespace lemark {
 namespace {
 
 // Runs on the thread of the save.
-StateAttachment finish_trace_backup(const PendingBackup& backup) {
+StateAttachment finish_trace_backup(Environment& environment, const PendingBackup& backup) {
+  if (backup.ring_bytes > 0) environment.record_format_version(salted_format_version);
   if (backup.sync_trace) backup.sync_trace();
   return {backup.content, backup.ring_bytes};
 }
@@ -24,7 +25,9 @@ DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const Confi
       configurations_(configurations),
       messenger_(messenger),
       leader_monitor_(leader_monitor),
-      signer_(runtime_.environment.get_file_system(), runtime_.options.signer_directory) {
+      signer_(runtime_.environment.get_file_system(), runtime_.options.signer_directory,
+              runtime_.environment.open_volatile_record()) {
+  if (signer_.has_attachments()) runtime_.environment.record_format_version(salted_format_version);
   const auto configuration = configurations_.get_latest();
   const ReplicaRecord* record = configuration->find_replica(runtime_.get_self());
   if (record->public_key != signer_.get_key().get_public_key()) {
@@ -35,7 +38,8 @@ DurableSigner::DurableSigner(Runtime& runtime, Consensus& consensus, const Confi
     consensus_.restart(*state);
     return;
   }
-  spdlog::warn("the signer state is missing, corrupt or a copy; recovering through a nonce entry");
+  spdlog::warn(
+      "the signer state is missing, corrupt, a copy or rolled back; recovering through a nonce entry");
   runtime_.environment.increment_counter("signer_lost_at_start");
   consensus_.lose_signer(runtime_.environment.draw_random_number(), /*is_restart=*/true, {});
 }
@@ -82,7 +86,7 @@ void DurableSigner::check_freshness(const CommitCertificate& certificate, Replic
                                                                  : "signer_unused");
   consensus_.lose_signer(runtime_.environment.draw_random_number(), /*is_restart=*/false, cause);
   runtime_.submit_job(JobQueue::signer, [this, backup = prepare_trace_backup()] {
-    signer_.discard_state(finish_trace_backup(backup));
+    signer_.discard_state(finish_trace_backup(runtime_.environment, backup));
     return Completion();
   });
 }
@@ -153,7 +157,7 @@ void DurableSigner::save_state() {
   runtime_.submit_job(
       JobQueue::signer,
       [this, state = consensus_.get_signer_state(), backup = prepare_trace_backup()]() -> Completion {
-        signer_.save_state(state, finish_trace_backup(backup));
+        signer_.save_state(state, finish_trace_backup(runtime_.environment, backup));
         return [this, state] {
           is_saving_ = false;
           runtime_.record_stage("signer_sync", save_start_time_);

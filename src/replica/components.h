@@ -12,6 +12,7 @@
 #include "maintenance/history_verifier.h"
 #include "maintenance/log_replay.h"
 #include "maintenance/memory_scrub.h"
+#include "maintenance/removal_notifier.h"
 #include "maintenance/replay_check.h"
 #include "maintenance/snapshot_fetcher.h"
 #include "maintenance/snapshot_sender.h"
@@ -64,6 +65,7 @@ struct ReplicaComponents final : LocalConditions {
   ReplicaComponents(ReplicaOptions options, Environment& environment);
 
   FormatVersion get_format_version() const override { return frame_log.get_format_version(); }
+  FormatVersion get_log_format_version() const override { return frame_log.get_log_format_version(); }
   uint64_t get_appended_bytes() const override { return frame_log.get_appended_bytes(); }
   bool has_space_for_writes() const override { return log_writer.has_space_for_writes(); }
   Duration get_log_stall_duration() const override { return log_writer.get_stall_duration(); }
@@ -134,8 +136,8 @@ struct ReplicaComponents final : LocalConditions {
   GroupInbox group_inbox{runtime, *this, ledger, messenger, leadership, proposer};
   GroupSender group_sender{runtime, *this, messenger, block_router, proposer};
 
-  ConfigurationExchange configuration_exchange{runtime,   consensus,      configurations,
-                                               messenger, leader_monitor, signer};
+  ConfigurationExchange configuration_exchange{runtime, configurations, messenger, leader_monitor, signer};
+  RemovalNotifier removal_notifier{runtime, consensus, configurations, messenger};
   ReplayCheck replay_check{runtime, *this, ledger, consensus};
   MemoryScrub memory_scrub{runtime, ledger, consensus};
   Snapshotter snapshotter{runtime,    ledger,    consensus,  messenger, leader_monitor, signer,      log,

@@ -78,6 +78,10 @@ void Replica::handle_disconnect(ReplicaId peer) {
   components_->runtime.make_progress();
 }
 
+void Replica::handle_refused_key(const PublicKey& public_key) {
+  components_->removal_notifier.handle_refused_key(public_key);
+}
+
 bool Replica::has_write_backlog() const { return components_->has_write_backlog(); }
 
 FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }

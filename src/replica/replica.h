@@ -28,6 +28,8 @@ class Replica {
   bool is_throttled(ReplicaId peer) const;
   // Reports that the control connection with `peer` closed. It is only a hint for faster failover.
   void handle_disconnect(ReplicaId peer);
+  // Reports a connection that proved possession of `public_key`, and was refused.
+  void handle_refused_key(const PublicKey& public_key);
 
   // Whether a submission with `may_forward` would be served now, and not redirected.
   bool accepts_batches(bool may_forward) const;

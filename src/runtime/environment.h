@@ -53,6 +53,8 @@ class Environment {
   }
   // Announces the peers and clients to accept: once at start, and after each change.
   virtual void apply_configuration(std::shared_ptr<const Configuration> configuration) = 0;
+  // Replaces the removed replicas to which send_message also delivers. Nothing is received from them.
+  virtual void connect_removed_replicas(const std::vector<ReplicaRecord>& /*replicas*/) {}
   // Lets the signatures of the parties of `configuration` be checked faster. It authorizes nothing.
   virtual void register_keys(const Configuration& /*configuration*/) {}
   // The latest version that `replica` reads, as of its last connection, or 0 if it has not connected.
@@ -63,6 +65,10 @@ class Environment {
   // Unpredictable in lemarkd, and seeded in the simulator.
   virtual uint64_t draw_random_number() = 0;
   virtual FileSystem& get_file_system() = 0;
+  // Durably makes every build that cannot read `version` refuse the replica's directories. Jobs may call it.
+  virtual void record_format_version(FormatVersion /*version*/) {}
+  // The file of the signer's VolatileRecord, or null.
+  virtual std::shared_ptr<File> open_volatile_record() { return nullptr; }
   // How long the oldest read of that file system has been in progress, or zero.
   virtual Duration get_read_stall_duration() = 0;
   // The mean time for which a recent pool job and its completion have waited for their threads.

@@ -12,18 +12,29 @@ namespace lemark {
 namespace {
 
 constexpr std::string_view identity_file_name = "identity";
+// A build of format version 2 refuses a directory with an unexpected config key, and prints that key.
+constexpr std::string_view format_version_separator = " of format version ";
 constexpr size_t max_inspected_record_count = 1024;
 
 // The file holds a checksum and these fields.
 struct DirectoryIdentity {
+  std::string_view get_config_key() const {
+    return std::string_view(description).substr(0, description.find(format_version_separator));
+  }
+  FormatVersion get_format_version() const {
+    const size_t offset = get_config_key().size() + format_version_separator.size();
+    return offset >= description.size() ? initial_format_version
+                                        : parse_decimal("the format version", description.substr(offset));
+  }
+
   uint8_t version = 1;
-  std::string config_key;  // Such as "data_directory".
+  std::string description;  // Such as "trace_directory" or "data_directory of format version 3".
   Digest genesis_digest{};
   std::string origin;
-  PublicKey public_key{};  // Of the replica that used the directory last.
+  PublicKey public_key{};  // Of the replica that used the directory last, or zeros (see FormatGuard).
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.version, self.config_key, self.genesis_digest, self.origin, self.public_key);
+    return std::tie(self.version, self.description, self.genesis_digest, self.origin, self.public_key);
   }
 };
 
@@ -46,6 +57,16 @@ std::optional<DirectoryIdentity> read_identity(const std::filesystem::path& dire
     if (checksum != compute_checksum(reader.get_remaining())) return std::nullopt;
     return reader.read_value<DirectoryIdentity>();
   });
+}
+
+void write_identity(const std::filesystem::path& directory, const DirectoryIdentity& identity) {
+  replace_file(get_posix_file_system(), directory / identity_file_name,
+               encode_fields(compute_checksum(encode_fields(identity)), identity));
+}
+
+DirectoryIdentity require_identity(const std::filesystem::path& directory) {
+  if (auto identity = read_identity(directory)) return std::move(*identity);
+  throw_error(ErrorCode::io_failure, "{} is missing or damaged", (directory / identity_file_name).string());
 }
 
 // The first frame ends with a checkpoint, whose root covers the genesis leaf.
@@ -124,9 +145,15 @@ std::optional<DirectoryIdentity> verify_directory(std::string_view config_key,
                      fmt::format("belongs to another ledger, with origin {} and genesis digest {}",
                                  quote_text(identity->origin), to_hex(identity->genesis_digest)));
   }
+  if (identity && identity->get_format_version() > max_format_version) {
+    throw_error(ErrorCode::invalid_argument,
+                "{}: {} has format version {}, but this build reads up to {}; nothing was changed: install a "
+                "later lemarkd",
+                config_key, directory.string(), identity->get_format_version(), max_format_version);
+  }
   std::string_view actual_key = config_key;
   if (identity) {
-    actual_key = identity->config_key;
+    actual_key = identity->get_config_key();
   } else if (config_key == "data_directory" && find_trace_header(directory)) {
     actual_key = "trace_directory";
   } else if (config_key == "trace_directory" &&
@@ -147,6 +174,7 @@ void verify_directory_identities(const ServerConfig& config, const PublicKey& pu
                          options.data_directory) == LedgerMatch::other) {
     refuse_directory("data_directory", options.data_directory, "belongs to another ledger");
   }
+  reject_later_snapshot_format(get_posix_file_system(), options.data_directory / "snapshots");
   const auto identity = verify_directory("trace_directory", config.trace_directory, options.genesis);
   if (identity && identity->public_key == public_key) return;
   if (const auto header = find_trace_header(config.trace_directory);
@@ -162,14 +190,36 @@ void write_directory_identities(const ServerConfig& config, const PublicKey& pub
   for (const auto& [config_key, directory] : {std::pair("signer_directory", options.signer_directory),
                                               std::pair("data_directory", options.data_directory),
                                               std::pair("trace_directory", config.trace_directory)}) {
-    if (const auto stored = read_identity(directory); stored && stored->public_key == public_key) continue;
-    const DirectoryIdentity identity{.config_key = config_key,
-                                     .genesis_digest = compute_configuration_digest(options.genesis),
-                                     .origin = options.genesis.origin,
-                                     .public_key = public_key};
-    replace_file(get_posix_file_system(), directory / identity_file_name,
-                 encode_fields(compute_checksum(encode_fields(identity)), identity));
+    const auto stored = read_identity(directory);
+    if (stored && (stored->public_key == public_key || stored->public_key == PublicKey{})) continue;
+    write_identity(directory, {.description = stored ? stored->description : config_key,
+                               .genesis_digest = compute_configuration_digest(options.genesis),
+                               .origin = options.genesis.origin,
+                               .public_key = public_key});
   }
+}
+
+FormatVersion read_directory_format_version(const ServerConfig& config) {
+  const auto read_version = [](const std::filesystem::path& directory) {
+    return read_identity(directory).value_or(DirectoryIdentity{}).get_format_version();
+  };
+  return std::max(read_version(config.replica.signer_directory), read_version(config.replica.data_directory));
+}
+
+void write_directory_format_version(const ServerConfig& config, FormatVersion version) {
+  for (const auto& directory : {config.replica.signer_directory, config.replica.data_directory}) {
+    DirectoryIdentity identity = require_identity(directory);
+    if (identity.get_format_version() >= version) continue;
+    identity.description =
+        fmt::format("{}{}{}", identity.get_config_key(), format_version_separator, version);
+    write_identity(directory, identity);
+  }
+}
+
+void clear_trace_identity_key(const ServerConfig& config) {
+  DirectoryIdentity identity = require_identity(config.trace_directory);
+  identity.public_key = {};
+  write_identity(config.trace_directory, identity);
 }
 
 }  // namespace lemark

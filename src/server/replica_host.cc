@@ -4,6 +4,7 @@
 #include "common/named_thread.h"
 #include "crypto/known_keys.h"
 #include "server/process.h"
+#include "signer/volatile_record.h"
 
 namespace lemark {
 namespace {
@@ -30,6 +31,7 @@ ThreadClass get_thread_class(JobQueue queue) {
 ReplicaHost::ReplicaHost(const ServerConfig& config, const SigningKey& key, TraceSink& trace_sink,
                          CallerRegistry& callers, Metrics& metrics)
     : config_(config),
+      public_key_(key.get_public_key()),
       trace_sink_(trace_sink),
       callers_(callers),
       metrics_(metrics),
@@ -55,7 +57,10 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
   const auto handle_disconnect = [this](ReplicaId peer) {
     loop_.post_urgent_task([this, peer] { replica_->handle_disconnect(peer); });
   };
-  return {handle_message, handle_disconnect};
+  const auto handle_refused_key = [this](const PublicKey& public_key) {
+    loop_.post_task([this, public_key] { replica_->handle_refused_key(public_key); });
+  };
+  return {handle_message, handle_disconnect, handle_refused_key};
 }
 
 void ReplicaHost::start_replica() {
@@ -129,6 +134,10 @@ void ReplicaHost::apply_configuration(std::shared_ptr<const Configuration> confi
   callers_.apply_configuration(*configuration);
   const std::scoped_lock lock(configuration_mutex_);
   configuration_ = std::move(configuration);
+}
+
+std::shared_ptr<File> ReplicaHost::open_volatile_record() {
+  return open_volatile_record_file(config_.replica.signer_directory, public_key_);
 }
 
 Duration ReplicaHost::get_monotonic_time() {

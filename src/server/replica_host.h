@@ -5,6 +5,7 @@
 #include "io/monitored_file_system.h"
 #include "replica/replica.h"
 #include "server/callers.h"
+#include "server/format_guard.h"
 #include "server/message_coalescer.h"
 #include "server/metrics.h"
 #include "server/scheduling_delay.h"
@@ -42,6 +43,9 @@ class ReplicaHost : private Environment {
   void defer_message(ReplicaId peer, Bytes message, Duration max_delay) override;
   void register_keys(const Configuration& configuration) override;
   void apply_configuration(std::shared_ptr<const Configuration> configuration) override;
+  void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas) override {
+    transport_.connect_removed_replicas(replicas);
+  }
   Duration get_monotonic_time() override;
   Timestamp get_wall_time() override;
   FormatVersion get_announced_version(ReplicaId replica) override {
@@ -49,6 +53,8 @@ class ReplicaHost : private Environment {
   }
   uint64_t draw_random_number() override;
   FileSystem& get_file_system() override { return file_system_; }
+  void record_format_version(FormatVersion version) override { format_guard_.record_version(version); }
+  std::shared_ptr<File> open_volatile_record() override;
   Duration get_read_stall_duration() override { return file_system_.get_read_stall_duration(); }
   Duration get_scheduling_delay() override { return scheduling_delay_.get_average(); }
   TraceSink& get_trace_sink() override { return trace_sink_; }
@@ -60,6 +66,8 @@ class ReplicaHost : private Environment {
   TransportHandlers create_transport_handlers();
 
   const ServerConfig& config_;
+  const PublicKey public_key_;
+  FormatGuard format_guard_{config_};
   TraceSink& trace_sink_;
   CallerRegistry& callers_;
   Metrics& metrics_;

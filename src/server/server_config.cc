@@ -148,17 +148,16 @@ void read_process_options(TomlReader& file, ServerConfig& config) {
   config.use_json_log = read_choice(file, "log_format", {"json", "text"}) == "json";
 }
 
-}  // namespace
-
-ServerConfig load_server_config(const std::filesystem::path& path) {
-  return parse_server_config(TomlReader::load_file(path), std::filesystem::absolute(path).parent_path());
-}
-
-ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& base_directory) {
+// The rest of the file needs a replica of the latest configuration.
+ServerConfig read_membership(TomlReader& file, const std::filesystem::path& base_directory) {
   ServerConfig config;
   config.replica.id = file.parse_string("replica", parse_replica_name);
   read_paths(file, base_directory, config);
   read_configuration_history(file, base_directory, config);
+  return config;
+}
+
+void read_settings(TomlReader& file, const std::filesystem::path& base_directory, ServerConfig& config) {
   read_addresses(file, config);
   read_replica_options(file, config.replica);
   read_snapshot_options(file, config.replica.snapshots);
@@ -166,6 +165,29 @@ ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& b
   read_limits(file, config.limits);
   read_process_options(file, config);
   file.reject_unknown_keys();
+}
+
+}  // namespace
+
+ServerConfig load_server_config(const std::filesystem::path& path) {
+  return parse_server_config(TomlReader::load_file(path), std::filesystem::absolute(path).parent_path());
+}
+
+ServerConfig load_config_for_start(const std::filesystem::path& path) {
+  TomlReader file = TomlReader::load_file(path);
+  const std::filesystem::path base_directory = std::filesystem::absolute(path).parent_path();
+  ServerConfig config = read_membership(file, base_directory);
+  if (erase_removed_key(get_posix_file_system(), config.replica)) {
+    throw_error(ErrorCode::invalid_argument, "erased the key {}: governors have removed it",
+                config.get_key_path().string());
+  }
+  read_settings(file, base_directory, config);
+  return config;
+}
+
+ServerConfig parse_server_config(TomlReader file, const std::filesystem::path& base_directory) {
+  ServerConfig config = read_membership(file, base_directory);
+  read_settings(file, base_directory, config);
   return config;
 }
 

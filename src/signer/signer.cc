@@ -2,6 +2,7 @@
 
 #include "common/error.h"
 #include "crypto/key_file.h"
+#include "signer/volatile_record.h"
 
 namespace lemark {
 namespace {
@@ -13,6 +14,7 @@ constexpr std::string_view key_file_name = "key.pem";
 struct Signer::State {
   std::shared_ptr<File> locked_key_file;
   SigningKey key;
+  VolatileRecord volatile_record;
   StateFile state_file;
 };
 
@@ -43,12 +45,16 @@ void Signer::erase_key(FileSystem& file_system, const std::filesystem::path& dir
   file_system.sync_directory(directory);
 }
 
-Signer::Signer(FileSystem& file_system, const std::filesystem::path& directory) {
+Signer::Signer(FileSystem& file_system, const std::filesystem::path& directory,
+               std::shared_ptr<File> volatile_file) {
   auto key_file = file_system.open_file(directory / key_file_name, OpenMode::read_only);
   key_file->acquire_lock();
   const SigningKey key = load_key(file_system, directory);
+  const VolatileRecord record(std::move(volatile_file), key);
   state_ = std::make_unique<State>(
-      State{std::move(key_file), key, StateFile(file_system, directory, key.get_public_key())});
+      State{std::move(key_file), key, record,
+            StateFile(file_system, directory, key.get_public_key(), LatestState{record.load_state()})});
+  if (const auto& state = get_initial_state()) state_->volatile_record.store_state(*state);
 }
 
 Signer::~Signer() = default;
@@ -60,6 +66,7 @@ const std::optional<SignerState>& Signer::get_initial_state() const {
 bool Signer::has_attachments() const { return state_->state_file.has_attachments(); }
 void Signer::save_state(const SignerState& state, const StateAttachment& attachment) {
   state_->state_file.write_state(state, attachment);
+  state_->volatile_record.store_state(state);
 }
 void Signer::discard_state(const StateAttachment& attachment) {
   state_->state_file.write_state(std::nullopt, attachment);

@@ -17,11 +17,13 @@ class Signer {
   // Overwrites and removes the key file, if there is one.
   static void erase_key(FileSystem& file_system, const std::filesystem::path& directory);
   // Loads the key and the state, and renews the state file's identity. Throws if there is no key.
-  Signer(FileSystem& file_system, const std::filesystem::path& directory);
+  // `volatile_file` is that of its VolatileRecord.
+  Signer(FileSystem& file_system, const std::filesystem::path& directory,
+         std::shared_ptr<File> volatile_file = nullptr);
   ~Signer();
 
   const SigningKey& get_key() const;
-  // The state at construction. Empty if it is lost: missing, corrupt, or restored from a copy.
+  // The state at construction. Empty if it is lost: missing, corrupt, restored from a copy, or rolled back.
   const std::optional<SignerState>& get_initial_state() const;
 
   // Whether the latest save had an attachment, also if an earlier process made it.

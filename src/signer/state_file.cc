@@ -66,6 +66,12 @@ StoredRecords load_records(FileSystem& file_system, const std::filesystem::path&
   return records;
 }
 
+// It compares what never decreases. Sequence numbers restart with each process, also of an earlier build.
+bool precedes_state(const SignerState& state, const SignerState& later) {
+  return state.term < later.term || state.highest_signed < later.highest_signed ||
+         (state.term == later.term && state.vote == no_replica && later.vote != no_replica);
+}
+
 }  // namespace
 
 std::optional<std::vector<Bytes>> StateFile::load_attachments(FileSystem& file_system,
@@ -81,7 +87,7 @@ std::optional<std::vector<Bytes>> StateFile::load_attachments(FileSystem& file_s
 }
 
 StateFile::StateFile(FileSystem& file_system, const std::filesystem::path& directory,
-                     const PublicKey& public_key)
+                     const PublicKey& public_key, const LatestState& latest)
     : file_system_(file_system), path_(get_path(directory)), public_key_(public_key) {
   StoredRecords records = load_records(file_system_, path_, public_key_);
   ByteView attachment;
@@ -91,6 +97,10 @@ StateFile::StateFile(FileSystem& file_system, const std::filesystem::path& direc
     attachment = newest.attachment;
     if (newest.version == attachment_version) ring_bytes_ = newest.file_bytes;
     if (!newest.state) records.loss_reason = "records a loss that has not been recovered";
+    if (newest.state && latest.state && precedes_state(*newest.state, *latest.state)) {
+      records.loss_reason = "was rolled back: it lacks a promise that was saved since the boot";
+      initial_state_.reset();
+    }
   }
   if (!initial_state_) spdlog::warn("signer state is lost: {} {}", path_.string(), records.loss_reason);
   create_file(initial_state_, attachment);

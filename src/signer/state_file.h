@@ -28,6 +28,13 @@ struct StateAttachment {
   size_t ring_bytes = 0;
 };
 
+// A state that the signer is known to have saved, if there is one.
+struct LatestState {
+  explicit LatestState(std::optional<SignerState> saved_state = std::nullopt) : state(saved_state) {}
+
+  std::optional<SignerState> state;
+};
+
 // The file `state` of a signer directory. It has format version 1 until the first attachment.
 class StateFile {
  public:
@@ -41,8 +48,9 @@ class StateFile {
                                                             const PublicKey& public_key);
 
   // Loads the state, and atomically replaces the file by a new one, so that earlier copies no longer match.
-  // The new file keeps the newest attachment.
-  StateFile(FileSystem& file_system, const std::filesystem::path& directory, const PublicKey& public_key);
+  // The new file keeps the newest attachment. A state that precedes `latest` is lost.
+  StateFile(FileSystem& file_system, const std::filesystem::path& directory, const PublicKey& public_key,
+            const LatestState& latest = LatestState());
   // Creates the file of a new signer.
   StateFile(FileSystem& file_system, const std::filesystem::path& directory, const PublicKey& public_key,
             const SignerState& initial_state);

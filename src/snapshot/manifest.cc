@@ -36,7 +36,7 @@ Bytes encode_manifest(const Manifest& manifest) {
 Manifest parse_manifest(ByteView encoded) {
   ByteReader reader(encoded);
   const auto version = reader.read_value<uint8_t>();
-  if (version != 1 && version != 2)
+  if (version == 0 || version > max_manifest_version)
     throw_error(ErrorCode::invalid_argument, "manifest version is {}, expected 1 or 2", version);
   auto manifest = reader.read_value<Manifest>();
   manifest.summary.manifest_version = version;

@@ -7,6 +7,8 @@
 
 namespace lemark {
 
+constexpr uint8_t max_manifest_version = 2;
+
 constexpr size_t max_manifest_bytes = size_t{64} << 20;
 
 // What consensus needs of the log through a snapshot point.

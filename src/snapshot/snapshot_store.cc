@@ -13,6 +13,17 @@ SharedStoredReferences share_references(SharedSnapshot snapshot, const RunTree& 
   return {owner, &owner->second};
 }
 
+// Changes no file, unlike PieceStore::read_piece.
+Bytes read_saved_manifest(FileSystem& file_system, const std::filesystem::path& directory) {
+  const PieceId id = read_snapshot_proof(file_system, directory).parse_attestation().snapshot.manifest;
+  Bytes encoded =
+      PieceStore(file_system, directory / "pieces").read_range(id, 0, std::min(id.size, max_manifest_bytes));
+  if (compute_piece_id(encoded) != id) {
+    throw_error(ErrorCode::corrupt_data, "the manifest in {} does not match its digest", directory.string());
+  }
+  return encoded;
+}
+
 }  // namespace
 
 SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem::path& directory) {
@@ -27,13 +38,24 @@ SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem
 }
 
 Configuration read_snapshot_genesis(FileSystem& file_system, const std::filesystem::path& directory) {
-  const PieceId id = read_snapshot_proof(file_system, directory).parse_attestation().snapshot.manifest;
-  const Bytes encoded =
-      PieceStore(file_system, directory / "pieces").read_range(id, 0, std::min(id.size, max_manifest_bytes));
-  if (compute_piece_id(encoded) != id) {
-    throw_error(ErrorCode::corrupt_data, "the manifest in {} does not match its digest", directory.string());
-  }
-  return parse_manifest(encoded).summary.configuration_state.history.get_genesis();
+  return parse_manifest(read_saved_manifest(file_system, directory))
+      .summary.configuration_state.history.get_genesis();
+}
+
+void reject_later_snapshot_format(FileSystem& file_system, const std::filesystem::path& directory) {
+  const auto read_version = [](const std::function<Bytes()>& read_content) {
+    const auto content = capture_error(read_content);
+    const auto* bytes = std::get_if<Bytes>(&content);
+    return bytes == nullptr || bytes->empty() ? 0 : bytes->front();
+  };
+  const int file_version =
+      read_version([&] { return read_file(file_system, directory / certified_file_name); });
+  const int manifest_version = read_version([&] { return read_saved_manifest(file_system, directory); });
+  // `certified` has no checksum. No flipped bit yields the next version, and any other value may be damage.
+  if (file_version != certified_file_version + 1 && manifest_version <= max_manifest_version) return;
+  throw_error(ErrorCode::invalid_argument,
+              "{} holds a snapshot of a later format version; nothing was changed: install a later lemarkd",
+              directory.string());
 }
 
 SnapshotStore::SnapshotStore(FileSystem& file_system, std::filesystem::path directory)

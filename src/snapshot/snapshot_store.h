@@ -40,6 +40,10 @@ SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem
 // there is none, or its manifest is damaged.
 Configuration read_snapshot_genesis(FileSystem& file_system, const std::filesystem::path& directory);
 
+// Throws Error(invalid_argument) if a later build has written the saved snapshot in `directory`. Damage
+// passes.
+void reject_later_snapshot_format(FileSystem& file_system, const std::filesystem::path& directory);
+
 // The directory of snapshots: pieces/, and the file `certified` with the proof of the latest certified
 // snapshot. Replacing that file is the only step that changes what a restart loads, so a crash at any
 // point leaves a complete snapshot. One thread at a time calls the methods.

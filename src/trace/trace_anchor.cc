@@ -58,7 +58,8 @@ Bytes read_stable_content(const File& file) {
 // Creates a new file, whose identity no earlier copy has. Returns its path.
 std::filesystem::path create_anchor_file(const std::filesystem::path& path, ShortHashKey& tag_key) {
   FileSystem& file_system = get_posix_file_system();
-  std::filesystem::path temporary_path = path.string() + ".tmp";
+  // FormatGuard occupies the name with ".tmp".
+  std::filesystem::path temporary_path = path.string() + ".new";
   if (file_system.has_path(temporary_path)) file_system.remove_file(temporary_path);
   const auto file = file_system.open_file(temporary_path, OpenMode::create_or_truncate);
   fill_random_bytes(tag_key);

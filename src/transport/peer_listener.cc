@@ -52,7 +52,12 @@ void PeerListener::start_connection(Tcp::socket socket) {
   Connection::Handlers handlers;
   handlers.accept_hello = [this, key, handshake_key](Connection& connection, const PublicKey& peer_key,
                                                      ByteView hello) {
-    *key = register_session(connection, peer_key, hello);
+    try {
+      *key = register_session(connection, peer_key, hello);
+    } catch (const Error&) {
+      if (handlers_.handle_refused_key) handlers_.handle_refused_key(peer_key);
+      throw;
+    }
     handshakes_.remove_connection(handshake_key);
     return get_max_message_bytes(key->second);
   };

@@ -26,11 +26,14 @@ class PeerTransport::State {
   void apply_configuration(const std::shared_ptr<const Configuration>& configuration) {
     listener_.apply_configuration(configuration, get_connection_options(*configuration, Channel::control));
     const std::scoped_lock lock(mutex_);
-    for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
-      for (const Channel channel : {Channel::control, Channel::frames, Channel::bulk}) {
-        update_link(configuration, peer, channel);
-      }
-    }
+    configuration_ = configuration;
+    update_links();
+  }
+
+  void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas) {
+    const std::scoped_lock lock(mutex_);
+    removed_replicas_ = replicas;
+    update_links();
   }
 
   void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
@@ -90,6 +93,18 @@ class PeerTransport::State {
     return PeerLink::Target{peer, channel, address, record->public_key};
   }
 
+  void update_links() {
+    const auto receivers = std::make_shared<Configuration>(*configuration_);
+    // The others would refuse a removed replica, and notify it again.
+    if (configuration_->find_replica(id_) == nullptr) receivers->replicas.clear();
+    receivers->replicas.insert(receivers->replicas.end(), removed_replicas_.begin(), removed_replicas_.end());
+    for (ReplicaId peer = 0; peer < max_replica_count; ++peer) {
+      for (const Channel channel : {Channel::control, Channel::frames, Channel::bulk}) {
+        update_link(receivers, peer, channel);
+      }
+    }
+  }
+
   void update_link(const std::shared_ptr<const Configuration>& configuration, ReplicaId peer,
                    Channel channel) {
     const auto target = find_target(*configuration, peer, channel);
@@ -110,6 +125,8 @@ class PeerTransport::State {
   IoThreads threads_;
   PeerListener listener_;
   std::mutex mutex_;
+  std::shared_ptr<const Configuration> configuration_;
+  std::vector<ReplicaRecord> removed_replicas_;
   std::array<std::array<std::shared_ptr<PeerLink>, channel_count>, max_replica_count> links_;
 };
 
@@ -121,6 +138,10 @@ PeerTransport::~PeerTransport() = default;
 
 void PeerTransport::apply_configuration(const std::shared_ptr<const Configuration>& configuration) {
   state_->apply_configuration(configuration);
+}
+
+void PeerTransport::connect_removed_replicas(const std::vector<ReplicaRecord>& replicas) {
+  state_->connect_removed_replicas(replicas);
 }
 
 void PeerTransport::send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,

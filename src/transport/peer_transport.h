@@ -24,13 +24,15 @@ struct TransportOptions {
   }
 };
 
-// Both run on transport threads.
+// They run on transport threads.
 struct TransportHandlers {
   // Keep `credit` until the message is handled: a connection stops reading while too much is unhandled.
   std::function<void(ReplicaId sender, Channel channel, SharedBytes message, std::shared_ptr<void> credit)>
       handle_message;
   // The peer's control connection to this replica closed.
   std::function<void(ReplicaId peer)> handle_disconnect;
+  // Optional. The holder of `public_key` has connected, and its hello was refused.
+  std::function<void(const PublicKey& public_key)> handle_refused_key;
 };
 
 struct TransportCounters {
@@ -49,8 +51,11 @@ class PeerTransport {
   PeerTransport(TransportOptions options, ReplicaId id, const SigningKey& key, TransportHandlers handlers);
   ~PeerTransport();
 
-  // Connects to the replicas of `configuration`, and disconnects every other.
+  // Connects to the replicas of `configuration`, unless this one is not among them, and disconnects every
+  // other.
   void apply_configuration(const std::shared_ptr<const Configuration>& configuration);
+  // See Environment::connect_removed_replicas. Requires apply_configuration.
+  void connect_removed_replicas(const std::vector<ReplicaRecord>& replicas);
   // The small `earlier_messages` precede it in the same write.
   void send_message(ReplicaId peer, Channel channel, const Bytes& head, SharedBytes tail,
                     std::span<const Bytes> earlier_messages = {});

@@ -8,6 +8,7 @@ import pytest
 from support.audit import flip_byte, run_audit
 from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.programs import BIN_DIRECTORY, run_program, wait_until
+from support.rollback import list_replica_files
 
 UNSCRUBBED_HISTORY = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
 
@@ -120,3 +121,15 @@ def test_unusable_snapshot_does_not_cost_the_log(start_cluster, archives, fault)
     cluster.wait_until_healthy("r0", "r2")
     assert client.get_balance("bank01", "EUR").balance_minor == -len(history)
     assert not list(data_directory.glob("log/damaged/*.from-0.*"))
+
+
+def test_later_formats_are_refused_unchanged(start_cluster):
+    cluster = start_cluster(replicas=1, settings=SMALL_HISTORY)
+    submit_with_snapshot(cluster, "r0")
+    cluster.stop_replica("r0")
+    path = cluster.directory / "data/r0/snapshots/certified"
+    path.write_bytes(b"\x02" + path.read_bytes()[1:])
+    expected_files = {path: path.read_bytes() for path in list_replica_files(cluster, "r0")}
+    result = run_program("lemarkd", "--config", cluster.get_config_path("r0"), check=False, timeout=30)
+    assert result.returncode == 1 and "a later format version" in result.stderr
+    assert {path: path.read_bytes() for path in list_replica_files(cluster, "r0")} == expected_files

@@ -103,6 +103,28 @@ def test_removed_replica_key_is_erased_and_refused(cluster, tmp_path):
     run_transfer(cluster, "bank01", "bank02", check=True)
 
 
+def test_replica_that_missed_its_removal_erases_its_key(cluster):
+    """It misses two replacements, and the restart of the replica that led during them."""
+    key_path = cluster.directory / "signers/r0/key.pem"
+    cluster.kill_replicas("r0")
+    key_text = key_path.read_text()
+    for name in ("r0", "r1"):
+        replace_replica(cluster, name)
+    leader = cluster.wait_for_leader()
+    cluster.stop_replica(leader)
+    cluster.start_replica(leader)
+
+    key_path.write_text(key_text)
+    result = run_program("lemarkd", "--config", cluster.get_config_path("r0"), "check", check=False)
+    assert "removed it" in result.stderr and key_path.exists()
+    result = run_program("lemarkd", "--config", cluster.get_config_path("r0"), check=False)
+    assert "removed it" in result.stderr and not key_path.exists()
+
+    key_path.write_text(key_text)
+    start_without_history(cluster, "r0")
+    wait_until(lambda: not key_path.exists(), "r0 learns of its removal from a peer")
+
+
 def test_replica_that_missed_a_replacement_rejoins(start_cluster):
     cluster = start_cluster(replicas=5)
     cluster.kill_replicas("r4")

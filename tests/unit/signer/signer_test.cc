@@ -43,6 +43,24 @@ TEST_F(SignerTest, MissingStateStaysLostUntilSaved) {
   EXPECT_EQ(load_state(file_system_), std::nullopt);
 }
 
+TEST_F(SignerTest, StateThatLacksARecordedPromiseIsLost) {
+  const auto volatile_file = file_system_.open_file("/record", OpenMode::create_or_truncate);
+  const SignerState latest{3, 2, {2, 20}, {2, 20}};
+  const auto load_after_rollback = [&](const SignerState& state) {
+    Signer(file_system_, "/signer", volatile_file).save_state(latest);
+    Signer(file_system_, "/signer").save_state(state);
+    const auto result = Signer(file_system_, "/signer", volatile_file).get_initial_state();
+    EXPECT_EQ(load_state(file_system_), result) << "a reboot must not undo the loss";
+    return result;
+  };
+  EXPECT_EQ(load_after_rollback({2, 2, {2, 20}, {2, 20}}), std::nullopt);
+  EXPECT_EQ(load_after_rollback({3, no_replica, {2, 20}, {2, 20}}), std::nullopt);
+  EXPECT_EQ(load_after_rollback({3, 2, {2, 19}, {2, 19}}), std::nullopt);
+  // A kill can leave the state ahead of the record, also with a lowered mark.
+  for (const SignerState& state : {latest, SignerState{3, 2, {2, 10}, {2, 20}}, make_state(4)})
+    EXPECT_EQ(load_after_rollback(state), state);
+}
+
 TEST_F(SignerTest, RestoredCopyIsLost) {
   file_system_.restore_directory("/signer", file_system_.copy_directory("/signer"));
   EXPECT_EQ(load_state(file_system_), std::nullopt);

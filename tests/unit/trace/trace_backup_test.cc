@@ -25,7 +25,7 @@ class TraceBackupTest : public TraceFileTest {
   void save_and_kill(uint64_t save_count, uint64_t events_per_save, size_t file_bytes = 1 << 20) const {
     const auto run_process = [&] {
       TraceWriter writer(make_options(file_bytes), key_);
-      StateFile state_file(get_posix_file_system(), root_.get_path(), key_.get_public_key(), {});
+      StateFile state_file(get_posix_file_system(), root_.get_path(), key_.get_public_key(), SignerState{});
       uint64_t event_count = 0;
       for (uint64_t save = 0; save < save_count; ++save, event_count += events_per_save) {
         record_events(writer, event_count, event_count + events_per_save);

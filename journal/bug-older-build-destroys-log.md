@@ -1,0 +1,33 @@
+# An older build started on an upgraded ledger, and destroyed its log and signer state
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** After format version 2 had activated, 1.0.0 started, moved every later frame to `damaged/` and overwrote the signer state
+with "lost". On a majority, that ended the ledger.
+
+**Cause.** The later formats looked like damage to 1.0.0, and nothing that it reads before its first write named a version.
+
+**Fix.** `FormatGuard` runs before a frame, a snapshot or a signer state of a later version is stored, and at a start that finds one.
+The released builds cannot change, so it uses checks that they already make (docs/storage.md, Older builds):
+
+- The build of version 2 refuses an `identity` with an unexpected config key, and prints that key. The key carries the version, which today's build parses.
+- 1.0.0 reads no `identity`. Its first write is `trace-anchor.tmp`, which from version 3 on is a directory.
+- While version 2 is active, 1.0.0 must refuse and the build of version 2 must start, but both make the same checks of the key, the saved history, the trace and the anchor.
+  Their one difference is that the second first rewrites an `identity` that lacks its key, through `identity.tmp`. So `halted` is a link to a notice with that name,
+  which that rewrite takes away.
+
+A follower also converted its signer state when its own, possibly stale, view of its peers showed version 2, so a rollback before the
+activation could lose that state. It converts once its log holds such a frame.
+
+A `certified` of the next version, or a manifest of a later one, counted as damage. Both stop the start. `certified` has no checksum, so its other
+values still count as damage: refusing them would let one flipped bit cause endless restarts, and `identity` stops a later build's directory anyway.
+
+**Attempts that failed.** A version in the signer state or in the log's header stops 1.0.0 only after it has written to the trace, and the build of version 2 refuses those too.
+
+**Cost.** About six syncs, once, at the activation.
+
+**Remains.** 1.0.0 still starts on a ledger of version 2 that today's build has not opened last, and on a data directory alone, beside a signer directory of its own.
+While version 2 is active, the 1.0.0 command `lemark trace acknowledge`, against which the notice warns, removes the link.
+
+**Tests.** `tests/upgrade/test_rollback_to_release.py`, `test_later_formats_are_refused_unchanged` and `DirectoryIdentityTest`.
+The tester's script waits for `format_version` 2, which an upgrade skips since version 3; the upgrade test checks its promise directly.

@@ -1,0 +1,16 @@
+# A replica that missed its removal kept its key
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**How it showed.** A replica that was paused for 3 s during its replacement ran on with `key.pem`, and never learned of its removal.
+
+**Cause.** Only the leader at the removal sent the notice, for three election timeouts. Afterwards every peer refused the removed key. A replica that
+was started with a history that removed it exited, and kept the key too.
+
+**Fix.** When a key of a removed replica tries to connect, the peer still refuses it, but connects to that replica's address and sends it every
+link that it can lack. Notices to one replica back off to one in about 80 s, so a copy of the key causes little work, and nothing is received from it.
+A removed replica stops connecting. `lemarkd` erases a key that its history shows to be removed, and exits; `lemarkd check` changes nothing.
+
+**Remains.** A replica that can reach none of the replicas it knows learns of its removal only from a history file, at its next start.
+
+**Test.** `test_replica_that_missed_its_removal_erases_its_key` in `tests/integration/test_replica_replacement.py`.

@@ -1,0 +1,42 @@
+#include "signer/volatile_record.h"
+
+#include <unistd.h>
+
+#include "common/codec.h"
+#include "common/text.h"
+
+namespace lemark {
+
+VolatileRecord::VolatileRecord(std::shared_ptr<File> file, const SigningKey& key)
+    : file_(std::move(file)),
+      tag_key_(compute_sha256({to_byte_view("lemark/volatile-record-key/v1"), key.get_seed()})) {}
+
+Digest VolatileRecord::compute_tag(const SignerState& state) const {
+  return compute_sha256({tag_key_, encode_fields(state)});
+}
+
+std::optional<SignerState> VolatileRecord::load_state() const {
+  if (!file_) return std::nullopt;
+  Bytes content(encode_fields(SignerState{}, Digest{}).size());
+  file_->read_at(0, content);
+  ByteReader reader(content);
+  const auto state = reader.read_value<SignerState>();
+  return reader.read_value<Digest>() == compute_tag(state) ? std::optional(state) : std::nullopt;
+}
+
+// A kill does not tear a write within one page.
+void VolatileRecord::store_state(const SignerState& state) {
+  if (file_) file_->write_at(0, encode_fields(state, compute_tag(state)));
+}
+
+std::shared_ptr<File> open_volatile_record_file(const std::filesystem::path& directory,
+                                                const PublicKey& public_key) {
+  // The file outlasts a clean stop, so that of another user must not be in the way.
+  const Digest digest = compute_sha256({encode_fields(public_key, geteuid(), canonical(directory).string())});
+  const std::filesystem::path path = "/dev/shm/lemark-signer-" + to_hex(ByteView(digest).first(16));
+  FileSystem& file_system = get_posix_file_system();
+  return file_system.open_file(
+      path, file_system.has_path(path) ? OpenMode::read_write : OpenMode::create_or_truncate);
+}
+
+}  // namespace lemark

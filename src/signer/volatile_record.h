@@ -1,0 +1,31 @@
+#pragma once
+
+#include "crypto/hash.h"
+#include "signer/state_file.h"
+
+namespace lemark {
+
+// A copy of the latest saved state, in a file that outlasts the process but not the boot. No snapshot of a
+// disk holds it, so it exposes a state file that was rolled back in place.
+class VolatileRecord {
+ public:
+  // Without a `file`, nothing is recorded. `key` authenticates the content.
+  VolatileRecord(std::shared_ptr<File> file, const SigningKey& key);
+
+  // Returns nothing if no state was stored since the boot.
+  std::optional<SignerState> load_state() const;
+  // Call it once `state` is durable, and before anything relies on it.
+  void store_state(const SignerState& state);
+
+ private:
+  Digest compute_tag(const SignerState& state) const;
+
+  std::shared_ptr<File> file_;
+  Digest tag_key_;
+};
+
+// Opens or creates the file of the signer in `directory`, in /dev/shm.
+std::shared_ptr<File> open_volatile_record_file(const std::filesystem::path& directory,
+                                                const PublicKey& public_key);
+
+}  // namespace lemark

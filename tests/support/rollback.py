@@ -1,0 +1,44 @@
+"""Rolls the directories of one replica back in place, as reverting its virtual machine does."""
+
+from pathlib import Path
+
+from support.history import submit_history
+
+
+def list_replica_files(cluster, name):
+    directories = (cluster.directory / parent / name for parent in ("data", "signers", "traces"))
+    return [path for directory in directories for path in directory.rglob("*") if path.is_file()]
+
+
+def find_volatile_record(cluster, name):
+    targets = (descriptor.resolve() for descriptor in Path(f"/proc/{cluster.get_pid(name)}/fd").iterdir())
+    return [target for target in targets if target.name.startswith("lemark-signer-")]
+
+
+def roll_back_after_transfers(cluster, should_reboot):
+    """r0 and r1 commit transfers without r2. Then r0 is rolled back, and runs with r2 alone.
+
+    Returns the history of those transfers."""
+    cluster.expect_violation = True
+    client = cluster.connect_client("bank01")
+    submit_history(client, "before", batch_count=1)
+    cluster.wait_until_healthy()
+    volatile_paths = find_volatile_record(cluster, "r0")
+    cluster.kill_replicas("r2")
+    submit_history(client, "lagging", batch_count=1)
+    cluster.pause_replica("r0")
+    contents = {path: path.read_bytes() for path in list_replica_files(cluster, "r0")}
+    cluster.resume_replica("r0")
+    history = submit_history(client, "receipted", batch_count=1)
+    cluster.kill_replicas("r0", "r1")
+
+    for path in set(list_replica_files(cluster, "r0")) - contents.keys():
+        path.unlink()
+    for path, content in contents.items():
+        path.write_bytes(content)
+    if should_reboot:
+        for path in volatile_paths:
+            path.unlink()
+    for name in ("r0", "r2"):
+        cluster.start_replica(name)
+    return history
