@@ -149,6 +149,7 @@ def test_incoming_payments_are_paged_by_cursor(gateway, shared_cluster, tmp_path
         ('{"amount": "1", "amount": "1000"}', "amount is repeated"),
         pytest.param("[" * 100_000, "expected a transfer object", id="nested"),
         (b'{"reference": "\xff', "malformed JSON"),
+        (json.dumps(create_transfer("bad")).encode() + b"\0{}", "is zero"),
         ([], "no transfers"),
     ],
 )

@@ -116,6 +116,9 @@ class TransferParser final : public Json::json_sax_t {
 
 JsonTransfers parse_json_transfers(std::string_view body, const Configuration& configuration,
                                    const std::string& member) {
+  // nlohmann::json takes a zero byte for the end of the input.
+  if (const size_t offset = body.find('\0'); offset != std::string_view::npos)
+    throw_error(ErrorCode::invalid_argument, "malformed JSON: byte {} is zero", offset + 1);
   JsonTransfers output;
   TransferParser parser(configuration, member, output);
   try {

@@ -172,8 +172,8 @@ void check_field_count(const CsvHeader& header, const std::vector<std::string>& 
 
 // A spreadsheet rounds a long numeric reference, and the transfer would be paid again under the new one.
 void check_reference(const std::string& text) {
-  static const std::regex scientific_notation(R"(\d([.,]\d+)?E\+\d\d)");
-  if (text.size() <= max_reference_bytes && text.find("E+") != std::string::npos &&
+  static const std::regex scientific_notation(R"(\d([.,]\d+)?[Ee]\+\d+|\d[.,]\d+[Ee]\d+)");
+  if (text.size() <= max_reference_bytes && text.find_first_of("+.,") != std::string::npos &&
       std::regex_match(text, scientific_notation)) {
     throw_error(ErrorCode::invalid_argument,
                 "reference {} is a number that a spreadsheet has rounded; format the column as text",
@@ -272,7 +272,8 @@ class RowParser {
     const std::string& text = get_required_field(row, column);
     const Timestamp time =
         parse_localized_time(text, options_.date_order, options_.time_zone, column_names[column]);
-    if (const DateOrder order = find_date_order(text); order != DateOrder::unspecified) {
+    if (const DateOrder order = find_date_order(text);
+        order != DateOrder::unspecified && options_.date_order == DateOrder::unspecified) {
       check_notation(row, column, order, date_order_, "order of day and month");
     }
     return time;

@@ -44,7 +44,7 @@ char infer_decimal_mark(std::string_view number, std::string_view text) {
   if (offset == std::string_view::npos) return '.';
   const char mark = find_decimal_mark(number).value_or('.');
   const bool could_group_digits = number.size() - offset - 1 == digit_group_size && offset >= 1 &&
-                                  offset <= digit_group_size && number.front() != '0' &&
+                                  offset <= digit_group_size && number.substr(0, offset) != "0" &&
                                   contains_only_digits(number.substr(0, offset));
   if (could_group_digits) {
     throw_error(ErrorCode::invalid_argument,
@@ -116,11 +116,16 @@ std::pair<uint64_t, uint64_t> parse_leading_numbers(const std::string& date) {
   return {first_number, std::strtoul(separator + 1, nullptr, 10)};
 }
 
-// Handles the dates that start with two numbers and a slash or hyphen.
+// Requires has_ordered_date(text).
+bool has_dotted_date(const std::string& text) { return text[text.find_first_not_of("0123456789")] == '.'; }
+
+// Handles the dates that start with two numbers and a slash, hyphen or dot. By default, a dot follows the
+// day.
 std::optional<absl::Time> match_ordered_date(const std::string& text, DateOrder order, absl::TimeZone zone,
                                              std::string_view field_name) {
-  thread_local TimeFormatList day_first_formats{"%d/%m/%Y", "%d-%m-%Y"};
-  thread_local TimeFormatList month_first_formats{"%m/%d/%Y", "%m-%d-%Y"};
+  thread_local TimeFormatList day_first_formats{"%d/%m/%Y", "%d-%m-%Y", "%d.%m.%Y"};
+  thread_local TimeFormatList month_first_formats{"%m/%d/%Y", "%m-%d-%Y", "%m.%d.%Y"};
+  if (order == DateOrder::unspecified && has_dotted_date(text)) order = DateOrder::day_first;
   const auto [first_number, second_number] = parse_leading_numbers(text);
   const bool is_month_first =
       order == DateOrder::unspecified ? second_number > month_count : order == DateOrder::month_first;
@@ -136,7 +141,7 @@ std::optional<absl::Time> match_ordered_date(const std::string& text, DateOrder 
 
 bool has_ordered_date(const std::string& text) {
   const size_t offset = text.find_first_not_of("0123456789");
-  return offset >= 1 && offset <= 2 && (text[offset] == '/' || text[offset] == '-') &&
+  return offset >= 1 && offset <= 2 && (text[offset] == '/' || text[offset] == '-' || text[offset] == '.') &&
          absl::ascii_isdigit(text[offset + 1]);
 }
 
@@ -163,7 +168,7 @@ uint64_t parse_localized_amount(std::string_view text, const CurrencyRecord& cur
 
 Timestamp parse_localized_time(std::string_view text, DateOrder date_order, absl::TimeZone time_zone,
                                std::string_view field_name) {
-  thread_local TimeFormatList unambiguous_formats{"%Y-%m-%d", "%Y/%m/%d",  "%d.%m.%Y", "%Y.%m.%d", "%d %b %Y",
+  thread_local TimeFormatList unambiguous_formats{"%Y-%m-%d", "%Y/%m/%d",  "%Y.%m.%d", "%d %b %Y",
                                                   "%d-%b-%Y", "%b %d, %Y", "%b %d %Y", "%E4Y%m%d"};
   std::string normalized(text);
   if (normalized.ends_with(" UTC") || normalized.ends_with(" GMT")) {
@@ -202,7 +207,8 @@ bool is_complete_amount(std::string_view text, const CurrencyRecord& currency, b
 DateOrder find_date_order(const std::string& text) {
   if (!has_ordered_date(text)) return DateOrder::unspecified;
   const auto [first_number, second_number] = parse_leading_numbers(text);
-  if (first_number > month_count) return DateOrder::day_first;
+  if (first_number > month_count || (has_dotted_date(text) && first_number != second_number))
+    return DateOrder::day_first;
   return second_number > month_count ? DateOrder::month_first : DateOrder::unspecified;
 }
 

@@ -22,7 +22,7 @@ Timestamp parse_localized_time(std::string_view text, DateOrder date_order, absl
 std::optional<char> find_decimal_mark(std::string_view text);
 // True if further digits would make a valid amount invalid or leave its value unchanged.
 bool is_complete_amount(std::string_view text, const CurrencyRecord& currency, bool is_decimal_mark_known);
-// The order of a date that starts with two numbers, if only one of them can be the month.
+// The order of a date that starts with two numbers, if only one of them can be the month or it has dots.
 DateOrder find_date_order(const std::string& text);
 
 }  // namespace lemark

@@ -97,14 +97,20 @@ void EnvelopeReader::start_element(const XmlElement& element) {
     mark_wrappers();
     return header_section_.start_element(element);
   }
-  const bool is_ignored = (!ancestors_.empty() && ancestors_.back().is_ignored) ||
-                          checker_.get_options().ignored_elements.contains(element.name) ||
-                          get_informational_names().contains(element.name);
+  const bool is_ignored_by_option = checker_.get_options().ignored_elements.contains(element.name);
+  const bool is_informational =
+      !is_ignored_by_option && (get_informational_names().contains(element.name) ||
+                                (!ancestors_.empty() && ancestors_.back().is_informational));
+  const bool is_ignored =
+      is_ignored_by_option || is_informational || (!ancestors_.empty() && ancestors_.back().is_ignored);
   if (!is_ignored && !ancestors_.empty() && ancestors_.back().is_document && element.name != "Document") {
     checker_.throw_fatal_error(element.line_number, describe_unsupported_message(element.name));
   }
   if (!is_ignored) check_attributes(element);
-  ancestors_.push_back({element.line_number, is_ignored, element.name == "Document"});
+  ancestors_.push_back({.line_number = element.line_number,
+                        .is_ignored = is_ignored,
+                        .is_document = element.name == "Document",
+                        .is_informational = is_informational});
 }
 
 void EnvelopeReader::end_element(std::string_view name, std::string_view text) {
@@ -118,6 +124,12 @@ void EnvelopeReader::end_element(std::string_view name, std::string_view text) {
   }
   const Ancestor element = ancestors_.back();
   ancestors_.pop_back();
+  if (element.has_message && element.has_unused_flag) record_unused_flag(element.line_number);
+  if (!element.has_message && element.is_possible_duplicate)
+    set_duplicate_flag(element.line_number, *element.is_possible_duplicate);
+  // Swift's DuplicateHistory has a possible duplicate emission or message.
+  if (element.is_informational && (name == "PDE" || name == "PDM"))
+    set_duplicate_flag(element.line_number, true);
   if (element.is_ignored) return;
   if (name == "NumCTBlk" || name == "TtlNbOfDocs") {
     check_declared_count();
@@ -128,13 +140,26 @@ void EnvelopeReader::end_element(std::string_view name, std::string_view text) {
   if (element.is_wrapper || get_container_names().contains(name)) {
     is_known = text.empty() && !has_status_in_name(name);
   } else {
-    checker_.run_check(element.line_number, [&] { is_known = read_field(name, text); });
+    checker_.run_check(element.line_number, [&] { is_known = read_field(element.line_number, name, text); });
   }
   if (!is_known) record_unknown_name(element.line_number, name);
-  if (ancestors_.empty()) is_possible_duplicate_ = false;
 }
 
-bool EnvelopeReader::read_field(std::string_view name, std::string_view text) {
+void EnvelopeReader::set_duplicate_flag(uint64_t line_number, bool is_possible_duplicate) {
+  if (ancestors_.empty()) {
+    if (is_possible_duplicate) record_unused_flag(line_number);
+    return;
+  }
+  Ancestor& parent = ancestors_.back();
+  parent.has_unused_flag |= is_possible_duplicate;
+  parent.is_possible_duplicate = parent.has_unused_flag;
+}
+
+void EnvelopeReader::record_unused_flag(uint64_t line_number) {
+  checker_.record_error(line_number, "no message follows the possible duplicate flag within its envelope");
+}
+
+bool EnvelopeReader::read_field(uint64_t line_number, std::string_view name, std::string_view text) {
   static const NameSet service_names =
       split_names("SrvcId Service RequestType RequestSubtype MessageIdentifier PyldTp Tp DocTp");
   static const NameSet other_message_counts = split_names("NumPCRBlk NumRFRBlk NumROIBlk NumSRBlk");
@@ -146,7 +171,7 @@ bool EnvelopeReader::read_field(std::string_view name, std::string_view text) {
                 quote_text(text), expected_text);
   }
   if (name == "PssblDplctFlg" || name == "IsPossibleDuplicate") {
-    is_possible_duplicate_ = parse_boolean(name, text);
+    set_duplicate_flag(line_number, parse_boolean(name, text));
   } else if (service_names.contains(name)) {
     check_service_name(name, text);
   } else if (other_message_counts.contains(name)) {
@@ -213,7 +238,17 @@ MessageHeader EnvelopeReader::start_message(const XmlElement& root) {
     checker_.record_error(root.line_number, fmt::format("MsgDefIdr is {}, but the message is a {}",
                                                         quote_text(declared_name), message_type));
   }
-  if (is_possible_duplicate_ && header_.resend_flag == ResendFlag::none) {
+  if (!ancestors_.empty() && ancestors_.back().is_informational) {
+    checker_.record_error(root.line_number,
+                          "the message is inside an element that only identifies, routes or signs the file");
+  }
+  bool is_possible_duplicate = false;
+  for (Ancestor& ancestor : ancestors_) {
+    is_possible_duplicate |= ancestor.is_possible_duplicate.value_or(false);
+    ancestor.has_message = true;
+    ancestor.has_unused_flag = false;
+  }
+  if (is_possible_duplicate && header_.resend_flag == ResendFlag::none) {
     header_.resend_flag = ResendFlag::possible_duplicate;
   }
   return std::exchange(header_, {});

@@ -31,6 +31,11 @@ class EnvelopeReader {
     bool is_ignored = false;
     bool is_document = false;
     bool is_wrapper = false;
+    bool is_informational = false;  // It or an ancestor is known to hold no message.
+    bool has_message = false;
+    // The envelope's duplicate flag for the messages that follow in this element.
+    std::optional<bool> is_possible_duplicate;
+    bool has_unused_flag = false;  // The flag is true, and no message has followed it.
   };
   struct DeclaredCount {
     std::string element_name;
@@ -45,7 +50,9 @@ class EnvelopeReader {
   void read_header(const XmlNode& header);
   const MemberRecord* find_header_member(const XmlNode& header, const std::string& name) const;
   // Returns false if `name` is not a field of a supported envelope.
-  bool read_field(std::string_view name, std::string_view text);
+  bool read_field(uint64_t line_number, std::string_view name, std::string_view text);
+  void set_duplicate_flag(uint64_t line_number, bool is_possible_duplicate);
+  void record_unused_flag(uint64_t line_number);
   void check_declared_count();
   void check_header_is_consumed();
   void record_unknown_name(uint64_t line_number, std::string_view name);
@@ -56,7 +63,6 @@ class EnvelopeReader {
   bool has_unconsumed_header_ = false;
   std::string declared_message_name_;  // Applies to the next message, as does `header_`.
   MessageHeader header_;
-  bool is_possible_duplicate_ = false;  // Applies to the rest of the envelope.
   std::optional<DeclaredCount> declared_count_;
   size_t message_count_ = 0;
   std::set<std::string> reported_names_;

@@ -89,11 +89,12 @@ const MemberRecord& resolve_chain(std::string_view direct_agent_name, std::span<
                 direct_agent_name);
   }
   if (member == nullptr) member = &resolve_agent(*nearest_agent, checker);
-  for (auto element = chain.begin(); element != chain.end(); ++element) {
-    const XmlNode* account = transaction.find_element(element->account_name);
+  for (const ChainElement& element : chain) {
+    const XmlNode* account = transaction.find_element(element.account_name);
     if (account == nullptr) continue;
-    const bool is_owned_by_member = nearest_agent != nullptr && element == nearest &&
-                                    checker.find_member(get_agent_identifier(*nearest_agent)) == member;
+    const XmlNode* owner = transaction.find_element(element.agent_name);
+    const bool is_owned_by_member =
+        owner != nullptr && checker.find_member(get_agent_identifier(*owner)) == member;
     check_account(*account, *member, is_owned_by_member, checker);
   }
   return *member;

@@ -24,6 +24,7 @@ constexpr size_t max_namespace_count = 128;
 constexpr size_t max_attribute_count = 64;
 constexpr size_t max_namespace_bytes = 512;
 constexpr std::string_view schema_instance_namespace = "http://www.w3.org/2001/XMLSchema-instance";
+constexpr std::string_view declaration_start = "<?xml";
 // libxml2 passes each attribute as its name, prefix, namespace, value and end of value.
 constexpr size_t pointers_per_attribute = 5;
 
@@ -57,6 +58,10 @@ class DocumentParser {
     if (!next_document_offset_ && !is_root_closed_) {
       diagnostics_.throw_fatal_error(get_line_number(), "malformed XML: the root element is incomplete");
     }
+    // libxml2 takes a zero byte after the root element for the end of the input.
+    if (!next_document_offset_ && context_->input->cur < context_->input->end)
+      diagnostics_.throw_fatal_error(get_line_number(),
+                                     "malformed XML: a zero byte follows the root element");
     return next_document_offset_;
   }
   uint64_t get_next_line_number() const { return next_line_number_; }
@@ -165,9 +170,11 @@ class DocumentParser {
     if (error->level == XML_ERR_WARNING) return;
     run_callback(context, [&](DocumentParser& self) {
       // A next root element would not inherit a declared encoding, so only UTF-8 may have one.
-      if (error->code == XML_ERR_DOCUMENT_END && self.is_root_closed_ &&
+      const bool is_declaration = error->code == XML_ERR_RESERVED_XML_NAME;
+      if ((error->code == XML_ERR_DOCUMENT_END || is_declaration) && self.is_root_closed_ &&
           self.context_->input->buf->encoder == nullptr) {
-        self.next_document_offset_ = xmlByteConsumed(self.context_.get());
+        self.next_document_offset_ =
+            xmlByteConsumed(self.context_.get()) - (is_declaration ? std::ssize(declaration_start) : 0);
         self.next_line_number_ = self.get_line_number();
         return;
       }

@@ -158,6 +158,18 @@ TEST_F(CsvReader, RefusesMixedStyles) {
         "another order of day and month"}});
 }
 
+TEST_F(CsvReader, RefusesADottedDateBesideAMonthFirstDate) {
+  expect_refusals(
+      {{edit_file({{"2027-01-05T09:30:00Z", "02.01.2027"}, {"2027-01-05T09:31:00Z", "12/31/2026"}}),
+        "another order of day and month"}});
+}
+
+TEST_F(CsvReader, RefusesARoundedReferenceInEveryNotation) {
+  for (const char* reference : {"2.02701080001235E+017", "1.2345678901234568e+17", "1e+05", "2.0270108E17"})
+    expect_refusals({{edit_file({{"a2", reference}}), "a spreadsheet has rounded"}});
+  EXPECT_EQ(read_instructions(edit_file({{"a2", "1E17"}})).size(), 2);
+}
+
 TEST_F(CsvReader, RefusesFutureTimes) {
   options.max_created_at = parse_timestamp("2027-01-05T09:30:30Z");
   EXPECT_ERROR(read_instructions(clean_file), invalid_argument,

@@ -30,6 +30,7 @@ TEST(LocalizedAmount, AcceptsEveryUnambiguousSpelling) {
 
 TEST(LocalizedAmount, RequiresDecimalMarkForThreeTrailingDigits) {
   EXPECT_ERROR(parse_euros("1,230"), invalid_argument, "ambiguous");
+  EXPECT_ERROR(parse_euros("001,000"), invalid_argument, "ambiguous");
   EXPECT_ERROR(parse_euros("12.500"), invalid_argument, "--decimal-mark");
   EXPECT_ERROR(parse_localized_amount("1.000", {"JPY", 0}, std::nullopt), invalid_argument, "ambiguous");
   EXPECT_EQ(parse_euros("1,230", '.'), 123000);
@@ -64,6 +65,12 @@ TEST(LocalizedTime, RequiresDateOrderIfBothReadingsExist) {
   EXPECT_EQ(parse_time("01/02/2027", DateOrder::day_first), "2027-02-01T00:00:00.000000Z");
   EXPECT_EQ(parse_time("01/02/2027", DateOrder::month_first), "2027-01-02T00:00:00.000000Z");
   EXPECT_EQ(parse_time("02/02/2027"), "2027-02-02T00:00:00.000000Z");
+}
+
+TEST(LocalizedTime, DottedDateFollowsTheDateOrderAndIsDayFirstWithoutOne) {
+  EXPECT_EQ(parse_time("02.01.2027"), "2027-01-02T00:00:00.000000Z");
+  EXPECT_EQ(parse_time("02.01.2027 09:30", DateOrder::month_first), "2027-02-01T09:30:00.000000Z");
+  EXPECT_ERROR(parse_time("31.01.2027", DateOrder::month_first), invalid_argument, "is not a time");
 }
 
 TEST(LocalizedTime, AppliesTimeZoneOnlyWithoutOffset) {
