@@ -28,11 +28,4 @@ inline Error create_other_content_error(const Receipt& original) {
                   original.get_transfer().fields.reference, format_transaction_id(original.get_leaf().id))};
 }
 
-// True if the ledger retains the reference long enough to reject another payment under it with AM05.
-inline bool is_safely_retained(const TransferFields& original, const Configuration& configuration) {
-  constexpr Duration min_remaining_retention = std::chrono::hours(1);
-  const Duration window = std::chrono::seconds(configuration.duplicate_window_seconds);
-  return original.created_at + window.count() > get_current_timestamp() + min_remaining_retention.count();
-}
-
 }  // namespace lemark

@@ -1,10 +1,13 @@
 #include "tools/gateway/commands.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 #include <thread>
 
 #include "common/file.h"
@@ -21,6 +24,7 @@ namespace {
 
 constexpr size_t min_token_bytes = 16;
 constexpr size_t max_token_bytes = 1024;
+constexpr size_t file_thread_count = 16;
 
 struct GatewayOptions {
   ConnectionOptions connection;
@@ -56,10 +60,19 @@ void run_gateway(GatewayOptions& options) {
   std::optional<SentMessages> sent_messages;  // The server's threads use it.
   // The server outlives the client, whose destructor answers the requests in progress.
   HttpServer server(options.server);
+  boost::asio::thread_pool file_threads(file_thread_count);  // The client's callbacks use it.
   const auto client = connect_member(options.connection, options.file.member);
   sent_messages.emplace(std::bind_front(get_state_directory, options.connection),
-                        client->get_context().get_configurations()->get_genesis());
-  const GatewayApi api(*client, monitor, *sent_messages, options.file);
+                        client->get_context().get_configurations()->get_genesis(), client->get_name(),
+                        options.connection.get_timeout());
+  const GatewayApi api(
+      *client, monitor, *sent_messages,
+      [&file_threads](std::function<void()> task) { boost::asio::post(file_threads, std::move(task)); },
+      options.connection.get_timeout(), options.file);
+  const absl::Cleanup join_file_threads = [&file_threads] {
+    file_threads.stop();
+    file_threads.join();
+  };
   const std::jthread prober(
       [&](const std::stop_token& stop_token) { monitor.probe_until_stopped(stop_token, *client); });
   fmt::print("Gateway of {} listens on {}, with the token in {}\n", client->get_name(), server.get_url(),

@@ -11,6 +11,7 @@
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
+#include "tools/payments/instruction_binder.h"
 #include "tools/payments/instruction_submitter.h"
 #include "tools/payments/payment_reader.h"
 #include "tools/payments/status_report.h"
@@ -42,7 +43,13 @@ struct GatewayApi::Call {
 
 namespace {
 
-using Answers = std::vector<TransferAnswer>;
+// An element of an array has its own error if that is permanent, so that the other elements get their
+// answers.
+struct ItemAnswer {
+  TransferAnswer answer;
+  std::optional<Error> refusal;
+};
+using Answers = std::vector<ItemAnswer>;
 using Instructions = std::vector<PaymentInstruction>;
 using InstructionAnswers = std::vector<InstructionAnswer>;
 
@@ -76,6 +83,24 @@ Callback<Value> make_response_callback(const HttpResponder& respond, Formatter f
 void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAnswer> callback) {
   if (input.has_created_at) return client.submit_transfer_async(input.transfer, std::move(callback));
   client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
+}
+
+// The reference of a resend names the payment that it is bound to, unless it has an entry of its own.
+void submit_bound_transfer(Client& client, GatewayTransfer input, const Binding& binding,
+                           Callback<TransferAnswer> callback) {
+  const std::string reference = input.transfer.reference;
+  client.find_original_async(reference,
+                             [&client, input = std::move(input), binding,
+                              callback = std::move(callback)](const Result<TransferAnswer>& result) mutable {
+                               const auto* answer = std::get_if<TransferAnswer>(&result);
+                               if (answer == nullptr) return callback(result);
+                               if (!answer->receipt) {
+                                 input.transfer.reference = binding.ledger_reference;
+                                 // With a new created_at, a TxId would pay again after the duplicate window.
+                                 if (!is_uuid(binding.ledger_reference)) input.has_created_at = false;
+                               }
+                               submit_transfer(client, std::move(input), std::move(callback));
+                             });
 }
 
 template <typename Answer>
@@ -149,10 +174,12 @@ void respond_with_error(const HttpResponder& respond, HttpStatus status, const s
 }  // namespace
 
 GatewayApi::GatewayApi(Client& client, const GatewayMonitor& monitor, SentMessages& sent_messages,
-                       PaymentFileOptions file_options)
+                       TaskRunner run_task, Duration timeout, PaymentFileOptions file_options)
     : client_(client),
       monitor_(monitor),
       sent_messages_(sent_messages),
+      run_task_(std::move(run_task)),
+      timeout_(timeout),
       file_options_(std::move(file_options)) {
   file_options_.member = client.get_name();
 }
@@ -246,33 +273,71 @@ void GatewayApi::post_json_transfers(const Call& call) const {
   JsonTransfers input =
       parse_json_transfers(call.request.body, *client_.get_context().get_configuration(), client_.get_name());
   std::vector<std::string> references;
+  std::vector<std::optional<Binding>> bindings;
   references.reserve(input.transfers.size());
-  for (const GatewayTransfer& item : input.transfers) references.push_back(item.transfer.reference);
+  bindings.reserve(input.transfers.size());
+  for (const GatewayTransfer& item : input.transfers) {
+    references.push_back(item.transfer.reference);
+    bindings.push_back(sent_messages_.find_binding(item.transfer.reference));
+  }
   auto format_response = [references = std::move(references), is_array = input.is_array,
                           include_receipt = call.get_flag("receipt")](const Answers& answers) {
     Json output = Json::array();
     ReceiptFormatter formatter;
     for (size_t index = 0; index < answers.size(); ++index) {
-      Json& item = output.emplace_back(describe_answer(answers[index], include_receipt, formatter));
+      const auto& [answer, refusal] = answers[index];
+      Json& item = output.emplace_back(refusal ? Json{{"status", "refused"}, {"reason", refusal->what()}}
+                                               : describe_answer(answer, include_receipt, formatter));
       item["reference"] = references[index];
-      item["is_replay"] = answers[index].is_replay;
+      item["is_replay"] = answer.is_replay;
     }
     return make_json_response(is_array ? output : output.front());
   };
-  const auto submit_item = [&](size_t index, Callback<TransferAnswer> callback) {
-    submit_transfer(client_, std::move(input.transfers[index]), std::move(callback));
+  const auto submit_item = [&](size_t index, Callback<ItemAnswer> callback) {
+    auto handle_result = [is_array = input.is_array,
+                          callback = std::move(callback)](Result<TransferAnswer> result) {
+      const auto* error = std::get_if<Error>(&result);
+      if (error == nullptr) return callback(ItemAnswer{std::get<TransferAnswer>(std::move(result))});
+      if (is_array && error->get_code() == ErrorCode::invalid_argument)
+        return callback(ItemAnswer{.refusal = *error});
+      callback(*error);
+    };
+    GatewayTransfer& item = input.transfers[index];
+    if (const std::optional<Binding>& binding = bindings[index])
+      return submit_bound_transfer(client_, std::move(item), *binding, std::move(handle_result));
+    submit_transfer(client_, std::move(item), std::move(handle_result));
   };
   submit_items(input.transfers.size(), submit_item,
                make_response_callback<Answers>(call.respond, std::move(format_response)));
 }
 
+// An outdated configuration can give a BIC to another member, so a linearizable read precedes every file.
 void GatewayApi::post_payment_file(const Call& call) const {
+  const auto deadline = std::chrono::steady_clock::now() + timeout_;
+  auto task = [this, call = std::make_shared<const Call>(call), deadline] {
+    try {
+      if (std::chrono::steady_clock::now() > deadline)
+        throw_error(ErrorCode::unavailable,
+                    "the file was not sent, because earlier files took the whole timeout");
+      submit_payment_file(*call);
+    } catch (const std::exception& exception) {
+      call->respond([response = make_error_response(exception)] { return response; });
+    }
+  };
+  client_.refresh_configuration_async(
+      [run_task = run_task_, respond = call.respond, task = std::move(task)](const auto& result) {
+        const auto* error = std::get_if<Error>(&result);
+        if (error == nullptr) return run_task(task);
+        respond([response = make_error_response(*error)] { return response; });
+      });
+}
+
+void GatewayApi::submit_payment_file(const Call& call) const {
   const auto configuration = client_.get_context().get_configuration();
   PaymentFileOptions options = file_options_;
   options.max_created_at = get_max_created_at();
   std::istringstream input(call.request.body);
   const auto instructions = std::make_shared<Instructions>();
-  const auto claims = std::make_shared<ReferenceClaims>();
   const auto summary =
       read_payment_file(input, *configuration, options, [&](const PaymentInstruction& instruction) {
         if (instructions->size() == max_request_transfer_count) {
@@ -280,18 +345,20 @@ void GatewayApi::post_payment_file(const Call& call) const {
                       max_request_transfer_count);
         }
         instructions->push_back(instruction);
-        claims->claim_own_reference(instruction);
       });
   for (const std::string& warning : summary.warnings) spdlog::warn("{}", warning);
-  const auto format_response = [&sent_messages = sent_messages_, configuration, format = summary.format,
+  InstructionBinder binder(client_, sent_messages_);
+  if (summary.format == PaymentFormat::iso20022) {
+    binder.add_instructions(*instructions);
+    binder.bind_instructions();
+  }
+  for (size_t index = 0; index < instructions->size(); ++index)
+    binder.assign_binding(index, (*instructions)[index]);
+  const auto format_response = [configuration, format = summary.format,
                                 instructions](const InstructionAnswers& answers) {
-    for (size_t index = 0; index < answers.size(); ++index)
-      sent_messages.record_answer((*instructions)[index], answers[index]);
     return format_status_report(*configuration, format, *instructions, answers);
   };
-  SentMessages::Run run(*claims);
-  sent_messages_.record_instructions(run, *instructions);
-  InstructionSubmitter submitter(client_, claims);
+  InstructionSubmitter submitter(client_);
   const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
     submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
   };
@@ -309,6 +376,30 @@ ReferenceKey GatewayApi::parse_reference_key(const Call& call) const {
           created_at ? std::optional(parse_timestamp(*created_at)) : std::nullopt};
 }
 
+void GatewayApi::read_status(StatusQuery query, Callback<TransferAnswer> callback) const {
+  const auto* key = std::get_if<ReferenceKey>(&query.key);
+  const std::optional<Binding> binding =
+      key == nullptr ? std::nullopt : sent_messages_.find_binding(key->reference);
+  if (!binding) return client_.get_status_async(std::move(query), std::move(callback));
+  StatusQuery bound_query = query;
+  bound_query.key = ReferenceKey{key->member, binding->ledger_reference};
+  client_.get_status_async(
+      std::move(query), [&client = client_, bound_query, binding = *binding,
+                         callback = std::move(callback)](const Result<TransferAnswer>& result) {
+        const auto* own_answer = std::get_if<TransferAnswer>(&result);
+        if (own_answer == nullptr || own_answer->id) return callback(result);
+        client.get_status_async(bound_query, [binding, callback,
+                                              result](const Result<TransferAnswer>& bound_result) {
+          const auto* answer = std::get_if<TransferAnswer>(&bound_result);
+          if (answer == nullptr || (binding.is_certain && answer->id)) return callback(bound_result);
+          const bool has_own_payload =
+              answer->receipt && compute_payload_key(answer->receipt->get_transfer().fields.payload_digest) ==
+                                     binding.payload_key;
+          callback(has_own_payload ? bound_result : result);
+        });
+      });
+}
+
 void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const {
   query.include_receipt = true;
   query.min_commit_index = call.get_min_commit_index();
@@ -316,8 +407,7 @@ void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const 
     ReceiptFormatter formatter;
     return make_json_response(describe_answer(answer, include_receipt, formatter));
   };
-  client_.get_status_async(std::move(query),
-                           make_response_callback<TransferAnswer>(call.respond, format_response));
+  read_status(std::move(query), make_response_callback<TransferAnswer>(call.respond, format_response));
 }
 
 void GatewayApi::get_transfer(const Call& call) const {
@@ -336,8 +426,8 @@ void GatewayApi::get_receipt(const Call& call) const {
         HttpStatus::not_found,
         fmt::format("the transfer has no receipt: its status is {}", format_status(answer.status)));
   };
-  client_.get_status_async({parse_reference_key(call), true, call.get_min_commit_index()},
-                           make_response_callback<TransferAnswer>(call.respond, format_response));
+  read_status({parse_reference_key(call), true, call.get_min_commit_index()},
+              make_response_callback<TransferAnswer>(call.respond, format_response));
 }
 
 void GatewayApi::get_balance(const Call& call) const {

@@ -34,11 +34,23 @@ struct MessageIdentifiers {
   }
 };
 
+// The reference under which the ledger has a payment, or will have it.
+struct Binding {
+  // The instruction's own, or that of its original. Empty for a flagged resend that must not be sent.
+  std::string ledger_reference;
+  bool is_certain = true;   // Otherwise a date or another value differs from that of the original.
+  int64_t payload_key = 0;  // Of the resend, for compute_payload_key.
+  bool is_shared = false;   // An equal transaction of the same message has ledger_reference.
+  // Of a DUPL: the latest created_at with which the payment may have been sent, or 0.
+  Timestamp last_created_at = 0;
+};
+
 // One transfer of a payment file.
 struct PaymentInstruction {
   TransferRequest transfer;
   MessageIdentifiers identifiers;
-  std::string earlier_reference;  // Another one, under which SentMessages has the same transaction.
+  uint64_t message_index = 0;  // Of its ISO 20022 message in the file.
+  Binding binding;             // InstructionBinder sets it.
 };
 
 struct InstructionAnswer {

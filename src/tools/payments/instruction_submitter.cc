@@ -1,68 +1,91 @@
 #include "tools/payments/instruction_submitter.h"
 
-#include <absl/strings/ascii.h>
-
 #include "api/reference.h"
+#include "client/errors.h"
 #include "client/original_transfer.h"
 #include "client/send_order.h"
 #include "common/text.h"
-#include "tools/payments/original_search.h"
+#include "tools/payments/payload_read_queue.h"
+#include "tools/payments/payment_payload.h"
 
 namespace lemark {
 namespace {
 
 constexpr size_t max_send_count = 10;
 
-// The original of a flagged resend can have had no UETR yet, or a client can have stored that in upper case.
-std::vector<std::string> list_other_references(const MessageIdentifiers& identifiers) {
-  if (identifiers.resend_flag == ResendFlag::none || identifiers.uetr.empty()) return {};
-  std::vector references{absl::AsciiStrToUpper(identifiers.uetr)};
-  if (!identifiers.transaction_id.empty() && is_printable_ascii(identifiers.transaction_id))
-    references.push_back(identifiers.transaction_id);
-  return references;
+bool has_own_reference(const PaymentInstruction& instruction) {
+  return instruction.binding.ledger_reference == instruction.transfer.reference;
 }
 
 // True if the origin's check of the reference suffices, unless that finds a possible use.
 bool is_probably_new(const PaymentInstruction& instruction) {
-  return instruction.identifiers.resend_flag == ResendFlag::none && instruction.earlier_reference.empty() &&
+  return instruction.identifiers.resend_flag != ResendFlag::duplicate && has_own_reference(instruction) &&
          is_normalized_reference(instruction.transfer.reference);
+}
+
+// True if `original`, the entry of the instruction's ledger reference, is the payment of `instruction`.
+bool is_original_of_resend(const PaymentInstruction& instruction, const SignedTransfer& original) {
+  if (instruction.binding.is_certain)
+    return has_equivalent_payload(instruction, to_string_view(original.payload));
+  const std::optional<PaymentIdentity> identity = find_payment_identity(original);
+  return identity && is_same_payment(compute_payment_identity(instruction.transfer), *identity);
+}
+
+InstructionAnswer create_duplicate_answer(const Receipt& original) {
+  return {.reason_code = "AM05",
+          .reason = fmt::format("the reference is that of transaction {}, which has other content",
+                                format_transaction_id(original.get_leaf().id))};
 }
 
 }  // namespace
 
 class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipeline> {
  public:
-  Pipeline(Client& client, std::shared_ptr<ReferenceClaims> claims)
-      : client_(client), claims_(std::move(claims)) {}
+  explicit Pipeline(Client& client) : client_(client) {}
 
   struct Call {
     std::shared_ptr<const PaymentInstruction> instruction;
     Callback<InstructionAnswer> callback;
     std::string spelling;  // If set, the origin has reported it as possibly used.
     bool requires_unused_reference = false;
-    std::optional<LogIndex> lookup_index;  // A commit index at which the reference was unused.
+    std::optional<LogIndex> lookup_index;  // A commit index at which the ledger reference was unused.
     std::optional<Receipt> original;       // The use of the reference that is being compared.
     bool is_lookup_by_time = false;
     size_t send_count = 0;
-    size_t other_lookup_count = 0;  // Of list_other_references.
     SendOrder::Slot slot = nullptr;
   };
   using SharedCall = std::shared_ptr<Call>;
 
+  void add_call(const SharedCall& call) {
+    const MessageIdentifiers& identifiers = call->instruction->identifiers;
+    if (!identifiers.message_name.empty() && identifiers.resend_flag != ResendFlag::duplicate) {
+      call->callback = [self = shared_from_this(),
+                        callback = std::move(call->callback)](Result<InstructionAnswer> result) {
+        self->count_answered_payment();
+        callback(std::move(result));
+      };
+      const std::lock_guard lock(mutex_);
+      ++unanswered_payment_count_;
+    }
+    start_call(call);
+  }
+
+ private:
   void start_call(const SharedCall& call) {
     const PaymentInstruction& instruction = *call->instruction;
     const std::string& reference = instruction.transfer.reference;
     call->slot = send_order_.reserve_slot();
-    if (instruction.identifiers.message_name.empty() && !is_uuid(reference) &&
-        !is_uuid(normalize_reference(reference))) {
+    if (instruction.identifiers.message_name.empty() && has_own_reference(instruction) &&
+        !is_uuid(reference) && !is_uuid(normalize_reference(reference))) {
       return release_call(call);
     }
     call->requires_unused_reference = call->send_count == 0 && is_probably_new(instruction);
     if (call->requires_unused_reference) return release_call(call);
-    look_up_reference(call, call->spelling.empty() ? reference : call->spelling);
+    client_.find_original_async(
+        call->spelling.empty() || !has_own_reference(instruction) ? reference : call->spelling,
+        bind_step(call, &Pipeline::handle_status));
   }
 
- private:
   // Returns a callback that passes a value to `method`, and ends the call at an error.
   template <typename Value>
   Callback<Value> bind_step(const SharedCall& call,
@@ -73,92 +96,26 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     };
   }
 
-  void look_up_reference(const SharedCall& call, const std::string& reference) {
-    client_.find_original_async(reference, bind_step(call, &Pipeline::handle_status));
-  }
-
-  void handle_unused_reference(const SharedCall& call) {
-    const MessageIdentifiers& identifiers = call->instruction->identifiers;
-    const std::vector<std::string> references = list_other_references(identifiers);
-    if (call->other_lookup_count < references.size())
-      return look_up_reference(call, references[call->other_lookup_count++]);
-    if (const std::string& reference = call->instruction->earlier_reference; !reference.empty())
-      return client_.find_original_async(reference, bind_step(call, &Pipeline::handle_earlier_status));
-    if (identifiers.resend_flag == ResendFlag::none) return release_call(call);
-    search_->find_original(call->instruction, bind_step(call, &Pipeline::handle_search_answer));
-  }
-
-  void handle_earlier_status(const SharedCall& call, const TransferAnswer& answer) {
-    if (answer.receipt)
-      return payloads_->read_payload(answer.receipt->get_index(),
-                                     bind_step(call, &Pipeline::compare_identities));
-    refuse_call(*call, "AM05",
-                fmt::format("it was sent as {}, which has no entry; repeat that, or use a new MsgId and UETR",
-                            call->instruction->earlier_reference));
-  }
-
-  void compare_identities(const SharedCall& call, const SignedTransfer& original) {
-    const TransferRequest& transfer = call->instruction->transfer;
-    const auto identity = find_payment_identity(transfer.payload);
-    const auto original_identity = find_payment_identity(to_string_view(original.payload));
-    const bool is_same = moves_same_money(transfer, original.receipt.get_transfer().fields) && identity &&
-                         original_identity &&
-                         compare_payments(*identity, *original_identity) == PaymentMatch::same;
-    handle_search_answer(call, {is_same ? PaymentMatch::same : PaymentMatch::uncertain, original.receipt});
-  }
-
-  void handle_search_answer(const SharedCall& call, const OriginalSearch::Answer& answer) {
-    call->original = answer.original;
-    if (answer.match == PaymentMatch::same) return answer_with_original(*call);
-    if (answer.original) {
-      return refuse_call(*call, "AM05",
-                         fmt::format("it may repeat transaction {}, with the reference {}",
-                                     format_transaction_id(answer.original->get_leaf().id),
-                                     answer.original->get_transfer().fields.reference));
-    }
-    if (call->instruction->identifiers.resend_flag == ResendFlag::duplicate)
-      return refuse_call(*call, "NOOR", "CpyDplct is DUPL, but no original was found");
-    if (answer.match == PaymentMatch::different) return release_call(call);
-    refuse_call(*call, "NOOR",
-                "PssblDplct is set, and an original under another UETR cannot be excluded; clear it to pay");
-  }
-
   void handle_status(const SharedCall& call, const TransferAnswer& answer) {
-    if (!answer.receipt) {
-      if (call->is_lookup_by_time) return reject_as_duplicate(call);
-      if (!call->lookup_index) call->lookup_index = answer.commit_index;
-      call->requires_unused_reference = true;
-      return handle_unused_reference(call);
-    }
+    if (!answer.receipt)
+      return call->is_lookup_by_time ? reject_as_duplicate(call) : follow_binding(call, answer);
     call->original = answer.receipt;
     const TransferRequest& transfer = call->instruction->transfer;
     const TransferFields original = answer.receipt->get_transfer().fields;
     if (!moves_same_money(transfer, original)) return handle_other_payment(call);
-    if (has_same_payload(transfer, original)) return claim_original(call);
+    if (has_same_payload(transfer, original)) return answer_with_original(*call);
+    if (call->instruction->identifiers.message_name.empty()) return handle_other_payment(call);
     payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_payloads));
   }
 
   void compare_payloads(const SharedCall& call, const SignedTransfer& original) {
     if (has_equivalent_payload(*call->instruction, to_string_view(original.payload)))
-      return claim_original(call);
+      return answer_with_original(*call);
     handle_other_payment(call);
-  }
-
-  // Several transactions of a message can have the TxId under which the original was found.
-  void claim_original(const SharedCall& call) {
-    const std::string_view reference = call->original->get_transfer().fields.reference;
-    if (call->lookup_index && !claims_->claim_reference(*call->instruction, reference))
-      return handle_unused_reference(call);
-    answer_with_original(*call);
   }
 
   // The latest use of the reference is another payment. An earlier use can still be this one.
   void handle_other_payment(const SharedCall& call) {
-    if (call->lookup_index) {
-      // A payment with a new UETR may reuse a TxId.
-      return is_uuid(call->original->get_transfer().fields.reference) ? reject_as_duplicate(call)
-                                                                      : handle_unused_reference(call);
-    }
     if (std::exchange(call->is_lookup_by_time, true)) return reject_as_duplicate(call);
     const TransferRequest& transfer = call->instruction->transfer;
     client_.get_status_async(
@@ -167,14 +124,113 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
         bind_step(call, &Pipeline::handle_status));
   }
 
-  void reject_as_duplicate(const SharedCall& call) {
-    const TransferFields original = call->original->get_transfer().fields;
-    // The ledger's rejection is preferable, since it has a receipt.
-    if (!call->lookup_index && is_safely_retained(original, *client_.get_context().get_configuration()))
+  // `answer` says that the instruction's own reference is unused.
+  void follow_binding(const SharedCall& call, const TransferAnswer& answer) {
+    const Binding& binding = call->instruction->binding;
+    if (has_own_reference(*call->instruction)) return handle_ledger_status(call, answer);
+    if (binding.is_shared) {
+      return refuse_call(*call, "AM05",
+                         fmt::format("it repeats another transaction of the message, with the reference {}",
+                                     binding.ledger_reference));
+    }
+    if (!binding.ledger_reference.empty()) {
+      return client_.find_original_async(call->spelling.empty() ? binding.ledger_reference : call->spelling,
+                                         bind_step(call, &Pipeline::handle_ledger_status));
+    }
+    if (call->instruction->identifiers.resend_flag == ResendFlag::duplicate)
+      return refuse_unmatched_copy(*call);
+    refuse_call(*call, "NOOR",
+                "PssblDplct is set, and an original under another UETR cannot be excluded; clear it to pay");
+  }
+
+  void handle_ledger_status(const SharedCall& call, const TransferAnswer& answer) {
+    const PaymentInstruction& instruction = *call->instruction;
+    if (!answer.receipt) return handle_unused_reference(call, answer.commit_index);
+    call->original = answer.receipt;
+    const TransferFields original = answer.receipt->get_transfer().fields;
+    if (!moves_same_money(instruction.transfer, original)) return refuse_possible_resend(*call);
+    if (has_same_payload(instruction.transfer, original)) return answer_with_original(*call);
+    if (instruction.identifiers.message_name.empty()) return refuse_possible_resend(*call);
+    payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_identities));
+  }
+
+  void compare_identities(const SharedCall& call, const SignedTransfer& original) {
+    if (is_original_of_resend(*call->instruction, original)) return answer_with_original(*call);
+    refuse_possible_resend(*call);
+  }
+
+  // The original can be in flight. Both are sent under one reference, so the ledger executes at most one.
+  void handle_unused_reference(const SharedCall& call, LogIndex commit_index) {
+    const Binding& binding = call->instruction->binding;
+    if (call->instruction->identifiers.resend_flag != ResendFlag::duplicate) {
+      call->lookup_index = commit_index;
+      call->requires_unused_reference = true;
       return release_call(call);
-    refuse_call(*call, "AM05",
-                fmt::format("the reference is that of transaction {}, which has other content",
-                            format_transaction_id(call->original->get_leaf().id)));
+    }
+    if (!binding.is_certain || binding.last_created_at == 0) return refuse_unmatched_copy(*call);
+    if (call->send_count > 0) {
+      return client_.get_status_async(
+          {.key = ReferenceKey{client_.get_name(), binding.ledger_reference, binding.last_created_at}},
+          bind_step(call, &Pipeline::handle_status_of_copied_payment));
+    }
+    // The original can be in this file.
+    send_order_.fill_slot(call->slot, [] {});
+    if (const std::lock_guard lock(mutex_); unanswered_payment_count_ > 0)
+      return waiting_copies_.push_back(call);
+    restart_call(*call, "");
+  }
+
+  // A DUPL never pays, and must not be reported as rejected while its original can settle.
+  void handle_status_of_copied_payment(const SharedCall& call, const TransferAnswer& answer) {
+    if (answer.status == TransferStatus::expired) return refuse_unmatched_copy(*call);
+    if (answer.id) {
+      send_order_.fill_slot(call->slot, [] {});
+      return restart_call(*call, "");
+    }
+    finish_unsent_call(
+        *call,
+        Error(ErrorCode::unavailable,
+              fmt::format("CpyDplct is DUPL, and its original {} has no entry yet; repeat the original first",
+                          call->instruction->binding.ledger_reference)));
+  }
+
+  void count_answered_payment() {
+    std::unique_lock lock(mutex_);
+    if (--unanswered_payment_count_ > 0) return;
+    const std::vector<SharedCall> copies = std::exchange(waiting_copies_, {});
+    lock.unlock();
+    for (const SharedCall& call : copies) restart_call(*call, "");
+  }
+
+  void refuse_unmatched_copy(Call& call) {
+    refuse_call(call, "NOOR", "CpyDplct is DUPL, but no original was found");
+  }
+
+  void refuse_possible_resend(Call& call) {
+    refuse_call(call, "AM05",
+                fmt::format("it may repeat transaction {}, with the reference {}",
+                            format_transaction_id(call.original->get_leaf().id),
+                            call.original->get_transfer().fields.reference));
+  }
+
+  // The ledger's rejection is preferable, since it has a receipt.
+  void reject_as_duplicate(const SharedCall& call) {
+    auto callback = [call](const Result<TransferAnswer>& result) {
+      const auto* error = std::get_if<Error>(&result);
+      if (error != nullptr && error->get_code() != ErrorCode::invalid_argument)
+        return fail_call(*call, *error);
+      const auto* answer = std::get_if<TransferAnswer>(&result);
+      if (answer == nullptr || !answer->receipt)
+        return call->callback(create_duplicate_answer(*call->original));
+      call->callback(InstructionAnswer{.receipt = answer->receipt, .is_replay = answer->is_replay});
+    };
+    send_order_.fill_slot(call->slot, [this, call, callback = std::move(callback)] {
+      client_.submit_duplicate_async(call->instruction->transfer, *call->original, callback);
+    });
+  }
+
+  static void fail_call(const Call& call, const Error& error) {
+    call.callback(call.send_count > 0 ? mark_outcome_unknown(error) : error);
   }
 
   void refuse_call(Call& call, std::string_view reason_code, std::string reason) {
@@ -187,6 +243,7 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
 
   void finish_unsent_call(Call& call, Result<InstructionAnswer> result) {
     send_order_.fill_slot(call.slot, [] {});
+    if (const auto* error = std::get_if<Error>(&result)) return fail_call(call, *error);
     call.callback(std::move(result));
   }
 
@@ -197,32 +254,54 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
 
   void send_call(const SharedCall& call) {
     auto callback = [self = shared_from_this(), call](const Result<TransferAnswer>& result) {
-      if (const auto* error = std::get_if<Error>(&result)) return call->callback(*error);
+      if (const auto* error = std::get_if<Error>(&result)) return self->handle_submission_error(call, *error);
       self->handle_submission_answer(*call, std::get<TransferAnswer>(result));
     };
     const TransferRequest& transfer = call->instruction->transfer;
     if (!call->requires_unused_reference) return client_.submit_transfer_async(transfer, std::move(callback));
-    if (is_normalized_reference(transfer.reference))
+    if (has_own_reference(*call->instruction) && is_normalized_reference(transfer.reference))
       return client_.submit_unused_reference_async(transfer, call->lookup_index, std::move(callback));
-    TransferRequest normalized = transfer;
-    normalized.reference = normalize_reference(transfer.reference);
-    client_.submit_unused_reference_async(normalized, call->lookup_index, std::move(callback));
+    TransferRequest bound_transfer = transfer;
+    bound_transfer.reference = normalize_reference(call->instruction->binding.ledger_reference);
+    client_.submit_unused_reference_async(bound_transfer, call->lookup_index, std::move(callback));
+  }
+
+  // A row that is too old for an AM05 entry fails with `invalid_argument` if another payment has its
+  // reference.
+  void handle_submission_error(const SharedCall& call, const Error& error) {
+    if (error.get_code() != ErrorCode::invalid_argument) return fail_call(*call, error);
+    const TransferRequest& transfer = call->instruction->transfer;
+    client_.get_status_async(
+        {.key = ReferenceKey{client_.get_name(), transfer.reference, transfer.created_at},
+         .include_receipt = true},
+        [call, error](const Result<TransferAnswer>& result) {
+          const auto* answer = std::get_if<TransferAnswer>(&result);
+          if (answer == nullptr) return call->callback(mark_outcome_unknown(std::get<Error>(result)));
+          if (!answer->receipt) return call->callback(error);
+          const TransferFields original = answer->receipt->get_transfer().fields;
+          const TransferRequest& request = call->instruction->transfer;
+          const bool is_same = moves_same_money(request, original) && has_same_payload(request, original) &&
+                               request.created_at == original.created_at;
+          if (is_same) return call->callback(error);
+          call->callback(create_duplicate_answer(*answer->receipt));
+        });
+  }
+
+  void restart_call(const Call& call, std::string spelling) {
+    if (call.send_count + 1 >= max_send_count)
+      return call.callback(
+          Error(ErrorCode::unavailable, "the lookup of its reference was repeatedly outdated"));
+    start_call(std::make_shared<Call>(Call{.instruction = call.instruction,
+                                           .callback = call.callback,
+                                           .spelling = std::move(spelling),
+                                           .send_count = call.send_count + 1}));
   }
 
   void handle_submission_answer(Call& call, const TransferAnswer& answer) {
     // Another submission has used the reference, or may have.
     if (call.requires_unused_reference &&
-        (answer.status == TransferStatus::unknown || is_rejected_as_duplicate(answer))) {
-      if (++call.send_count == max_send_count) {
-        return call.callback(
-            Error(ErrorCode::unavailable, "the lookup of its reference was repeatedly outdated"));
-      }
-      return start_call(std::make_shared<Call>(
-          Call{.instruction = call.instruction,
-               .callback = call.callback,
-               .spelling = answer.unsent_transfer ? answer.unsent_transfer->reference : "",
-               .send_count = call.send_count}));
-    }
+        (answer.status == TransferStatus::unknown || is_rejected_as_duplicate(answer)))
+      return restart_call(call, answer.unsent_transfer ? answer.unsent_transfer->reference : "");
     if (!answer.receipt) {
       return call.callback(InstructionAnswer{.is_expired = true,
                                              .reason_code = "DT01",
@@ -232,19 +311,18 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   }
 
   Client& client_;
-  const std::shared_ptr<ReferenceClaims> claims_;
   SendOrder send_order_;
+  std::mutex mutex_;  // Guards the next two.
+  size_t unanswered_payment_count_ = 0;
+  std::vector<SharedCall> waiting_copies_;  // The DUPL calls that wait until that count is 0.
   const std::shared_ptr<PayloadReadQueue> payloads_ = std::make_shared<PayloadReadQueue>(client_);
-  const std::shared_ptr<OriginalSearch> search_ =
-      std::make_shared<OriginalSearch>(client_, payloads_, claims_);
 };
 
-InstructionSubmitter::InstructionSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims)
-    : pipeline_(std::make_shared<Pipeline>(client, std::move(claims))) {}
+InstructionSubmitter::InstructionSubmitter(Client& client) : pipeline_(std::make_shared<Pipeline>(client)) {}
 
 void InstructionSubmitter::submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,
                                               Callback<InstructionAnswer> callback) {
-  pipeline_->start_call(
+  pipeline_->add_call(
       std::make_shared<Pipeline::Call>(Pipeline::Call{std::move(instruction), std::move(callback)}));
 }
 

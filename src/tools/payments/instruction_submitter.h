@@ -1,16 +1,17 @@
 #pragma once
 
 #include "client/client.h"
-#include "tools/payments/reference_claims.h"
+#include "tools/payments/instruction.h"
 
 namespace lemark {
 
 // Sends the instructions of one file in order. An ISO 20022 payment, or a row whose reference is a UUID,
 // executes only if its reference is unused at any age, since a resend has a new created_at.
+// Each instruction must have the binding from InstructionBinder.
 class InstructionSubmitter {
  public:
   // `client` must outlive the callbacks. The submitter need not.
-  InstructionSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims);
+  explicit InstructionSubmitter(Client& client);
 
   // `callback` runs as a callback of Client does, and must not call this method.
   void submit_instruction(std::shared_ptr<const PaymentInstruction> instruction,

@@ -36,7 +36,8 @@ const std::string& read_identifier(const XmlNode& section, std::string_view path
 // Follows one message from its root element to its end.
 class MessageReader {
  public:
-  MessageReader(const XmlElement& root, const MessageHeader& header, InstructionChecker& checker)
+  MessageReader(const XmlElement& root, const MessageHeader& header, uint64_t message_index,
+                InstructionChecker& checker)
       : checker_(checker),
         root_name_(root.name),
         root_namespace_uri_(root.namespace_uri),
@@ -45,6 +46,7 @@ class MessageReader {
         group_(checker),
         section_(checker) {
     instruction_.identifiers.resend_flag = header.resend_flag;
+    instruction_.message_index = message_index;
   }
 
   void start_element(const XmlElement& element) {
@@ -223,7 +225,7 @@ class FileReader : public XmlHandler {
     } else if (envelope_.is_in_header() || get_message_type(element.name).empty()) {
       envelope_.start_element(element);
     } else {
-      message_.emplace(element, envelope_.start_message(element), checker_);
+      message_.emplace(element, envelope_.start_message(element), message_count_++, checker_);
     }
   }
 
@@ -239,6 +241,7 @@ class FileReader : public XmlHandler {
   InstructionChecker& checker_;
   EnvelopeReader envelope_;
   std::optional<MessageReader> message_;
+  uint64_t message_count_ = 0;
 };
 
 }  // namespace

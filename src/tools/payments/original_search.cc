@@ -1,5 +1,11 @@
 #include "tools/payments/original_search.h"
 
+#include <future>
+
+#include "common/codec.h"
+#include "common/text.h"
+#include "tools/payments/payload_read_queue.h"
+
 namespace lemark {
 namespace {
 
@@ -7,116 +13,255 @@ namespace {
 constexpr uint64_t max_account_transfer_count = 200'000;
 constexpr uint64_t max_recent_entry_count = 500'000;
 constexpr size_t max_candidate_count = 20'000;
+constexpr size_t max_concurrent_read_count = 1024;
+
+// Calls start_read(index, callback) for each index below `count`, and handle_value with the values in order.
+template <typename Value>
+void read_values(size_t count, const auto& start_read, const auto& handle_value) {
+  for (size_t index = 0; index < count;) {
+    std::vector<std::future<Result<Value>>> futures;
+    for (; index < count && futures.size() < max_concurrent_read_count; ++index) {
+      const auto promise = std::make_shared<std::promise<Result<Value>>>();
+      futures.push_back(promise->get_future());
+      start_read(index, [promise](Result<Value> result) { promise->set_value(std::move(result)); });
+    }
+    for (auto& future : futures) {
+      const Result<Value> result = future.get();
+      if (const auto* error = std::get_if<Error>(&result)) throw *error;
+      handle_value(std::get<Value>(result));
+    }
+  }
+}
+
+// Version 1 of the database identifies a transaction within its message by this key.
+int64_t compute_transaction_key(const PaymentInstruction& instruction) {
+  const MessageIdentifiers& identifiers = instruction.identifiers;
+  const TransferRequest& transfer = instruction.transfer;
+  return compute_stable_key(
+      identifiers.transaction_id.empty() ? identifiers.instruction_id : identifiers.transaction_id,
+      identifiers.end_to_end_id, transfer.creditor_account, transfer.currency,
+      std::to_string(transfer.amount_minor));
+}
 
 }  // namespace
 
-void OriginalSearch::find_original(std::shared_ptr<const PaymentInstruction> instruction,
-                                   Callback<Answer> callback) {
-  const std::lock_guard lock(mutex_);
-  requests_.push_back({std::move(instruction), std::move(callback)});
-  serve_requests();
+bool OriginalSearch::is_recorded(std::string_view reference) const {
+  return sent_messages_.has_payment(connection_, reference) ||
+         sent_messages_.find_binding(connection_, reference);
 }
 
-template <typename Value>
-Callback<Value> OriginalSearch::track_read(std::function<void(const Value&)> handle_value) {
-  ++running_read_count_;
-  return [self = shared_from_this(), handle_value = std::move(handle_value)](const Result<Value>& result) {
-    const std::lock_guard lock(self->mutex_);
-    if (const auto* error = std::get_if<Error>(&result)) {
-      self->error_ = *error;
-    } else {
-      handle_value(std::get<Value>(result));
+void OriginalSearch::import_originals(std::span<const PaymentInstruction> instructions) {
+  Instructions version_1_resends;
+  Instructions flagged_resends;
+  const std::string* message_id = nullptr;
+  bool has_version_1_records = false;
+  for (const PaymentInstruction& instruction : instructions) {
+    if (message_id == nullptr || *message_id != instruction.identifiers.message_id) {
+      message_id = &instruction.identifiers.message_id;
+      const int64_t message_key = compute_stable_key(instruction.transfer.debtor_account, *message_id);
+      index_version_1_chunks(message_key);
+      has_version_1_records =
+          connection_.execute_sql("SELECT 1 FROM transactions WHERE message_key = ?", message_key).has_row();
     }
-    --self->running_read_count_;
-    self->serve_requests();
-  };
+    const bool is_flagged = instruction.identifiers.resend_flag != ResendFlag::none;
+    if ((!has_version_1_records && !is_flagged) || is_recorded(instruction.transfer.reference)) continue;
+    if (has_version_1_records) version_1_resends.push_back(&instruction);
+    if (is_flagged) flagged_resends.push_back(&instruction);
+  }
+  import_version_1_records(version_1_resends);
+  import_flagged_originals(flagged_resends);
 }
 
-void OriginalSearch::read_account(const TransferRequest& transfer, Account& account) {
+void OriginalSearch::index_version_1_chunks(int64_t message_key) {
+  if (!connection_.execute_sql("SELECT 1 FROM chunks WHERE message_key = ?", message_key).has_row()) return;
+  sent_messages_.write_records(connection_, [&] {
+    for (SqliteRows chunks =
+             connection_.execute_sql("SELECT run_id, records FROM chunks WHERE message_key = ?", message_key);
+         chunks.has_row(); chunks.read_next_row()) {
+      const std::string records = chunks.get_string(1);
+      for (ByteReader reader(to_byte_view(records)); !reader.get_remaining().empty();) {
+        const auto transaction_key = reader.read_value<int64_t>();
+        connection_.execute_sql("INSERT OR IGNORE INTO transactions VALUES(?, ?, ?, ?)", message_key,
+                                transaction_key, reader.read_value<std::string_view>(),
+                                chunks.get_integer(0));
+      }
+    }
+    connection_.execute_sql("DELETE FROM chunks WHERE message_key = ?", message_key);
+  });
+}
+
+// Version 1 also recorded the flagged transactions that it then refused, so only an unflagged transaction can
+// be sent under a recorded reference that has no entry.
+void OriginalSearch::import_version_1_records(const Instructions& instructions) {
+  std::map<std::pair<int64_t, int64_t>, const PaymentInstruction*> unknown_transactions;
+  for (const PaymentInstruction* instruction : instructions) {
+    const TransferRequest& transfer = instruction->transfer;
+    const std::pair keys(compute_stable_key(transfer.debtor_account, instruction->identifiers.message_id),
+                         compute_transaction_key(*instruction));
+    if (instruction->identifiers.resend_flag == ResendFlag::none &&
+        connection_
+            .execute_sql(
+                "SELECT 1 FROM transactions WHERE message_key = ? AND transaction_key = ? AND reference = ?",
+                keys.first, keys.second, transfer.reference)
+            .has_row()) {
+      unstored_payments_.emplace_back(transfer.reference, compute_payment_identity(transfer));
+    } else {
+      unknown_transactions.emplace(keys, instruction);
+    }
+  }
+  store_payments();
+  for (auto next = unknown_transactions.begin(); next != unknown_transactions.end();) {
+    std::vector<std::string> references;
+    Instructions resends;
+    for (; next != unknown_transactions.end() && references.size() < max_concurrent_read_count; ++next) {
+      for (SqliteRows rows = connection_.execute_sql(
+               "SELECT reference FROM transactions WHERE message_key = ? AND transaction_key = ?",
+               next->first.first, next->first.second);
+           rows.has_row(); rows.read_next_row()) {
+        const std::optional<Binding> binding = sent_messages_.find_binding(connection_, rows.get_string(0));
+        std::string reference = binding ? binding->ledger_reference : rows.get_string(0);
+        if (connection_
+                .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND message_key = ?",
+                             compute_stable_key(sent_messages_.get_member(), reference), next->first.first)
+                .has_row())
+          continue;
+        references.push_back(std::move(reference));
+        resends.push_back(next->second);
+      }
+    }
+    import_message_originals(references, resends);
+  }
+}
+
+void OriginalSearch::import_message_originals(const std::vector<std::string>& references,
+                                              const Instructions& resends) {
+  const std::vector<std::optional<LogIndex>> indexes = look_up_references(references);
+  std::vector<LogIndex> used_indexes;
+  for (const std::optional<LogIndex>& index : indexes) {
+    if (index) used_indexes.push_back(*index);
+  }
+  const auto originals = read_payments(used_indexes);
+  auto original = originals.begin();
+  for (size_t offset = 0; offset < references.size(); ++offset) {
+    const PaymentInstruction& resend = *resends[offset];
+    if (!indexes[offset] && resend.identifiers.resend_flag != ResendFlag::none) continue;
+    PaymentIdentity identity = compute_payment_identity(resend.transfer);
+    // The record itself says only that the identifiers and the money are equal.
+    identity.value_key = identity.date_key = 0;
+    if (indexes[offset]) {
+      if (std::optional<PaymentIdentity> entry_identity = (original++)->second) {
+        entry_identity->message_key = identity.message_key;
+        unstored_payments_.emplace_back(references[offset], *entry_identity);
+      }
+    }
+    unstored_payments_.emplace_back(references[offset], identity);
+  }
+  store_payments();
+}
+
+void OriginalSearch::import_flagged_originals(const Instructions& instructions) {
+  std::vector<std::string> references;
+  for (const PaymentInstruction* instruction : instructions)
+    references.push_back(instruction->transfer.reference);
+  const std::vector<std::optional<LogIndex>> own_indexes = look_up_references(references);
+  references.clear();
+  std::vector<LogIndex> candidate_indexes;
+  for (size_t offset = 0; offset < instructions.size(); ++offset) {
+    const TransferRequest& transfer = instructions[offset]->transfer;
+    if (own_indexes[offset]) {
+      unstored_payments_.emplace_back(transfer.reference, compute_payment_identity(transfer));
+      continue;
+    }
+    // The original can have had no UETR yet. The feed lacks it if it is rejected, or too old.
+    const std::string& transaction_id = instructions[offset]->identifiers.transaction_id;
+    if (!transaction_id.empty() && transaction_id != transfer.reference && is_printable_ascii(transaction_id))
+      references.push_back(transaction_id);
+    if (!accounts_.contains(transfer.currency)) accounts_[transfer.currency] = read_account(transfer);
+    std::vector<LogIndex>& indexes =
+        accounts_[transfer.currency].unread_indexes[{transfer.amount_minor, transfer.creditor_account}];
+    if (indexes.size() > max_candidate_count) continue;
+    candidate_indexes.insert(candidate_indexes.end(), indexes.begin(), indexes.end());
+    indexes.clear();
+  }
+  for (const std::optional<LogIndex>& index : look_up_references(references)) {
+    if (index) candidate_indexes.push_back(*index);
+  }
+  for (auto& [reference, identity] : read_payments(candidate_indexes)) {
+    if (identity) unstored_payments_.emplace_back(std::move(reference), *identity);
+  }
+  store_payments();
+}
+
+bool OriginalSearch::is_complete(const TransferRequest& transfer) const {
+  const auto account = accounts_.find(transfer.currency);
+  if (account == accounts_.end() || !account->second.is_complete) return false;
+  const auto indexes =
+      account->second.unread_indexes.find({transfer.amount_minor, transfer.creditor_account});
+  return indexes == account->second.unread_indexes.end() || indexes->second.empty();
+}
+
+std::vector<std::optional<LogIndex>> OriginalSearch::look_up_references(
+    const std::vector<std::string>& references) {
+  std::vector<std::optional<LogIndex>> indexes;
+  read_values<TransferAnswer>(
+      references.size(),
+      [&](size_t index, Callback<TransferAnswer> callback) {
+        client_.find_original_async(references[index], std::move(callback));
+      },
+      [&](const TransferAnswer& answer) {
+        indexes.push_back(answer.receipt ? std::optional(answer.receipt->get_index()) : std::nullopt);
+      });
+  return indexes;
+}
+
+OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& transfer) {
   WatchQuery query{.member = client_.get_name(),
                    .account = transfer.debtor_account,
                    .currency = transfer.currency,
                    .is_settled_only = true};
-  client_.get_balance_async(
-      {query.account, query.currency},
-      track_read<BalanceAnswer>([this, query, &account](const BalanceAnswer& balance) mutable {
-        account.is_complete =
-            balance.sequence <= max_account_transfer_count || balance.commit_index <= max_recent_entry_count;
-        if (!account.is_complete) {
-          query.cursor = CursorCodec(*client_.get_context().get_configurations())
-                             .encode_index(balance.commit_index - max_recent_entry_count);
-        }
-        read_feed(query, account);
-      }));
+  const BalanceAnswer balance = client_.get_balance({query.account, query.currency});
+  Account account{balance.sequence <= max_account_transfer_count ||
+                  balance.commit_index <= max_recent_entry_count};
+  if (!account.is_complete) {
+    query.cursor = CursorCodec(*client_.get_context().get_configurations())
+                       .encode_index(balance.commit_index - max_recent_entry_count);
+  }
+  for (bool is_at_end = false; !is_at_end;) {
+    const TransferPage page = client_.read_transfers(query);
+    for (const Receipt& receipt : page.receipts) {
+      const TransferFields fields = receipt.get_transfer().fields;
+      if (fields.debtor_account != query.account) continue;
+      account.unread_indexes[{fields.amount_minor, std::string(fields.creditor_account)}].push_back(
+          receipt.get_index());
+    }
+    query.cursor = page.next_cursor;
+    is_at_end = page.is_at_end;
+  }
+  return account;
 }
 
-void OriginalSearch::read_feed(const WatchQuery& query, Account& account) {
-  client_.read_transfers_async(
-      query, track_read<TransferPage>([this, next_query = query, &account](const TransferPage& page) mutable {
-        for (const Receipt& receipt : page.receipts) {
-          const TransferFields fields = receipt.get_transfer().fields;
-          if (fields.debtor_account != next_query.account) continue;
-          account.candidates[{fields.amount_minor, std::string(fields.creditor_account)}]
-              .unread_indexes.push_back(receipt.get_index());
-        }
-        next_query.cursor = page.next_cursor;
-        if (!page.is_at_end) read_feed(next_query, account);
-      }));
+std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> OriginalSearch::read_payments(
+    const std::vector<LogIndex>& indexes) {
+  std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> payments;
+  const auto payloads = std::make_shared<PayloadReadQueue>(client_);
+  read_values<SignedTransfer>(
+      indexes.size(),
+      [&](size_t offset, Callback<SignedTransfer> callback) {
+        payloads->read_payload(indexes[offset], std::move(callback));
+      },
+      [&](const SignedTransfer& transfer) {
+        payments.emplace_back(transfer.receipt.get_transfer().fields.reference,
+                              find_payment_identity(transfer));
+      });
+  return payments;
 }
 
-void OriginalSearch::read_payloads(Candidates& candidates) {
-  for (const LogIndex index : std::exchange(candidates.unread_indexes, {})) {
-    payloads_->read_payload(
-        index, track_read<SignedTransfer>([&candidates](const SignedTransfer& transfer) {
-          if (const auto identity = find_payment_identity(to_string_view(transfer.payload)))
-            candidates.by_value_hash.insert({identity->value_hash, {*identity, transfer.receipt}});
-        }));
-  }
-}
-
-std::optional<Result<OriginalSearch::Answer>> OriginalSearch::try_answer(
-    const PaymentInstruction& instruction) {
-  if (error_) return *error_;
-  const TransferRequest& transfer = instruction.transfer;
-  const auto [position, is_new] = accounts_.try_emplace(transfer.currency);
-  Account& account = position->second;
-  if (is_new) {
-    read_account(transfer, account);
-    return std::nullopt;
-  }
-  Candidates& candidates = account.candidates[{transfer.amount_minor, transfer.creditor_account}];
-  if (candidates.unread_indexes.size() > max_candidate_count) return Answer{PaymentMatch::uncertain};
-  if (!candidates.unread_indexes.empty()) {
-    read_payloads(candidates);
-    return std::nullopt;
-  }
-  const std::optional<PaymentIdentity> identity = find_payment_identity(transfer.payload);
-  if (!identity) return Answer{PaymentMatch::uncertain};
-  Answer answer{account.is_complete ? PaymentMatch::different : PaymentMatch::uncertain};
-  for (auto [entry, end] = candidates.by_value_hash.equal_range(identity->value_hash);
-       entry != end && answer.match != PaymentMatch::same; ++entry) {
-    const auto& [candidate_identity, receipt] = entry->second;
-    const PaymentMatch match = compare_payments(*identity, candidate_identity);
-    if (match == PaymentMatch::different) continue;
-    const std::string_view reference = receipt.get_transfer().fields.reference;
-    const bool is_available = match == PaymentMatch::same
-                                  ? claims_->claim_reference(instruction, reference)
-                                  : !claims_->is_claimed_by_other(instruction, reference);
-    if (is_available) answer = {match, receipt};
-  }
-  return answer;
-}
-
-void OriginalSearch::serve_requests() {
-  if (std::exchange(is_serving_, true)) return;
-  while (running_read_count_ == 0 && !requests_.empty()) {
-    std::optional<Result<Answer>> result = try_answer(*requests_.front().instruction);
-    if (!result) continue;
-    const Request request = std::move(requests_.front());
-    requests_.pop_front();
-    request.callback(std::move(*result));
-  }
-  is_serving_ = false;
+void OriginalSearch::store_payments() {
+  if (unstored_payments_.empty()) return;
+  sent_messages_.write_records(connection_, [this] {
+    for (const auto& [reference, identity] : std::exchange(unstored_payments_, {}))
+      sent_messages_.insert_payment(connection_, reference, identity, 0);
+  });
 }
 
 }  // namespace lemark

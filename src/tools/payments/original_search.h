@@ -1,64 +1,53 @@
 #pragma once
 
-#include <unordered_map>
+#include <span>
 
-#include "tools/payments/payload_read_queue.h"
-#include "tools/payments/payment_payload.h"
-#include "tools/payments/reference_claims.h"
+#include "client/client.h"
+#include "tools/payments/sent_messages.h"
 
 namespace lemark {
 
-// Finds the original of a flagged resend whose references are all unused: among the account's settled
-// transfers of the same money, by their payloads. It reads each feed and each payload once. Thread-safe.
-class OriginalSearch : public std::enable_shared_from_this<OriginalSearch> {
+// Copies into SentMessages the possible originals that only the ledger describes: those that a flagged
+// resend can have from any sender, and those that version 1 of the database has without their content.
+// It reads each feed and each payload once. Methods block, and throw the errors of the client.
+class OriginalSearch {
  public:
-  struct Answer {
-    // `uncertain` without an `original` means that the account has too many transfers to search.
-    PaymentMatch match = PaymentMatch::different;
-    std::optional<Receipt> original;
-  };
+  // The arguments must outlive the search.
+  OriginalSearch(Client& client, SentMessages& sent_messages, SqliteConnection& connection)
+      : client_(client), sent_messages_(sent_messages), connection_(connection) {}
 
-  OriginalSearch(Client& client, std::shared_ptr<PayloadReadQueue> payloads,
-                 std::shared_ptr<ReferenceClaims> claims)
-      : client_(client), payloads_(std::move(payloads)), claims_(std::move(claims)) {}
-
-  void find_original(std::shared_ptr<const PaymentInstruction> instruction, Callback<Answer> callback);
+  void import_originals(std::span<const PaymentInstruction> instructions);
+  // True if import_originals has read every settled transfer with the money of `transfer`.
+  bool is_complete(const TransferRequest& transfer) const;
 
  private:
-  struct Request {
-    std::shared_ptr<const PaymentInstruction> instruction;
-    Callback<Answer> callback;
-  };
-  // The transfers of one amount to one creditor.
-  struct Candidates {
-    std::vector<LogIndex> unread_indexes;
-    std::unordered_multimap<size_t, std::pair<PaymentIdentity, Receipt>> by_value_hash;
-  };
+  using Instructions = std::vector<const PaymentInstruction*>;
   struct Account {
     bool is_complete = false;
-    std::map<std::pair<uint64_t, std::string>, Candidates> candidates;
+    // The settled transfers whose payloads have not been read, by amount and creditor.
+    std::map<std::pair<uint64_t, std::string>, std::vector<LogIndex>> unread_indexes;
   };
 
-  // Returns a callback that calls `handle_value` under the lock, and then serve_requests.
-  template <typename Value>
-  Callback<Value> track_read(std::function<void(const Value&)> handle_value);
-  void read_account(const TransferRequest& transfer, Account& account);
-  void read_feed(const WatchQuery& query, Account& account);
-  void read_payloads(Candidates& candidates);
-  // Returns nothing after starting the reads that the answer needs.
-  std::optional<Result<Answer>> try_answer(const PaymentInstruction& instruction);
-  void serve_requests();
+  bool is_recorded(std::string_view reference) const;
+  void index_version_1_chunks(int64_t message_key);
+  void import_version_1_records(const Instructions& instructions);
+  void import_flagged_originals(const Instructions& instructions);
+  // `references` are those that version 1 has for the transactions `resends`.
+  void import_message_originals(const std::vector<std::string>& references, const Instructions& resends);
+  // Returns the index of each reference's entry, if it has one.
+  std::vector<std::optional<LogIndex>> look_up_references(const std::vector<std::string>& references);
+  Account read_account(const TransferRequest& transfer);
+  // Returns the reference of each entry, and its identity if its payload is an ISO 20022 transaction.
+  std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> read_payments(
+      const std::vector<LogIndex>& indexes);
+  // Stores the payments of `unstored_payments_`.
+  void store_payments();
 
   Client& client_;
-  const std::shared_ptr<PayloadReadQueue> payloads_;
-  const std::shared_ptr<ReferenceClaims> claims_;
-
-  std::recursive_mutex mutex_;  // A refused read runs its callback inside the call.
-  std::deque<Request> requests_;
-  size_t running_read_count_ = 0;
-  bool is_serving_ = false;
-  std::optional<Error> error_;
+  SentMessages& sent_messages_;
+  SqliteConnection& connection_;
   std::map<std::string, Account> accounts_;  // By currency.
+  std::vector<std::pair<std::string, PaymentIdentity>> unstored_payments_;
 };
 
 }  // namespace lemark

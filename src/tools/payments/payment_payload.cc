@@ -1,6 +1,6 @@
 #include "tools/payments/payment_payload.h"
 
-#include <absl/hash/hash.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
@@ -18,41 +18,115 @@ std::string normalize_decimal(std::string text) {
   return text.substr(text.find_first_not_of("+0"));
 }
 
-// Appends "path=value" for each value in `element`.
-void collect_values(const XmlNode& element, const std::string& parent_path,
-                    std::vector<std::string>& values) {
-  static const NameSet bic_names = split_names("BIC BICFI AnyBIC BICOrBEI");
-  const std::string path = parent_path + '/' + element.name;
-  element.visit_children([&](const XmlNode& child) { collect_values(child, path, values); });
+// Returns the name that `element` has in every version, or "" for an element that only some versions put
+// around its value.
+std::string_view get_common_name(std::string_view parent_name, const XmlNode& element) {
+  using NamePair = std::pair<std::string_view, std::string_view>;
+  static const absl::flat_hash_map<NamePair, std::string_view> names_by_parent = {
+      {{"ChrgsInf", "Pty"}, "Agt"},
+      {{"AdrTp", "Cd"}, ""},
+      {{"RltdDt", "Dt"}, ""},
+      {{"RltdRmtInf", "RmtLctnDtls"}, ""},
+      {{"RmtLctnDtls", "Mtd"}, "RmtLctnMtd"},
+      {{"RmtLctnDtls", "ElctrncAdr"}, "RmtLctnElctrncAdr"},
+      {{"RmtLctnDtls", "PstlAdr"}, "RmtLctnPstlAdr"},
+      {{"Dtls", "RptgCd"}, "Cd"},
+      {{"DscntApldAmt", "Amt"}, ""},
+      {{"TaxAmt", "Amt"}, ""},
+      {{"RmtAmtAndTp", "Amt"}, ""},
+      {{"RptgCd", "Cd"}, ""},
+      {{"Frqcy", "Tp"}, ""}};
+  static const absl::flat_hash_map<std::string_view, std::string_view> names = {
+      {"BICFI", "BIC"},
+      {"AnyBIC", "BIC"},
+      {"BICOrBEI", "BIC"},
+      {"PrvsInstgAgt", "PrvsInstgAgt1"},
+      {"PrvsInstgAgtAcct", "PrvsInstgAgt1Acct"},
+      {"AdmstnZn", "AdmstnZone"},
+      {"AddtlDtTm", ""}};
+  static const NameSet typed_amount_names = split_names("DuePyblAmt DscntApldAmt CdtNoteAmt TaxAmt RmtdAmt");
+  const std::string_view name = element.name;
+  if ((parent_name == "RfrdDocAmt" || parent_name == "Amt") && typed_amount_names.contains(name))
+    return "RmtAmtAndTp";
+  if (const auto entry = names_by_parent.find(NamePair(parent_name, name)); entry != names_by_parent.end())
+    return entry->second;
+  const auto entry = names.find(name);
+  return entry == names.end() ? name : entry->second;
+}
+
+// The path and the text of each value.
+using Values = std::vector<std::pair<std::string, std::string>>;
+
+void collect_values(const XmlNode& element, std::string_view parent_name, const std::string& parent_path,
+                    Values& values) {
+  // Later versions require a type where earlier ones have none.
+  static const NameSet typed_names = split_names("RltdDt RmtAmtAndTp DscntApldAmt TaxAmt");
+  if ((element.name == "Tp" && typed_names.contains(parent_name)) || element.name == "XpryDtTm") return;
+  const bool is_type_choice = parent_path.ends_with("/Dtls/Tp") && element.name == "Prtry";
+  const std::string_view name = is_type_choice ? "" : get_common_name(parent_name, element);
+  const std::string path = name.empty() ? parent_path : parent_path + '/' + std::string(name);
+  element.visit_children([&](const XmlNode& child) { collect_values(child, element.name, path, values); });
   if (element.text.empty()) return;
-  if (bic_names.contains(element.name)) {
-    values.push_back(fmt::format("{}/BIC={}", parent_path, normalize_bic(element.text)));
+  if (name == "BIC") {
+    values.emplace_back(path, normalize_bic(element.text));
   } else if (!element.currency.empty() || element.name == "XchgRate") {
-    values.push_back(fmt::format("{}={} {}", path, normalize_decimal(element.text), element.currency));
+    values.emplace_back(path, normalize_decimal(element.text) + ' ' + element.currency);
   } else {
-    absl::RemoveExtraAsciiWhitespace(&values.emplace_back(path + '=' + element.text));
+    absl::RemoveExtraAsciiWhitespace(&values.emplace_back(path, element.text).second);
   }
 }
 
-std::vector<std::string> collect_identifying_values(const PaymentPayload& payload, bool includes_dates) {
+// The values that no resend changes, or else the dates.
+Values collect_identifying_values(const PaymentPayload& payload, bool selects_dates) {
   // The transfer's own fields cover the amount and the agents of this leg.
   static const NameSet excluded_names = split_names(
       "PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmReq XpryDtTm PmtSgntr InstgAgt InstdAgt");
   static const NameSet date_names = split_names("AccptncDtTm PoolgAdjstmntDt AddtlDtTm");
   const XmlNode& transaction = payload.get_transaction();
-  std::vector<std::string> values;
+  Values values;
   transaction.visit_children([&](const XmlNode& child) {
-    if (!excluded_names.contains(child.name) && (includes_dates || !date_names.contains(child.name))) {
-      collect_values(child, "", values);
-    }
+    if (!excluded_names.contains(child.name) && selects_dates == date_names.contains(child.name))
+      collect_values(child, transaction.name, "", values);
   });
-  values.emplace_back(get_message_type(payload.get_message().name));
-  values.push_back(transaction.get_text("PmtId/EndToEndId"));
-  if (includes_dates) {
+  // The order of the elements depends on the version.
+  std::ranges::stable_sort(values, {}, &Values::value_type::first);
+  if (selects_dates) {
     const std::string& date = transaction.get_text("IntrBkSttlmDt");
-    values.push_back(date.empty() ? payload.get_message().get_text("GrpHdr/IntrBkSttlmDt") : date);
+    values.emplace_back("", date.empty() ? payload.get_message().get_text("GrpHdr/IntrBkSttlmDt") : date);
+  } else {
+    values.emplace_back(get_message_type(payload.get_message().name),
+                        transaction.get_text("PmtId/EndToEndId"));
   }
   return values;
+}
+
+// `Fields` is TransferRequest or TransferFields.
+template <typename Fields>
+PaymentIdentity compute_identity(const Fields& fields, std::string_view payload) {
+  const PaymentPayload parsed(payload);
+  const std::string money = fmt::format("{} {} {} {}", fields.debtor_account, fields.creditor_account,
+                                        fields.amount_minor, fields.currency);
+  const auto compute_key = [&money](const Values& values) {
+    uint64_t key = compute_checksum(to_byte_view(money));
+    for (const auto& [path, text] : values)
+      key = compute_checksum(to_byte_view(text), compute_checksum(to_byte_view(path), key));
+    return static_cast<int64_t>(key >> 1 | 1);
+  };
+  const auto read_identifier = [&](std::string_view path) {
+    const std::string& text = parsed.get_transaction().get_text(path);
+    return is_placeholder(text) ? "" : text;
+  };
+  const std::string transaction_id = read_identifier("PmtId/TxId");
+  const std::string instruction_id = read_identifier("PmtId/InstrId");
+  const std::string end_to_end_id = read_identifier("PmtId/EndToEndId");
+  const std::string& message_id = parsed.get_message().get_text("GrpHdr/MsgId");
+  return {compute_key(collect_identifying_values(parsed, false)),
+          transaction_id.empty() ? 0 : compute_key({{"TxId", transaction_id}}),
+          compute_key(collect_identifying_values(parsed, true)),
+          compute_key({{"InstrId", instruction_id}, {"EndToEndId", end_to_end_id}}),
+          message_id.empty() ? 0 : compute_stable_key(fields.debtor_account, message_id),
+          !instruction_id.empty(),
+          !end_to_end_id.empty()};
 }
 
 }  // namespace
@@ -79,41 +153,35 @@ bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_v
     const bool includes_dates = identifiers.uetr.empty()
                                     ? identifiers.resend_flag == ResendFlag::none
                                     : original.get_transaction().get_text("PmtId/UETR").empty();
-    return collect_identifying_values(PaymentPayload(instruction.transfer.payload), includes_dates) ==
-           collect_identifying_values(original, includes_dates);
+    const PaymentPayload resend(instruction.transfer.payload);
+    return collect_identifying_values(resend, false) == collect_identifying_values(original, false) &&
+           (!includes_dates ||
+            collect_identifying_values(resend, true) == collect_identifying_values(original, true));
   } catch (const Error&) {
     return instruction.transfer.payload == original_payload;
   }
 }
 
-std::optional<PaymentIdentity> find_payment_identity(std::string_view payload) {
+PaymentIdentity compute_payment_identity(const TransferRequest& transfer) {
+  return compute_identity(transfer, transfer.payload);
+}
+
+std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& transfer) {
   try {
-    const PaymentPayload parsed(payload);
-    const XmlNode& transaction = parsed.get_transaction();
-    const auto read_identifier = [&](std::string_view path) {
-      const std::string& text = transaction.get_text(path);
-      return is_placeholder(text) ? "" : text;
-    };
-    return PaymentIdentity{absl::HashOf(collect_identifying_values(parsed, false)),
-                           absl::HashOf(collect_identifying_values(parsed, true)),
-                           read_identifier("PmtId/TxId"), read_identifier("PmtId/InstrId"),
-                           !read_identifier("PmtId/EndToEndId").empty()};
+    return compute_identity(transfer.receipt.get_transfer().fields, to_string_view(transfer.payload));
   } catch (const Error&) {
     return std::nullopt;
   }
 }
 
 // A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
-PaymentMatch compare_payments(const PaymentIdentity& left, const PaymentIdentity& right) {
-  const bool has_transaction_ids = !left.transaction_id.empty() && !right.transaction_id.empty();
-  if (left.value_hash != right.value_hash ||
-      (has_transaction_ids && left.transaction_id != right.transaction_id))
-    return PaymentMatch::different;
-  const bool has_same_identifier =
-      has_transaction_ids || (left.instruction_id == right.instruction_id &&
-                              (left.has_end_to_end_id || !left.instruction_id.empty()));
-  return has_same_identifier && left.dated_value_hash == right.dated_value_hash ? PaymentMatch::same
-                                                                                : PaymentMatch::uncertain;
+bool is_same_payment(const PaymentIdentity& left, const PaymentIdentity& right) {
+  if (left.value_key != right.value_key || left.date_key != right.date_key) return false;
+  if (left.transaction_id_key != 0 && right.transaction_id_key != 0)
+    return left.transaction_id_key == right.transaction_id_key;
+  return left.instruction_key == right.instruction_key &&
+         (left.has_instruction_id || left.has_end_to_end_id ||
+          (left.message_key != 0 && left.message_key == right.message_key));
 }
 
 }  // namespace lemark

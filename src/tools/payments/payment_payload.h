@@ -2,6 +2,8 @@
 
 // Reads the ISO 20022 message that a transfer has as its payload.
 
+#include "client/transfer_page.h"
+#include "io/checksum.h"
 #include "tools/payments/instruction.h"
 #include "tools/payments/xml_tree.h"
 
@@ -29,21 +31,35 @@ class PaymentPayload {
 // the fields of the two transfers.
 bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_view original_payload);
 
-// What identifies a transaction apart from its UETR, its MsgId and its transfer's fields.
+// A hash that is the same in every process and release, so that it can be stored.
+int64_t compute_stable_key(const auto&... fields) {
+  uint64_t key = 0;
+  ((key = compute_checksum(to_byte_view(fields), key)), ...);
+  return static_cast<int64_t>(key);
+}
+
+inline int64_t compute_payload_key(const Digest& payload_digest) {
+  return static_cast<int64_t>(compute_checksum(payload_digest));
+}
+
+// What identifies a transaction apart from its UETR. The first four keys are positive, and also cover the
+// accounts, the amount and the currency. State directories store the keys.
 struct PaymentIdentity {
-  size_t value_hash = 0;  // Of the values that no resend changes.
-  size_t dated_value_hash = 0;
-  std::string transaction_id;
-  std::string instruction_id;
+  int64_t value_key = 0;           // Of the values that no resend changes.
+  int64_t transaction_id_key = 0;  // 0 without a TxId, or with a placeholder.
+  int64_t date_key = 0;
+  int64_t instruction_key = 0;  // Of InstrId and EndToEndId.
+  int64_t message_key = 0;      // Of the debtor and MsgId. 0 without a MsgId.
+  bool has_instruction_id = false;
   bool has_end_to_end_id = false;
 };
 
-// Returns nothing unless `payload` is that of a PaymentPayload.
-std::optional<PaymentIdentity> find_payment_identity(std::string_view payload);
+// Throws Error(invalid_argument) unless the payload is that of a PaymentPayload.
+PaymentIdentity compute_payment_identity(const TransferRequest& transfer);
+// Returns nothing for any other payload.
+std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& transfer);
 
-enum class PaymentMatch : uint8_t { different, uncertain, same };
-
-// Compares two payments that move the same money under different references.
-PaymentMatch compare_payments(const PaymentIdentity& left, const PaymentIdentity& right);
+// True if two payments under different references are certainly one.
+bool is_same_payment(const PaymentIdentity& left, const PaymentIdentity& right);
 
 }  // namespace lemark

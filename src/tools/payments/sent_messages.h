@@ -2,50 +2,51 @@
 
 #include <filesystem>
 #include <mutex>
-#include <span>
+#include <vector>
 
-#include "tools/payments/reference_claims.h"
-
-struct sqlite3;
+#include "tools/payments/payment_payload.h"
+#include "tools/payments/sqlite_connection.h"
 
 namespace lemark {
 
-// Records under which reference this host has sent each ISO 20022 transaction, by its MsgId, its identifiers
-// and its money. The ledger knows only the reference, so it cannot recognise a message with another UETR.
+// The state directory's database of one member's ISO 20022 payments. It holds the ledger reference of each
+// payment with its PaymentIdentity, and the Binding of each reference that a resend has had. Neither changes
+// once it is stored.
 //
-// Threads and processes can share it. Methods throw Error(io_failure).
+// Threads and processes can share it. Methods throw as those of SqliteConnection do.
 class SentMessages {
  public:
-  // The state of one submission of one file.
-  class Run {
-   public:
-    explicit Run(ReferenceClaims& claims);
-
-   private:
-    friend class SentMessages;
-    int64_t id_ = 0;
-    ReferenceClaims& claims_;
-  };
+  // Returns to the pool when it is destroyed, which must precede the destruction of SentMessages.
+  using Connection = std::unique_ptr<SqliteConnection, std::function<void(SqliteConnection*)>>;
 
   // If `get_state_directory` throws, or its result is not writable, prints a warning and keeps the records
   // only while the process runs.
   SentMessages(const std::function<std::filesystem::path()>& get_state_directory,
-               const Configuration& genesis);
+               const Configuration& genesis, std::string member, Duration lock_timeout);
 
-  // Records `instructions`, and sets the earlier_reference of those that another run has recorded under
-  // another reference. Call it before sending them.
-  void record_instructions(Run& run, std::span<PaymentInstruction> instructions);
-  // If `answer` is the replay of an original under another reference, the instruction's own reference names
-  // that original from now on, in any message. Call it before reporting the answer.
-  void record_answer(const PaymentInstruction& instruction, const InstructionAnswer& answer);
+  const std::string& get_member() const { return member_; }
+  Connection acquire_connection();
+  // Runs `action` in a write transaction of `connection`, which is durable when this returns.
+  void write_records(SqliteConnection& connection, const std::function<void()>& action);
+
+  // Waits for no writer. Returns nothing unless `reference` is that of a resend.
+  std::optional<Binding> find_binding(std::string_view reference);
+  std::optional<Binding> find_binding(SqliteConnection& connection, std::string_view reference) const;
+  // True if a payment is recorded under the ledger reference `reference`.
+  bool has_payment(SqliteConnection& connection, std::string_view reference) const;
+  // Requires write_records. `created_at` is 0 unless the payment is about to be sent.
+  void insert_payment(SqliteConnection& connection, std::string_view reference,
+                      const PaymentIdentity& identity, Timestamp created_at) const;
 
  private:
-  void open_database(const std::string& path);
-  void index_chunks(const Run& run, int64_t message_key);
-  void record_message(Run& run, std::span<PaymentInstruction> instructions);
+  void create_schema();
 
-  std::mutex mutex_;
-  std::shared_ptr<sqlite3> database_;
+  const std::string member_;
+  const Duration lock_timeout_;
+  std::string path_;
+  std::timed_mutex write_mutex_;  // SQLite polls for its own lock.
+  std::mutex pool_mutex_;
+  std::vector<std::unique_ptr<SqliteConnection>> idle_connections_;
 };
 
 }  // namespace lemark

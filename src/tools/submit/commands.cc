@@ -172,7 +172,8 @@ void run_submit(SubmitCommandOptions& options) {
   try {
     const auto client = connect_submitter(options);
     SentMessages sent_messages(std::bind_front(get_state_directory, options.connection),
-                               client->get_context().get_configurations()->get_genesis());
+                               client->get_context().get_configurations()->get_genesis(), client->get_name(),
+                               options.connection.get_timeout());
     summary = submit_payment_file(submission, directory, *client, sent_messages);
   } catch (...) {
     directory.move_previous_receipts();

@@ -4,10 +4,12 @@
 #include <xxhash.h>
 
 #include "api/reference.h"
+#include "client/original_transfer.h"
 #include "common/codec.h"
 #include "common/file.h"
 #include "common/text.h"
 #include "tools/common/progress_line.h"
+#include "tools/payments/instruction_binder.h"
 #include "tools/payments/status_report.h"
 #include "tools/submit/instruction_spool.h"
 #include "tools/submit/ordered_submitter.h"
@@ -17,7 +19,7 @@ namespace lemark {
 namespace {
 
 constexpr size_t transfers_per_progress_update = 1024;
-constexpr size_t instructions_per_chunk = 256;
+constexpr size_t instructions_per_chunk = 1024;
 constexpr size_t max_listed_failure_count = 10;
 
 // Percent-encodes the characters of a reference that are unsafe in a file name.
@@ -125,45 +127,62 @@ void withdraw_revoked_receipts(ReceiptJournal& journal, SubmissionSummary& summa
   });
 }
 
-bool has_same_reference(const Receipt& receipt, const PaymentInstruction& instruction) {
-  return normalize_reference(receipt.get_transfer().fields.reference) ==
-         normalize_reference(instruction.transfer.reference);
+void bind_instructions(InstructionSpool& spool, InstructionBinder& binder) {
+  spool.rewind_spool();
+  std::vector<PaymentInstruction> chunk;
+  for (size_t index = 0; index < spool.get_instruction_count(); index += chunk.size()) {
+    chunk.resize(std::min(instructions_per_chunk, spool.get_instruction_count() - index));
+    std::ranges::generate(chunk, [&spool] { return spool.read_instruction(); });
+    binder.add_instructions(chunk);
+  }
+  binder.bind_instructions();
 }
 
-// Returns the number of transfers that the journal answered.
-size_t send_instructions(InstructionSpool& spool, ReceiptJournal& journal, Client& client,
-                         SentMessages& sent_messages, const std::shared_ptr<ReferenceClaims>& claims,
-                         ResultWriter& results) {
-  OrderedSubmitter submitter(client, claims,
+// Removes the journal's next receipt if it has a reference of `instruction`, and returns it if it is that of
+// this very transfer. The journal has no receipt for some instructions, and an original's for others.
+std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const PaymentInstruction& instruction) {
+  const Receipt* next_receipt = journal.peek_receipt();
+  if (next_receipt == nullptr) return std::nullopt;
+  const Receipt receipt = *next_receipt;
+  const TransferFields fields = receipt.get_transfer().fields;
+  const TransferRequest& transfer = instruction.transfer;
+  const std::string reference = normalize_reference(fields.reference);
+  if (reference != normalize_reference(transfer.reference) &&
+      reference != normalize_reference(instruction.binding.ledger_reference))
+    return std::nullopt;
+  journal.pop_receipt();
+  if (fields.created_at != transfer.created_at || !moves_same_money(transfer, fields) ||
+      !has_same_payload(transfer, fields))
+    return std::nullopt;
+  return receipt;
+}
+
+// Returns the number of transfers that `saved_journal` answered. Every receipt goes to `new_journal`, which
+// replaces the other one once it has the answers to all instructions that the other one covers.
+size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, ReceiptJournal& saved_journal,
+                         ReceiptJournal& new_journal, Client& client, ResultWriter& results) {
+  OrderedSubmitter submitter(client,
                              [&](const PaymentInstruction& instruction, const InstructionAnswer& answer) {
-                               if (answer.receipt && journal.peek_receipt() == nullptr)
-                                 journal.append_receipt(*answer.receipt);
-                               sent_messages.record_answer(instruction, answer);
+                               if (answer.receipt) new_journal.append_receipt(*answer.receipt);
                                results.write_result(instruction, answer);
                              });
+  bool is_replaced = false;
   size_t resumed_count = 0;
   spool.rewind_spool();
-  SentMessages::Run run(*claims);
-  std::vector<PaymentInstruction> chunk;
   for (size_t index = 0; index < spool.get_instruction_count(); ++index) {
-    if (index % instructions_per_chunk == 0) {
-      chunk.resize(std::min(instructions_per_chunk, spool.get_instruction_count() - index));
-      std::ranges::generate(chunk, [&spool] { return spool.read_instruction(); });
-      sent_messages.record_instructions(run, chunk);
+    if (!is_replaced && saved_journal.peek_receipt() == nullptr) {
+      submitter.wait_for_answers();
+      new_journal.replace_journal(saved_journal);
+      is_replaced = true;
     }
-    PaymentInstruction& instruction = chunk[index % instructions_per_chunk];
-    // The journal omits expired transfers, so those are submitted again.
-    const Receipt* receipt = journal.peek_receipt();
-    if (receipt == nullptr || !has_same_reference(*receipt, instruction)) {
-      submitter.submit_instruction(std::move(instruction));
-      continue;
-    }
-    submitter.wait_for_answers();
-    results.write_result(instruction, {.receipt = *receipt, .is_replay = true});
-    journal.pop_receipt();
-    ++resumed_count;
+    PaymentInstruction instruction = spool.read_instruction();
+    binder.assign_binding(index, instruction);
+    std::optional<Receipt> receipt = take_saved_receipt(saved_journal, instruction);
+    if (receipt) ++resumed_count;
+    submitter.submit_instruction(std::move(instruction), std::move(receipt));
   }
   submitter.wait_for_answers();
+  if (!is_replaced) new_journal.replace_journal(saved_journal);
   return resumed_count;
 }
 
@@ -195,12 +214,9 @@ SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDi
                                       Client& client, SentMessages& sent_messages) {
   const auto configuration = fetch_configuration(client);
   InstructionSpool spool(directory.get_path());
-  const auto claims = std::make_shared<ReferenceClaims>();
-  const PaymentFormat format =
-      check_payment_file(options, *configuration, [&](const PaymentInstruction& instruction) {
-        spool.append_instruction(instruction);
-        claims->claim_own_reference(instruction);
-      });
+  const PaymentFormat format = check_payment_file(
+      options, *configuration,
+      [&](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
 
   SubmissionSummary summary{.transfer_count = spool.get_instruction_count()};
   summary.report_path = directory.get_report_path(format);
@@ -216,14 +232,20 @@ SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDi
   withdraw_revoked_receipts(journal, summary);
   directory.keep_receipts();
   ResultWriter results(format, *configuration, summary);
+  const std::filesystem::path partial_path = summary.journal_path.string() + ".partial";
+  std::filesystem::remove(partial_path);
+  ReceiptJournal new_journal(partial_path, ReceiptJournal::Access::read_write, client.get_context());
   try {
-    summary.resumed_count = send_instructions(spool, journal, client, sent_messages, claims, results);
+    InstructionBinder binder(client, sent_messages);
+    if (format == PaymentFormat::iso20022) bind_instructions(spool, binder);
+    summary.resumed_count = send_instructions(spool, binder, journal, new_journal, client, results);
   } catch (const Error& error) {
-    journal.sync_journal();
+    new_journal.sync_journal();
+    std::filesystem::remove(partial_path);
     throw_error(error.get_code(), "{}\nRun the same command again to resume; no transfer is paid twice.",
                 error.what());
   }
-  journal.sync_journal();
+  new_journal.sync_journal();
   results.finish_report();
   return summary;
 }

@@ -23,8 +23,10 @@ InstructionSpool::InstructionSpool(const std::filesystem::path& directory)
 void InstructionSpool::append_instruction(const PaymentInstruction& instruction) {
   record_.clear();
   ByteWriter(record_).write_fields(instruction.transfer.get_view(), instruction.identifiers);
-  file_.write_record(record_);
+  // The digest is part of a journal's name, so its input must not change.
   digest_ = XXH3_64bits_withSeed(record_.data(), record_.size(), digest_);
+  ByteWriter(record_).write_fields(instruction.message_index);
+  file_.write_record(record_);
   ++instruction_count_;
 }
 
@@ -32,7 +34,8 @@ PaymentInstruction InstructionSpool::read_instruction() {
   const auto record = file_.read_record();
   if (!record) throw_error(ErrorCode::io_failure, "the spool file is truncated");
   ByteReader reader(*record);
-  return {TransferRequest::from_view(reader.read_value<Transfer>()), reader.read_value<MessageIdentifiers>()};
+  return {TransferRequest::from_view(reader.read_value<Transfer>()), reader.read_value<MessageIdentifiers>(),
+          reader.read_value<uint64_t>()};
 }
 
 }  // namespace lemark

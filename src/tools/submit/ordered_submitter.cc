@@ -21,13 +21,14 @@ struct OrderedSubmitter::Chunk {
   std::atomic<size_t> unanswered_count = 0;
 };
 
-OrderedSubmitter::OrderedSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims,
-                                   AnswerHandler handler)
-    : submitter_(client, std::move(claims)),
+OrderedSubmitter::OrderedSubmitter(Client& client, AnswerHandler handler)
+    : submitter_(client),
       handler_(std::move(handler)),
       delivery_thread_(std::bind_front(&OrderedSubmitter::deliver_chunks, this)) {}
 
-void OrderedSubmitter::submit_instruction(PaymentInstruction instruction) {
+void OrderedSubmitter::submit_instruction(PaymentInstruction instruction,
+                                          std::optional<Receipt> saved_receipt) {
+  saved_receipts_.push_back(std::move(saved_receipt));
   unsent_bytes_ += instruction.transfer.payload.size() + submission_overhead_bytes;
   unsent_instructions_.push_back(std::move(instruction));
   if (unsent_bytes_ >= chunk_bytes) submit_chunk();
@@ -53,14 +54,19 @@ void OrderedSubmitter::submit_chunk() {
     chunks_.push_back(chunk);
     in_flight_bytes_ += chunk->byte_count;
   }
+  std::vector<std::optional<Receipt>> saved_receipts = std::exchange(saved_receipts_, {});
   for (size_t index = 0; index < count; ++index) {
-    submitter_.submit_instruction({chunk, &chunk->instructions[index]},
-                                  [chunk, index](Result<InstructionAnswer> result) {
-                                    chunk->results[index] = std::move(result);
-                                    if (--chunk->unanswered_count > 0) return;
-                                    const std::lock_guard lock(chunk->state->mutex);
-                                    chunk->state->changed.notify_all();
-                                  });
+    auto callback = [chunk, index](Result<InstructionAnswer> result) {
+      chunk->results[index] = std::move(result);
+      if (--chunk->unanswered_count > 0) return;
+      const std::lock_guard lock(chunk->state->mutex);
+      chunk->state->changed.notify_all();
+    };
+    if (saved_receipts[index]) {
+      callback(InstructionAnswer{.receipt = std::move(saved_receipts[index]), .is_replay = true});
+    } else {
+      submitter_.submit_instruction({chunk, &chunk->instructions[index]}, std::move(callback));
+    }
   }
 }
 

@@ -16,10 +16,11 @@ class OrderedSubmitter {
   using AnswerHandler = std::function<void(const PaymentInstruction&, const InstructionAnswer&)>;
 
   // `client` must outlive the submitter.
-  OrderedSubmitter(Client& client, std::shared_ptr<ReferenceClaims> claims, AnswerHandler handler);
+  OrderedSubmitter(Client& client, AnswerHandler handler);
 
   // The instruction waits until it fills a chunk, or until wait_for_answers.
-  void submit_instruction(PaymentInstruction instruction);
+  // One with a `saved_receipt` is not sent, and gets that as a replay.
+  void submit_instruction(PaymentInstruction instruction, std::optional<Receipt> saved_receipt);
   void wait_for_answers();
 
  private:
@@ -37,6 +38,7 @@ class OrderedSubmitter {
   InstructionSubmitter submitter_;
   AnswerHandler handler_;
   std::vector<PaymentInstruction> unsent_instructions_;
+  std::vector<std::optional<Receipt>> saved_receipts_;  // Of unsent_instructions_.
   size_t unsent_bytes_ = 0;
 
   std::shared_ptr<SharedState> state_ = std::make_shared<SharedState>();  // Its mutex guards the next three.

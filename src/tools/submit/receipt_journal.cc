@@ -35,7 +35,10 @@ std::vector<Receipt> decode_run_in_reverse(ByteView record, ClientContext& conte
 }  // namespace
 
 ReceiptJournal::ReceiptJournal(const std::filesystem::path& path, Access access, ClientContext& context)
-    : file_(path, access == Access::read_write ? "a+e" : "re"), access_(access), context_(context) {
+    : path_(path),
+      file_(path, access == Access::read_write ? "a+e" : "re"),
+      access_(access),
+      context_(context) {
   if (access == Access::read_write && !file_.try_lock()) {
     throw_error(ErrorCode::unavailable, "another process is submitting this file: {} is locked",
                 path.string());
@@ -103,6 +106,12 @@ void ReceiptJournal::write_run() {
 void ReceiptJournal::sync_journal() {
   write_run();
   file_.sync_data();
+}
+
+void ReceiptJournal::replace_journal(const ReceiptJournal& other) {
+  sync_journal();
+  std::filesystem::rename(path_, other.path_);
+  path_ = other.path_;
 }
 
 }  // namespace lemark

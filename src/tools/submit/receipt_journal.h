@@ -26,14 +26,17 @@ class ReceiptJournal {
   const Receipt* peek_receipt();
   void pop_receipt();
 
-  // Requires that peek_receipt has returned nullptr.
+  // Requires that the file was empty, or that peek_receipt has returned nullptr.
   void append_receipt(const Receipt& receipt);
   void sync_journal();
+  // Renames this journal's file to the path of `other`.
+  void replace_journal(const ReceiptJournal& other);
 
  private:
   void read_run();
   void write_run();
 
+  std::filesystem::path path_;
   BufferedFile file_;
   Access access_;
   ClientContext& context_;

@@ -242,6 +242,98 @@ TEST_F(Iso20022Settlement, PayloadFromABulkFileHasTheNamespaceOfTheMessage) {
   EXPECT_EQ(read_instructions(text)[0].identifiers.message_name, "pacs.008.001.08");
 }
 
+// Returns `count` messages with different UETRs.
+std::vector<std::string> format_messages(size_t count) {
+  std::vector<std::string> messages(count);
+  for (size_t index = 0; index < count; ++index)
+    messages[index] = replace_text(format_message(), "f011", fmt::format("{:04}", index));
+  return messages;
+}
+
+TEST_F(Iso20022Settlement, RefusesAZeroByteAfterARootElementAtAnyOffset) {
+  const auto messages = format_messages(2);
+  for (size_t padding_size = 0; padding_size < 9000; ++padding_size) {
+    expect_refusals({{messages[0] + std::string(padding_size, ' ') + '\0' + messages[1], "a zero byte"}});
+    if (HasFailure()) return;
+  }
+  expect_refusals({{encode_utf16(messages[0] + '\0' + messages[1]), "a zero byte"}});
+}
+
+TEST_F(Iso20022Settlement, ReadsConcatenatedFilesWithTheirDeclarations) {
+  std::string text;
+  for (const std::string& message : format_messages(20))
+    text += "<?xml version='1.0' encoding='UTF-8'?>\n" + message + "\n";
+  EXPECT_EQ(read_instructions(text).size(), 20);
+}
+
+TEST_F(Iso20022Settlement, DuplicateFlagCoversOnlyItsOwnEnvelope) {
+  const auto messages = format_messages(3);
+  for (const std::string& flag :
+       {format_path("Header/Message/NetworkInfo/IsPossibleDuplicate", "true"),
+        format_path("PyldDesc/PyldData/PssblDplctFlg", "true"),
+        format_path("Header/Message/NetworkInfo", format_path("DuplicateHistory/PDE", "{PDE:}") +
+                                                      format_path("IsPossibleDuplicate", "false"))}) {
+    const std::string flagged = format_path("DataPDU", flag + format_path("Body", messages[0]) + messages[1]);
+    const auto instructions =
+        read_instructions(format_path("Batch", flagged + format_path("DataPDU/Body", messages[2])));
+    ASSERT_EQ(instructions.size(), 3);
+    EXPECT_EQ(instructions[0].identifiers.resend_flag, ResendFlag::possible_duplicate) << flag;
+    EXPECT_EQ(instructions[1].identifiers.resend_flag, ResendFlag::possible_duplicate) << flag;
+    EXPECT_EQ(instructions[2].identifiers.resend_flag, ResendFlag::none) << flag;
+    expect_refusals({{format_path("DataPDU", messages[0] + flag), "no message follows"},
+                     {flag + messages[0], "no message follows"}});
+  }
+}
+
+TEST_F(Iso20022Settlement, RefusesAMessageInsideAnInformationalElement) {
+  expect_refusals(
+      {{format_path("Envelope/Signature/Test", format_message()), "only identifies, routes or signs"}});
+}
+
+TEST_F(Iso20022Settlement, RefusesAMembersOwnAccountAtAnyPositionOfTheChain) {
+  for (const auto& [party, bic] : {std::pair("Cdtr", "BBBBFRPP"), std::pair("Dbtr", "AAAADEFF")}) {
+    const std::string account_name = std::string(party) + "Acct";
+    expect_refusals(
+        {{format_message(format_agent(party, bic) + format_path(account_name + "/Id/IBAN", "FR76")),
+          account_name + " selects an account"}});
+  }
+}
+
+TEST_F(Iso20022Settlement, ResendMayUseTheElementsOfAnotherVersion) {
+  const std::string amount = "<Amt Ccy='EUR'>1</Amt>";
+  const std::vector<std::pair<std::string, std::string>> element_pairs = {
+      {format_agent("ChrgsInf/Pty", "AAAADEFF"), format_agent("ChrgsInf/Agt", "AAAADEFF")},
+      {format_agent("PrvsInstgAgt", "AAAADEFF"), format_agent("PrvsInstgAgt1", "AAAADEFF")},
+      {format_path("Cdtr/PstlAdr/AdrTp", "HOME"), format_path("Cdtr/PstlAdr/AdrTp/Cd", "HOME")},
+      {format_path("RltdRmtInf/RmtLctnMtd", "EMAL"), format_path("RltdRmtInf/RmtLctnDtls/Mtd", "EMAL")},
+      {format_path("Tax/AdmstnZn", "North"), format_path("Tax/AdmstnZone", "North")},
+      {format_path("AccptncDtTm", "2027-01-04T10:00:00Z"),
+       format_path("AddtlDtTm/AccptncDtTm", "2027-01-04T10:00:00Z")},
+      {format_path("RgltryRptg/Dtls/Tp", "A"), format_path("RgltryRptg/Dtls/Tp/Prtry", "A")},
+      {format_path("RmtInf/Strd/RfrdDocAmt", replace_text(amount, "Amt", "RmtdAmt")),
+       format_path("RmtInf/Strd/RfrdDocAmt/RmtAmtAndTp", format_path("Tp/Cd", "REMI") + amount)},
+      {format_path("RmtInf/Strd/RfrdDocInf/RltdDt", "2026-12-01"),
+       format_path("RmtInf/Strd/RfrdDocInf/RltdDt",
+                   format_path("Tp/Cd", "INDA") + format_path("Dt", "2026-12-01"))}};
+  const auto format_without_uetr = [](const std::string& elements) {
+    return replace_text(format_message(elements), format_path("UETR", uetr), "");
+  };
+  for (const auto& [old_elements, new_elements] : element_pairs) {
+    EXPECT_TRUE(is_resend(format_without_uetr(new_elements), format_without_uetr(old_elements)))
+        << new_elements;
+    EXPECT_FALSE(is_resend(format_without_uetr(new_elements), format_without_uetr(""))) << new_elements;
+  }
+}
+
+// A change of these values hides the records of existing state directories.
+TEST_F(Iso20022Settlement, IdentityKeysAreStable) {
+  const PaymentIdentity identity = compute_payment_identity(read_instructions(format_message())[0].transfer);
+  EXPECT_THAT((std::array{identity.value_key, identity.transaction_id_key, identity.date_key,
+                          identity.instruction_key, identity.message_key}),
+              testing::ElementsAre(377670117371267093, 3730686559227721805, 6862926669584559283,
+                                   9198434256768476437, -3683048438549885421));
+}
+
 TEST_F(Iso20022Settlement, ResendMayChangeOnlyWhatDescribesTheTransmission) {
   const std::string original =
       format_message("<IntrBkSttlmDt>2027-01-04</IntrBkSttlmDt><InstdAmt Ccy='USD'>6</InstdAmt>" +

@@ -32,7 +32,8 @@ class PaymentFileTest : public testing::Test {
   // Returns one line per transfer, with every field except the payload.
   std::string describe_transfers(const std::string& text) {
     std::string description;
-    for (const auto& [transfer, identifiers, earlier_reference] : read_instructions(text)) {
+    for (const PaymentInstruction& instruction : read_instructions(text)) {
+      const TransferRequest& transfer = instruction.transfer;
       description += fmt::format("{} {} {} {} {} {}\n", transfer.reference,
                                  format_timestamp(transfer.created_at), transfer.debtor_account,
                                  transfer.creditor_account, transfer.amount_minor, transfer.currency);

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "tools/payments/message_matcher.h"
+#include "tools/payments/original_search.h"
+
+namespace lemark {
+
+// Decides under which ledger reference each instruction of one file is looked up and sent. The decision is
+// durable before anything is sent, so it holds for every later run and for every concurrent one.
+// Methods block, and throw the errors of the client and of SentMessages.
+class InstructionBinder {
+ public:
+  // The arguments must outlive the binder.
+  InstructionBinder(Client& client, SentMessages& sent_messages);
+
+  // Call it for all instructions of an ISO 20022 file, in order, and then call bind_instructions.
+  void add_instructions(std::span<const PaymentInstruction> instructions);
+  void bind_instructions() { matcher_.bind_transactions(); }
+  // Sets the binding of the file's instruction at `index`, which can also be a CSV row.
+  void assign_binding(size_t index, PaymentInstruction& instruction);
+
+ private:
+  SentMessages& sent_messages_;
+  SentMessages::Connection connection_;
+  OriginalSearch search_;
+  MessageMatcher matcher_;
+};
+
+}  // namespace lemark

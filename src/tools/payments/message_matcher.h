@@ -1,0 +1,46 @@
+#pragma once
+
+#include "tools/payments/sent_messages.h"
+
+namespace lemark {
+
+// Binds each ISO 20022 transaction of a file to one ledger reference: that of an equal payment in
+// SentMessages, or else its own. One write transaction binds a whole message, so concurrent copies of a
+// message get the same references. The file's transactions wait in a temporary table, in constant memory.
+class MessageMatcher {
+ public:
+  // The arguments must outlive the matcher.
+  MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection);
+
+  // Call it in file order. Unless `may_be_new`, a transaction without an original stays unbound.
+  void stage_transaction(const PaymentInstruction& instruction, const PaymentIdentity& identity,
+                         bool may_be_new);
+  void bind_transactions();
+  // Returns the binding of the staged transaction at `index`.
+  Binding read_binding(size_t index);
+
+ private:
+  // The staged transactions of one message.
+  struct Message {
+    int64_t first_index = 0;
+    int64_t last_index = 0;
+    int64_t message_key = 0;
+    bool is_flagged = false;
+    int64_t unmatched_count = 0;
+  };
+  struct Rule;
+
+  Message read_message(int64_t first_index);
+  void bind_message(Message message);
+  void match_references(Message& message);
+  void apply_rule(Message& message, const Rule& rule, bool is_same_message);
+  // Returns false if an equal transaction of the message has `ledger_reference`.
+  bool claim_reference(std::string_view ledger_reference, int64_t value_key);
+  void store_message(const Message& message);
+
+  SentMessages& sent_messages_;
+  SqliteConnection& connection_;
+  int64_t staged_count_ = 0;
+};
+
+}  // namespace lemark

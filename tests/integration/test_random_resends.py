@@ -1,0 +1,165 @@
+"""Payments with known identities are resent at random, concurrently and across kills. Each settles once."""
+
+import http.client
+import random
+import re
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+import pytest
+
+from support.gateway import Gateway
+from support.messages import DUPLICATE, POSSIBLE_DUPLICATE, MessageSender, format_message, parse_statuses
+
+ROUND_COUNT = 12
+
+
+@dataclass
+class Payment:
+    """Only `text` is unique. Amounts and identifiers repeat as far as the documented rules allow."""
+
+    text: str
+    amount: str
+    uetr: str
+    transaction_id: str
+    instruction_id: str
+    end_to_end_id: str
+
+
+@dataclass
+class Transmission:
+    payments: list
+    text: str
+    has_copy: bool
+
+
+class Workload:
+    def __init__(self, sender, seed):
+        self.sender, self.random, self.payment_count = sender, random.Random(seed), 0
+
+    def generate_uetr(self):
+        return str(uuid.UUID(int=self.random.getrandbits(128), version=4))
+
+    def generate_payment(self):
+        self.payment_count += 1
+        number, choose = self.payment_count, self.random.choice
+        return Payment(
+            f"Payment {number}",
+            choose(["1", "2"]),
+            self.generate_uetr(),
+            choose([f"T{number}", "NOTPROVIDED", ""]),
+            choose([f"I{number}", ""]),
+            choose([f"E{number}", "SALARY", "NOTPROVIDED"]),
+        )
+
+    def format_payment(self, payment, is_resend):
+        uetrs = [payment.uetr]
+        if is_resend:
+            uetrs += [payment.uetr.upper(), self.generate_uetr(), self.generate_uetr()]
+            uetrs += [""] * payment.transaction_id.startswith("T")
+        return self.sender.format_transaction(
+            self.random.choice(uetrs),
+            payment.transaction_id,
+            payment.instruction_id,
+            payment.end_to_end_id,
+            payment.amount + self.random.choice(["", ".00"]),
+            payment.text,
+        )
+
+    def generate_transmission(self, message_id, payments, is_resend):
+        header = ""
+        if is_resend:
+            payments = self.random.sample(payments, len(payments))
+            header = self.random.choice(["", "", POSSIBLE_DUPLICATE, DUPLICATE])
+        transactions = [self.format_payment(payment, is_resend) for payment in payments]
+        text = format_message(message_id, transactions, header, self.random.choice(["02", "08", "13"]))
+        return Transmission(payments, text, header == DUPLICATE)
+
+    def generate_regrouped_resend(self, earlier_payments):
+        """A flagged message with a new MsgId, of the payments that have an identifier."""
+        payments = [payment for payment in earlier_payments if payment.end_to_end_id != "NOTPROVIDED"]
+        payments = self.random.sample(payments, min(10, len(payments)))
+        transactions = [self.format_payment(payment, True) for payment in payments]
+        header = self.random.choice([POSSIBLE_DUPLICATE, DUPLICATE])
+        return Transmission(payments, format_message(self.generate_uetr()[:18], transactions, header), False)
+
+
+def submit_with_kill(sender, text, kill_delay):
+    """Returns the statuses of the rerun, or None if that is incomplete."""
+    path = sender.write_file(text)
+    process = sender.cluster.start_command("submit", path, "--member", "bank01")
+    time.sleep(kill_delay)
+    process.kill()
+    process.communicate()
+    return sender.submit_path(path)[1]
+
+
+def post_message(gateway, text):
+    """Returns None if the outcome is unknown."""
+    try:
+        status, report = gateway.send_request("POST", "/v1/transfers", text.encode(), "application/xml")
+    except (OSError, http.client.HTTPException):
+        return None
+    assert status in (200, 503), report
+    return parse_statuses(report) if status == 200 else None
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp_path, seed):
+    sender = MessageSender(cluster, tmp_path)
+    workload = Workload(sender, seed)
+    choose = workload.random.choice
+    gateways = [Gateway(cluster, "bank01", tmp_path / "token") for _ in range(2)]
+    all_payments, transaction_ids = [], {}
+
+    def check_statuses(transmission, statuses):
+        for payment, status in zip(transmission.payments, statuses, strict=True):
+            # A DUPL can precede every transmission that may pay.
+            if status.code == "NOOR" and transmission.has_copy:
+                continue
+            assert status.code == "ACSC", payment
+            assert transaction_ids.setdefault(payment.text, status.transaction_id) == status.transaction_id
+
+    for round_index in range(ROUND_COUNT):
+        payments = [workload.generate_payment() for _ in range(choose([1, 5, 40]))]
+        transmissions = [
+            workload.generate_transmission(f"M{round_index}", payments, index > 0) for index in range(5)
+        ]
+        first, second = transmissions.pop(), transmissions.pop()
+        # A file must not repeat a reference.
+        if not set(list_references(first.text)) & set(list_references(second.text)):
+            has_copy = first.has_copy or second.has_copy
+            first = Transmission(first.payments + second.payments, first.text + second.text, has_copy)
+        transmissions.append(first)
+        if len(all_payments) > 20:
+            transmissions.append(workload.generate_regrouped_resend(all_payments))
+        with ThreadPoolExecutor(len(transmissions)) as executor:
+            futures = [
+                executor.submit(post_message, choose(gateways), transmission.text)
+                if choose([True, False])
+                else executor.submit(
+                    submit_with_kill, sender, transmission.text, workload.random.uniform(0, 0.15)
+                )
+                for transmission in transmissions
+            ]
+            time.sleep(workload.random.uniform(0, 0.03))
+            gateways.pop(0).process.kill()
+            gateways.append(Gateway(cluster, "bank01", tmp_path / "token"))
+            if round_index == ROUND_COUNT // 2:
+                cluster.kill_replicas(cluster.wait_for_leader())
+        for transmission, future in zip(transmissions, futures, strict=True):
+            check_statuses(transmission, future.result() or sender.send_text(transmission.text, gateways[0]))
+        all_payments += payments
+
+    assert sender.get_paid_minor() == sum(100 * int(payment.amount) for payment in all_payments)
+    for payment in all_payments:
+        payload = gateways[0].send_request(
+            "GET", f"/v1/transactions/{transaction_ids[payment.text]}/payload"
+        )[1]
+        assert f"<Ustrd>{payment.text}</Ustrd>" in payload
+
+
+def list_references(text):
+    return [reference.lower() for reference in re.findall(r">([^<]*)</(?:UETR|TxId)></PmtId>", text)]

@@ -1,0 +1,220 @@
+"""Each ISO 20022 transaction is bound to one ledger reference before it is sent."""
+
+import csv
+import shutil
+import sqlite3
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from datetime import timedelta
+
+import pytest
+
+from support.gateway import Gateway
+from support.messages import (
+    DUPLICATE,
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    format_message,
+    generate_uetr,
+    list_codes,
+)
+from support.payments import CSV_HEADER, get_current_time
+
+
+@pytest.fixture
+def sender(cluster, tmp_path):
+    return MessageSender(cluster, tmp_path)
+
+
+@pytest.fixture(params=["submit", "gateway"])
+def optional_gateway(request, cluster, tmp_path):
+    return Gateway(cluster, "bank01", tmp_path / "token") if request.param == "gateway" else None
+
+
+def list_transaction_ids(statuses):
+    return [status.transaction_id for status in statuses]
+
+
+@pytest.mark.parametrize("has_records", [True, False])
+def test_flagged_resend_in_another_version_or_with_a_repaired_value_never_pays(sender, cluster, has_records):
+    def send_payment(
+        message_id, uetr, transaction_id="T", header=POSSIBLE_DUPLICATE, version="08", text="Invoice"
+    ):
+        if not has_records:
+            shutil.rmtree(cluster.directory / "client-state", ignore_errors=True)
+        transaction = sender.format_transaction(uetr, transaction_id, "I", text=text)
+        return list_codes(sender.send_text(format_message(message_id, [transaction], header, version)))
+
+    assert send_payment("M", "", header="", version="02") == ["ACSC"]
+    assert send_payment("N", generate_uetr()) == ["ACSC replay"]
+    assert send_payment("O", generate_uetr(), text="Invoice.") == ["AM05"]
+    assert send_payment("P", generate_uetr(), transaction_id="", text="Invoice 1") == ["AM05"]
+    assert send_payment("Q", generate_uetr(), transaction_id="other") == ["ACSC"]
+    assert sender.get_paid_minor() == 200
+
+
+def test_original_and_its_resends_in_one_file_pay_once(sender, optional_gateway):
+    messages = [("M", ""), ("M", ""), ("M", POSSIBLE_DUPLICATE), ("N", POSSIBLE_DUPLICATE), ("O", DUPLICATE)]
+    text = "".join(
+        format_message(message_id, [sender.format_transaction(generate_uetr(), "T")], header)
+        for message_id, header in messages
+    )
+    statuses = sender.send_text(text, optional_gateway)
+    assert list_codes(statuses) == ["ACSC"] + ["ACSC replay"] * 4
+    assert len(set(list_transaction_ids(statuses))) == 1 and sender.get_paid_minor() == 100
+
+
+def format_salaries(sender, texts, header=""):
+    transactions = [
+        sender.format_transaction(generate_uetr(), "NOTPROVIDED", end_to_end_id="NOTPROVIDED", text=text)
+        for text in texts
+    ]
+    return format_message("PAYROLL", transactions, header)
+
+
+def test_equal_amounts_are_paired_by_their_content(sender, optional_gateway):
+    texts = [f"Employee {number}" for number in range(1500)]
+    originals = sender.send_text(format_salaries(sender, texts), optional_gateway)
+    added, *resends = sender.send_text(format_salaries(sender, ["New", *reversed(texts)]), optional_gateway)
+    assert list_codes([added, *resends]) == ["ACSC"] + ["ACSC replay"] * len(texts)
+    assert list_transaction_ids(resends) == list_transaction_ids(originals)[::-1]
+    assert sender.get_paid_minor() == 100 * (len(texts) + 1)
+
+
+def test_none_of_the_transactions_that_may_be_a_repaired_resend_pays(sender):
+    assert list_codes(sender.send_text(format_salaries(sender, ["Employee 1"]))) == ["ACSC"]
+    texts = ["Employee 0", "Employee No. 1"]
+    repeated_text = format_salaries(sender, texts)
+    for text in (repeated_text, repeated_text, format_salaries(sender, texts)):
+        assert list_codes(sender.send_text(text)) == ["AM05"] * 2
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("has_equal_texts", [True, False])
+def test_resend_of_equal_amounts_holds_the_write_lock_briefly(sender, cluster, tmp_path, has_equal_texts):
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    texts = ["Salary" if has_equal_texts else f"Employee {number}" for number in range(10_000)]
+    sender.send_text(format_salaries(sender, texts), gateway)
+    with ThreadPoolExecutor(1) as executor:
+        resend = executor.submit(sender.send_text, format_salaries(sender, texts), gateway)
+        while not resend.done():
+            start_time = time.monotonic()
+            sender.send_text(format_message("", [sender.format_transaction(generate_uetr())]), gateway)
+            # A quadratic match takes over 90 s.
+            assert time.monotonic() - start_time < 30
+    assert list_codes(resend.result()) == ["ACSC replay"] * len(texts)
+
+
+def record_unsent_payment(sender, transaction_id):
+    """Leaves a record without an entry, as a run that ends between binding and sending does."""
+    uetr, created_at = generate_uetr(), get_current_time() - timedelta(days=30)
+    text = format_message("M", [sender.format_transaction(uetr, transaction_id)], created_at=created_at)
+    assert list_codes(sender.send_text(text)) == ["DT01"]
+    return uetr
+
+
+@pytest.mark.parametrize("message_id, header", [("M", ""), ("N", POSSIBLE_DUPLICATE)])
+def test_resend_before_the_entry_of_its_original_settles_in_its_place(
+    sender, optional_gateway, message_id, header
+):
+    uetr = record_unsent_payment(sender, "T")
+    copy = format_message("C", [sender.format_transaction(generate_uetr(), "T")], DUPLICATE)
+    assert list_codes(sender.send_text(copy, optional_gateway)) == ["NOOR"]
+    resend = format_message(message_id, [sender.format_transaction(generate_uetr(), "T")], header)
+    statuses = sender.send_text(resend, optional_gateway)
+    statuses += sender.send_text(
+        format_message("M", [sender.format_transaction(uetr, "T")]), optional_gateway
+    )
+    assert list_codes(statuses) == ["ACSC", "ACSC replay"]
+    assert len(set(list_transaction_ids(statuses))) == 1 and sender.get_paid_minor() == 100
+
+
+def test_copy_is_not_rejected_while_its_original_can_settle(sender, cluster):
+    uetr = record_unsent_payment(sender, "T")
+    # As if the run had had a current CreDtTm.
+    with closing(open_database(cluster)) as database:
+        database.execute("UPDATE payments SET created_at = ?", [time.time_ns() // 1000])
+    path = sender.write_file(
+        format_message("C", [sender.format_transaction(generate_uetr(), "T")], DUPLICATE)
+    )
+    result, statuses = sender.submit_path(path)
+    assert (result.returncode, statuses) == (1, None) and "has no entry yet" in result.stderr
+    assert list_codes(sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))) == [
+        "ACSC"
+    ]
+    assert list_codes(sender.submit_path(path)[1]) == ["ACSC replay"]
+
+
+@pytest.mark.sanitizer
+def test_concurrent_copies_of_a_flagged_message_get_the_same_originals(sender, cluster, tmp_path):
+    gateways = [Gateway(cluster, "bank01", tmp_path / "token") for _ in range(2)] * 2
+    round_count = 15
+    with ThreadPoolExecutor(len(gateways)) as executor:
+        for number in range(round_count):
+            sender.send_text(
+                format_message(f"M{number}", [sender.format_transaction("", f"T{number}")]), gateways[0]
+            )
+            transactions = [sender.format_transaction(generate_uetr(), f"T{number}") for _ in range(2)]
+            text = format_message(f"N{number}", transactions, POSSIBLE_DUPLICATE)
+            reports = executor.map(sender.send_text, [text] * len(gateways), gateways)
+            assert len({tuple(list_transaction_ids(statuses)) for statuses in reports}) == 1
+    assert sender.get_paid_minor() == 200 * round_count
+
+
+def open_database(cluster):
+    (path,) = (cluster.directory / "client-state").glob("*.messages-v1")
+    return sqlite3.connect(path, isolation_level=None)
+
+
+def test_locked_database_fails_the_run_and_is_used_once_it_is_released(sender, cluster, tmp_path):
+    def format_payment():
+        return format_message("M", [sender.format_transaction(generate_uetr(), "T")])
+
+    assert list_codes(sender.send_text(format_payment())) == ["ACSC"]
+    with closing(open_database(cluster)) as database:
+        database.execute("BEGIN IMMEDIATE")
+        result, statuses = sender.submit_path(sender.write_file(format_payment()), "--timeout", 5)
+        assert (result.returncode, statuses) == (1, None) and "locked" in result.stderr
+        gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 5)
+        assert gateway.send_request("POST", "/v1/transfers", format_payment(), "application/xml")[0] == 503
+    assert list_codes(sender.send_text(format_payment(), gateway)) == ["ACSC replay"]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("original_uetr", ["", generate_uetr()], ids=["transaction_id", "uetr"])
+def test_uetr_of_a_resend_names_its_payment_on_every_route(sender, cluster, tmp_path, original_uetr):
+    gateway, uetr, refused_uetr = Gateway(
+        cluster, "bank01", tmp_path / "token"
+    ), generate_uetr(), generate_uetr()
+    (original,) = sender.send_text(format_message("M", [sender.format_transaction(original_uetr, "T")]))
+    assert list_codes(sender.send_text(format_message("M", [sender.format_transaction(uetr, "T")]))) == [
+        "ACSC replay"
+    ]
+    text = format_message("M", [sender.format_transaction(refused_uetr, "T", text="Other")])
+    assert list_codes(sender.send_text(text)) == ["AM05"]
+
+    assert gateway.send_request("GET", f"/v1/transfers/{uetr.upper()}")[1][
+        "transaction_id"
+    ] == original.transaction_id
+    assert gateway.send_request("GET", f"/v1/receipts/{uetr}")[0] == 200
+    assert gateway.send_request("GET", f"/v1/transfers/{refused_uetr}")[1] == {"status": "unknown"}
+    transfer = {"reference": uetr, "creditor_account": "bank02", "amount": "1", "currency": "EUR"}
+    for fields in ({}, {"created_at": get_current_time().isoformat()}):
+        assert gateway.send_request("POST", "/v1/transfers", transfer | fields)[1]["reason_code"] == "AM05"
+    row = f"{CSV_HEADER}{uetr},{get_current_time().isoformat()},bank01,bank02,1,EUR\n"
+    (answer,) = csv.DictReader(gateway.send_request("POST", "/v1/transfers", row, "text/csv")[1].splitlines())
+    assert answer["reason_code"] == "AM05"
+    assert sender.submit_path(sender.write_file(row))[0].returncode == 3
+    assert list_codes(sender.send_text(format_message("", [sender.format_transaction(uetr, "T")]))) == [
+        "ACSC replay"
+    ]
+    assert sender.get_paid_minor() == 100
+
+
+def test_message_with_a_resend_beside_its_original_reports_the_payment_once(sender):
+    original, resend = (sender.format_transaction(generate_uetr(), "T") for _ in range(2))
+    assert list_codes(sender.send_text(format_message("M", [original]))) == ["ACSC"]
+    assert list_codes(sender.send_text(format_message("M", [resend]))) == ["ACSC replay"]
+    assert list_codes(sender.send_text(format_message("M", [resend, original]))) == ["AM05", "ACSC replay"]
+    assert sender.get_paid_minor() == 100
