@@ -40,6 +40,11 @@ void GroupInbox::handle_message(const Cause& cause, const BatchGroup& message) {
   if (message.lookup_indexes.size() > max_group_batch_count)
     throw_error(ErrorCode::invalid_argument, "the group has {} batches", message.lookup_indexes.size());
   if (!proposer_.accepts_batches() || conditions_.get_format_version() == initial_format_version) return;
+  // A delayed group of an earlier term would overtake the groups that the end of that term has dropped.
+  if (conditions_.get_format_version() >= guarded_format_version &&
+      !is_stream_of_term(message.stream_id, consensus_.get_term())) {
+    return;
+  }
   Stream& stream = streams_[cause.sender];
   if (message.sequence == 0 && std::exchange(stream.id, message.stream_id) != message.stream_id)
     stream.next_sequence = 0;
@@ -102,6 +107,8 @@ void GroupInbox::queue_batches(Stream& stream, ReceivedGroup& group) {
 }
 
 void GroupInbox::make_progress() {
+  // The proposer has dropped the groups that these streams count as delivered.
+  if (!proposer_.accepts_batches()) return streams_.clear();
   for (auto& [origin, stream] : streams_) {
     for (; !stream.groups.empty() && stream.groups.front()->verified; stream.groups.pop_front()) {
       --stream.started_group_count;

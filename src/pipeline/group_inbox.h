@@ -18,11 +18,12 @@ constexpr size_t origin_window_bytes = size_t{8} << 20;
 // and queues their batches in order.
 class GroupInbox : public Component {
  public:
-  GroupInbox(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger, Messenger& messenger,
-             Leadership& leadership, Proposer& proposer)
+  GroupInbox(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+             const Consensus& consensus, Messenger& messenger, Leadership& leadership, Proposer& proposer)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
+        consensus_(consensus),
         messenger_(messenger),
         leadership_(leadership),
         proposer_(proposer) {}
@@ -55,6 +56,7 @@ class GroupInbox : public Component {
 
   const LocalConditions& conditions_;
   const Ledger& ledger_;
+  const Consensus& consensus_;
   Messenger& messenger_;
   Leadership& leadership_;
   Proposer& proposer_;

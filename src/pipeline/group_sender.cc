@@ -17,10 +17,10 @@ PeerMessage create_forwarding_message(const QueuedBatch& queued) {
   return ForwardedBatch{queued.batch->encoded};
 }
 
-void GroupSender::start_stream(ReplicaId leader) {
+void GroupSender::start_stream(ReplicaId leader, Term term) {
   leader_ = leader;
   uses_groups_ = leader == runtime_.get_self() || conditions_.get_format_version() > initial_format_version;
-  stream_id_ = runtime_.environment.draw_random_number();
+  stream_id_ = make_stream_id(runtime_.environment.draw_random_number(), term);
   next_sequence_ = 0;
   batches_.clear();
   lookup_indexes_.clear();

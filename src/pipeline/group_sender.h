@@ -35,7 +35,7 @@ class GroupSender : public Component {
         proposer_(proposer) {}
 
   // Forgets the groups that are not sent yet.
-  void start_stream(ReplicaId leader);
+  void start_stream(ReplicaId leader, Term term);
   uint64_t get_stream_id() const { return stream_id_; }
   // False while some replica reads only format version 1. Each batch then travels alone, and may be lost.
   bool uses_groups() const { return uses_groups_; }

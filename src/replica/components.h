@@ -51,6 +51,7 @@
 #include "service/batch_answers.h"
 #include "service/forwarding_inbox.h"
 #include "service/intake.h"
+#include "service/ledger_time_monitor.h"
 #include "service/member_reads.h"
 #include "service/open_batches.h"
 #include "service/proposal_intake.h"
@@ -133,7 +134,7 @@ struct ReplicaComponents final : LocalConditions {
   FrameAssembler frame_assembler{runtime, messenger, block_cache, frame_receiver};
   Proposer proposer{runtime, ledger, consensus, leader_monitor, log, leadership, log_writer, frame_log};
   Governance governance{runtime, ledger, consensus, log, leadership, proposer};
-  GroupInbox group_inbox{runtime, *this, ledger, messenger, leadership, proposer};
+  GroupInbox group_inbox{runtime, *this, ledger, consensus, messenger, leadership, proposer};
   GroupSender group_sender{runtime, *this, messenger, block_router, proposer};
 
   ConfigurationExchange configuration_exchange{runtime, configurations, messenger, leader_monitor, signer};
@@ -173,6 +174,7 @@ struct ReplicaComponents final : LocalConditions {
                 commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};
   ReferenceChecker reference_checker{runtime, ledger, consensus, history, history_indexer, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
+  LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
 };
 
 }  // namespace lemark

@@ -18,6 +18,7 @@ class ForwardingInbox : public Component {
 
   void handle_message(const Cause& cause, const ForwardedBatch& message);
   void handle_message(const Cause& cause, const ConditionalBatch& message);
+  void handle_message(const Cause& cause, const AddressedBatch& message);
   void make_progress() override;
 
  private:
@@ -25,6 +26,8 @@ class ForwardingInbox : public Component {
     Cause cause;
     SharedBytes encoded;
     std::optional<LogIndex> lookup_index;
+    ReplicaId leader = no_replica;
+    Duration age{};
   };
   struct Inbox {
     std::deque<ReceivedBatch> batches;  // The first may be on the pool.

@@ -1,13 +1,14 @@
 #include "service/intake.h"
 
 #include <algorithm>
+#include <unordered_set>
 
 #include "pipeline/group_inbox.h"
 
 namespace lemark {
 namespace {
 
-// In election timeouts. The last three are compared with wait_time_.
+// In election timeouts. The last three are compared with wait_time_, and the last also with a batch's age.
 constexpr int leader_timeout = 3;
 constexpr int resend_interval = 3;
 constexpr int min_forward_interval = resend_interval - 1;
@@ -32,11 +33,13 @@ std::optional<Error> find_member_error(const Configuration& configuration, const
       fmt::format("the batch is not signed by the current key of an active member {}", batch.member));
 }
 
-bool is_cancelled(const OpenBatch& open) {
-  return !open.submissions.empty() && std::ranges::all_of(open.submissions, [](const Submission& submission) {
+bool is_abandoned(const OpenBatch& open) {
+  return std::ranges::all_of(open.submissions, [](const Submission& submission) {
     return submission.is_cancelled && *submission.is_cancelled;
   });
 }
+
+bool is_cancelled(const OpenBatch& open) { return !open.submissions.empty() && is_abandoned(open); }
 
 }  // namespace
 
@@ -95,12 +98,12 @@ void Intake::submit_batch(Submission submission, const BatchLookup& lookup) {
 }
 
 // The peer waits to see the batch in its log, so even a committed one is ordered again.
-void Intake::forward_batch(const QueuedBatch& queued) {
+void Intake::forward_batch(const QueuedBatch& queued, ReplicaId leader, Duration age) {
   const size_t max_batch_count = proposer_.accepts_batches() ? forwarding_window_batch_count : 1;
   const SignedBatch& batch = *queued.batch;
-  if (!accepts_submissions(true) || open_batches_.get_batch_count(queued.sender) >= max_batch_count ||
-      open_batches_.find_batch(batch) || find_member_error(*ledger_.get_configuration(), batch) ||
-      find_admission_error(batch)) {
+  if (leader != get_leader() || !accepts_submissions(true) ||
+      open_batches_.get_batch_count(queued.sender) >= max_batch_count || open_batches_.find_batch(batch) ||
+      find_member_error(*ledger_.get_configuration(), batch) || find_admission_error(batch)) {
     return;
   }
   if (!proposer_.accepts_batches()) {
@@ -109,7 +112,11 @@ void Intake::forward_batch(const QueuedBatch& queued) {
       return runtime_.environment.increment_counter("forwarded_batch_dropped");
     next_forward_time = runtime_.get_time() + runtime_.options.election_timeout * min_forward_interval;
   }
-  enqueue_batch(queued, queued.sender);
+  enqueue_batch(queued, queued.sender).delivery = create_delivery(leader, age);
+}
+
+ReplicaId Intake::get_leader() const {
+  return proposer_.accepts_batches() ? runtime_.get_self() : leader_monitor_.get_leader();
 }
 
 OpenBatch& Intake::enqueue_batch(const QueuedBatch& queued, uint8_t stream_number) {
@@ -135,7 +142,8 @@ ReplicaId Intake::select_leader() const {
 }
 
 void Intake::restart_stream(uint64_t first_group_number) {
-  group_sender_.start_stream(stream_.first);
+  refuse_unrepeatable_batches();
+  group_sender_.start_stream(stream_.first, stream_.second);
   for (const auto& open : window_) {
     const bool is_delivered = open->group_number && *open->group_number < first_group_number;
     open_batches_.set_group_number(*open, is_delivered ? std::optional<uint64_t>(0) : std::nullopt);
@@ -187,17 +195,15 @@ void Intake::send_batch(const OpenBatches::SharedOpenBatch& shared_open) {
   // Clients give up before the complaint timeout, so the oldest batch stays while this leader is timed.
   const bool is_timed =
       &open == window_.front().get() && wait_time_ > Duration::zero() && conditions_.has_space_for_writes();
-  if (!is_timed && is_cancelled(open)) {
-    runtime_.environment.increment_counter("cancelled_batch_dropped");
-    return open_batches_.refuse_batch(
-        open, create_refusal({ErrorCode::unavailable, "the batch was cancelled before it was ordered"}));
-  }
+  const bool is_leader_new = !open.delivery || open.delivery->leader != stream_.first;
+  if ((!is_timed && is_cancelled(open)) || (is_leader_new && is_abandoned(open)) || has_expired(open))
+    return drop_abandoned_batch(open);
   if (open.queued.sender == runtime_.get_self()) {
     if (auto results = ledger_.find_originals(*open.queued.batch, consensus_.get_last_id().index))
       return open_batches_.adopt_originals(shared_open, std::move(*results));
   }
   open.send_time = runtime_.get_time();
-  open.send_wall_time = runtime_.environment.get_wall_time();
+  open.delivery = create_delivery(stream_.first, is_leader_new ? Duration::zero() : get_age(open));
   open_batches_.set_group_number(open, group_sender_.send_batch(open.queued) + 1);
 }
 
@@ -237,10 +243,66 @@ void Intake::refuse_unorderable_batches() {
   }
 }
 
+OpenBatch::Delivery Intake::create_delivery(ReplicaId leader, Duration age) const {
+  return {leader, consensus_.get_term(), ledger_.get_configuration_state()->configuration.number,
+          age_time_ - age};
+}
+
+Duration Intake::get_age(const OpenBatch& open) const {
+  return open.delivery ? age_time_ - open.delivery->initial_age_time : Duration::zero();
+}
+
+bool Intake::has_expired(const OpenBatch& open) const {
+  return get_age(open) > runtime_.options.election_timeout * abandon_timeout && is_abandoned(open);
+}
+
+void Intake::drop_abandoned_batch(OpenBatch& open) {
+  if (!open.submissions.empty()) runtime_.environment.increment_counter("cancelled_batch_dropped");
+  open_batches_.refuse_batch(
+      open, create_refusal({ErrorCode::unavailable, open.delivery
+                                                        ? "the batch was cancelled; it may still execute"
+                                                        : "the batch was cancelled before it was ordered"}));
+}
+
+// A correct leader drops a batch if its lookup is stale or its member suspended, orders the later ones, and
+// drops it again while that state lasts. After that, the batch would execute behind its successors. Any other
+// overtaken batch stays, or a leader could restart its timeout by resigning and winning again.
+void Intake::refuse_unrepeatable_batches() {
+  const OpenBatch::Delivery current = create_delivery(stream_.first, {});
+  std::unordered_set<const MemberUsage*> executed_members;
+  for (auto entry = window_.rbegin(); entry != window_.rend(); ++entry) {
+    OpenBatch& open = **entry;
+    if (open.execution) executed_members.insert(&open.usage);
+    if (!open.is_waiting() || !open.delivery) continue;
+    const bool has_state_changed = open.delivery->configuration_number != current.configuration_number ||
+                                   (open.queued.lookup_index && open.delivery->term != current.term);
+    if (open.delivery->leader != current.leader && is_abandoned(open)) {
+      drop_abandoned_batch(open);
+    } else if (has_state_changed && executed_members.contains(&open.usage)) {
+      runtime_.environment.increment_counter("overtaken_batch_refused");
+      open_batches_.refuse_batch(
+          open, create_refusal({ErrorCode::unavailable, "the leader has ordered a later batch instead"}));
+    }
+  }
+}
+
+PeerMessage Intake::create_resend_message(const OpenBatch& open) const {
+  if (conditions_.get_format_version() < guarded_format_version)
+    return create_forwarding_message(open.queued);
+  // A copy of a batch whose client still waits must last until its holder can complain.
+  const Duration age = is_abandoned(open) ? get_age(open) : std::min(get_age(open), wait_time_);
+  return AddressedBatch{stream_.first, static_cast<uint64_t>(age.count()), open.queued.lookup_index,
+                        open.queued.batch->encoded};
+}
+
 void Intake::resend_batches() {
   next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
   // A busy leader probably still has the batches, and each copy would be stored.
-  if (runtime_.get_time() >= busy_deadline_) restart_stream(0);
+  if (runtime_.get_time() >= busy_deadline_) {
+    restart_stream(0);
+  } else {
+    refuse_unrepeatable_batches();
+  }
   next_send_offset_ = 0;
   OpenBatch& oldest = *window_.front();
   if (!oldest.is_waiting()) return;
@@ -248,9 +310,9 @@ void Intake::resend_batches() {
   // A batch from a peer is not passed on again, so that it cannot circulate.
   if (oldest.queued.sender == runtime_.get_self() &&
       wait_time_ >= runtime_.options.election_timeout * broadcast_timeout) {
-    messenger_.broadcast_message(create_forwarding_message(oldest.queued));
+    messenger_.broadcast_message(create_resend_message(oldest));
   } else if (oldest.group_number) {
-    messenger_.send_message(stream_.first, create_forwarding_message(oldest.queued));
+    messenger_.send_message(stream_.first, create_resend_message(oldest));
   }
 }
 
@@ -268,6 +330,11 @@ void Intake::handle_tick() {
   if (leader != no_replica) leader_deadline_ = now + options.election_timeout * leader_timeout;
   if (leader == runtime_.get_self() && !leadership_.has_disk_space())
     full_disk_deadline_ = now + options.heartbeat_interval;
+  const Duration counted_time = now < busy_deadline_ ? elapsed_time / busy_timeout_factor : elapsed_time;
+  age_time_ += counted_time;
+  for (const auto& open : window_) {
+    if (open->is_waiting() && has_expired(*open)) drop_abandoned_batch(*open);
+  }
   if (window_.empty() || leader == no_replica || leader != stream_.first) return;
   refuse_unorderable_batches();
   if (now >= next_resend_time_) resend_batches();
@@ -278,7 +345,6 @@ void Intake::handle_tick() {
   // also orders nothing until the first entry of a configuration change has committed.
   const bool is_changing = ledger_.get_configuration_state() != ledger_.get_committed_configuration_state();
   if (!conditions_.has_space_for_writes() || is_changing) return;
-  const Duration counted_time = now < busy_deadline_ ? elapsed_time / busy_timeout_factor : elapsed_time;
   service_time_ += counted_time;
   wait_time_ += counted_time;
   if (wait_time_ > options.election_timeout * complaint_timeout) leader_monitor_.send_complaint();
@@ -305,14 +371,6 @@ void Intake::remove_finished_batches() {
   next_resend_time_ = runtime_.get_time() + runtime_.options.election_timeout * resend_interval;
 }
 
-// A peer sends its batch to the new leader itself, unless the client has gone.
-void Intake::handle_new_leader() {
-  wait_time_ = {};
-  for (const auto& open : window_) {
-    if (open->submissions.empty()) open_batches_.refuse_batch(*open, {});
-  }
-}
-
 void Intake::make_progress() {
   const bool is_leading = proposer_.accepts_batches();
   if (std::exchange(was_leading_, is_leading) && !is_leading) {
@@ -331,7 +389,7 @@ void Intake::make_progress() {
   remove_finished_batches();
   const std::pair stream(select_leader(), consensus_.get_term());
   if (stream.first == no_replica) return;
-  if (stream.first != stream_.first) handle_new_leader();
+  if (stream.first != stream_.first) wait_time_ = {};
   if (std::exchange(stream_, stream) != stream) restart_stream(0);
   send_waiting_batches();
 }

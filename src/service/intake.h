@@ -29,6 +29,9 @@ constexpr size_t forwarding_window_batch_count = 64;
 //
 // A correct leader gives each origin a fair share even under overload. So if the oldest batch is not ordered,
 // the origin passes it to the other followers, who send it too, and complains.
+//
+// A batch is abandoned once no client of this replica waits for it. It then goes to no further leader, and
+// expires at an age that all copies share, so a client knows from when it cannot execute.
 class Intake : public Component {
  public:
   Intake(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
@@ -53,8 +56,11 @@ class Intake : public Component {
   bool accepts_submissions(bool may_forward) const;
   // `lookup` may have the stored originals of a retry.
   void submit_batch(Submission submission, const BatchLookup& lookup = {});
-  // For a verified batch that the peer `queued.sender` has passed on.
-  void forward_batch(const QueuedBatch& queued);
+  // For a verified batch that the peer `queued.sender` has passed on. It goes to no other replica than
+  // `leader`.
+  void forward_batch(const QueuedBatch& queued, ReplicaId leader, Duration age);
+  // The replica that leads or is taking over, or no_replica.
+  ReplicaId get_leader() const;
 
   void handle_message(const Cause& cause, const GroupRequest& message);
   void handle_tick() override;
@@ -75,9 +81,15 @@ class Intake : public Component {
   void send_batch(const OpenBatches::SharedOpenBatch& shared_open);
   void send_waiting_batches();
   void refuse_unorderable_batches();
+  OpenBatch::Delivery create_delivery(ReplicaId leader, Duration age) const;
+  Duration get_age(const OpenBatch& open) const;
+  bool has_expired(const OpenBatch& open) const;
+  void drop_abandoned_batch(OpenBatch& open);
+  // Refuses the batches that must not be sent again.
+  void refuse_unrepeatable_batches();
+  PeerMessage create_resend_message(const OpenBatch& open) const;
   void resend_batches();
   void remove_finished_batches();
-  void handle_new_leader();
 
   const LocalConditions& conditions_;
   const Ledger& ledger_;
@@ -102,6 +114,7 @@ class Intake : public Component {
   Duration full_disk_deadline_{};
   std::array<Duration, max_replica_count> next_forward_times_{};  // Of a follower, per peer.
 
+  Duration age_time_{};      // Always runs, and slower while the ledger is busy.
   Duration service_time_{};  // Runs while a leader has batches to order, and slower while the ledger is busy.
   Duration wait_time_{};     // The part of it in which the current leader has had the oldest batch.
   bool was_log_full_ = false;  // Since the previous batch has finished.

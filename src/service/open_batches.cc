@@ -8,18 +8,6 @@ namespace {
 // A quarter of the leader's allowance for an origin: 2 MiB a second with the default max_uncommitted_bytes.
 constexpr Duration waste_allowance_interval = std::chrono::seconds(128);
 
-// A leader could refuse every transfer as being in the future, by holding ledger time back.
-bool is_refusal_unfounded(const SignedBatch& batch, std::span<const TransferResult> results,
-                          Timestamp wall_time) {
-  for (size_t offset = 0; offset < results.size(); ++offset) {
-    if (results[offset].disposition == Disposition::in_future &&
-        batch.items[offset].fields.created_at <= wall_time) {
-      return true;
-    }
-  }
-  return false;
-}
-
 }  // namespace
 
 OpenBatches::OpenBatches(Runtime& runtime, const Consensus& consensus, FrameLog& frame_log,
@@ -147,8 +135,7 @@ void OpenBatches::handle_frame(const Frame& frame, std::span<const SharedBatch> 
     }
     const size_t appended_count =
         std::ranges::count(results, Disposition::appended, &TransferResult::disposition);
-    if (open && open->is_waiting() &&
-        (consensus_.is_leader() || !is_refusal_unfounded(*batch, results, open->send_wall_time))) {
+    if (open && open->is_waiting()) {
       const bool is_replay = batch->signature_commitment != open->queued.batch->signature_commitment;
       set_execution(open, {.results = {results.begin(), results.end()},
                            .first_index = next_index,
@@ -175,9 +162,15 @@ void OpenBatches::handle_rollback(LogIndex last_index) {
     executed_batches_.pop_back();
   }
   reported_batch_count_ = std::min(reported_batch_count_, executed_batches_.size());
-  // A snapshot replaces the log, and may cover any batch that was sent.
+  // A snapshot replaces the log, and may cover any batch that was sent, or only its successors.
   if (last_index > 0) return;
-  for (const auto& [commitment, open] : batches_) set_group_number(*open, std::nullopt);
+  for (auto entry = batches_.begin(); entry != batches_.end();) {
+    const SharedOpenBatch open = (entry++)->second;
+    if (!open->delivery) continue;
+    refuse_batch(*open, {.error = Error(ErrorCode::unavailable,
+                                        "the replica has replaced its log; the batch may have executed"),
+                         .is_final = true});
+  }
 }
 
 // A relay could forge an unsigned tail, in which a transaction ID would name a transfer that never has it.

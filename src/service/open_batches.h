@@ -55,8 +55,16 @@ struct OpenBatch {
   // stream.
   std::optional<uint64_t> group_number;
   Duration send_time{};
-  Timestamp send_wall_time = 0;
   Duration initial_service_time{};  // Intake's, when the batch left the queue.
+
+  // Whom the batch was last sent to, and in which state of the log.
+  struct Delivery {
+    ReplicaId leader = no_replica;
+    Term term = 0;
+    uint64_t configuration_number = 0;
+    Duration initial_age_time{};  // Intake's, when any replica first sent the batch to that leader.
+  };
+  std::optional<Delivery> delivery;  // A peer's batch has one from its arrival on.
 
   bool is_waiting() const { return !execution && !is_finished; }
 };

@@ -261,6 +261,29 @@ struct ConditionalBatch {
   static auto tie_fields(auto& self) { return std::tie(self.lookup_index, self.tail); }
 };
 
+// From format version 3 on, it replaces the previous two. An abandoned batch must not execute later than its
+// origin would have sent it, so the receiver passes it to `leader` only, and counts its age from
+// `age_microseconds`.
+struct AddressedBatch {
+  static constexpr std::string_view name = "addressed_batch";
+  ReplicaId leader = no_replica;
+  uint64_t age_microseconds = 0;
+  std::optional<LogIndex> lookup_index;
+  SharedBytes tail;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.leader, self.age_microseconds, self.lookup_index, self.tail);
+  }
+};
+
+// From format version 3 on, a stream's ID ends with the 32 low bits of the term that it is for.
+constexpr uint64_t make_stream_id(uint64_t random_number, Term term) {
+  return random_number << 32 | static_cast<uint32_t>(term.get_number());
+}
+constexpr bool is_stream_of_term(uint64_t stream_id, Term term) {
+  return static_cast<uint32_t>(stream_id) == static_cast<uint32_t>(term.get_number());
+}
+
 constexpr size_t max_group_batch_count = 128;
 
 // Members' batches that an origin sends to the leader. A stream's groups are numbered from 0.
@@ -364,15 +387,14 @@ struct BranchReply {
 };
 
 // The position of an alternative is its type tag on the wire, so new ones go last.
-using PeerMessage =
-    std::variant<Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply,
-                 Subscribe, Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature,
-                 CertificateNotice, BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature,
-                 SnapshotAnnouncement, SnapshotRequest, SnapshotOffer, ChunkRequest, SnapshotChunk,
-                 HistoryRequest, HistoryReply, ConfigurationRequest, ConfigurationReply, ForwardedBatch,
-                 Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup, GroupRequest,
-                 BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
-                 CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature>;
+using PeerMessage = std::variant<
+    Heartbeat, HeartbeatReply, Handover, PreVoteRequest, PreVoteReply, VoteRequest, VoteReply, Subscribe,
+    Progress, Unsubscribe, SubscriptionEnd, Divergence, FrameDelivery, CoSignature, CertificateNotice,
+    BarrierRequest, BarrierReply, NonceRequest, SnapshotSignature, SnapshotAnnouncement, SnapshotRequest,
+    SnapshotOffer, ChunkRequest, SnapshotChunk, HistoryRequest, HistoryReply, ConfigurationRequest,
+    ConfigurationReply, ForwardedBatch, Complaint, BranchRequest, BranchReply, ConditionalBatch, BatchGroup,
+    GroupRequest, BlockDelivery, CompactFrame, BlockRequest, LinkProbe, LinkProbeReply, HandoverNotice,
+    CatalogAnnouncement, CatalogRequest, CatalogOffer, CatalogProposal, CatalogSignature, AddressedBatch>;
 
 struct Envelope {
   Stamp stamp;

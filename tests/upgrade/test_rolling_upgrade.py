@@ -146,7 +146,7 @@ def upgrade_processes(upgrade):
     assert upgrade.count_events("r1", "snapshot_restored") == 1
     upgrade.restart_process(old, "r2", erases_data=True)
     upgrade.move_leadership("r2")
-    assert [new.get_metric(name, "lemark_format_version") for name in ("r0", "r1")] == [old.format_version] * 2
+    assert {new.get_metric(name, "lemark_format_version") for name in ("r0", "r1")} == {old.format_version}
 
     new.kill_replicas("r2")
     new.start_replica("r2")

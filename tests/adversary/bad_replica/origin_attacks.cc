@@ -35,8 +35,9 @@ void send_group(const Interception& interception, size_t batch_count, SharedByte
   const ReplicaId leader = interception.components.leader_monitor.get_leader();
   if (leader == no_replica) return;
   interception.send_message(
-      leader, BatchGroup{interception.random.draw_number(), 0,
-                         std::vector<std::optional<LogIndex>>(batch_count), is_shared, std::move(block)});
+      leader, BatchGroup{make_stream_id(interception.random.draw_number(),
+                                        interception.components.consensus.get_term()),
+                         0, std::vector<std::optional<LogIndex>>(batch_count), is_shared, std::move(block)});
 }
 
 void send_batches(const Interception& interception, const Batches& batches, bool is_shared) {

@@ -175,7 +175,7 @@ LEMARK_SCENARIO(origin_of_dropped_groups_is_throttled, 3) {
   start_sharing_cluster(script);
   const uint64_t seed = script.get_options().seed;
   script.commit_batch(make_test_batch("bank01", {{.reference = "0", .created_at = test_time - 1}}));
-  BatchGroup group{.tail = make_compressible_block(0, seed == 3 ? "stranger" : "bank01")};
+  BatchGroup group{.stream_id = 1, .tail = make_compressible_block(0, seed == 3 ? "stranger" : "bank01")};
   if (seed > 1) group.lookup_indexes = {0};
   for (; group.sequence < 100; ++group.sequence) script.forge_message(6, 0, group);
   script.run_for(50ms);

@@ -117,7 +117,7 @@ LEMARK_SCENARIO(retries_are_answered_without_being_ordered, 3) {
 // The follower r2 has also got the batch from its origin.
 LEMARK_SCENARIO(passed_on_batch_of_departed_client_reaches_no_new_leader, 2) {
   script.start_cluster(3);
-  script.drop_messages<BatchGroup, ForwardedBatch>(all_replicas, make_set({0}));
+  script.drop_messages<BatchGroup, ForwardedBatch, AddressedBatch>(all_replicas, make_set({0}));
   const auto record = submit_to_origin(script, 1, script.make_batch());
   script.run_for(3s);
   record->cancel_request();

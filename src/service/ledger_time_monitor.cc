@@ -1,0 +1,58 @@
+#include "service/ledger_time_monitor.h"
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+// In election timeouts. The first equals the time that Intake gives a busy leader.
+constexpr int complaint_timeout = 64;
+constexpr int max_refusal_interval = 16;
+
+bool refuses_transfer_through(const Frame& frame, std::span<const SharedBatch> batches, Timestamp time) {
+  const std::vector<TransferResult> results = decode_results(frame.results.get_view());
+  auto result = results.begin();
+  for (const SharedBatch& batch : batches) {
+    for (const BatchItem& item : batch->items) {
+      if ((result++)->disposition == Disposition::in_future && item.fields.created_at <= time) return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+LedgerTimeMonitor::LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, const LedgerClock& ledger_clock,
+                                     LeaderMonitor& leader_monitor, FrameLog& frame_log)
+    : Component(runtime), ledger_(ledger), ledger_clock_(ledger_clock), leader_monitor_(leader_monitor) {
+  frame_log.add_frame_observer(*this);
+}
+
+void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedBatch> batches) {
+  const ReplicaId leader = leader_monitor_.get_leader();
+  const Timestamp wall_time = runtime_.environment.get_wall_time();
+  if (leader == runtime_.get_self() || frame.header.ledger_time + max_clock_skew.count() >= wall_time)
+    return period_.reset();
+  if (leader == no_replica) return;
+  if (!period_ || period_->leader != leader) period_ = {leader, ledger_clock_};
+  const Duration now = runtime_.get_time();
+  period_->clock.observe_times(ledger_.get_time(), wall_time, now);
+  const Timestamp own_frame_time = period_->clock.select_frame_time(
+      wall_time, list_member_times(batches), ledger_.get_configuration()->duplicate_window_seconds, now);
+  if (!refuses_transfer_through(frame, batches, own_frame_time)) return;
+  if (!period_->first_refusal_time) period_->first_refusal_time = now;
+  period_->last_refusal_time = now;
+}
+
+void LedgerTimeMonitor::handle_tick() {
+  if (!period_ || !period_->first_refusal_time || period_->leader != leader_monitor_.get_leader()) return;
+  const Duration election_timeout = runtime_.options.election_timeout;
+  if (runtime_.get_time() - period_->last_refusal_time > election_timeout * max_refusal_interval) {
+    period_->first_refusal_time.reset();
+  } else if (period_->last_refusal_time - *period_->first_refusal_time >
+             election_timeout * complaint_timeout) {
+    leader_monitor_.send_complaint();
+  }
+}
+
+}  // namespace lemark

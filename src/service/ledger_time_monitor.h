@@ -1,0 +1,37 @@
+#pragma once
+
+#include "pipeline/frame_log.h"
+#include "protocol/leader_monitor.h"
+#include "protocol/ledger_clock.h"
+#include "runtime/runtime.h"
+
+namespace lemark {
+
+// A leader could refuse every transfer as being in the future, by holding ledger time back. So a follower
+// complains once the leader's frames have long refused transfers that its own frames would have executed.
+class LedgerTimeMonitor : public Component, public FrameObserver {
+ public:
+  LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, const LedgerClock& ledger_clock,
+                    LeaderMonitor& leader_monitor, FrameLog& frame_log);
+
+  void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
+  void handle_rollback(LogIndex /*last_index*/) override {}
+  void handle_tick() override;
+
+ private:
+  // Consecutive frames of one leader whose time is behind this replica's clock.
+  struct LagPeriod {
+    ReplicaId leader = no_replica;
+    LedgerClock clock;  // It has the member times of those frames, as the leader's does.
+    std::optional<Duration> first_refusal_time;
+    Duration last_refusal_time{};
+  };
+
+  const Ledger& ledger_;
+  const LedgerClock& ledger_clock_;
+  LeaderMonitor& leader_monitor_;
+
+  std::optional<LagPeriod> period_;
+};
+
+}  // namespace lemark
