@@ -8,6 +8,8 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "http/request_buffer.h"
+
 namespace lemark {
 namespace {
 
@@ -23,7 +25,7 @@ struct Exchange {
 
   boost::beast::tcp_stream stream;
   ConnectionLimiter::Key key;
-  boost::beast::flat_buffer buffer;
+  RequestBuffer buffer;
   http::request<http::empty_body> request;
   http::response<http::string_body> response;
 };

@@ -118,8 +118,9 @@ void validate_governance(const ConfigurationState& state, const SignedProposal& 
   if (signed_proposal.proposal.find_resume_checkpoint() != nullptr) {
     throw_error(ErrorCode::invalid_argument, "a recovery proposal cannot be submitted to a running ledger");
   }
-  state.history.validate_proposal(signed_proposal.proposal);
+  validate_proposal_base(state.configuration, signed_proposal.proposal);
   verify_proposal_signatures(state.configuration, signed_proposal);
+  state.history.validate_proposal(signed_proposal.proposal);
   check_rules_version(signed_proposal.proposal.configuration);
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/codec.h"
+#include "receipt/frozen_keys.h"
 #include "receipt/weak_keys.h"
 
 namespace lemark {
@@ -30,6 +31,21 @@ void Governance::check_readiness(const Configuration& next) const {
   }
 }
 
+void Governance::check_freeze(const ConfigurationHistory& history,
+                              const SignedProposal& signed_proposal) const {
+  const MemberRecord* member = find_freezing_member(history.get_latest(), signed_proposal);
+  if (member == nullptr || !member->is_suspended) return;
+  if (conditions_.get_format_version() < guarded_format_version) {
+    throw_error(ErrorCode::invalid_argument,
+                "the key of {} is not frozen: a suspended member can freeze it only once every replica is "
+                "upgraded. Ask the governors to rotate it before they resume the member",
+                member->name);
+  }
+  // Otherwise a stolen key could make every proposal stale, also the one that replaces it.
+  if (is_key_frozen(history, member->public_key))
+    throw_error(ErrorCode::invalid_argument, "the key of {} is already frozen", member->name);
+}
+
 void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback) {
   const Configuration& next = signed_proposal.proposal.configuration;
   try {
@@ -47,6 +63,8 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
     }
     validate_governance(*state, signed_proposal);
     reject_weak_keys(next, state->configuration);
+    reject_frozen_keys(state->history, next);
+    check_freeze(state->history, signed_proposal);
     check_readiness(next);
   } catch (const Error& error) {
     return callback(error);

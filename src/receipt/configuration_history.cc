@@ -47,8 +47,8 @@ Configuration verify_distant_link(Configuration base, uint64_t number, std::stri
     throw_error(ErrorCode::invalid_argument, "the link does not lead to configuration {} of {}", number,
                 base.origin);
   }
-  validate_configuration(configuration);
   verify_proposal_signatures(base, signed_proposal);
+  validate_configuration(configuration);
   return std::move(configuration);
 }
 
@@ -215,8 +215,9 @@ void ConfigurationHistory::append_link(std::string_view link) {
   const std::string text = normalize_text_file(link);
   SignedProposal signed_proposal =
       text.starts_with(recovery_header) ? parse_recovery_link(text) : verify_governance_receipt(*this, text);
-  validate_proposal(signed_proposal.proposal);
+  validate_proposal_base(get_latest(), signed_proposal.proposal);
   verify_proposal_signatures(get_latest(), signed_proposal);
+  validate_proposal(signed_proposal.proposal);
   const Checkpoint* resume = signed_proposal.proposal.find_resume_checkpoint();
   records_.push_back(
       share_record({std::move(signed_proposal.proposal.configuration), to_bytes(to_byte_view(text)),

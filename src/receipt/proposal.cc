@@ -60,16 +60,6 @@ void validate_retained_records(const Configuration& base, const Configuration& n
   }
 }
 
-// Returns the member whose only signature makes `signed_proposal` a freeze, or nullptr.
-const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal) {
-  if (signed_proposal.signatures.size() != 1) return nullptr;
-  const MemberRecord* member = base.find_member(signed_proposal.signatures.front().name);
-  if (member == nullptr || member->is_suspended) return nullptr;
-  const bool is_freeze =
-      encode_fields(signed_proposal.proposal) == encode_fields(make_freeze_proposal(base, member->name));
-  return is_freeze ? member : nullptr;
-}
-
 void verify_party_signature(const PublicKey& public_key, ByteView message, const PartySignature& signature) {
   if (!is_signature_valid(public_key, message, signature.signature)) {
     throw_error(ErrorCode::bad_signature, "the signature of {} over the proposal does not verify",
@@ -95,6 +85,15 @@ Proposal make_freeze_proposal(const Configuration& base, std::string_view member
   return proposal;
 }
 
+const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal) {
+  if (signed_proposal.signatures.size() != 1) return nullptr;
+  const MemberRecord* member = base.find_member(signed_proposal.signatures.front().name);
+  if (member == nullptr) return nullptr;
+  const bool is_freeze =
+      encode_fields(signed_proposal.proposal) == encode_fields(make_freeze_proposal(base, member->name));
+  return is_freeze ? member : nullptr;
+}
+
 void add_signature(SignedProposal& signed_proposal, std::string_view name, const SigningKey& key) {
   std::erase_if(signed_proposal.signatures,
                 [name](const PartySignature& signature) { return signature.name == name; });
@@ -102,7 +101,7 @@ void add_signature(SignedProposal& signed_proposal, std::string_view name, const
       {std::string(name), key.sign_message(encode_proposal_message(signed_proposal.proposal))});
 }
 
-void validate_transition(const Configuration& base, const Proposal& proposal) {
+void validate_proposal_base(const Configuration& base, const Proposal& proposal) {
   const Configuration& next = proposal.configuration;
   if (next.number != base.number + 1) {
     throw_error(ErrorCode::invalid_argument,
@@ -113,6 +112,11 @@ void validate_transition(const Configuration& base, const Proposal& proposal) {
     throw_error(ErrorCode::invalid_argument, "the proposal is not based on configuration {} of {}",
                 base.number, base.origin);
   }
+}
+
+void validate_transition(const Configuration& base, const Proposal& proposal) {
+  const Configuration& next = proposal.configuration;
+  validate_proposal_base(base, proposal);
   validate_configuration(next);
   if (next.rules_version < base.rules_version) {
     throw_error(ErrorCode::invalid_argument, "rules_version cannot fall from {} to {}", base.rules_version,

@@ -63,12 +63,17 @@ struct SignedProposal {
 
 // A proposal that changes only the number of `base`, for the caller to edit.
 Proposal start_proposal(const Configuration& base);
-// The one proposal that a member can authorise alone: it suspends that member.
+// The one proposal that a member can authorise alone: it suspends that member, if governors have not.
 Proposal make_freeze_proposal(const Configuration& base, std::string_view member_name);
+// Returns the member of `base` whose only signature makes `signed_proposal` a freeze, or nullptr.
+const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal);
 
 // Adds the signature of the party `name`, or replaces its earlier one.
 void add_signature(SignedProposal& signed_proposal, std::string_view name, const SigningKey& key);
 
+// Throws Error(invalid_argument) unless `proposal` names `base`. Call it and verify_proposal_signatures
+// before validate_transition, which takes seconds for the largest configurations.
+void validate_proposal_base(const Configuration& base, const Proposal& proposal);
 // Throws Error(invalid_argument) unless `proposal` is a permitted successor of `base`. A replica joins
 // and leaves as a learner, so every voter of either configuration has its key in both.
 void validate_transition(const Configuration& base, const Proposal& proposal);

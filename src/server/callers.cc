@@ -108,13 +108,18 @@ SharedCaller CallerRegistry::get_caller(const std::optional<PublicKey>& key,
   if ((found == callers_.end() || found->second->is_suspended) &&
       client_configuration_number > configuration_number_) {
     throw_error(ErrorCode::unavailable, "the replica is at configuration {}, and the client at {}",
-                configuration_number_, client_configuration_number);
+                get_configuration_number(), client_configuration_number);
   }
   if (found == callers_.end()) {
     throw_error(ErrorCode::permission_denied, "key {} belongs to no party of configuration {}", to_hex(*key),
-                configuration_number_);
+                get_configuration_number());
   }
   return found->second;
+}
+
+void CallerRegistry::require_current_caller(const Caller& caller) const {
+  const SharedCaller current = get_caller(caller.public_key);
+  if (current->role != caller.role || current->name != caller.name) deny_access(caller, "use its former key");
 }
 
 }  // namespace lemark

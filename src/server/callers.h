@@ -64,6 +64,9 @@ class CallerRegistry {
   // knows a later configuration than this replica, throws Error(unavailable) instead.
   SharedCaller get_caller(const std::optional<PublicKey>& key,
                           uint64_t client_configuration_number = 0) const;
+  // Throws Error(permission_denied) unless the key of `caller` is still that party's.
+  void require_current_caller(const Caller& caller) const;
+  uint64_t get_configuration_number() const { return configuration_number_; }
   // Returns null if no party has `key`.
   std::shared_ptr<http2::Quota> find_quota(const PublicKey& key) const;
   size_t get_member_count() const { return member_count_; }
@@ -74,7 +77,7 @@ class CallerRegistry {
   const CallerLimits limits_;
   std::atomic<size_t> member_count_ = 1;
   mutable std::mutex mutex_;
-  uint64_t configuration_number_ = 0;
+  std::atomic<uint64_t> configuration_number_ = 0;
   std::map<PublicKey, SharedCaller> callers_;
   std::map<std::pair<CallerRole, std::string>, std::shared_ptr<CallerUsage>> usages_;
 };

@@ -1,6 +1,6 @@
-#include "common/codec.h"
 #include "server/member_reads.h"
 #include "server/point_reads.h"
+#include "server/proposal_call.h"
 #include "server/services.h"
 #include "server/submit_session.h"
 
@@ -43,19 +43,6 @@ void handle_get_history(ServiceContext& /*context*/,
       [callback = std::move(callback)](Replica& replica) { callback(replica.get_configurations()); });
 }
 
-void handle_submit_proposal(ServiceContext& /*context*/,
-                            UnaryCall<v1::SubmitProposalRequest, v1::SubmitProposalResponse>& call) {
-  call.begin_client_request();
-  auto signed_proposal = decode_value<SignedProposal>(to_byte_view(call.get_request().signed_proposal()));
-  auto callback = call.create_callback<std::string>([](const std::string& link) {
-    v1::SubmitProposalResponse response;
-    response.set_link(link);
-    return response;
-  });
-  call.post_request([signed_proposal = std::move(signed_proposal), callback = std::move(callback)](
-                        Replica& replica) { replica.submit_proposal(signed_proposal, callback); });
-}
-
 }  // namespace
 
 void add_ledger_service(RpcServer& server) {
@@ -67,8 +54,7 @@ void add_ledger_service(RpcServer& server) {
   server.add_unary_method("/lemark.v1.Ledger/GetConsistencyProof", handle_get_consistency_proof);
   server.add_unary_method("/lemark.v1.Ledger/GetReplicaStatus", handle_get_replica_status);
   server.add_unary_method("/lemark.v1.Ledger/GetHistory", handle_get_history);
-  server.add_unary_method("/lemark.v1.Ledger/SubmitProposal", handle_submit_proposal,
-                          http2::default_max_message_bytes);
+  add_proposal_method(server);
 }
 
 }  // namespace lemark

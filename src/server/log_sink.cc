@@ -1,6 +1,7 @@
 #include "server/log_sink.h"
 
 #include <fcntl.h>
+#include <google/protobuf/stubs/logging.h>
 #include <spdlog/sinks/base_sink.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -63,6 +64,14 @@ spdlog::sink_ptr create_non_blocking_sink(int descriptor) {
   set_non_blocking(STDERR_FILENO);
   set_non_blocking(descriptor);
   return std::make_shared<NonBlockingSink>(descriptor);
+}
+
+void silence_protobuf_errors() {
+  google::protobuf::SetLogHandler([](google::protobuf::LogLevel level, const char* file_name, int line_number,
+                                     const std::string& message) {
+    if (level == google::protobuf::LOGLEVEL_FATAL)
+      fmt::print(stderr, "{}:{}: {}\n", file_name, line_number, message);
+  });
 }
 
 }  // namespace lemark

@@ -29,7 +29,7 @@ void handle_watch(ServiceContext& context, UnaryCall<v1::WatchRequest, v1::Watch
   if (context.host.get_configuration()->find_member(query.member) == nullptr) {
     throw_error(ErrorCode::not_found, "{} is not a member", query.member);
   }
-  auto callback = call.create_callback<WatchAnswer>(
+  auto callback = call.create_read_callback<WatchAnswer>(
       [](const WatchAnswer& answer) { return to_proto(answer); }, ResponseThread::worker);
   call.post_request([query = std::move(query), callback = std::move(callback),
                      is_checked = call.get_request().is_cursor_checked()](Replica& replica) mutable {
@@ -48,8 +48,8 @@ void handle_get_signed_transfer(
   const Caller& caller = call.get_caller();
   const StatusQuery status_query{.key = EntryId{.index = query.index}, .include_receipt = true};
   caller.require_status_access(status_query);
-  auto callback =
-      call.create_callback<SignedTransferAnswer>([&caller, status_query](const SignedTransferAnswer& answer) {
+  auto callback = call.create_read_callback<SignedTransferAnswer>(
+      [&caller, status_query](const SignedTransferAnswer& answer) {
         caller.require_answer_access(status_query, {.receipt = answer.receipt});
         return to_proto(answer);
       });

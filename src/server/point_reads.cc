@@ -29,7 +29,7 @@ void handle_get_balance(ServiceContext& /*context*/,
   call.begin_client_request();
   BalanceQuery query = authorize_query(call.get_caller(), from_proto(call.get_request()));
   auto callback =
-      call.create_callback<BalanceAnswer>([](const BalanceAnswer& answer) { return to_proto(answer); });
+      call.create_read_callback<BalanceAnswer>([](const BalanceAnswer& answer) { return to_proto(answer); });
   call.post_read(&Replica::read_balance, std::move(query), std::move(callback));
 }
 
@@ -38,7 +38,7 @@ void handle_get_status(ServiceContext& /*context*/,
   call.begin_client_request();
   const StatusQuery query = from_proto(call.get_request());
   const Caller& caller = call.get_caller();
-  auto callback = call.create_callback<StatusAnswer>([&caller, query](StatusAnswer& answer) {
+  auto callback = call.create_read_callback<StatusAnswer>([&caller, query](StatusAnswer& answer) {
     authorize_answer(caller, query, answer);
     return to_proto(answer);
   });

@@ -55,6 +55,7 @@ void configure_logging(const ServerConfig& config) {
   logger->set_formatter(std::move(formatter));
   logger->set_level(spdlog::level::from_str(config.log_level));
   spdlog::set_default_logger(logger);
+  silence_protobuf_errors();
 }
 
 void exit_process(int exit_status) {

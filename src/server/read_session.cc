@@ -93,6 +93,7 @@ void ReadSession::start_query(const std::shared_ptr<OpenRequest>& request, size_
   if (const auto* error = std::get_if<Error>(&result)) return add_answer(*request, offset, *error);
 
   auto post_answer = [self = share_as<ReadSession>(), request, offset](auto answer) {
+    request->context.host.refresh_callers();
     self->get_loop().post_task([self, request, offset, answer = std::move(answer)]() mutable {
       std::visit([&](auto& value) { self->add_answer(*request, offset, std::move(value)); }, answer);
     });
@@ -106,6 +107,7 @@ void ReadSession::start_query(const std::shared_ptr<OpenRequest>& request, size_
 void ReadSession::add_answer(const OpenRequest& request, size_t offset, ReadAnswer answer) {
   if (!is_open()) return;
   try {
+    if (!std::holds_alternative<Error>(answer)) context_.callers.require_current_caller(*request.caller);
     if (auto* status = std::get_if<StatusAnswer>(&answer)) {
       authorize_answer(*request.caller, std::get<StatusQuery>(std::get<ReadQuery>(request.queries[offset])),
                        *status);

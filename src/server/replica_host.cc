@@ -140,6 +140,12 @@ std::shared_ptr<File> ReplicaHost::open_volatile_record() {
   return open_volatile_record_file(config_.replica.signer_directory, public_key_);
 }
 
+void ReplicaHost::refresh_callers() {
+  const auto history = replica_->get_configurations();
+  if (history->get_latest().number != callers_.get_configuration_number())
+    callers_.apply_configuration(history->get_latest());
+}
+
 Duration ReplicaHost::get_monotonic_time() {
   return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
 }

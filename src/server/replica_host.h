@@ -32,7 +32,10 @@ class ReplicaHost : private Environment {
   void post_request(Request request);
   std::shared_ptr<const Configuration> get_configuration() const;
   const PeerTransport& get_transport() const { return transport_; }
-  // Both only on the replica thread.
+  // These only on the replica thread.
+  // Gives the CallerRegistry the replica's configuration, which apply_configuration does only after the
+  // answers of the same event.
+  void refresh_callers();
   Replica& get_replica() { return *replica_; }
   void schedule_callback(Duration delay, Completion callback) override;
 

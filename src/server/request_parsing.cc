@@ -1,12 +1,15 @@
 #include "server/request_parsing.h"
 
+#include <utility>
+
 #include "rpc/conversions.h"
 
 namespace lemark {
 namespace {
 
-// Besides further_requests. It leaves room for the fields of later versions.
+// Besides further_requests and reference_checks. It leaves room for the fields of later versions.
 constexpr size_t max_submit_field_count = 32;
+constexpr size_t max_varint_bytes = 10;
 
 enum WireType : uint8_t { varint = 0, fixed64 = 1, length_delimited = 2, fixed32 = 5 };
 
@@ -35,22 +38,46 @@ Field take_field(ByteView& message) {
   return field;
 }
 
-// Stores up to `max_further_count` encoded further requests in `further_requests`.
+void merge_field(const Field& field, v1::SubmitRequest& request) {
+  google::protobuf::io::CodedInputStream input(field.encoded.data(), static_cast<int>(field.encoded.size()));
+  if (!request.MergeFromCodedStream(&input))
+    throw_error(ErrorCode::invalid_argument, "the message is not a SubmitRequest");
+  request.DiscardUnknownFields();
+}
+
+// The list may be packed, in several parts, or have a field per element.
+void merge_reference_checks(const Field& field, v1::SubmitRequest& request) {
+  const bool is_short = field.content.size() <= max_batch_transfer_count * max_varint_bytes;
+  if (is_short) merge_field(field, request);
+  if (!is_short || std::cmp_greater(request.reference_checks_size(), max_batch_transfer_count)) {
+    throw_error(ErrorCode::invalid_argument, "reference_checks has more than {} elements",
+                max_batch_transfer_count);
+  }
+}
+
+// Stores up to `max_further_count` encoded further requests in `further_requests`. A waiting request is
+// charged for its batch and a constant, so it keeps nothing else that is large.
 ParsedSubmitRequest parse_submit_request(ByteView message, size_t max_further_count,
                                          std::vector<ByteView>& further_requests) {
   ParsedSubmitRequest parsed;
   for (size_t field_count = 0; !message.empty() && parsed.is_well_formed;) {
     const Field field = take_field(message);
+    const int check_count = parsed.request.reference_checks_size();
     if (field.number == v1::SubmitRequest::kFurtherRequestsFieldNumber) {
       parsed.is_well_formed = further_requests.size() < max_further_count;
       if (parsed.is_well_formed) further_requests.push_back(field.content);
       continue;
     }
-    google::protobuf::io::CodedInputStream input(field.encoded.data(),
-                                                 static_cast<int>(field.encoded.size()));
-    if (++field_count > max_submit_field_count || !parsed.request.MergeFromCodedStream(&input)) {
-      throw_error(ErrorCode::invalid_argument, "the message is not a SubmitRequest");
+    if (field.number == v1::SubmitRequest::kReferenceChecksFieldNumber) {
+      merge_reference_checks(field, parsed.request);
+    } else {
+      // A shorter batch would keep the memory of the one that it replaces.
+      if (field.number == v1::SubmitRequest::kBatchFieldNumber && !parsed.request.batch().empty())
+        throw_error(ErrorCode::invalid_argument, "the SubmitRequest has several batches");
+      merge_field(field, parsed.request);
     }
+    if (parsed.request.reference_checks_size() == check_count && ++field_count > max_submit_field_count)
+      throw_error(ErrorCode::invalid_argument, "the message is not a SubmitRequest");
   }
   return parsed;
 }

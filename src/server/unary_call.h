@@ -66,6 +66,19 @@ class UnaryCall final : public UnaryCallBase {
     };
   }
 
+  // The same for a confidential answer, whose state may be from after the removal of the caller's key.
+  template <typename Value, typename Builder>
+  Callback<Value> create_read_callback(Builder build_response, ResponseThread thread = ResponseThread::rpc) {
+    const auto build_if_permitted = [this, build_response](Value& value) {
+      context_.callers.require_current_caller(*caller_);
+      return build_response(value);
+    };
+    return [this, callback = create_callback<Value>(build_if_permitted, thread)](Result<Value> result) {
+      context_.host.refresh_callers();
+      callback(std::move(result));
+    };
+  }
+
  private:
   void handle_request(ByteView request) override {
     request_ = http2::parse_proto<Request>(request);

@@ -1,12 +1,10 @@
 """The client port bounds each party's work, drops abandoned work, and reports whether it can serve."""
 
-import re
 import resource
 import threading
 import time
 import tomllib
 from contextlib import ExitStack
-from pathlib import Path
 
 import grpc
 import pytest
@@ -15,16 +13,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from lemark.v1.ledger_pb2 import GetStatusResponse, SubmitError, SubmitRequest
 from support.programs import TIMEOUT_SECONDS, wait_until
 from support.raw_client import RawClient
-from support.raw_input import encode_zstd_header, open_connections
+from support.raw_input import MEBIBYTE, encode_zstd_header, get_peak_memory_bytes, open_connections
 
-MEBIBYTE = 1 << 20
 ZSTD_BLOCK_BYTES = 128 << 10
 RUN_LENGTH_BLOCK = 1
-
-
-def get_peak_memory_bytes(cluster):
-    status = Path(f"/proc/{cluster.get_pid('r0')}/status").read_text()
-    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) << 10
 
 
 def compress_zeros(byte_count):

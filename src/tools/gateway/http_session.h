@@ -12,6 +12,7 @@
 
 #include "common/error.h"
 #include "crypto/hash.h"
+#include "http/request_buffer.h"
 #include "tools/gateway/connection_table.h"
 #include "tools/gateway/http_message.h"
 
@@ -79,6 +80,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     if (error) return;
     parser_.emplace();
     parser_->body_limit(max_request_body_bytes);
+    buffer_.start_header();
     beast::http::async_read_header(stream_, buffer_, *parser_, bind_step(&HttpSession::check_header));
   }
 
@@ -119,6 +121,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
 
   void read_body(beast::error_code error) {
     if (error) return;
+    buffer_.start_body();
     beast::http::async_read(stream_, buffer_, *parser_, bind_step(&HttpSession::handle_request));
   }
 
@@ -161,6 +164,9 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
     if (error == beast::http::error::body_limit) {
       refuse_request(HttpStatus::content_too_large,
                      fmt::format("the body exceeds {} bytes; use `lemark submit`", max_request_body_bytes));
+    } else if (error == beast::http::error::buffer_overflow) {
+      refuse_request(HttpStatus::bad_request,
+                     fmt::format("a header exceeds {} bytes", max_http_header_bytes));
     } else if (error != end_of_stream && error.category() == end_of_stream.category()) {
       refuse_request(HttpStatus::bad_request, "malformed HTTP request: " + error.message());
     }
@@ -214,7 +220,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession<Stream>> {
   ConnectionTable::ConnectionId id_;
   bool has_presented_token_ = false;
   size_t reserved_bytes_ = 0;
-  beast::flat_buffer buffer_;
+  RequestBuffer buffer_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> response_;
 };

@@ -1,4 +1,5 @@
 #include "common/file.h"
+#include "receipt/frozen_keys.h"
 #include "tools/common/connect.h"
 #include "tools/common/output_option.h"
 #include "tools/governance/commands.h"
@@ -87,7 +88,8 @@ void run_freeze_command(const CommandOptions& options) {
   for (int attempt_count = 1;; ++attempt_count) {
     const ConfigurationHistory history = governance.fetch_configurations();
     SignedProposal freeze{make_freeze_proposal(history.get_latest(), member.name), {}};
-    if (history.get_latest().find_member(member.name)->is_suspended) {
+    const MemberRecord& record = *history.get_latest().find_member(member.name);
+    if (record.is_suspended && is_key_frozen(history, record.public_key)) {
       return save_and_report_history(history, get_history_path(options.connection), options.use_json);
     }
     add_signature(freeze, member.name, member.key);

@@ -3,6 +3,7 @@
 #include "common/codec.h"
 #include "common/file.h"
 #include "common/toml_reader.h"
+#include "receipt/frozen_keys.h"
 #include "receipt/weak_keys.h"
 #include "tools/governance/configuration_report.h"
 
@@ -20,6 +21,7 @@ void validate_steps(const ProposalFile& file) {
   }
   for (const SignedProposal& step : file.steps) {
     reject_weak_keys(step.proposal.configuration, file.history.get_latest());
+    reject_frozen_keys(file.history, step.proposal.configuration);
   }
 }
 

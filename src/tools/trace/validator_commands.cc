@@ -32,6 +32,7 @@ struct StatusOptions {
 void run_validator(RunOptions options) {
   block_signals();
   spdlog::default_logger()->sinks() = {create_non_blocking_sink(STDOUT_FILENO)};
+  silence_protobuf_errors();
   LiveValidatorOptions& validation = options.server.validation;
   validation.checkpoint_interval = to_duration(options.checkpoint_seconds);
   if (options.server.history_path.empty()) {

@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "common/codec.h"
+#include "receipt/frozen_keys.h"
 #include "receipt/proof_file.h"
 #include "receipt/shortcut.h"
 #include "testing/error_matchers.h"
@@ -95,8 +96,27 @@ TEST_F(HistoryTest, AMemberCanOnlyFreezeItself) {
   EXPECT_ERROR(append_signed(sign_test_proposal(extended, {"bank01"})), permission_denied, "not a governor");
   append_signed(sign_test_proposal(freeze, {"bank01"}));
   EXPECT_TRUE(history_.get_latest().members[0].is_suspended);
-  EXPECT_ERROR(append_signed(sign_test_proposal(start_next_proposal(), {"bank01"})), permission_denied,
+  EXPECT_ERROR(append_signed(sign_test_proposal(start_next_proposal(), {"bank02"})), permission_denied,
                "not a governor");
+}
+
+TEST_F(HistoryTest, OnlyTheMembersOwnFreezeBarsItsKey) {
+  const PublicKey key = genesis_.members[0].public_key;
+  const auto make_resumption = [this] {
+    Configuration next = start_next_proposal().configuration;
+    next.members[0].is_suspended = false;
+    return next;
+  };
+  append_signed(sign_test_proposal(make_freeze_proposal(genesis_, "bank01"), {"governor1", "governor2"}));
+  EXPECT_FALSE(is_key_frozen(history_, key));
+  reject_frozen_keys(history_, make_resumption());
+
+  append_signed(sign_test_proposal(make_freeze_proposal(history_.get_latest(), "bank01"), {"bank01"}));
+  EXPECT_TRUE(is_key_frozen(history_, key));
+  Configuration next = make_resumption();
+  EXPECT_ERROR(reject_frozen_keys(history_, next), invalid_argument, "was frozen");
+  next.members[0].public_key = make_test_key("rotated").get_public_key();
+  reject_frozen_keys(history_, next);
 }
 
 TEST_F(HistoryTest, RejectsForbiddenTransitions) {

@@ -1,0 +1,41 @@
+#include "receipt/frozen_keys.h"
+
+#include <algorithm>
+
+#include "common/codec.h"
+#include "receipt/receipt.h"
+
+namespace lemark {
+
+bool is_key_frozen(const ConfigurationHistory& history, const PublicKey& public_key) {
+  return std::ranges::any_of(history.list_configurations(), [&](const Configuration* base) {
+    const Configuration* next = history.find_configuration(base->number + 1);
+    if (next == nullptr) return false;
+    const auto member = std::ranges::find(next->members, public_key, &MemberRecord::public_key);
+    if (member == next->members.end() || !member->is_suspended ||
+        base->find_member(member->name) == nullptr ||
+        *next != make_freeze_proposal(*base, member->name).configuration) {
+      return false;
+    }
+    // Governors can sign the same change.
+    const VerifiedReceipt receipt =
+        verify_receipt(ConfigurationHistory(*base), history.get_link(next->number));
+    const auto link = decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(receipt.leaf).body));
+    return find_freezing_member(*base, link) != nullptr;
+  });
+}
+
+void reject_frozen_keys(const ConfigurationHistory& history, const Configuration& next) {
+  for (const MemberRecord& member : next.members) {
+    const MemberRecord* previous = history.get_latest().find_member(member.name);
+    const bool was_active =
+        previous != nullptr && !previous->is_suspended && previous->public_key == member.public_key;
+    if (!member.is_suspended && !was_active && is_key_frozen(history, member.public_key)) {
+      throw_error(ErrorCode::invalid_argument,
+                  "the key of {} was frozen, so it may be stolen; pass --rotate-key with a new key too",
+                  member.name);
+    }
+  }
+}
+
+}  // namespace lemark

@@ -1,0 +1,67 @@
+"""A key that governors have replaced, or that its member has frozen, neither reads later state nor pays."""
+
+import shutil
+from contextlib import suppress
+from dataclasses import replace
+
+import grpc
+import pytest
+
+from lemark.configuration import encode_configuration
+from lemark.encoding import encode_list, encode_string
+from lemark.v1.ledger_pb2 import GetBalanceRequest, ReadRequest
+from support.governance import apply_change, generate_party_key, propose_change, run_transfer
+from support.raw_client import RawClient
+
+
+def test_rotated_key_reads_nothing_from_a_replica_that_missed_the_rotation(cluster, tmp_path):
+    follower = min(set(cluster.get_replica_names()) - {cluster.wait_for_leader()})
+    client = RawClient(cluster, follower, "bank02")
+    balance_fields = {"account": "bank02", "currency": "EUR"}
+    assert client.start_call("GetBalance", **balance_fields).result().balance_minor == 0
+    cluster.pause_replica(follower)
+    apply_change(cluster, "--rotate-key", generate_party_key(tmp_path, "member", "bank02")[1])
+    run_transfer(cluster, "bank01", "bank02", check=True)
+
+    calls = [client.start_call("GetBalance", **balance_fields) for _ in range(10)]
+    calls += [client.start_call("Watch", member="bank02") for _ in range(10)]
+    query = ReadRequest.Query(balance=GetBalanceRequest(**balance_fields))
+    read_stream = client.open_read_stream([ReadRequest(queries=[query])])
+    cluster.resume_replica(follower)
+    assert [call.exception() and call.code() for call in calls].count(None) == 0
+    assert grpc.StatusCode.PERMISSION_DENIED in {call.code() for call in calls}
+    # The replica refuses the whole stream if it has learnt of the rotation first.
+    with suppress(grpc.RpcError):
+        assert next(read_stream).answers[0].HasField("failure")
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_frozen_key_never_pays_again(cluster, tmp_path, is_suspended):
+    if is_suspended:
+        apply_change(cluster, "--suspend-member", "bank01")
+    earlier_path = propose_change(cluster, "--resume-member", "bank01", "--debit-cap", "bank01:EUR=500.00")
+    number = cluster.run_json("governance", "freeze", "--as", "bank01")["configuration_number"]
+    assert cluster.run_command("governance", "submit", earlier_path, check=False).returncode != 0
+    resumption = "governance", "propose", "--resume-member", "bank01", "--output", tmp_path / "resumption"
+    assert "was frozen" in cluster.run_command(*resumption, check=False).stderr
+    assert "suspended" in run_transfer(cluster, "bank01", "bank02").stderr
+
+    # A further freeze must not make this proposal stale.
+    key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
+    rotation_path = propose_change(cluster, "--rotate-key", public_path, "--resume-member", "bank01")
+    assert cluster.run_json("governance", "freeze", "--as", "bank01")["configuration_number"] == number
+    assert "already frozen" in submit_raw_freeze(cluster).details()
+    cluster.run_command("governance", "submit", rotation_path)
+    shutil.copy(key_path, cluster.directory / "keys")
+    assert "SETTLED" in run_transfer(cluster, "bank01", "bank02").stdout
+
+
+def submit_raw_freeze(cluster):
+    """Returns the leader's refusal of a freeze by the suspended bank01."""
+    history_path = cluster.directory / "history.txt"
+    client = RawClient(cluster, cluster.wait_for_leader(), "bank01", history_path=history_path)
+    base = client.configuration
+    proposal = base.compute_digest() + encode_configuration(replace(base, number=base.number + 1)) + b"\x00"
+    signature = client.key.sign(encode_string("lemark/governance/v1") + proposal)
+    signed_proposal = proposal + encode_list(["bank01"], lambda name: encode_string(name) + signature)
+    return client.start_call("SubmitProposal", signed_proposal=signed_proposal).exception()
