@@ -18,8 +18,8 @@ std::vector<Recovery> list_recoveries(const ConfigurationHistory& history) {
     const Proposal proposal = parse_recovery_link(history.get_link(number)).proposal;
     const auto* uncertified = std::get_if<UncertifiedRecovery>(&proposal.recovery);
     recoveries.push_back({number, resume->id,
-                          uncertified != nullptr ? uncertified->certified_index : resume->id.index - 1,
-                          salt});
+                          uncertified != nullptr ? uncertified->certified_index : resume->id.index - 1, salt,
+                          resume->root});
   }
   return recoveries;
 }

@@ -21,6 +21,7 @@ struct Recovery {
   // The first 8 bytes of the configuration's digest, big-endian. It also distinguishes the recovery from one
   // that it discarded, and that the history therefore lacks.
   uint64_t salt = 0;
+  Digest resume_root{};  // Recoveries from the same entries differ in the time of their resume checkpoints.
 
   // The new replicas hold their first election above this term.
   Term get_base_term() const { return Term(resume_id.term.get_number() + (1U << 20) + salt % (1U << 26)); }

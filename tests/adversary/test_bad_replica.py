@@ -19,10 +19,11 @@ from attack_support import (
     transfer_leadership,
 )
 
-from support.history import SMALL_HISTORY
+from support.history import SMALL_HISTORY, submit_history
 from support.payments import create_transfers
 from support.programs import run_lemark_json, run_program, wait_until
 from support.raw_client import RawClient
+from support.recovery import prepare_recovery
 
 REFUSALS = tomllib.loads(Path(__file__).with_name("attacks.toml").read_text())
 # r3 is the first replica of its site, and so the relay and the nearest source of r4.
@@ -246,3 +247,33 @@ def test_the_audit_names_only_the_replica_that_splits_the_others_three_and_three
     assert not all(run_audit(cluster, data / name, "--receipts", receipts)["valid"] for name in ("r0", "r4"))
     assert cluster.validate_traces()["verdict"] == "invalid"
     verify_traces(cluster)
+
+
+def test_recovery_stops_at_a_fork_on_a_disk_that_ends_before_the_snapshot(start_cluster):
+    settings = {"election_timeout_ms": 2000, "snapshot_interval_entry_count": 500}
+    cluster = start_cluster(replicas=7, settings=settings)
+    data = cluster.directory / "data"
+    with replace_by_adversary(cluster, ["split_in_half"]):
+        with Load(cluster):
+
+            def has_forked():
+                transfer_leadership(cluster, "r3")
+                return count_events(cluster, ["r3"], "forged_checkpoint_certified") > 10
+
+            wait_until(has_forked, "both halves have committed")
+        cluster.kill_replicas("r4", "r5", "r6")
+        client = cluster.connect_client("bank01")
+        submit_history(client, "later", batch_count=30)
+        proof_path = data / "r0/snapshots/certified"
+        wait_until(proof_path.exists, "r0 has a snapshot")
+        earlier_proof = proof_path.read_bytes()
+
+        def has_later_snapshot():
+            submit_history(client, str(uuid4()), batch_count=4)
+            return proof_path.read_bytes() != earlier_proof
+
+        wait_until(has_later_snapshot, "r0 has a snapshot after the end of r4")
+    cluster.stop_all()
+
+    result = prepare_recovery(cluster, [data / "r0", data / "r4"], ["r7", "r8", "r9"])
+    assert result.returncode != 0 and "lacks the certified checkpoint" in result.stderr, result

@@ -1,10 +1,13 @@
 """Governors resume the ledger on new replicas after a majority is gone for good."""
 
+import re
 import shutil
+from datetime import datetime, timezone
 
 import pytest
 
-from support.governance import apply_change, run_transfer, verify_receipt_file
+from lemark import Status, Transfer
+from support.governance import apply_change, run_transfer, sign_proposal, verify_receipt_file
 from support.history import (
     SMALL_HISTORY,
     check_receipts,
@@ -12,8 +15,8 @@ from support.history import (
     submit_history,
     wait_until_evicted,
 )
-from support.programs import run_lemark, run_lemark_json
-from support.recovery import back_up_replica, prepare_recovery, recover_ledger
+from support.programs import run_lemark, run_lemark_json, wait_until
+from support.recovery import back_up_replica, finish_recovery, prepare_recovery, recover_ledger
 
 
 def pay_once(cluster, reference, directory):
@@ -166,3 +169,43 @@ def test_archive_with_discarded_segments_serves_the_audit_and_the_next_recovery(
     recover_ledger(cluster, [data / "r1", data / "r4", archives[0]], ["r6", "r7", "r8"])
     assert get_balance(cluster) == 100 + len(history)
     check_receipts(cluster, "r8", history)
+
+
+def test_an_expired_transfer_stays_expired_after_a_recovery_from_an_older_disk(start_cluster, tmp_path):
+    cluster = start_cluster("--duplicate-window", 6)
+    client = cluster.connect_client("bank01")
+    transfer = Transfer("late", "bank01", "bank02", 100, "EUR", datetime.now(timezone.utc))
+    pay_once(cluster, "kept", tmp_path)
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", client.get_status("kept").receipt.index)
+
+    def has_expired():
+        run_transfer(cluster, "bank03", "bank04", check=True)
+        return client.get_status("late", created_at=transfer.created_at).status == Status.EXPIRED
+
+    wait_until(has_expired, "the transfer has expired")
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    assert cluster.connect_client("bank01").submit_transfer(transfer).status == Status.EXPIRED
+    assert get_balance(cluster) == 100
+
+
+def test_a_repeated_recovery_needs_new_keys_and_gets_its_own_checkpoint(cluster, tmp_path):
+    pay_once(cluster, "kept", tmp_path)
+    wait_for_replication(cluster, "r0")
+    cluster.stop_all()
+    data = cluster.directory / "data"
+    first = prepare_recovery(cluster, [data / "r0"], ["r3", "r4", "r5"])
+    sign_proposal(cluster, cluster.directory / "recovery-r3.toml")
+    finish_recovery(cluster, "r3").check_returncode()
+
+    result = run_lemark(
+        *("recovery", "prepare", "--genesis", cluster.genesis_path, "--source", data / "r0"),
+        *("--replica", *(cluster.directory / f"r{number}-public.toml" for number in (3, 4, 5))),
+        *("--data-directory", tmp_path / "salvaged", "--output", tmp_path / "recovery.toml"),
+        check=False,
+    )
+    assert result.returncode != 0 and "a key is never reused" in result.stderr
+    second = prepare_recovery(cluster, [data / "r3"], ["r6", "r7", "r8"])
+    pattern = re.compile(r"checkpoint (\S+) with root (\S+)")
+    ids, roots = zip(*(pattern.search(run.stdout).groups() for run in (first, second)))
+    assert ids[0] == ids[1] and roots[0] != roots[1]

@@ -44,6 +44,8 @@ def test_new_replicas_take_the_ids_of_the_founding_voters(cluster, tmp_path):
     wait_until(are_successors_checked, "the validator streams the traces of the new r0 and r1")
     cluster.stop_all()
     run_lemark("audit", "--genesis", cluster.genesis_path, *cluster.directory.glob("data/r[01]"))
+    # The earlier holder of an ID need not have what the later one has co-signed.
+    run_lemark("audit", "--genesis", cluster.genesis_path, *cluster.directory.glob("data/r[01]*"))
 
     copied_directory = tmp_path / "copy"
     shutil.copytree(cluster.directory, copied_directory, ignore=shutil.ignore_patterns("data", "r1.1"))

@@ -1,6 +1,7 @@
 """A disaster recovery starts from a certified snapshot, and leaves archived entries in the archives."""
 
 import shutil
+from datetime import datetime, timezone
 
 import pytest
 
@@ -94,10 +95,11 @@ def test_recovery_uses_no_tampered_snapshot_or_archive(archived_cluster, archive
         submit_archived_history(cluster, prefix)
     intact_disk = stop_after_replication(cluster)[0]
     names = (f"r{number}" for number in range(10, 64))
+    time_option = ("--ledger-time", datetime.now(timezone.utc).isoformat())
 
     def prepare(*sources, options=()):
         """Returns the result, and the line that names the resume checkpoint and its root."""
-        result = prepare_recovery(cluster, sources, [next(names) for _ in range(3)], *options)
+        result = prepare_recovery(cluster, sources, [next(names) for _ in range(3)], *time_option, *options)
         return result, [line for line in result.stdout.splitlines() if "DISASTER RECOVERY" in line]
 
     result, expected = prepare(intact_disk, archives[0], options=["--from-genesis"])
@@ -106,7 +108,9 @@ def test_recovery_uses_no_tampered_snapshot_or_archive(archived_cluster, archive
     archive = copy_directory(archives[0], tmp_path / "archive")
     flip_byte(min(archive.glob("0*/*.frames")), 0)
     assert prepare(intact_disk, archive, options=["--from-genesis"])[0].returncode != 0
-    assert prepare(intact_disk, archive)[1] == expected
+    assert prepare(intact_disk, archive)[0].returncode != 0
+    assert prepare(intact_disk, archive, options=["--allow-damage"])[1] == expected
+    assert prepare(intact_disk, archive, archives[1])[1] == expected
 
     disk = copy_directory(intact_disk, tmp_path / "disk")
     flip_byte(disk / "snapshots/certified")

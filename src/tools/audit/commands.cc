@@ -5,6 +5,7 @@
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/lost_transfers.h"
 #include "tools/audit/record_source.h"
+#include "tools/audit/segment_files.h"
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/progress_line.h"
@@ -40,40 +41,64 @@ void check_continuation(AuditedLedger& ledger) {
                              ledger.start_index + 1});
 }
 
-std::vector<AuditedLedger> audit_directories(WorkerPool& pool, const AuditOptions& options,
-                                             const LedgerRanges& ranges,
-                                             const ConfigurationHistory& history) {
+// The archives that are not among `directories`, and hold a segment.
+Paths list_further_archives(const Paths& archives, Paths directories) {
+  const auto directory_count = std::ssize(directories);
+  for (const std::filesystem::path& archive : archives) {
+    const auto is_same = [&](const std::filesystem::path& other) { return equivalent(archive, other); };
+    if (std::ranges::none_of(directories, is_same) && !SegmentFiles(archive, ObjectKind::frames).is_empty())
+      directories.push_back(archive);
+  }
+  return {directories.begin() + directory_count, directories.end()};
+}
+
+struct AuditedSources {
+  std::vector<AuditedLedger> directories;
+  // Those of --archive. They may start later or end earlier than the directories.
+  std::vector<AuditedLedger> archives;
+};
+
+AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, const LedgerRanges& ranges,
+                             const ConfigurationHistory& history) {
   const Paths directories = expand_directories(options.directories);
+  const Paths archives = list_further_archives(options.archives, directories);
   const size_t task_count = (std::thread::hardware_concurrency() + 3) / 4;
   // In the queue of `pool`, these long tasks would stall the replay.
   WorkerPool derived_file_pool(task_count);
-  WorkerPool range_pool(std::max(directories.size(), task_count));
+  WorkerPool range_pool(std::max(directories.size() + archives.size(), task_count));
   std::atomic<uint64_t> audited_bytes = 0;
-  const AuditContext context{history.get_genesis(), options.archives, pool, audited_bytes,
-                             list_recoveries(history)};
+  const AuditContext directory_context{history.get_genesis(), options.archives, pool, audited_bytes,
+                                       list_recoveries(history)};
+  AuditContext archive_context = directory_context;
+  std::ranges::copy(directories, std::back_inserter(archive_context.archives));
   uint64_t total_bytes = 1;
   std::vector<std::future<AuditedLedger>> audits;
-  for (const std::filesystem::path& directory : directories) {
+  const auto start_audit = [&](const std::filesystem::path& directory, bool is_further_archive) {
     total_bytes += estimate_frame_bytes(
         {directory, options.archives, {}, ranges.start ? ranges.start->id.last_id : EntryId{}},
         ranges.get_indexes().last_index);
-    audits.push_back(std::async(std::launch::async, [&, directory] {
+    audits.push_back(std::async(std::launch::async, [&, directory, is_further_archive] {
+      const AuditContext& context = is_further_archive ? archive_context : directory_context;
       DerivedFileAudit derived_files(derived_file_pool, task_count, directory, ranges.get_indexes());
       AuditedLedger ledger = replay_ranges(context, range_pool, directory, ranges);
-      check_continuation(ledger);
-      if (ledger.problems.empty()) derived_files.finish_audit(context.genesis, ledger);
+      if (!is_further_archive) check_continuation(ledger);
+      if (ledger.problems.empty()) derived_files.finish_audit(context, ledger);
+      append_new_findings(ledger.damage, ledger.problems);
       return ledger;
     }));
-  }
+  };
+  for (const std::filesystem::path& directory : directories) start_audit(directory, false);
+  for (const std::filesystem::path& archive : archives) start_audit(archive, true);
   ProgressLine progress;
-  std::vector<AuditedLedger> ledgers;
+  AuditedSources sources;
   for (auto& audit : audits) {
     while (audit.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
       progress.update_text(format_progress(audited_bytes, total_bytes));
     }
-    ledgers.push_back(audit.get());
+    (sources.directories.size() < directories.size() ? sources.directories : sources.archives)
+        .push_back(audit.get());
   }
-  return ledgers;
+  return sources;
 }
 
 Json describe_replicas(ReplicaSet replicas) {
@@ -95,13 +120,13 @@ void add_findings(const std::vector<Finding>& findings, const std::string& direc
   }
 }
 
-Json build_report(const AuditScope& scope, const std::vector<AuditedLedger>& ledgers,
-                  const Comparison& comparison, Json lost_transfers, double seconds) {
+Json build_report(const AuditScope& scope, const AuditedSources& sources, const Comparison& comparison,
+                  Json lost_transfers, double seconds) {
   Json directories = Json::array();
   Json problems = Json::array();
   Json warnings = Json::array();
   uint64_t transfer_count = 0;
-  for (const AuditedLedger& ledger : ledgers) {
+  for (const AuditedLedger& ledger : sources.directories) {
     directories.push_back({{"directory", ledger.directory.string()},
                            {"valid", ledger.problems.empty()},
                            {"last_index", ledger.last_index},
@@ -112,6 +137,10 @@ Json build_report(const AuditScope& scope, const std::vector<AuditedLedger>& led
     transfer_count += ledger.transfer_count;
     add_findings(ledger.problems, ledger.directory, problems);
     add_findings(ledger.warnings, ledger.directory, warnings);
+  }
+  for (const AuditedLedger& archive : sources.archives) {
+    add_findings(archive.problems, archive.directory, problems);
+    add_findings(archive.warnings, archive.directory, warnings);
   }
   add_findings(comparison.problems, "", problems);
   add_findings(comparison.warnings, "", warnings);
@@ -179,13 +208,17 @@ void run_audit_command(const AuditOptions& options) {
   const ConfigurationHistory history = load_offline_configurations(options.offline);
   WorkerPool pool(std::thread::hardware_concurrency());
   const AuditScope scope = load_audit_scope(pool, options.scope, history);
-  std::vector<AuditedLedger> ledgers = audit_directories(pool, options, scope.ranges, history);
-  const Comparison comparison =
+  AuditedSources sources = audit_sources(pool, options, scope.ranges, history);
+  std::vector<AuditedLedger>& ledgers = sources.directories;
+  Comparison comparison =
       compare_ledgers(ledgers, options.receipt_paths, history, scope.required_checkpoints);
+  for (const AuditedLedger& archive : sources.archives) {
+    for (const AuditedLedger& ledger : ledgers) compare_pair(ledger, archive, comparison);
+  }
   Json lost_transfers =
       list_lost_transfers(select_current_configurations(history, ledgers), ledgers, options.archives);
   const Json report =
-      build_report(scope, ledgers, comparison, std::move(lost_transfers),
+      build_report(scope, sources, comparison, std::move(lost_transfers),
                    std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());
   if (report["valid"] && !options.scope.result_directory.empty())
     save_audited_ledger(pool, options.scope, scope, *comparison.longest_ledger);

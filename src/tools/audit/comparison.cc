@@ -68,23 +68,6 @@ void blame_votes(const Branch& signed_side, const AuditedLedger& voted_side, Fin
   }
 }
 
-void compare_pair(const AuditedLedger& first, const AuditedLedger& second, Comparison& comparison) {
-  const size_t position = count_common_checkpoints(first, second);
-  if (position == first.checkpoints.size() || position == second.checkpoints.size()) return;
-  // Two recoveries can resume from the same checkpoint.
-  const size_t common_count = count_common_recoveries(*first.history, *second.history);
-  if (common_count < first.resume_indexes.size() &&
-      first.resume_indexes[common_count] == first.get_checkpoint(position - 1).id.index)
-    return;
-  Finding finding = assign_blame(first, second, position);
-  const bool is_fork =
-      collect_signers(get_branch(first, position)) != 0 && collect_signers(get_branch(second, position)) != 0;
-  if (!is_fork && finding.culprits == 0) return;  // An uncommitted tail that a later leader replaced.
-  finding.message = fmt::format("{} and {} {}", first.directory.string(), second.directory.string(),
-                                is_fork ? "have committed different entries" : "hold conflicting signatures");
-  comparison.problems.push_back(std::move(finding));
-}
-
 // Names the transfer of a receipt that verified before one of the recoveries in `history`.
 std::optional<std::string> describe_revoked_receipt(const ConfigurationHistory& history,
                                                     std::string_view text) {
@@ -150,6 +133,32 @@ void check_receipt_file(const std::filesystem::path& path, const ConfigurationHi
   check_certificate(std::get<VerifiedReceipt>(receipt).certificate, 1);
 }
 
+// `rN.K` is the directory of a replica whose ID `lemark cluster replace` has reused.
+std::optional<ReplicaId> parse_directory_owner(const std::filesystem::path& directory) {
+  const bool has_number_suffix =
+      directory.extension().string().find_first_not_of("0123456789", 1) == std::string::npos;
+  const std::string name = has_number_suffix ? directory.stem() : directory.filename();
+  const auto owner = capture_error([&] { return parse_replica_name(name); });
+  return owner.index() == 0 ? std::optional(std::get<ReplicaId>(owner)) : std::nullopt;
+}
+
+// Whether the holder of `id` at the end of `ledger` has co-signed a checkpoint of `branch`.
+bool has_cosigned(ReplicaId id, const AuditedLedger& ledger, const Branch& branch) {
+  std::optional<PublicKey> key;
+  for (const Configuration* configuration : ledger.history->list_configurations()) {
+    if (const ReplicaRecord* replica = configuration->find_replica(id)) key = replica->public_key;
+  }
+  for (size_t position = branch.begin; position < branch.end; ++position) {
+    const auto [checkpoint, signers] = branch.ledger.checkpoints.get_element(position);
+    if (!contains_replica(signers, id)) continue;
+    const Configuration* configuration =
+        branch.ledger.history->find_configuration(checkpoint.configuration_number);
+    const ReplicaRecord* signer = configuration != nullptr ? configuration->find_replica(id) : nullptr;
+    if (!key || signer == nullptr || signer->public_key == *key) return true;
+  }
+  return false;
+}
+
 // A replica may lag, but it must hold what it has co-signed. Only a directory's name says whose it is.
 void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Comparison& comparison) {
   // The disk of a replica that a recovery replaced cannot have the later entries.
@@ -163,14 +172,11 @@ void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Com
   if (!ledger.problems.empty() || first_missing_index > longest.commit_index ||
       ledger.commit_index >= first_missing_index)
     return;
-  const std::string name = ledger.directory.filename();
-  const auto owner = capture_error([&] { return parse_replica_name(name); });
+  const std::optional<ReplicaId> owner = parse_directory_owner(ledger.directory);
   const bool is_archive = !std::filesystem::exists(ledger.directory / "log");
   const bool has_lost_entries =
-      std::holds_alternative<ReplicaId>(owner)
-          ? contains_replica(collect_signers({longest, common_end, longest.checkpoints.size()}),
-                             std::get<ReplicaId>(owner))
-          : !is_archive && !reaches_recovery && ledger.transfer_count < longest.transfer_count;
+      owner ? has_cosigned(*owner, ledger, {longest, common_end, longest.checkpoints.size()})
+            : !is_archive && !reaches_recovery && ledger.transfer_count < longest.transfer_count;
   if (reaches_recovery && !has_lost_entries) return;
   (has_lost_entries ? comparison.problems : comparison.warnings)
       .push_back({fmt::format("{} {} the committed entries {} to {}", ledger.directory.string(),
@@ -215,6 +221,23 @@ Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, si
   blame_votes(second_branch, first, finding);
   finding.suspects &= ~finding.culprits;
   return finding;
+}
+
+void compare_pair(const AuditedLedger& first, const AuditedLedger& second, Comparison& comparison) {
+  const size_t position = count_common_checkpoints(first, second);
+  if (position == first.checkpoints.size() || position == second.checkpoints.size()) return;
+  // Two recoveries can resume from the same checkpoint.
+  const size_t common_count = count_common_recoveries(*first.history, *second.history);
+  if (common_count < first.resume_indexes.size() &&
+      first.resume_indexes[common_count] == first.get_checkpoint(position - 1).id.index)
+    return;
+  Finding finding = assign_blame(first, second, position);
+  const bool is_fork =
+      collect_signers(get_branch(first, position)) != 0 && collect_signers(get_branch(second, position)) != 0;
+  if (!is_fork && finding.culprits == 0) return;  // An uncommitted tail that a later leader replaced.
+  finding.message = fmt::format("{} and {} {}", first.directory.string(), second.directory.string(),
+                                is_fork ? "have committed different entries" : "hold conflicting signatures");
+  comparison.problems.push_back(std::move(finding));
 }
 
 Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,

@@ -26,6 +26,10 @@ Comparison compare_ledgers(std::vector<AuditedLedger>& ledgers,
                            const ConfigurationHistory& known_configurations,
                            const std::vector<RequiredCheckpoint>& required_checkpoints = {});
 
+// Reports it if two ledgers with the same start have committed different entries, or hold conflicting
+// signatures.
+void compare_pair(const AuditedLedger& first, const AuditedLedger& second, Comparison& comparison);
+
 // The replicas whose signatures prove that they caused the two ledgers to differ from checkpoint
 // `fork_position` on. See docs/audit.md for the argument.
 Finding assign_blame(const AuditedLedger& first, const AuditedLedger& second, size_t fork_position);

@@ -1,11 +1,11 @@
 #pragma once
 
-#include "tools/audit/findings.h"
-#include "tools/audit/segment_files.h"
+#include "history/manifest.h"
+#include "tools/audit/ledger_replay.h"
 
 namespace lemark {
 
-// Checks the files that a replica derives from its frames: the leaves and certificates of sealed segments,
+// Checks the files that a replica derives from its frames: the objects and certificates of sealed segments,
 // and the stored snapshot.
 class DerivedFileAudit {
  public:
@@ -15,16 +15,16 @@ class DerivedFileAudit {
                    IndexRange range);
 
   // Compares the files with the replayed `ledger`, and adds their certificates and problems to it. Call once.
-  void finish_audit(const Configuration& genesis, AuditedLedger& ledger);
+  void finish_audit(const AuditContext& context, AuditedLedger& ledger);
 
  private:
   void audit_snapshot(const Configuration& genesis, AuditedLedger& ledger);
 
+  const std::filesystem::path directory_;
   const std::filesystem::path snapshot_directory_;
   const IndexRange range_;
-  const SegmentFiles manifests_;
   std::vector<std::future<void>> piece_checks_;
-  std::vector<std::future<std::map<std::filesystem::path, std::string>>> segment_errors_;  // By manifest.
+  std::vector<std::future<std::map<std::filesystem::path, std::string>>> segment_errors_;  // By object.
 };
 
 }  // namespace lemark

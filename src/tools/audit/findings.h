@@ -19,6 +19,13 @@ struct Finding {
   ReplicaSet suspects = 0;        // They signed both sides, but the evidence may be incomplete.
 };
 
+// Skips those whose message `output` has, as when two ranges or checks read the same file.
+inline void append_new_findings(const std::vector<Finding>& findings, std::vector<Finding>& output) {
+  for (const Finding& finding : findings) {
+    if (std::ranges::count(output, finding.message, &Finding::message) == 0) output.push_back(finding);
+  }
+}
+
 struct AuditedCheckpoint {
   Checkpoint checkpoint;
   ReplicaSet signers = 0;  // Of its certificates, or 0 if none is stored.
@@ -46,6 +53,8 @@ struct AuditedLedger {
   std::vector<SnapshotId> earlier_attestations;
   std::vector<Finding> problems;
   std::vector<Finding> warnings;
+  // Damaged or missing bytes that the replay bypassed. They fail an audit, but cost a recovery nothing.
+  std::vector<Finding> damage;
 
   Checkpoint get_checkpoint(size_t position) const { return checkpoints.get_element(position).checkpoint; }
 

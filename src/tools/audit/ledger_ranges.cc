@@ -36,11 +36,8 @@ void append_range(AuditedLedger range, AuditedLedger& ledger) {
   ledger.transfer_count += range.transfer_count;
   ledger.snapshot_count += range.snapshot_count;
   ++ledger.range_count;
-  // Both ranges read the file in which they meet.
-  for (Finding& warning : range.warnings) {
-    if (std::ranges::count(ledger.warnings, warning.message, &Finding::message) == 0)
-      ledger.warnings.push_back(std::move(warning));
-  }
+  append_new_findings(range.warnings, ledger.warnings);
+  append_new_findings(range.damage, ledger.damage);
 }
 
 }  // namespace

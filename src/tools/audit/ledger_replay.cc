@@ -40,16 +40,36 @@ class LedgerReplay {
   AuditedLedger run_replay() {
     while (!reached_end_ && apply_next_record()) {
     }
-    const auto& [damage, error] = records_.finish_reading();
+    const auto& [report, error] = records_.finish_reading();
     // The reader runs ahead of the range.
     if (error && !reached_end_)
       result_.problems.push_back({fmt::format("a file cannot be read: {}", error->what())});
-    for (const std::string& description : damage) result_.warnings.push_back({description});
+    add_read_report(report);
     finish_replay();
     return std::move(result_);
   }
 
  private:
+  void add_read_report(const ReadReport& report) {
+    if (report.unread_range && is_input_exhausted_) {
+      const auto [first_index, last_index] = *report.unread_range;
+      result_.problems.push_back({fmt::format("no intact copy of entry {} was found, although its files show "
+                                              "entries through {}",
+                                              first_index, last_index),
+                                  first_index});
+    }
+    for (const auto& [kind, description, index] : report.damage) {
+      if (index > result_.last_index + (reached_end_ ? 0 : 1)) continue;
+      if (kind == SourceDamage::Kind::benign) {
+        result_.warnings.push_back({description});
+      } else if (kind == SourceDamage::Kind::unrecovered && result_.problems.empty()) {
+        result_.problems.push_back({description});
+      } else {
+        result_.damage.push_back({description});
+      }
+    }
+  }
+
   void finish_replay() {
     signatures_.collect_all_checks();
     try {
@@ -59,6 +79,13 @@ class LedgerReplay {
       result_.problems.push_back({violation.what(), violation.get_index()});
     } catch (const Error& error) {
       result_.problems.push_back({error.what()});
+    }
+    if (expects_recovery_ && result_.problems.empty() &&
+        std::ranges::count(context_.known_recoveries, result_.get_last_checkpoint().root,
+                           &Recovery::resume_root) == 0) {
+      result_.warnings.push_back(
+          {fmt::format("checkpoint {} is unsigned, and the history has no recovery from it",
+                       format_transaction_id(result_.get_last_checkpoint().id))});
     }
     if (reached_end_) result_.attested_snapshot = reached_end_;
     result_.terms = terms_;
@@ -81,7 +108,8 @@ class LedgerReplay {
   bool apply_next_record() {
     try {
       const PreparedRecord* next = records_.take_record();
-      if (next == nullptr) return false;
+      is_input_exhausted_ = next == nullptr;
+      if (is_input_exhausted_) return false;
       if (const auto* frame = std::get_if<SharedFrame>(&next->record)) {
         apply_frame(*frame, *next);
       } else {
@@ -126,7 +154,7 @@ class LedgerReplay {
     context_.audited_bytes += frame->encoded.size();
     if (frame->certificate)
       signatures_.check_embedded_certificate(ledger_.get_configuration_state(), *frame->certificate);
-    if (frame->proposal) apply_checkpoint(*frame->proposal);
+    if (frame->proposal) apply_checkpoint(*frame->proposal, header.entry_count);
     for (const ControlEntry& entry : frame->control_entries) {
       if (entry.kind != EntryKind::snapshot) continue;
       if (const auto attestation = parse_snapshot_entry(entry.body)) {
@@ -137,11 +165,12 @@ class LedgerReplay {
     if (model_) model_->add_frame(std::move(leaves));
   }
 
-  void apply_checkpoint(const CheckpointProposal& proposal) {
+  void apply_checkpoint(const CheckpointProposal& proposal, uint32_t frame_entry_count) {
     const Checkpoint& checkpoint = proposal.checkpoint;
     const ElectionCertificate& election = result_.elections.at(checkpoint.id.term);
-    // `lemark recovery prepare` leaves the signature zero, and the next frame must hold the governors'.
-    expects_recovery_ = proposal.signature == Signature{};
+    // `lemark recovery prepare` appends a lone checkpoint with a zero signature, and the next frame must hold
+    // the governors'.
+    expects_recovery_ = proposal.signature == Signature{} && frame_entry_count == 1;
     if (expects_recovery_) {
       result_.resume_indexes.push_back(checkpoint.id.index);
     } else {
@@ -169,6 +198,7 @@ class LedgerReplay {
   Ledger ledger_;
   TermRuns terms_;
   bool expects_recovery_ = false;
+  bool is_input_exhausted_ = false;
   SnapshotRecomputation snapshots_;
   RecordPipeline records_;
   ReplicaSignatureChecks signatures_;

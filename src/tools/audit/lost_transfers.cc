@@ -45,6 +45,8 @@ Json list_lost_transfers(const ConfigurationHistory& history, const std::vector<
       continue;
     }
     first_discarded_index = std::min(first_discarded_index, tail->first_index);
+    // A later term may have replaced an uncommitted tail, and settled its transfers at lower indexes.
+    first_discarded_index = std::min(first_discarded_index, ledger.commit_index + 1);
     const auto add_transfer = [&](const Leaf& leaf) {
       Json& transfer = transfers[leaf.id];
       if (transfer.is_null()) {

@@ -52,7 +52,7 @@ RecordPipeline::RecordPipeline(const AuditContext& context, LedgerSource source,
     : context_(context), references_(std::move(references)), thread_([this, source = std::move(source)] {
         try {
           read_ledger_records(
-              source, [this](const LogRecord& record) { return queue_record(record); }, outcome_.damage);
+              source, [this](const LogRecord& record) { return queue_record(record); }, outcome_.report);
         } catch (const Error& error) {
           outcome_.error = error;
         } catch (const std::filesystem::filesystem_error& error) {

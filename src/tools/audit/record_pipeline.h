@@ -23,8 +23,8 @@ struct PreparedRecord {
 };
 
 struct ReadOutcome {
-  std::vector<std::string> damage;  // Describes each torn or damaged range of the log.
-  std::optional<Error> error;       // Set if it ended the reading.
+  ReadReport report;
+  std::optional<Error> error;  // Set if it ended the reading.
 };
 
 // Reads a directory's records on its own thread, and prepares them on the pool, ahead of execution.

@@ -1,15 +1,20 @@
 #include "tools/audit/record_source.h"
 
+#include <algorithm>
+
 #include "common/codec.h"
-#include "storage/log_file.h"
-#include "tools/audit/segment_files.h"
+#include "tools/audit/frame_copies.h"
+#include "tools/audit/known_entries.h"
+#include "tools/audit/segment_objects.h"
+#include "tools/common/foreign_entries.h"
 
 namespace lemark {
 namespace {
 
 bool is_resume_frame(const Frame& frame, const Recovery& recovery) {
   return frame.proposal && frame.proposal->signature == Signature{} &&
-         frame.proposal->checkpoint.id == recovery.resume_id;
+         frame.proposal->checkpoint.id == recovery.resume_id &&
+         frame.proposal->checkpoint.root == recovery.resume_root;
 }
 
 // `frame` follows an entry that the recovered ledger has.
@@ -29,65 +34,123 @@ bool is_discarded_frame(const Frame& frame, const Recovery& recovery) {
 // Ends read_ledger_records early.
 struct ReadingStop : std::exception {};
 
-std::vector<SegmentFiles> open_frames_objects(const LedgerSource& source) {
-  std::vector<SegmentFiles> objects{{source.directory, ObjectKind::frames}};
-  for (const std::filesystem::path& archive : source.archives) {
-    if (archive != source.directory) objects.emplace_back(archive, ObjectKind::frames);
-  }
-  return objects;
-}
-
 // Starts with the file that holds source.start_id, in which certificates may follow that entry.
-std::vector<LogIndex> list_required_log_indexes(const LedgerSource& source) {
-  std::vector<LogIndex> indexes = list_log_indexes(source.directory);
-  const auto successor = std::ranges::upper_bound(indexes, source.start_id.index);
-  if (successor != indexes.begin()) indexes.erase(indexes.begin(), std::prev(successor));
-  return indexes;
+std::vector<StoredLogFile> list_required_log_files(const LedgerSource& source) {
+  std::vector<StoredLogFile> files = list_stored_log_files(source.directory);
+  const auto successor =
+      std::ranges::upper_bound(files, source.start_id.index, {}, &StoredLogFile::first_index);
+  if (successor != files.begin()) files.erase(files.begin(), std::prev(successor));
+  return files;
 }
 
-// Merges a log with the frames objects of sealed segments. Replicas may have cut their segments at different
+// Merges a log with the other copies of its frames. Replicas may have cut their segments at different
 // indexes.
 class RecordMerger {
  public:
-  RecordMerger(const LedgerSource& source, const RecordVisitor& visit_record)
-      : recoveries_(source.recoveries),
+  RecordMerger(const LedgerSource& source, const RecordVisitor& visit_record, ReadReport& report)
+      : source_(source),
+        recoveries_(source.recoveries),
         followed_count_(recoveries_.size()),
         visit_record_(visit_record),
-        frames_objects_(open_frames_objects(source)),
-        last_id_(source.start_id),
-        is_before_start_(last_id_.index > 0) {}
+        report_(report),
+        copies_(source),
+        is_archive_(!exists(source.directory / "log")),
+        last_id_(source.start_id) {}
 
-  void visit_log_record(const LogRecord& record) {
-    if (const auto* frame = std::get_if<SharedFrame>(&record)) {
-      const FrameHeader& header = (*frame)->header;
-      has_log_frame_ = true;
-      if (std::exchange(is_before_start_, false) && header.get_last_id().index <= last_id_.index) {
-        is_before_start_ = header.get_last_id().index < last_id_.index;
-        return;
-      }
-      if (header.first_index > last_id_.index + 1) {
-        select_branch(**frame);
-        fill_gap(header.first_index, !recoveries_.empty());
-      }
-      last_id_ = header.get_last_id();
+  void visit_log() {
+    const std::vector<StoredLogFile> files = list_required_log_files(source_);
+    for (const StoredLogFile& file : files) {
+      std::optional<LogIndex> next_index = file.first_index;  // Unknown after damage.
+      const auto visit_record = [&](const LogRecord& record) {
+        if (const auto* frame = std::get_if<SharedFrame>(&record)) {
+          const FrameHeader& header = (*frame)->header;
+          if (next_index && header.first_index != *next_index) {
+            add_log_damage(fmt::format("{}: a frame starts at index {}, expected {}", file.path.string(),
+                                       header.first_index, *next_index));
+          }
+          next_index = header.get_last_id().index + 1;
+          visit_log_frame(*frame, file);
+        } else if (log_index_ >= source_.start_id.index) {
+          pass_record(record);
+        }
+        return true;
+      };
+      scan_stored_log_file(file, visit_record, [&](const std::string& description, bool is_torn) {
+        next_index.reset();
+        // A file is synced before its successor is created.
+        add_log_damage(description, is_torn && &file == &files.back() ? Kind::benign : Kind::unrecovered);
+      });
     }
-    if (!is_before_start_) pass_record(record);
+    std::ranges::move(pending_damage_, std::back_inserter(report_.damage));
   }
 
   // Segments may belong to another branch than the log's uncommitted tail. Where no segment continues with a
   // recovery, the branch that it discarded is read instead.
-  void visit_remaining_segments() {
-    const bool has_branches = has_log_frame_ || !recoveries_.empty();
-    fill_gap(UINT64_MAX, has_branches);
+  void visit_remaining_frames() {
+    const bool has_branches = log_index_ > 0 || !recoveries_.empty();
+    fill_gap({.has_branches = has_branches});
+    if (const LogIndex known_index = find_known_entries(source_, last_id_).last_index;
+        known_index > last_id_.index) {
+      fill_gap({known_index + 1, has_branches});
+      if (last_id_.index < known_index) {
+        report_.unread_range = {last_id_.index + 1, known_index};
+        return;
+      }
+      fill_gap({.has_branches = has_branches});
+    }
     while (followed_count_ > 0 && last_id_.index < recoveries_[followed_count_ - 1].resume_id.index) {
       --followed_count_;
-      fill_gap(UINT64_MAX, has_branches);
+      fill_gap({.has_branches = has_branches});
     }
   }
 
  private:
+  using Kind = SourceDamage::Kind;
+
+  struct Gap {
+    LogIndex end_index = UINT64_MAX;  // Only a gap with an end is worth the other logs and damaged objects.
+    bool has_branches = false;
+    std::optional<Term> max_term;
+  };
+
   void pass_record(const LogRecord& record) const {
     if (!visit_record_(record)) throw ReadingStop();
+  }
+
+  void add_log_damage(std::string description, Kind kind = Kind::unrecovered) {
+    pending_damage_.push_back({kind, std::move(description), last_id_.index + 1});
+  }
+
+  void add_object_damage(Kind kind, const std::string& description) {
+    const auto damage = std::ranges::find(report_.damage, description, &SourceDamage::description);
+    if (damage == report_.damage.end())
+      return report_.damage.push_back({kind, description, last_id_.index + 1});
+    damage->kind = std::max(damage->kind, kind);
+  }
+
+  void visit_log_frame(const SharedFrame& frame, const StoredLogFile& file) {
+    const FrameHeader& header = frame->header;
+    const bool is_repeated = header.get_last_id().index <= log_index_;
+    log_index_ = std::max(log_index_, header.get_last_id().index);
+    if (header.get_last_id().index <= source_.start_id.index) return pending_damage_.clear();
+    if (is_repeated && !std::exchange(is_in_overlap_, true)) {
+      add_log_damage(
+          fmt::format("{}: entries from {} on are in the log twice", file.path.string(), header.first_index));
+    }
+    if (is_repeated) return;
+    is_in_overlap_ = false;
+    bool is_repaired = false;
+    if (header.first_index > last_id_.index + 1) {
+      select_branch(*frame);
+      is_repaired = fill_gap({header.first_index, !recoveries_.empty(), header.previous_term});
+    }
+    for (SourceDamage& damage : std::exchange(pending_damage_, {})) {
+      damage.kind = is_repaired ? Kind::benign : Kind::bypassed;
+      report_.damage.push_back(std::move(damage));
+    }
+    last_id_ = header.get_last_id();
+    has_passed_log_frame_ = true;
+    pass_record(frame);
   }
 
   // The log of a replica that a recovery replaced needs the discarded segments.
@@ -111,68 +174,117 @@ class RecordMerger {
     return frame.header.get_previous_id() == last_id_;
   }
 
-  // Visits the frames up to `end_index`, as far as segments hold them.
-  void fill_gap(LogIndex end_index, bool has_branches) {
-    while (last_id_.index + 1 < end_index) {
-      std::vector<SegmentFile> files;
-      for (SegmentFiles& objects : frames_objects_)
-        std::ranges::copy(objects.find_files(last_id_.index + 1), std::back_inserter(files));
-      std::ranges::stable_sort(files, std::greater(),
-                               [](const SegmentFile& file) { return file.range.first_index; });
-      const auto try_file = [&](const SegmentFile& file) {
-        return visit_segment(file.path, end_index, has_branches);
-      };
-      if (std::ranges::none_of(files, try_file)) return;
+  // Visits the frames of `gap`, as far as copies exist. Returns whether the directory's own segments closed
+  // it.
+  bool fill_gap(const Gap& gap) {
+    const LogIndex first_index = last_id_.index + 1;
+    bool is_local = true;
+    while (last_id_.index + 1 < gap.end_index) {
+      const std::filesystem::path path = visit_next_copy(gap);
+      if (path.empty()) break;
+      is_local &= path.parent_path() == source_.directory / "history";
     }
+    // Only the entries before the log are evicted.
+    if (!is_local && has_passed_log_frame_) {
+      report_.damage.push_back(
+          {Kind::benign,
+           fmt::format("its log lacks entries {} to {}, which were read from other files", first_index,
+                       last_id_.index),
+           first_index});
+    }
+    return is_local && last_id_.index + 1 == gap.end_index;
   }
 
-  // Returns false if no frame of the segment continues the ledger.
-  bool visit_segment(const std::filesystem::path& path, LogIndex end_index, bool has_branches) {
+  // Returns the path of the file that has continued the ledger, or an empty path.
+  std::filesystem::path visit_next_copy(const Gap& gap) {
+    const bool has_end = gap.end_index != UINT64_MAX;
+    // A data directory ends where its own files do, or an archive would hide its rollback.
+    const std::vector<SegmentFile> segments =
+        copies_.find_segments(last_id_.index + 1, has_end || is_archive_);
+    for (const SegmentFile& file : segments) {
+      if (visit_segment(file, gap)) return file.path;
+    }
+    for (const StoredLogFile& file : copies_.find_log_files(last_id_.index + 1, has_end)) {
+      if (visit_log_copy(file, gap)) return file.path;
+    }
+    for (const SegmentFile& file : segments) {
+      if (has_end && source_.uses_damaged_objects && visit_damaged_segment(file, gap)) return file.path;
+    }
+    return {};
+  }
+
+  // Passes `frame` unless it has been read. Returns false if it does not continue the ledger within `gap`.
+  bool visit_frame_copy(const SharedFrame& frame, const Gap& gap, bool must_continue) {
+    const FrameHeader& header = frame->header;
+    if (header.get_last_id().index <= last_id_.index) return true;
+    if (last_id_.index + 1 >= gap.end_index || header.term > gap.max_term.value_or(header.term) ||
+        ((must_continue || gap.has_branches) && !is_on_branch(*frame)))
+      return false;
+    pass_record(frame);
+    last_id_ = header.get_last_id();
+    return true;
+  }
+
+  // This and the next three return false if no frame continues the ledger.
+  bool visit_frame_copies(const std::vector<SharedFrame>& frames, const Gap& gap, bool must_continue) {
     const EntryId initial_id = last_id_;
-    for (const SharedFrame& frame : parse_frames(SharedBytes(read_file(get_posix_file_system(), path)))) {
-      if (frame->header.get_last_id().index <= last_id_.index) continue;
-      if (last_id_.index + 1 >= end_index || (has_branches && !is_on_branch(*frame))) break;
-      pass_record(frame);
-      last_id_ = frame->header.get_last_id();
+    for (const SharedFrame& frame : frames) {
+      if (!visit_frame_copy(frame, gap, must_continue)) break;
     }
     return last_id_ != initial_id;
   }
 
+  bool visit_segment(const SegmentFile& file, const Gap& gap) {
+    const FramesObject object = read_frames_object(file);
+    if (object.error.empty()) return visit_frame_copies(object.frames, gap, false);
+    // The damage of another directory is reported when that one is read.
+    if (std::ranges::mismatch(source_.directory, file.path).in1 == source_.directory.end())
+      add_object_damage(Kind::bypassed, object.error);
+    return false;
+  }
+
+  bool visit_damaged_segment(const SegmentFile& file, const Gap& gap) {
+    const FramesObject object = read_frames_object(file);
+    if (object.error.empty()) return false;
+    add_object_damage(Kind::unrecovered, object.error);
+    return visit_frame_copies(object.frames, gap, true);
+  }
+
+  bool visit_log_copy(const StoredLogFile& file, const Gap& gap) {
+    const EntryId initial_id = last_id_;
+    scan_stored_log_file(file, [&](const LogRecord& record) {
+      if (const auto* frame = std::get_if<SharedFrame>(&record)) return visit_frame_copy(*frame, gap, true);
+      if (last_id_ != initial_id) pass_record(record);
+      return true;
+    });
+    return last_id_ != initial_id;
+  }
+
+  const LedgerSource& source_;
   const std::vector<Recovery>& recoveries_;
   size_t followed_count_;  // The ledger passes through this many of recoveries_.
   const RecordVisitor& visit_record_;
-  std::vector<SegmentFiles> frames_objects_;
+  ReadReport& report_;
+  FrameCopies copies_;
+  const bool is_archive_;
   EntryId last_id_;
-  bool is_before_start_;  // The log has not reached LedgerSource::start_id.
-  bool has_log_frame_ = false;
+  LogIndex log_index_ = 0;  // The highest entry that the log has shown, also before source_.start_id.
+  bool has_passed_log_frame_ = false;
+  bool is_in_overlap_ = false;
+  std::vector<SourceDamage> pending_damage_;  // Since the log's last frame.
 };
 
 }  // namespace
 
-std::vector<LogIndex> list_log_indexes(const std::filesystem::path& directory) {
-  if (!std::filesystem::exists(directory / "log")) return {};
-  return list_log_files(get_posix_file_system(), directory / "log");
-}
-
-EntryId read_last_log_id(const std::filesystem::path& directory) {
-  EntryId last_id;
-  for (auto indexes = list_log_indexes(directory); !indexes.empty() && last_id.index == 0;
-       indexes.pop_back()) {
-    scan_log_file(get_posix_file_system(), directory / "log", indexes.back(), [&](const LogRecord& record) {
-      if (const auto* frame = std::get_if<SharedFrame>(&record)) last_id = (*frame)->header.get_last_id();
-    });
-  }
-  return last_id;
-}
-
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index) {
   uint64_t byte_count = 0;
-  for (const LogIndex index : list_required_log_indexes(source)) {
-    if (index <= last_index) byte_count += file_size(source.directory / "log" / format_log_file_name(index));
+  for (const StoredLogFile& file : list_required_log_files(source)) {
+    if (file.first_index <= last_index) byte_count += file_size(file.path);
   }
-  for (const SegmentFiles& objects : open_frames_objects(source)) {
-    objects.visit_files({source.start_id.index + 1, last_index},
-                        [&](const SegmentFile& file) { byte_count += file_size(file.path); });
+  for (const std::filesystem::path& directory : list_source_directories(source)) {
+    SegmentFiles(directory, ObjectKind::frames)
+        .visit_files({source.start_id.index + 1, last_index},
+                     [&](const SegmentFile& file) { byte_count += file_size(file.path); });
   }
   return byte_count;
 }
@@ -183,7 +295,7 @@ std::vector<std::filesystem::path> expand_directories(const std::vector<std::fil
     const std::filesystem::path directory = (argument / "").lexically_normal().parent_path();
     std::vector<std::filesystem::path> children;
     for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-      if (std::filesystem::is_directory(entry.path() / "log")) children.push_back(entry.path());
+      if (!is_foreign_entry(entry) && is_directory(entry.path() / "log")) children.push_back(entry.path());
     }
     std::sort(children.begin(), children.end());
     if (children.empty()) {
@@ -199,17 +311,11 @@ std::vector<std::filesystem::path> expand_directories(const std::vector<std::fil
   return directories;
 }
 
-void read_ledger_records(const LedgerSource& source, const RecordVisitor& visit_record,
-                         std::vector<std::string>& damage) {
-  RecordMerger merger(source, visit_record);
+void read_ledger_records(const LedgerSource& source, const RecordVisitor& visit_record, ReadReport& report) {
+  RecordMerger merger(source, visit_record, report);
   try {
-    for (const LogIndex index : list_required_log_indexes(source)) {
-      const auto description =
-          scan_log_file(get_posix_file_system(), source.directory / "log", index,
-                        [&](const LogRecord& record) { merger.visit_log_record(record); });
-      if (description) damage.push_back(*description);
-    }
-    merger.visit_remaining_segments();
+    merger.visit_log();
+    merger.visit_remaining_frames();
   } catch (const ReadingStop&) {
     return;
   }
@@ -226,8 +332,8 @@ void read_ledger_frames(const LedgerSource& source, LogIndex last_index,
     }
     return read_index < last_index;
   };
-  std::vector<std::string> damage;
-  if (read_index < last_index) read_ledger_records(source, visit_record, damage);
+  ReadReport report;
+  if (read_index < last_index) read_ledger_records(source, visit_record, report);
   if (read_index != last_index) {
     throw_error(ErrorCode::corrupt_data, "the frames of {} end at index {}, expected {}",
                 source.directory.string(), read_index, last_index);

@@ -1,7 +1,8 @@
 #pragma once
 
+#include "history/manifest.h"
 #include "receipt/recovery.h"
-#include "storage/log_store.h"
+#include "tools/audit/log_scan.h"
 
 namespace lemark {
 
@@ -11,27 +12,40 @@ std::vector<std::filesystem::path> expand_directories(const std::vector<std::fil
 
 struct LedgerSource {
   std::filesystem::path directory;
+  // Archives and data directories that supply what `directory` lacks.
   std::vector<std::filesystem::path> archives;
   // An archive keeps the segments that these discarded, beside those that replaced them.
   std::vector<Recovery> recoveries;
   EntryId start_id;  // Reading starts after this entry, which ends a frame.
+  // Whether a frames object that does not match its digest is read if no intact copy exists. The caller must
+  // then verify the frames by executing them.
+  bool uses_damaged_objects = true;
 };
 
-// Returns false to stop the reading.
-using RecordVisitor = std::function<bool(const LogRecord&)>;
+struct SourceDamage {
+  enum class Kind : uint8_t {
+    benign,       // An interrupted last write, or a gap that a running replica can have.
+    bypassed,     // The reading continued after it.
+    unrecovered,  // It may hide or alter entries of which no intact copy was found.
+  };
+  Kind kind = Kind::bypassed;
+  std::string description;
+  LogIndex index = 0;  // The first entry that it may affect.
+};
 
-// The first index of each file of the log in `directory`, in increasing order. Empty for an archive.
-std::vector<LogIndex> list_log_indexes(const std::filesystem::path& directory);
-// The last entry of the log in `directory`, or the genesis entry if it has none.
-EntryId read_last_log_id(const std::filesystem::path& directory);
+struct ReadReport {
+  std::vector<SourceDamage> damage;
+  // From the first entry that cannot be read to the last one that the directory's files show.
+  std::optional<IndexRange> unread_range;
+};
+
 // An upper bound, since log files are preallocated.
 uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index);
 
 // Passes the records of a data directory or an archive directory to `visit_record`, in index order and
-// once each. Where the log has a gap, it takes frames from sealed segments in `directory`, then in
-// `archives`. Adds a description of each torn or damaged range of the log to `damage`.
-void read_ledger_records(const LedgerSource& source, const RecordVisitor& visit_record,
-                         std::vector<std::string>& damage);
+// once each. Where the log has a gap, it takes frames from the intact segments of `directory` and `archives`,
+// and then from their other logs and log/damaged/.
+void read_ledger_records(const LedgerSource& source, const RecordVisitor& visit_record, ReadReport& report);
 // The same for the frames through `last_index`. Throws Error(corrupt_data) if none ends there.
 void read_ledger_frames(const LedgerSource& source, LogIndex last_index,
                         const std::function<void(const SharedFrame&)>& visit_frame);

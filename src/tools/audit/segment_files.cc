@@ -2,6 +2,7 @@
 
 #include "common/text.h"
 #include "io/file_system.h"
+#include "tools/common/foreign_entries.h"
 
 namespace lemark {
 namespace {
@@ -10,14 +11,10 @@ constexpr size_t index_digit_count = 20;
 
 LogIndex get_first_index(const SegmentFile& file) { return file.range.first_index; }
 
-bool is_archived_object(const std::filesystem::path& path) {
-  return path.stem().string().find('-') == index_digit_count;
-}
-
 LogIndex parse_index(const std::filesystem::path& path, size_t offset) {
   std::string digits = path.filename().string().substr(offset, index_digit_count);
   return parse_decimal(path.string(),
-                       digits.erase(0, std::min(digits.find_first_not_of('0'), index_digit_count - 1)));
+                       digits.erase(0, std::min(digits.find_first_not_of('0'), digits.size() - 1)));
 }
 
 bool is_archive_subdirectory(const std::filesystem::path& path) {
@@ -28,6 +25,10 @@ bool is_archive_subdirectory(const std::filesystem::path& path) {
 
 }  // namespace
 
+bool is_archived_object(const std::filesystem::path& path) {
+  return path.stem().string().find('-') == index_digit_count;
+}
+
 SegmentFiles::SegmentFiles(const std::filesystem::path& directory, ObjectKind kind)
     : extension_(get_object_extension(kind)) {
   add_directory(directory);
@@ -35,10 +36,16 @@ SegmentFiles::SegmentFiles(const std::filesystem::path& directory, ObjectKind ki
 
 void SegmentFiles::add_directory(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> children;
+  ArchiveRoot root{directory};
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (is_archive_subdirectory(entry)) return archive_roots_.push_back(directory);
-    if (entry.is_directory() && !entry.is_symlink()) children.push_back(entry);
+    if (is_archive_subdirectory(entry)) {
+      root.directory_numbers.push_back(parse_index(entry, 0));
+    } else if (!is_foreign_entry(entry) && entry.is_directory() && !entry.is_symlink()) {
+      children.push_back(entry);
+    }
   }
+  std::ranges::sort(root.directory_numbers);
+  if (!root.directory_numbers.empty()) return archive_roots_.push_back(std::move(root));
   std::ranges::copy(list_directory(directory), std::back_inserter(local_files_));
   std::ranges::sort(children);
   for (const std::filesystem::path& child : children) add_directory(child);
@@ -47,7 +54,7 @@ void SegmentFiles::add_directory(const std::filesystem::path& directory) {
 std::vector<SegmentFile> SegmentFiles::list_directory(const std::filesystem::path& directory) const {
   std::vector<SegmentFile> files;
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
-    if (path.extension() != extension_) continue;
+    if (path.extension() != extension_ || is_foreign_entry(path)) continue;
     const LogIndex first_index = parse_index(path, 0);
     const LogIndex last_index = is_archived_object(path) ? parse_index(path, index_digit_count + 1)
                                                          : first_index + archive_directory_entry_count;
@@ -71,16 +78,12 @@ void SegmentFiles::visit_files(IndexRange range,
   };
   visit_overlapping_files(local_files_);
   const LogIndex first_number = range.first_index / archive_directory_entry_count;
-  for (const std::filesystem::path& root : archive_roots_) {
+  for (const auto& [root, numbers] : archive_roots_) {
     // A segment that starts in the previous subdirectory may reach into `range`.
-    for (LogIndex number = std::max<LogIndex>(first_number, 1) - 1;
-         number <= range.last_index / archive_directory_entry_count; ++number) {
-      const auto directory = root / format_archive_directory(number * archive_directory_entry_count);
-      if (std::filesystem::exists(directory)) {
-        visit_overlapping_files(list_directory(directory));
-      } else if (number >= first_number) {
-        break;
-      }
+    for (auto number = std::ranges::lower_bound(numbers, std::max<LogIndex>(first_number, 1) - 1);
+         number != numbers.end() && *number <= range.last_index / archive_directory_entry_count; ++number) {
+      visit_overlapping_files(
+          list_directory(root / format_archive_directory(*number * archive_directory_entry_count)));
     }
   }
 }

@@ -22,23 +22,30 @@ class SegmentFiles {
   bool is_empty() const { return archive_roots_.empty() && local_files_.empty(); }
   // Returns the files that may hold entry `index`.
   std::vector<SegmentFile> find_files(LogIndex index);
-  // Visits the files that overlap `range`, up to the first subdirectory that an archive lacks. Those of one
-  // archive come in index order.
+  // Visits the files that overlap `range`. Those of one archive come in index order.
   void visit_files(IndexRange range, const std::function<void(const SegmentFile&)>& visit_file) const;
 
  private:
+  struct ArchiveRoot {
+    std::filesystem::path path;
+    std::vector<LogIndex> directory_numbers;  // Sorted.
+  };
+
   void add_directory(const std::filesystem::path& directory);
   std::vector<SegmentFile> list_directory(const std::filesystem::path& directory) const;
   void fill_cache(LogIndex directory_number);
 
   std::string_view extension_;
-  std::vector<std::filesystem::path> archive_roots_;
+  std::vector<ArchiveRoot> archive_roots_;
   std::vector<SegmentFile> local_files_;
 
   std::optional<LogIndex> cached_directory_number_;
   std::vector<SegmentFile> cached_files_;  // Those that overlap that subdirectory's range, by first index.
   uint64_t max_entry_count_ = 0;           // Of cached_files_.
 };
+
+// Whether the name is that of an object in an archive, and not of a local file.
+bool is_archived_object(const std::filesystem::path& path);
 
 SegmentManifest read_segment_manifest(const std::filesystem::path& path);
 

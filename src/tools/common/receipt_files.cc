@@ -5,6 +5,7 @@
 #include "common/codec.h"
 #include "rpc/conversions.h"
 #include "tools/common/buffered_file.h"
+#include "tools/common/foreign_entries.h"
 
 namespace lemark {
 namespace {
@@ -75,9 +76,12 @@ std::vector<std::filesystem::path> list_receipt_files(const std::vector<std::fil
       continue;
     }
     const auto first_index = std::ssize(files);
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(path)) {
-      if (entry.is_regular_file() && !is_report_path(entry) && !is_revoked_journal_path(entry))
-        files.push_back(entry);
+    for (std::filesystem::recursive_directory_iterator entry(path); entry != end(entry); ++entry) {
+      if (is_foreign_entry(*entry)) {
+        entry.disable_recursion_pending();
+      } else if (entry->is_regular_file() && !is_report_path(*entry) && !is_revoked_journal_path(*entry)) {
+        files.push_back(*entry);
+      }
     }
     std::sort(files.begin() + first_index, files.end());
   }

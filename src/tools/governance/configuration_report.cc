@@ -101,6 +101,9 @@ std::vector<std::string> describe_changes(const Configuration& base, const Propo
     lines.push_back(
         fmt::format("revoke every feed cursor above index {}, the last with a surviving certificate",
                     uncertified->certified_index));
+    lines.push_back(fmt::format(
+        "commit entries {} to {}, whose transaction IDs the lost replicas may have answered `invalid`",
+        uncertified->certified_index + 1, uncertified->resume_checkpoint.id.index - 1));
   }
   if (const auto* reset = std::get_if<TimeReset>(&proposal.recovery))
     lines.push_back(fmt::format("RESET LEDGER TIME to {}; transfers created from then on settle",

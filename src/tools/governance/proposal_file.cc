@@ -10,7 +10,8 @@
 namespace lemark {
 namespace {
 
-constexpr uint64_t proposal_file_version = 1;
+constexpr uint64_t initial_file_version = 1;
+constexpr uint64_t losses_file_version = 2;
 constexpr size_t max_proposal_file_bytes = size_t{256} << 20;
 
 void validate_steps(const ProposalFile& file) {
@@ -25,10 +26,11 @@ void validate_steps(const ProposalFile& file) {
   }
 }
 
-// Covers every step, and no signature.
+// Covers every step and loss, and no signature.
 Digest compute_proposal_digest(const ProposalFile& file) {
   Bytes encoded;
   for (const SignedProposal& step : file.steps) ByteWriter(encoded).write_fields(step.proposal);
+  for (const std::string& loss : file.losses) ByteWriter(encoded).write_fields(to_byte_view(loss));
   return compute_sha256({encoded});
 }
 
@@ -50,8 +52,9 @@ ProposalFile make_proposal_file(ConfigurationHistory history, const std::vector<
 
 ProposalFile load_proposal_file(const Configuration& genesis, const std::filesystem::path& path) {
   TomlReader document = TomlReader::parse_text(read_text_file(path, max_proposal_file_bytes), path.string());
-  document.get_integer("version", proposal_file_version, proposal_file_version);
   ProposalFile file;
+  if (document.get_integer("version", initial_file_version, losses_file_version) == losses_file_version)
+    file.losses = document.get_strings("losses");
   file.history = document.parse_string(
       "history", [&](std::string_view text) { return parse_configuration_history(genesis, text); });
   const std::vector<std::string> encoded_steps = document.get_strings("steps");
@@ -84,7 +87,14 @@ ProposalFile load_signed_proposal_files(const Configuration& genesis,
 }
 
 std::string format_proposal_file(const ProposalFile& file) {
-  std::string text = fmt::format("version = {}\nsteps = [\n", proposal_file_version);
+  std::string text =
+      fmt::format("version = {}\n", file.losses.empty() ? initial_file_version : losses_file_version);
+  if (!file.losses.empty()) {
+    text += "losses = [\n";
+    for (const std::string& loss : file.losses) text += fmt::format("  {},\n", quote_toml_string(loss));
+    text += "]\n";
+  }
+  text += "steps = [\n";
   for (const SignedProposal& step : file.steps)
     text += fmt::format("  \"{}\",\n", to_base64(encode_fields(step)));
   return text +
@@ -117,6 +127,8 @@ void print_proposal_file(const ProposalFile& file, bool use_json) {
     text +=
         fmt::format("Configuration {}:\n  {}\n", proposal.configuration.number, fmt::join(changes, "\n  "));
   }
+  if (!file.losses.empty()) report["losses"] = file.losses;
+  for (const std::string& loss : file.losses) text += fmt::format("LOSS: {}\n", Json(loss).dump());
   if (use_json) return print_json(report);
   fmt::print("{}Signatures: {} of the {} required\n", text, signer_names.size(), base.governor_threshold);
 }

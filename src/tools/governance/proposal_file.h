@@ -12,6 +12,7 @@ namespace lemark {
 struct ProposalFile {
   ConfigurationHistory history;
   std::vector<SignedProposal> steps;
+  std::vector<std::string> losses;  // What a disaster recovery is known to lose.
 
   const Configuration& get_step_base(size_t step_index) const {
     return step_index == 0 ? history.get_latest() : steps[step_index - 1].proposal.configuration;

@@ -1,6 +1,8 @@
 #include "tools/recovery/commands.h"
 
+#include "common/clock.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "tools/audit/record_source.h"
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
@@ -24,11 +26,12 @@ struct RecoveryOptions {
   std::filesystem::path data_directory;
   std::filesystem::path output_path;
   SalvageOptions salvage{.report_warning = print_warning};
+  std::string ledger_time;
   bool allow_site_majority = false;
   bool use_json = false;
 };
 
-void print_copy_summary(const SalvagedLedger& ledger) {
+void print_copy_summary(const SalvagedLedger& ledger, Timestamp resume_time) {
   if (ledger.base) {
     fmt::print("Copied the snapshot at {} from {}\n", format_transaction_id(ledger.source.start_id),
                ledger.base->directory.string());
@@ -39,6 +42,23 @@ void print_copy_summary(const SalvagedLedger& ledger) {
   if (first_index > 1)
     fmt::print("Entries 1 to {} stay in the archives: configure those on every new replica\n",
                first_index - 1);
+  fmt::print("Ledger time resumes at {} or later\n", format_timestamp(resume_time));
+}
+
+// `known_configurations` may have replicas that the salvaged ledger lacks, whose receipts would verify again.
+void reject_discarded_keys(const ConfigurationHistory& known_configurations,
+                           const std::vector<ReplicaRecord>& replicas) {
+  for (const Configuration* configuration : known_configurations.list_configurations()) {
+    for (const ReplicaRecord& replica : replicas) {
+      if (std::ranges::count(configuration->replicas, replica.public_key, &ReplicaRecord::public_key) == 0)
+        continue;
+      throw_error(
+          ErrorCode::invalid_argument,
+          "new replica {} reuses a key of configuration {} of --history; a key is never reused, so run "
+          "`lemark keygen replica` again",
+          format_replica_name(replica.id), configuration->number);
+    }
+  }
 }
 
 void run_prepare_command(const RecoveryOptions& options) {
@@ -46,22 +66,26 @@ void run_prepare_command(const RecoveryOptions& options) {
     if (std::filesystem::exists(path))
       throw_error(ErrorCode::invalid_argument, "{} already exists", path.string());
   }
+  const Timestamp resume_time =
+      options.ledger_time.empty() ? get_current_timestamp() : parse_timestamp(options.ledger_time);
   const std::vector<ReplicaRecord> replicas = load_public_files(options.replica_paths).replicas;
   const Paths sources = expand_directories(options.sources);
-  const SalvagedLedger ledger =
-      select_ledger(load_offline_configurations(options.offline), sources, options.salvage);
+  const ConfigurationHistory known_configurations = load_offline_configurations(options.offline);
+  const SalvagedLedger ledger = select_ledger(known_configurations, sources, options.salvage);
 
   // The new replicas are checked before the copy, which can be long.
   Proposal proposal = start_proposal(ledger.history.get_latest());
   proposal.configuration.replicas = replicas;
   proposal.recovery = Checkpoint{.configuration_number = ledger.history.get_latest().number};
   ledger.history.validate_proposal(proposal);
+  reject_discarded_keys(known_configurations, replicas);
   if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
 
-  copy_ledger(ledger, options.data_directory, proposal);
-  const ProposalFile file = make_proposal_file(ledger.history, {proposal});
+  copy_ledger(ledger, options.data_directory, resume_time, proposal);
+  ProposalFile file = make_proposal_file(ledger.history, {proposal});
+  file.losses = ledger.losses;
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
-  if (!options.use_json) print_copy_summary(ledger);
+  if (!options.use_json) print_copy_summary(ledger, resume_time);
   print_proposal_file(file, options.use_json);
 }
 
@@ -101,7 +125,7 @@ void register_recovery_commands(CLI::App& app) {
       ->required();
   prepare.add_option("--output", options->output_path, "The proposal file to create")->required();
   prepare.add_flag("--allow-damage", options->salvage.allow_damage,
-                   "Use a damaged source up to its first bad or missing entry");
+                   "Accept the loss of entries that no source has intact, and list it in the proposal");
   prepare.add_flag("--from-genesis", options->salvage.starts_at_genesis,
                    "Use no snapshot: verify and copy every entry, also the archived ones");
   prepare
@@ -109,6 +133,10 @@ void register_recovery_commands(CLI::App& app) {
                   "Backups of a replica's snapshot, in case no disk has one")
       ->check(CLI::ExistingDirectory)
       ->excludes("--from-genesis");
+  prepare
+      .add_option("--ledger-time", options->ledger_time,
+                  "A time after the last old replica stopped, instead of this host's clock")
+      ->type_name("TIME");
   prepare.add_flag("--allow-site-majority", options->allow_site_majority,
                    "Permit one site to have a majority of the voters");
   prepare.callback([options] { run_prepare_command(*options); });

@@ -7,7 +7,8 @@
 #include "history/ledger_match.h"
 #include "receipt/merkle.h"
 #include "tools/audit/discarded_entries.h"
-#include "tools/recovery/unarchived_history.h"
+#include "tools/recovery/early_forks.h"
+#include "tools/recovery/losses.h"
 
 namespace lemark {
 namespace {
@@ -73,21 +74,19 @@ class LogCopy {
     last_frame_ = frame;
   }
 
-  Checkpoint close_log(uint64_t configuration_number) {
-    // The source may be the output of an earlier attempt.
-    if (!last_frame_->proposal || last_frame_->proposal->signature != Signature{}) {
-      const FrameHeader& last = last_frame_->header;
-      // The later time makes the checkpoint differ from any that the old leader appended at this index.
-      FrameContent content{.header = {last.term, last.term, tree_.get_size(), 1, last.ledger_time + 1},
-                           .proposal = CheckpointProposal{},
-                           .results = SharedBytes(encode_results({}))};
-      content.proposal->checkpoint.id = content.header.get_last_id();
-      hash_frame(*encode_frame(content));
-      content.proposal->checkpoint.root = compute_root(tree_.get_node_reader(), tree_.get_size());
-      content.proposal->checkpoint.configuration_number = configuration_number;
-      last_frame_ = encode_frame(content);
-      store_.append_record(last_frame_);
-    }
+  Checkpoint close_log(uint64_t configuration_number, Timestamp resume_time) {
+    const FrameHeader& last = last_frame_->header;
+    // The later time makes the checkpoint differ from any that the old leader appended at this index.
+    FrameContent content{
+        .header = {last.term, last.term, tree_.get_size(), 1, std::max(last.ledger_time + 1, resume_time)},
+        .proposal = CheckpointProposal{},
+        .results = SharedBytes(encode_results({}))};
+    content.proposal->checkpoint.id = content.header.get_last_id();
+    hash_frame(*encode_frame(content));
+    content.proposal->checkpoint.root = compute_root(tree_.get_node_reader(), tree_.get_size());
+    content.proposal->checkpoint.configuration_number = configuration_number;
+    last_frame_ = encode_frame(content);
+    store_.append_record(last_frame_);
     store_.sync_records();
     return last_frame_->proposal->checkpoint;
   }
@@ -104,6 +103,18 @@ class LogCopy {
   MerkleTree tree_;
   SharedFrame last_frame_;
 };
+
+// No root covers an embedded certificate, but a replica refuses a frame from a peer if that one is invalid.
+SharedFrame remove_forged_certificate(const ConfigurationHistory& history, const SharedFrame& frame) {
+  const auto verify_certificate = [&] {
+    verify_commit_certificate(history.get_certifying_configuration(frame->certificate->checkpoint),
+                              *frame->certificate);
+  };
+  if (!frame->certificate || describe_failure(verify_certificate).empty()) return frame;
+  FrameContent content = *frame;
+  content.certificate.reset();
+  return encode_frame(content);
+}
 
 void copy_snapshot(const RecoveryBase& base, const std::filesystem::path& directory) {
   WorkerPool pool(std::thread::hardware_concurrency());
@@ -131,36 +142,25 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   const ReplayedSources replayed =
       replay_sources(context, known_configurations, snapshot_directories, report_warning);
   const std::vector<AuditedLedger>& ledgers = replayed.ledgers;
-  const auto report_damage = [&](const std::string& message) {
-    if (!options.allow_damage)
-      throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage", message);
-    report_warning(message);
-  };
   for (const AuditedLedger& ledger : ledgers) {
     for (const Finding& warning : ledger.warnings)
       report_warning(fmt::format("{}: {}", ledger.directory.string(), warning.message));
-    if (ledger.problems.empty()) continue;
-    report_damage(fmt::format("{} is usable only through index {}: {}", ledger.directory.string(),
-                              ledger.last_index, ledger.problems.front().message));
+    for (const Finding& damage : ledger.damage) report_warning(damage.message);
   }
   const ConfigurationHistory& history = select_current_configurations(known_configurations, ledgers);
   const auto get_progress = [&](const AuditedLedger& ledger) {
     return std::pair(count_common_recoveries(history, *ledger.history), get_last_id(ledger));
   };
   const AuditedLedger& selected = *std::ranges::max_element(ledgers, {}, get_progress);
-  if (get_progress(selected).first < list_recoveries(history).size()) {
-    report_warning(
-        fmt::format("no source holds the earlier recovery from {}, so it is discarded with all later entries",
-                    format_transaction_id(list_recoveries(history).back().resume_id)));
+  const Losses losses = list_losses(replayed, selected, history);
+  if (!options.allow_damage && !losses.by_damage.empty()) {
+    throw_error(ErrorCode::corrupt_data, "{}; add the missing sources, or pass --allow-damage",
+                fmt::join(losses.by_damage, "; "));
   }
+  std::vector<std::string> loss_descriptions = losses.by_damage;
+  std::ranges::copy(losses.by_disaster, std::back_inserter(loss_descriptions));
+  std::ranges::for_each(loss_descriptions, report_warning);
   if (selected.last_index == 0) throw_error(ErrorCode::not_found, "the sources hold no entry");
-  for (const RecoveryBase& candidate : replayed.snapshots) {
-    const LogIndex index = candidate.snapshot->id.last_id.index;
-    if (index <= selected.last_index || is_discarded_snapshot(history, *candidate.snapshot)) continue;
-    report_damage(
-        fmt::format("the snapshot of {} shows that entries {} to {} committed, but no source holds them",
-                    candidate.directory.string(), selected.last_index + 1, index));
-  }
   if (selected.history->get_latest().number != selected.checkpoints.back().checkpoint.configuration_number) {
     throw_error(ErrorCode::corrupt_data, "{} is damaged next to a configuration change; leave it out",
                 selected.directory.string());
@@ -172,12 +172,18 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
     certified_index = std::max(certified_index, find_certified_index(selected, other));
   }
   const auto base = replayed.bases.find(selected.directory);
+  if (base != replayed.bases.end())
+    reject_early_forks(context, selected, base->second.directory, report_warning);
   SalvagedLedger salvaged{
       base == replayed.bases.end() ? std::nullopt : std::optional(base->second),
       {selected.directory, sources, context.known_recoveries, selected.get_checkpoint(0).id},
       *selected.history,
       selected.last_index,
       certified_index};
+  salvaged.losses = std::move(loss_descriptions);
+  // The source may be the output of an earlier attempt, whose resume checkpoint is replaced.
+  if (!selected.resume_indexes.empty() && selected.resume_indexes.back() == selected.last_index)
+    --salvaged.last_index;
   if (const LogIndex first_index = salvaged.get_first_copied_index(); first_index > 1) {
     salvaged.certified_catalog =
         select_certified_catalog(context, snapshot_directories, selected, first_index);
@@ -190,12 +196,14 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
 }
 
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
-                 Proposal& proposal, const LogStoreOptions& log_options) {
+                 Timestamp resume_time, Proposal& proposal, const LogStoreOptions& log_options) {
   LogCopy copy(ledger, data_directory, log_options);
-  const auto append_frame = [&](const SharedFrame& frame) { copy.append_frame(frame); };
+  const auto append_frame = [&](const SharedFrame& frame) {
+    copy.append_frame(remove_forged_certificate(ledger.history, frame));
+  };
   if (ledger.base) {
     copy_snapshot(*ledger.base, data_directory / "snapshots");
-    read_ledger_frames(ledger.base->unarchived_history, ledger.source.start_id.index, append_frame);
+    read_ledger_frames(ledger.base->unarchived_history.source, ledger.source.start_id.index, append_frame);
   }
   read_ledger_frames(ledger.source, ledger.last_index, append_frame);
   if (!ledger.certified_catalog.empty()) {
@@ -203,7 +211,7 @@ void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data
     replace_file(get_posix_file_system(), data_directory / "history" / certified_catalog_file_name,
                  ledger.certified_catalog);
   }
-  const Checkpoint resume = copy.close_log(ledger.history.get_latest().number);
+  const Checkpoint resume = copy.close_log(ledger.history.get_latest().number, resume_time);
   proposal.recovery = resume;
   if (ledger.certified_index + 1 < resume.id.index)
     proposal.recovery = UncertifiedRecovery{resume, ledger.certified_index};

@@ -23,21 +23,25 @@ struct SalvagedLedger {
       0;  // The highest that a certificate in any source, or an earlier recovery, covers.
 
   Bytes certified_catalog;  // With it, the new replicas adopt the archived entries instead of reading them.
+  std::vector<std::string> losses;  // What the sources hold or show, and the ledger lacks.
 
   // The earlier entries stay in the archives.
-  LogIndex get_first_copied_index() const { return base ? base->unarchived_history.start_id.index + 1 : 1; }
+  LogIndex get_first_copied_index() const {
+    return base ? base->unarchived_history.source.start_id.index + 1 : 1;
+  }
 };
 
 // Audits each of `sources`, and selects the one whose last verified entry is highest by (term, index).
 // Entries after its last certificate are kept too, because a lost replica may have issued their receipts.
-// Throws Error(corrupt_data) if a source cannot be read to its end, unless options.allow_damage.
+// Throws Error(corrupt_data) if no intact copy of part of a source exists, unless options.allow_damage.
 SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
                              const std::vector<std::filesystem::path>& sources,
                              const SalvageOptions& options);
 
 // Writes the snapshot and the unarchived frames of `ledger` to the new `data_directory`, and closes the log
-// with an unsigned checkpoint. Sets proposal.recovery to resume from there.
+// with an unsigned checkpoint. Sets proposal.recovery to resume from there. The checkpoint has at least the
+// time `resume_time`, so that a transfer that had expired on the lost replicas by then stays expired.
 void copy_ledger(const SalvagedLedger& ledger, const std::filesystem::path& data_directory,
-                 Proposal& proposal, const LogStoreOptions& log_options = {});
+                 Timestamp resume_time, Proposal& proposal, const LogStoreOptions& log_options = {});
 
 }  // namespace lemark

@@ -43,7 +43,7 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
                   bool is_base_discarded) {
   if (source == base.directory) return true;
   const EntryId snapshot_id = base.snapshot->id.last_id;
-  const EntryId last_id = read_last_log_id(source);
+  const EntryId last_id = read_last_frame_id(list_stored_log_files(source));
   if (last_id.index <= snapshot_id.index)
     return !is_base_discarded && base.snapshot->manifest.log.terms.holds_entry(last_id);
   // Terms never decrease along a branch, so this log is on another, such as one that a recovery discarded.
@@ -54,9 +54,9 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
     if (frame != nullptr) previous_id = (*frame)->header.get_previous_id();
     return frame == nullptr;
   };
-  std::vector<std::string> damage;
+  ReadReport report;
   read_ledger_records({source, context.archives, context.known_recoveries, snapshot_id}, visit_record,
-                      damage);
+                      report);
   // An earlier start would end at the same gap.
   return previous_id == snapshot_id || (previous_id.index > snapshot_id.index && !is_base_discarded);
 }
@@ -65,7 +65,7 @@ bool can_start_at(const AuditContext& context, const std::filesystem::path& sour
 void replay_from_snapshot(const AuditContext& context, RecoveryBase base, const Paths& sources,
                           const Paths& piece_directories, ReplayedSources& replayed) {
   locate_pieces(context.pool, piece_directories, *base.snapshot);
-  base.unarchived_history = find_unarchived_history(context, *base.snapshot, base.directory);
+  base.unarchived_history = find_unarchived_history(context, *base.snapshot);
 
   const CommitCertificate& certificate = base.proof.certificate;
   std::vector<AuditedLedger> ledgers;

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "tools/audit/ledger_replay.h"
-#include "tools/audit/record_source.h"
+#include "tools/recovery/unarchived_history.h"
 
 namespace lemark {
 
@@ -12,7 +11,7 @@ struct RecoveryBase {
   std::filesystem::path directory;  // The source or the backup that has it.
   SnapshotProof proof;
   std::shared_ptr<StoredSnapshot> snapshot;
-  LedgerSource unarchived_history;
+  UnarchivedHistory unarchived_history;
 };
 
 struct ReplayedSources {

@@ -5,7 +5,7 @@
 #include "history/certified_catalog.h"
 #include "history/ledger_match.h"
 #include "ledger/hashed_leaves.h"
-#include "tools/audit/segment_files.h"
+#include "tools/audit/segment_objects.h"
 
 namespace lemark {
 namespace {
@@ -14,27 +14,28 @@ namespace {
 constexpr size_t max_start_count = 4;
 constexpr size_t max_hashing_frame_count = 128;
 
-// Returns the unverified frontier at the end of the segment. Throws an Error if the segment lacks its frames,
-// or its certificate is not for an entry of `terms`.
-MerkleFrontier read_end_frontier(const SegmentFile& manifest_file, const TermRuns& terms,
-                                 const ConfigurationHistory& configurations) {
-  const SegmentManifest manifest = read_segment_manifest(manifest_file.path);
+// Throws an Error unless the manifest is intact, and has a valid certificate for an entry of `terms`.
+SegmentManifest read_certified_manifest(const SegmentFile& file, const TermRuns& terms,
+                                        const ConfigurationHistory& configurations) {
+  verify_object_digest(file.path, ObjectKind::manifest);
+  SegmentManifest manifest = read_segment_manifest(file.path);
   const Checkpoint& checkpoint = manifest.certificate.checkpoint;
-  const auto frames = get_posix_file_system().open_file(
-      get_object_path(manifest_file.path, manifest, ObjectKind::frames), OpenMode::read_only);
-  if (manifest.range != manifest_file.range || frames->get_size() != manifest.frames_object.size ||
-      !terms.holds_entry(checkpoint.id)) {
-    throw_error(ErrorCode::corrupt_data, "{} is not part of the salvaged ledger",
-                manifest_file.path.string());
-  }
+  if (manifest.range != file.range || !terms.holds_entry(checkpoint.id))
+    throw_error(ErrorCode::corrupt_data, "{} is not part of the salvaged ledger", file.path.string());
   verify_commit_certificate(configurations.get_certifying_configuration(checkpoint), manifest.certificate);
-  return build_frontier(make_manifest_node_reader(manifest), manifest.range.last_index + 1);
+  return manifest;
 }
 
-// Follows the archived segments of `range`, from the one that holds its first entry to their first gap.
-// Returns the frontiers at the ends of the last ones, the latest first.
-std::deque<MerkleFrontier> list_archived_ends(const AuditContext& context, const TermRuns& terms,
-                                              const ConfigurationHistory& configurations, IndexRange range) {
+// Consecutive intact segments.
+struct ArchivedRun {
+  std::optional<IndexRange> preceding_gap;
+  std::deque<MerkleFrontier> ends;  // Unverified, of its last segments, the latest first.
+};
+
+// Follows the archived segments of `range`, from the one that holds its first entry. The first run has no
+// gap.
+std::vector<ArchivedRun> list_archived_runs(const AuditContext& context, const TermRuns& terms,
+                                            const ConfigurationHistory& configurations, IndexRange range) {
   std::multimap<LogIndex, SegmentFile> files;
   for (const std::filesystem::path& source : context.archives) {
     if (exists(source / "log")) continue;
@@ -42,13 +43,45 @@ std::deque<MerkleFrontier> list_archived_ends(const AuditContext& context, const
       if (file.range.last_index <= range.last_index) files.emplace(file.range.first_index, file);
     });
   }
-  std::deque<MerkleFrontier> ends{{1, {compute_genesis_leaf_hash(context.genesis)}}};
-  for (const auto& entry : files) {
-    if (!entry.second.range.contains_index(std::max(range.first_index, ends.front().tree_size))) continue;
-    describe_failure([&] { ends.push_front(read_end_frontier(entry.second, terms, configurations)); });
+  std::vector<ArchivedRun> runs{{.ends = {{1, {compute_genesis_leaf_hash(context.genesis)}}}}};
+  const auto get_next_index = [&] { return std::max(range.first_index, runs.back().ends.front().tree_size); };
+  // The end of a segment with a damaged object. It starts a run unless an intact segment replaces that one.
+  std::optional<MerkleFrontier> damaged_end;
+  const auto start_run = [&](MerkleFrontier start) {
+    if (start.tree_size > get_next_index())
+      runs.push_back({IndexRange{get_next_index(), start.tree_size - 1}, {std::move(start)}});
+  };
+  const auto add_segment = [&](const SegmentFile& file) {
+    const SegmentManifest manifest = read_certified_manifest(file, terms, configurations);
+    const NodeReader read_node = make_manifest_node_reader(manifest);
+    damaged_end = build_frontier(read_node, file.range.last_index + 1);
+    for (const ObjectKind kind : {ObjectKind::frames, ObjectKind::index})
+      verify_object_digest(get_object_path(file.path, manifest, kind), kind);
+    start_run(build_frontier(read_node, file.range.first_index));
+    std::deque<MerkleFrontier>& ends = runs.back().ends;
+    ends.push_front(*std::exchange(damaged_end, std::nullopt));
     if (ends.size() > max_start_count) ends.pop_back();
+  };
+  for (const auto& entry : files) {
+    if (entry.second.range.last_index >= get_next_index())
+      describe_failure([&] { add_segment(entry.second); });
   }
-  return ends;
+  if (damaged_end) start_run(*damaged_end);
+  return runs;
+}
+
+// No surviving disk could fill an earlier gap, so the older subdirectories of the archives are not read.
+LogIndex find_first_checked_index(const AuditContext& context, LogIndex snapshot_index) {
+  LogIndex index = snapshot_index;
+  for (const std::filesystem::path& source : context.archives) {
+    if (!exists(source / "log")) continue;
+    if (const auto files = list_stored_log_files(source); !files.empty())
+      index = std::min(index, files.front().first_index);
+    SegmentFiles(source, ObjectKind::frames).visit_files({1, index}, [&](const SegmentFile& file) {
+      index = std::min(index, file.range.first_index);
+    });
+  }
+  return std::max(index, archive_directory_entry_count + 1) - archive_directory_entry_count;
 }
 
 void verify_frames(WorkerPool& pool, const LedgerSource& source, const MerkleFrontier& start,
@@ -76,27 +109,29 @@ void verify_frames(WorkerPool& pool, const LedgerSource& source, const MerkleFro
 
 }  // namespace
 
-LedgerSource find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot,
-                                     const std::filesystem::path& owner) {
-  // No surviving log could fill an earlier gap, so the older subdirectories of the archives are not listed.
-  const std::vector<LogIndex> log_indexes = list_log_indexes(owner);
-  const LogIndex log_index =
-      std::min(snapshot.id.last_id.index, log_indexes.empty() ? UINT64_MAX : log_indexes.front());
-  const LogIndex first_index =
-      std::max(log_index, archive_directory_entry_count + 1) - archive_directory_entry_count;
+UnarchivedHistory find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot) {
+  const TermRuns& terms = snapshot.manifest.log.terms;
+  const LogIndex snapshot_index = snapshot.id.last_id.index;
+  UnarchivedHistory history{{.archives = context.archives,
+                             .recoveries = list_recoveries(snapshot.get_configurations()),
+                             .uses_damaged_objects = false}};
+  LedgerSource& source = history.source;
+  if (source.recoveries.size() < context.known_recoveries.size())
+    source.recoveries = context.known_recoveries;
   std::string first_error;
-  for (const MerkleFrontier& start :
-       list_archived_ends(context, snapshot.manifest.log.terms, snapshot.get_configurations(),
-                          {first_index, snapshot.id.last_id.index})) {
-    for (const std::filesystem::path& directory : context.archives) {
-      LedgerSource source{directory, context.archives, list_recoveries(snapshot.get_configurations()),
-                          snapshot.manifest.log.terms.get_entry_id(start.tree_size - 1)};
-      if (source.recoveries.size() < context.known_recoveries.size())
-        source.recoveries = context.known_recoveries;
-      const std::string error =
-          describe_failure([&] { verify_frames(context.pool, source, start, snapshot.get_checkpoint()); });
-      if (error.empty()) return source;
-      if (first_error.empty()) first_error = error;
+  for (const ArchivedRun& run :
+       list_archived_runs(context, terms, snapshot.get_configurations(),
+                          {find_first_checked_index(context, snapshot_index), snapshot_index})) {
+    if (run.preceding_gap) history.missing_ranges.push_back(*run.preceding_gap);
+    for (const MerkleFrontier& start : run.ends) {
+      source.start_id = terms.get_entry_id(start.tree_size - 1);
+      for (const std::filesystem::path& directory : context.archives) {
+        source.directory = directory;
+        const std::string error =
+            describe_failure([&] { verify_frames(context.pool, source, start, snapshot.get_checkpoint()); });
+        if (error.empty()) return history;
+        if (first_error.empty()) first_error = error;
+      }
     }
   }
   throw_error(ErrorCode::corrupt_data, "the sources lack entries before it: {}", first_error);
@@ -114,9 +149,9 @@ Bytes select_certified_catalog(const AuditContext& context,
     const CatalogVersion version = catalog.root.compute_version();
     const EntryId id = catalog.root.checkpoint.id;
     if (version <= selected_version || id.index > ledger.last_index || !ledger.terms.holds_entry(id)) return;
-    const auto ends =
-        list_archived_ends(context, ledger.terms, *ledger.history, {first_copied_index, version.last_index});
-    if (std::max(first_copied_index, ends.front().tree_size) <= version.last_index) return;
+    const auto runs =
+        list_archived_runs(context, ledger.terms, *ledger.history, {first_copied_index, version.last_index});
+    if (std::max(first_copied_index, runs.front().ends.front().tree_size) <= version.last_index) return;
     selected = std::move(encoded);
     selected_version = version;
   };

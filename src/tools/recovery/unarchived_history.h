@@ -5,11 +5,16 @@
 
 namespace lemark {
 
-// Returns where to read the frames from the end of the archived history to `snapshot`, which a recovery must
-// copy. `owner` is the directory of the snapshot, and context.archives has every source.
-// Throws an Error unless a source has frames that lead from the archives to the snapshot's root.
-LedgerSource find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot,
-                                     const std::filesystem::path& owner);
+struct UnarchivedHistory {
+  LedgerSource source;
+  // Entries before source.start_id of which no archive among the sources has an intact segment.
+  std::vector<IndexRange> missing_ranges;
+};
+
+// Returns where to read the frames from the end of the intact archived history to `snapshot`, which a
+// recovery must copy. context.archives has every source. It passes a gap of the archives only if no source
+// can fill it. Throws an Error unless a source has frames that lead from the archives to the snapshot's root.
+UnarchivedHistory find_unarchived_history(const AuditContext& context, const StoredSnapshot& snapshot);
 
 // Returns the content of the latest certified catalog in `directories` that belongs to `ledger`, or empty
 // bytes. A catalog is left out if the archives lack one of its segments from `first_copied_index` on, because

@@ -132,7 +132,8 @@ bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t
       std::bit_width(cluster_.get_configurations().get_used_replicas() | ledger.history.get_used_replicas());
   for (size_t id = first_id; id < first_id + new_replica_count; ++id)
     proposal.configuration.replicas.push_back(make_test_replica(static_cast<ReplicaId>(id)));
-  copy_ledger(ledger, directory_.get_path() / "salvaged", proposal, cluster_.get_options().replica.log);
+  copy_ledger(ledger, directory_.get_path() / "salvaged", cluster_.get_context().get_wall_time(), proposal,
+              cluster_.get_options().replica.log);
   history_ = ledger.history;
   history_.append_link(format_recovery_link(sign_test_proposal(proposal)));
   return true;

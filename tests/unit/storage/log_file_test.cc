@@ -17,7 +17,8 @@ class LogFileReaderTest : public testing::Test {
       offsets_.push_back(content_.size());
       FrameContent frame{.header = {1, 1, index, 1, 1},
                          .control_entries = {{EntryKind::nonce, Bytes(1500, 7)}},
-                         .salt_key = SaltKey{}};
+                         .salt_key = SaltKey{},
+                         .version = salted_format_version};
       frame.salt_key->fill(9);
       encode_log_record(encode_frame(frame), 1, 0, content_);
     }

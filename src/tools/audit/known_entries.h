@@ -1,0 +1,18 @@
+#pragma once
+
+#include "tools/audit/record_source.h"
+
+namespace lemark {
+
+// How far the files of a directory show that a ledger extends.
+struct KnownEntries {
+  LogIndex last_index = 0;
+  // Also counts an archived segment that continues the ledger, but whose upload was interrupted.
+  LogIndex last_sealed_index = 0;
+};
+
+// Examines the log, log/damaged/ and the segments of source.directory for entries after `last_id`. Ignores
+// those that a later term has replaced, or that source.recoveries have discarded.
+KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id);
+
+}  // namespace lemark

@@ -1,0 +1,77 @@
+#include "tools/audit/log_scan.h"
+
+#include <charconv>
+
+#include "common/error.h"
+#include "storage/log_file.h"
+
+namespace lemark {
+
+std::vector<StoredLogFile> list_stored_log_files(const std::filesystem::path& directory) {
+  std::vector<StoredLogFile> files;
+  if (!exists(directory / "log")) return files;
+  for (const LogIndex index : list_log_files(get_posix_file_system(), directory / "log"))
+    files.push_back({directory / "log" / format_log_file_name(index), index});
+  return files;
+}
+
+std::vector<StoredLogFile> list_quarantined_log_files(const std::filesystem::path& directory) {
+  std::vector<StoredLogFile> files;
+  if (!exists(directory / "log/damaged")) return files;
+  for (const std::string& name : get_posix_file_system().list_directory(directory / "log/damaged")) {
+    StoredLogFile file{directory / "log/damaged" / name};
+    const char* end = name.data() + name.size();
+    std::from_chars(name.data(), end, file.first_index);
+    const std::string prefix = format_log_file_name(file.first_index) + ".from-";
+    if (name.starts_with(prefix) &&
+        std::from_chars(name.data() + prefix.size(), end, file.base_offset).ec == std::errc())
+      files.push_back(std::move(file));
+  }
+  return files;
+}
+
+bool scan_stored_log_file(const StoredLogFile& file, const RecordVisitor& visit_record,
+                          const DamageVisitor& visit_damage) {
+  const auto report_damage = [&](const std::string& text, bool is_torn) {
+    if (visit_damage) visit_damage(fmt::format("{}: {}", file.path.string(), text), is_torn);
+  };
+  std::optional<LogFileReader> reader;
+  const auto read_intact_record = [&]() -> std::optional<LogRecord> {
+    if (!reader) {
+      reader.emplace(get_posix_file_system().open_file(file.path, OpenMode::read_only), file.first_index,
+                     file.base_offset, UINT64_MAX, file.base_offset);
+    }
+    while (true) {
+      if (auto record = reader->read_record()) return record;
+      const std::optional<DamagedRange> range = reader->skip_damage();
+      if (!range) return std::nullopt;
+      report_damage(fmt::format("bytes {} to {} are {}", range->offset, range->end_offset,
+                                range->is_torn ? "torn or damaged" : "damaged"),
+                    range->is_torn);
+    }
+  };
+  while (true) {
+    const auto result = capture_error(read_intact_record);
+    if (const auto* error = std::get_if<Error>(&result)) {
+      if (error->get_code() != ErrorCode::io_failure) throw *error;
+      report_damage(error->what(), false);
+      return true;
+    }
+    const std::optional<LogRecord>& record = std::get<0>(result);
+    if (!record) return true;
+    if (!visit_record(*record)) return false;
+  }
+}
+
+EntryId read_last_frame_id(std::span<const StoredLogFile> files) {
+  EntryId last_id;
+  for (auto file = files.rbegin(); file != files.rend() && last_id.index == 0; ++file) {
+    scan_stored_log_file(*file, [&](const LogRecord& record) {
+      if (const auto* frame = std::get_if<SharedFrame>(&record)) last_id = (*frame)->header.get_last_id();
+      return true;
+    });
+  }
+  return last_id;
+}
+
+}  // namespace lemark

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "history/manifest.h"
+#include "tools/audit/findings.h"
+
+namespace lemark {
+
+// Adds the objects that the segments of `directory` within `range` lack to the findings of `ledger`. In an
+// archive, an incomplete segment is a problem if no other segment covers its entries and a later one is
+// complete. An interrupted upload, eviction or scrub explains the other cases, which are warnings.
+void check_segment_coverage(const std::filesystem::path& directory, IndexRange range, AuditedLedger& ledger);
+
+}  // namespace lemark

@@ -1,0 +1,62 @@
+#include "tools/recovery/losses.h"
+
+#include "common/error.h"
+#include "tools/audit/discarded_entries.h"
+#include "tools/audit/known_entries.h"
+
+namespace lemark {
+namespace {
+
+void add_source_losses(const AuditedLedger& ledger, const AuditedLedger& selected,
+                       const ConfigurationHistory& history, Losses& losses) {
+  const std::string directory = ledger.directory.string();
+  if (!ledger.problems.empty()) {
+    losses.by_damage.push_back(fmt::format("{} is usable only through index {}: {}", directory,
+                                           ledger.last_index, ledger.problems.front().message));
+  }
+  KnownEntries known;
+  // A file that cannot be read is among the problems.
+  describe_failure([&] {
+    known = find_known_entries({.directory = ledger.directory, .recoveries = list_recoveries(history)},
+                               ledger.terms.get_entry_id(ledger.last_index));
+  });
+  const LogIndex kept_index = std::max(ledger.last_index, selected.last_index);
+  if (known.last_index > kept_index) {
+    losses.by_damage.push_back(fmt::format("the recovery loses entries {} to {}, which the files of {} show",
+                                           selected.last_index + 1, known.last_index, directory));
+  } else if (known.last_sealed_index > kept_index) {
+    losses.by_disaster.push_back(fmt::format("entries {} to {} committed, but {} has only their manifest",
+                                             selected.last_index + 1, known.last_sealed_index, directory));
+  }
+}
+
+}  // namespace
+
+Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
+                   const ConfigurationHistory& history) {
+  Losses losses;
+  for (const AuditedLedger& ledger : replayed.ledgers) add_source_losses(ledger, selected, history, losses);
+  for (const RecoveryBase& candidate : replayed.snapshots) {
+    const LogIndex index = candidate.snapshot->id.last_id.index;
+    if (index <= selected.last_index || is_discarded_snapshot(history, *candidate.snapshot)) continue;
+    losses.by_damage.push_back(
+        fmt::format("the snapshot of {} shows that entries {} to {} committed, but no source holds them",
+                    candidate.directory.string(), selected.last_index + 1, index));
+  }
+  if (const auto base = replayed.bases.find(selected.directory); base != replayed.bases.end()) {
+    for (const IndexRange range : base->second.unarchived_history.missing_ranges) {
+      losses.by_damage.push_back(fmt::format(
+          "the snapshot is usable, but the sources lack entries before it: the new replicas need an intact "
+          "archived copy of entries {} to {}",
+          range.first_index, range.last_index));
+    }
+  }
+  if (count_common_recoveries(history, *selected.history) < list_recoveries(history).size()) {
+    losses.by_disaster.push_back(
+        fmt::format("no source holds the earlier recovery from {}, so it is discarded with all later entries",
+                    format_transaction_id(list_recoveries(history).back().resume_id)));
+  }
+  return losses;
+}
+
+}  // namespace lemark

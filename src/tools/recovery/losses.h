@@ -1,0 +1,17 @@
+#pragma once
+
+#include "tools/recovery/source_replay.h"
+
+namespace lemark {
+
+// Describes what a recovery would lose.
+struct Losses {
+  std::vector<std::string> by_damage;    // Sources are damaged or incomplete, so the operator must consent.
+  std::vector<std::string> by_disaster;  // Only the lost disks held it.
+};
+
+// `selected` is one of replayed.ledgers, and `history` has every known recovery.
+Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
+                   const ConfigurationHistory& history);
+
+}  // namespace lemark

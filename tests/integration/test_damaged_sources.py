@@ -1,0 +1,256 @@
+"""`lemark audit` and `recovery prepare` on disks and archives with damaged or missing files."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from support.audit import flip_byte
+from support.fixtures import create_cluster_factory
+from support.history import SMALL_HISTORY
+from support.stopped_ledger import RETAINED_HISTORY, StoppedLedger
+from support.stored_frames import (
+    CERTIFICATE_RECORD_TYPE,
+    corrupt_frame,
+    list_frames,
+    list_log_frames,
+    list_log_records,
+    overwrite_bytes,
+)
+
+
+def create_ledger(tmp_path_factory, settings, archive_count):
+    with create_cluster_factory(tmp_path_factory) as start_cluster:
+        yield StoppedLedger(start_cluster, tmp_path_factory.mktemp("archives"), settings, archive_count)
+
+
+@pytest.fixture(scope="module")
+def single_log(tmp_path_factory):
+    """Each disk has one log file, and neither a snapshot nor a sealed segment."""
+    yield from create_ledger(tmp_path_factory, {"segment_bytes": 1 << 20}, archive_count=0)
+
+
+@pytest.fixture(scope="module")
+def retained(tmp_path_factory):
+    yield from create_ledger(tmp_path_factory, RETAINED_HISTORY, archive_count=2)
+
+
+@pytest.fixture(scope="module")
+def evicted(tmp_path_factory):
+    yield from create_ledger(tmp_path_factory, SMALL_HISTORY, archive_count=2)
+
+
+def list_segment_objects(archive, position, suffix):
+    """Replicas upload their own manifests, so a segment may have several."""
+    prefixes = sorted({path.name[:41] for path in archive.glob("0*/*.frames")})
+    return sorted(archive.glob(f"0*/{prefixes[position]}-*.{suffix}"))
+
+
+def get_end_index(disk):
+    return list_log_frames(disk)[-1][1].indexes.stop
+
+
+def list_messages(findings):
+    return "\n".join(finding["message"] for finding in findings)
+
+
+def test_damage_in_the_last_log_file_fails_the_audit_and_stops_the_recovery(single_log, tmp_path):
+    [disk] = single_log.copy_sources(tmp_path, "r0")
+    end_index = get_end_index(disk)
+    path, frame = list_log_frames(disk)[5]
+    corrupt_frame(path, frame)
+
+    report = single_log.run_audit(disk)
+    assert not report["valid"] and f"bytes {frame.offset} to" in list_messages(report["problems"])
+    loss = f"loses entries {frame.indexes.start} to {end_index - 1}"
+    result = single_log.prepare_recovery(tmp_path, [disk])
+    assert result.returncode != 0 and loss in result.stderr
+
+    result = single_log.prepare_recovery(tmp_path, [disk], "--allow-damage")
+    assert result.resume_index == frame.indexes.start
+    for governor in ("governor1", "governor2"):
+        arguments = ("governance", "sign", tmp_path / "recovery.toml", "--as", governor)
+        assert loss in single_log.cluster.run_command(*arguments).stdout
+
+
+def test_a_torn_last_write_is_a_warning_but_a_corrupt_last_frame_is_not(single_log, tmp_path):
+    [disk] = single_log.copy_sources(tmp_path, "r0")
+    path, frame = max(list_log_frames(disk)[-8:], key=lambda entry: len(entry[1].content))
+    os.truncate(path, frame.end_offset)
+    corrupt_frame(path, frame)
+    assert not single_log.run_audit(disk)["valid"] or frame.content.endswith(b"\0")
+
+    overwrite_bytes(path, frame.end_offset - 100, bytes(4096))
+    report = single_log.run_audit(disk)
+    assert report["valid"] and "torn" in list_messages(report["warnings"])
+    assert single_log.prepare_recovery(tmp_path, [disk]).resume_index == frame.indexes.start
+
+
+def test_recovery_merges_disks_that_are_damaged_at_different_offsets(single_log, tmp_path):
+    disks = single_log.copy_sources(tmp_path, "r0", "r1")
+    end_index = max(map(get_end_index, disks))
+    for disk, position in zip(disks, (4, 9)):
+        corrupt_frame(*list_log_frames(disk)[position])
+    result = single_log.prepare_recovery(tmp_path, disks)
+    assert result.resume_index == end_index and "LOSS" not in result.stdout, result.stderr
+    assert single_log.run_audit(tmp_path / "salvaged")["valid"]
+
+
+def test_recovery_reads_the_records_that_a_start_has_set_aside(single_log, tmp_path):
+    [disk] = single_log.copy_sources(tmp_path, "r0")
+    end_index = get_end_index(disk)
+    path, frame = list_log_frames(disk)[5]
+    (disk / "log/damaged").mkdir(exist_ok=True)
+    tail_path = disk / f"log/damaged/{path.name}.from-{frame.offset}.1"
+    tail_path.write_bytes(path.read_bytes()[frame.offset :])
+    os.truncate(path, frame.offset)
+    assert single_log.prepare_recovery(tmp_path, [disk]).resume_index == end_index
+
+    overwrite_bytes(tail_path, 0, bytes(8))
+    result = single_log.prepare_recovery(tmp_path, [disk])
+    assert result.returncode != 0 and f"loses entries {frame.indexes.start} to" in result.stderr
+    assert not single_log.run_audit(disk)["valid"]
+
+
+def test_recovery_reads_past_overlapping_log_files(retained, tmp_path):
+    """A restore into a directory that was not empty mixes the files of two replicas."""
+    disk, other_disk = retained.copy_sources(tmp_path, "r0", "r1")
+    end_index = get_end_index(disk)
+    for path in sorted(other_disk.glob("log/*.log"))[1:-2]:
+        if not (disk / "log" / path.name).exists():
+            path.rename(disk / "log" / path.name)
+    assert retained.prepare_recovery(tmp_path, [disk], "--from-genesis").resume_index == end_index
+
+
+@pytest.mark.parametrize("damage", ["remove", "empty", "cut_at_frame"])
+def test_a_gap_in_an_archive_fails_the_audit_and_stops_the_recovery(retained, tmp_path, damage):
+    archive, other_archive = retained.copy_sources(tmp_path, "a0", "a1")
+    end_index = retained.prepare_recovery(tmp_path, [archive]).resume_index
+    [path] = list_segment_objects(archive, 2, "frames")
+    if damage == "remove":
+        path.unlink()
+    else:
+        os.truncate(path, 0 if damage == "empty" else list_frames(path)[-1].offset)
+
+    assert not retained.run_audit(archive)["valid"]
+    assert path.name in list_messages(retained.run_audit(archive, "--archive", other_archive)["problems"])
+    result = retained.prepare_recovery(tmp_path, [archive])
+    assert result.returncode != 0 and f" to {end_index - 1}, which the files of" in result.stderr
+    assert retained.prepare_recovery(tmp_path, [archive, other_archive]).resume_index == end_index
+
+
+def test_an_interrupted_upload_is_a_warning(retained, tmp_path):
+    [archive] = retained.copy_sources(tmp_path, "a0")
+    [path] = list_segment_objects(archive, -1, "frames")
+    path.unlink()
+    report = retained.run_audit(archive)
+    assert report["valid"] and path.name in list_messages(report["warnings"])
+    result = retained.prepare_recovery(tmp_path, [archive])
+    assert result.returncode == 0 and "has only their manifest" in result.stdout
+
+
+def test_recovery_takes_each_segment_from_the_archive_that_has_it_intact(retained, tmp_path):
+    archives = retained.copy_sources(tmp_path, "a0", "a1")
+    end_index = retained.prepare_recovery(tmp_path, archives).resume_index
+    expected_frames = [frame.content for _, frame in list_log_frames(tmp_path / "salvaged")[:-1]]
+    for archive, position in zip(archives, (2, 5)):
+        flip_byte(*list_segment_objects(archive, position, "frames"))
+    assert retained.prepare_recovery(tmp_path, archives).resume_index == end_index
+    assert [frame.content for _, frame in list_log_frames(tmp_path / "salvaged")[:-1]] == expected_frames
+
+
+@pytest.mark.parametrize("suffix", ["frames", "index"])
+def test_recovery_copies_what_the_archive_has_damaged(retained, tmp_path, suffix):
+    sources = retained.copy_sources(tmp_path, "r0", "a0")
+    paths = list_segment_objects(sources[1], 1, suffix)
+    first_index = int(paths[0].name[:20])
+    retained.prepare_recovery(tmp_path, sources).check_returncode()
+    assert list_log_frames(tmp_path / "salvaged")[0][1].indexes.start > first_index
+    for path in paths:
+        flip_byte(path)
+    retained.prepare_recovery(tmp_path, sources).check_returncode()
+    assert list_log_frames(tmp_path / "salvaged")[0][1].indexes.start == first_index
+    assert not (tmp_path / "salvaged/history/certified-catalog").exists()
+
+
+def test_a_lost_old_segment_needs_consent_and_costs_no_later_entry(evicted, tmp_path):
+    disk, archive = evicted.copy_sources(tmp_path, "r0", "a0")
+    [path] = list_segment_objects(archive, 0, "frames")
+    flip_byte(path)
+    loss = f"intact archived copy of entries 1 to {int(path.name[21:41])}"
+    result = evicted.prepare_recovery(tmp_path, [disk, archive])
+    assert result.returncode != 0 and loss in result.stderr
+    result = evicted.prepare_recovery(tmp_path, [disk, archive], "--allow-damage")
+    assert result.resume_index == get_end_index(disk) and loss in result.stdout
+
+
+@pytest.mark.parametrize("suffix", ["manifest", "index", "frames"])
+@pytest.mark.parametrize("damage", [flip_byte, os.unlink])
+def test_audit_checks_every_object_of_every_archive(evicted, tmp_path, suffix, damage):
+    disk, *archives = evicted.copy_sources(tmp_path, "r0", "a0", "a1")
+    arguments = (disk, "--archive", archives[0], "--archive", archives[1])
+    assert evicted.run_audit(*arguments)["valid"]
+    for path in list_segment_objects(archives[1], 0, suffix):
+        damage(path)
+    report = evicted.run_audit(*arguments)
+    assert {problem["directory"] for problem in report["problems"]} == {str(archives[1])}
+
+
+def test_an_archive_does_not_hide_the_rollback_of_a_disk(retained, tmp_path):
+    receipt = retained.history[len(retained.history) // 2][1]
+    disk, archive = retained.copy_sources(tmp_path, receipt.signer_names[0], "a0")
+    for name in ("history", "snapshots"):
+        shutil.rmtree(disk / name)
+    for path in sorted(disk.glob("log/*.log"))[1:]:
+        path.unlink()
+    path, frame = list_log_frames(disk)[3]
+    os.truncate(path, frame.offset)
+    (tmp_path / "receipt").write_text(receipt.format_text())
+
+    report = retained.run_audit(disk, "--archive", archive, "--receipts", tmp_path / "receipt")
+    assert report["directories"][0]["last_index"] == frame.indexes.start - 1
+    assert "the ledger ends before that" in list_messages(report["problems"])
+
+
+def test_recovery_copies_no_corrupt_embedded_certificate(retained, tmp_path):
+    [archive] = retained.copy_sources(tmp_path, "a0")
+    end_index = retained.prepare_recovery(tmp_path, [archive]).resume_index
+    signatures = [
+        content[offset + 25 + size - 64 : offset + 25 + size]
+        for content in map(Path.read_bytes, sorted(retained.paths["r0"].glob("log/*.log")))
+        for record_type, offset, size in list_log_records(content)
+        if record_type == CERTIFICATE_RECORD_TYPE
+    ]
+    path, offset = next(
+        (path, offset)
+        for path in sorted(archive.glob("0*/*.frames"))
+        for offset in map(path.read_bytes().find, signatures)
+        if offset >= 0
+    )
+    overwrite_bytes(path, offset, bytes(8))
+    assert retained.prepare_recovery(tmp_path, [archive]).returncode != 0
+    result = retained.prepare_recovery(tmp_path, [archive], "--allow-damage")
+    assert result.resume_index == end_index and "forged certificate" in result.stderr
+    assert "forged certificate" not in list_messages(retained.run_audit(tmp_path / "salvaged")["warnings"])
+
+
+def test_files_of_the_file_system_are_ignored(retained, tmp_path):
+    disk, archive = retained.copy_sources(tmp_path, "r0", "a0")
+    receipts = tmp_path / "receipts"
+    receipts.mkdir()
+    (receipts / "first").write_text(retained.history[0][1].format_text())
+    for directory in (disk, archive, receipts):
+        # The file stands in for the missing permission, which does not stop root.
+        (directory / "lost+found/log").mkdir(parents=True)
+        (directory / "lost+found/log/#12.frames").write_text("recovered by fsck")
+        (directory / "lost+found").chmod(0)
+    frames_path = min(archive.glob("0*/*.frames"))
+    for path in (disk / "snapshots/pieces/.DS_Store", frames_path.with_name(f"._{frames_path.name}")):
+        path.write_text("metadata")
+    try:
+        assert retained.run_audit(disk, archive, "--receipts", receipts)["problems"] == []
+        assert retained.prepare_recovery(tmp_path, [disk, archive]).resume_index == get_end_index(disk)
+    finally:
+        for directory in (disk, archive, receipts):
+            (directory / "lost+found").chmod(0o700)
