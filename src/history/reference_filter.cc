@@ -99,6 +99,7 @@ ReferenceFilter::~ReferenceFilter() = default;
 void ReferenceFilter::load_runs() {
   Runs runs;
   for (const std::string& name : file_system_.list_directory(directory_)) {
+    if (std::isdigit(static_cast<unsigned char>(name.front())) == 0) continue;  // Such as lost+found.
     const auto run = capture_error([&] {
       return std::make_shared<const KeyRun>(file_system_.open_file(directory_ / name, OpenMode::read_random),
                                             mac_key_);

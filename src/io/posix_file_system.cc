@@ -9,6 +9,7 @@
 #include "common/codec.h"
 #include "common/file.h"
 #include "io/file_system.h"
+#include "io/unreadable_blocks.h"
 
 namespace lemark {
 namespace {
@@ -48,8 +49,11 @@ class PosixFile final : public File {
     while (total_size < output.size()) {
       const auto remaining = output.subspan(total_size);
       const ssize_t size = run_system_call("read", path_, [&] {
-        return ::pread(descriptor_, remaining.data(), remaining.size(),
-                       static_cast<off_t>(offset + total_size));
+        const ssize_t result =
+            ::pread(descriptor_, remaining.data(), remaining.size(), static_cast<off_t>(offset + total_size));
+        if (result >= 0 || errno != EIO) return result;
+        throw UnreadableBlock(
+            fmt::format("cannot read {}: {}", path_.string(), std::generic_category().message(EIO)));
       });
       if (size == 0) break;
       total_size += size;

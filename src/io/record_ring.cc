@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "io/checksum.h"
+#include "io/unreadable_blocks.h"
 
 namespace lemark {
 namespace {
@@ -26,7 +27,10 @@ size_t RecordRing::get_stored_bytes(size_t record_bytes) {
 }
 
 std::vector<Bytes> RecordRing::read_copies(const File& file) {
-  const Bytes content = read_file_range(file, 0, file.get_size());
+  Bytes content(file.get_size());
+  // More blocks could hold both copies of the newest record.
+  if (const size_t count = read_around_damage(file, 0, content); count > 1)
+    throw_error(ErrorCode::io_failure, "{} blocks of a ring of records are unreadable", count);
   std::vector<Bytes> copies;
   for (size_t offset = 0; offset + block_bytes <= content.size(); offset += block_bytes) {
     ByteReader reader(ByteView(content).subspan(offset));

@@ -12,23 +12,44 @@ constexpr size_t page_target_bytes = size_t{256} << 10;
 
 }  // namespace
 
-void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationRequest& message) {
-  if (message.first_number == 0 || message.first_number > configurations_.get_latest()->number) return;
-  messenger_.send_message(
-      cause.sender, ConfigurationReply{message.first_number, configurations_.get_configurations()->get_page(
-                                                                 message.first_number, page_target_bytes)});
+void ConfigurationExchange::send_links(ReplicaId peer, uint64_t first_number) {
+  if (first_number == 0 || first_number > configurations_.get_latest()->number) return;
+  messenger_.send_message(peer,
+                          ConfigurationReply{first_number, configurations_.get_configurations()->get_page(
+                                                               first_number, page_target_bytes)});
 }
 
-void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationReply& message) {
+void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationRequest& message) {
+  send_links(cause.sender, message.first_number);
+}
+
+bool ConfigurationExchange::adopt_links(const ConfigurationReply& message) {
   const uint64_t next_number = configurations_.get_latest()->number + 1;
   if (message.first_number > next_number || message.first_number + message.page.links.size() <= next_number)
-    return;
+    return false;
   auto history = std::make_shared<ConfigurationHistory>(*configurations_.get_configurations());
   history->append_page(message.first_number, message.page);
   configurations_.adopt_configurations(std::move(history));
   runtime_.environment.increment_counter("configuration_received_from_peer");
+  return true;
+}
+
+void ConfigurationExchange::handle_message(const Cause& cause, const ConfigurationReply& message) {
+  if (!adopt_links(message)) return;
   if (const uint64_t number = configurations_.get_latest()->number; number < message.page.latest_number)
     messenger_.send_message(cause.sender, ConfigurationRequest{number + 1});
+}
+
+// A leader supplies the links itself. The pause after a rejection bounds the work that a stranger can cause.
+void ConfigurationExchange::handle_unauthenticated_message(const SharedBytes& message) {
+  if (leader_monitor_.get_leader() != no_replica || runtime_.get_time() < next_unauthenticated_time_) return;
+  const auto was_adopted = capture_error([&] {
+    const Envelope envelope = decode_envelope(message);
+    const auto* reply = std::get_if<ConfigurationReply>(&envelope.message);
+    return reply != nullptr && adopt_links(*reply);
+  });
+  if (was_adopted.index() != 0 || !std::get<bool>(was_adopted))
+    next_unauthenticated_time_ = runtime_.get_time() + runtime_.options.election_timeout;
 }
 
 void ConfigurationExchange::handle_tick() {

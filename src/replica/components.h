@@ -12,6 +12,7 @@
 #include "maintenance/history_verifier.h"
 #include "maintenance/log_replay.h"
 #include "maintenance/memory_scrub.h"
+#include "maintenance/piece_scrub.h"
 #include "maintenance/removal_notifier.h"
 #include "maintenance/replay_check.h"
 #include "maintenance/snapshot_fetcher.h"
@@ -143,6 +144,7 @@ struct ReplicaComponents final : LocalConditions {
   MemoryScrub memory_scrub{runtime, ledger, consensus};
   Snapshotter snapshotter{runtime,    ledger,    consensus,  messenger, leader_monitor, signer,      log,
                           leadership, certifier, log_writer, frame_log, proposer,       replay_check};
+  PieceScrub piece_scrub{runtime, ledger, snapshotter};
   SnapshotSender snapshot_sender{runtime, messenger, snapshotter};
   SnapshotFetcher snapshot_fetcher{runtime,        consensus, configurations, messenger,
                                    leader_monitor, log,       log_writer,     snapshotter};

@@ -82,6 +82,15 @@ void Replica::handle_refused_key(const PublicKey& public_key) {
   components_->removal_notifier.handle_refused_key(public_key);
 }
 
+void Replica::handle_peer_configuration(ReplicaId peer, uint64_t number) {
+  components_->configuration_exchange.send_links(peer, number + 1);
+}
+
+void Replica::handle_unauthenticated_message(const SharedBytes& message) {
+  components_->configuration_exchange.handle_unauthenticated_message(message);
+  components_->runtime.make_progress();
+}
+
 bool Replica::has_write_backlog() const { return components_->has_write_backlog(); }
 
 FormatVersion Replica::get_format_version() const { return components_->frame_log.get_format_version(); }

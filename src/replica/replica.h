@@ -30,6 +30,10 @@ class Replica {
   void handle_disconnect(ReplicaId peer);
   // Reports a connection that proved possession of `public_key`, and was refused.
   void handle_refused_key(const PublicKey& public_key);
+  // Reports a new connection to `peer`, whose latest configuration is `number`.
+  void handle_peer_configuration(ReplicaId peer, uint64_t number);
+  // Anyone may have sent `message`. Only the links in it count.
+  void handle_unauthenticated_message(const SharedBytes& message);
 
   // Whether a submission with `may_forward` would be served now, and not redirected.
   bool accepts_batches(bool may_forward) const;

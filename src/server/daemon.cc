@@ -211,6 +211,7 @@ SigningKey load_replica_key(const ServerConfig& config) {
 
 void run_daemon(const ServerConfig& config) {
   block_signals();
+  exit_on_bus_error();
   configure_logging(config);
   raise_file_limit();
   run_or_exit([&] {

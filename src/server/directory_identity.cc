@@ -4,6 +4,7 @@
 #include "common/text.h"
 #include "history/ledger_match.h"
 #include "io/checksum.h"
+#include "io/unreadable_blocks.h"
 #include "snapshot/snapshot_store.h"
 #include "storage/log_file.h"
 #include "trace/trace_reader.h"
@@ -51,7 +52,7 @@ std::invoke_result_t<Reader> read_unless_damaged(const Reader& read_value) {
 
 std::optional<DirectoryIdentity> read_identity(const std::filesystem::path& directory) {
   return read_unless_damaged([&]() -> std::optional<DirectoryIdentity> {
-    const Bytes content = read_file(get_posix_file_system(), directory / identity_file_name);
+    const Bytes content = read_file_around_damage(get_posix_file_system(), directory / identity_file_name);
     ByteReader reader(content);
     const auto checksum = reader.read_value<uint64_t>();
     if (checksum != compute_checksum(reader.get_remaining())) return std::nullopt;

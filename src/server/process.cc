@@ -42,6 +42,14 @@ sigset_t get_stop_signals() {
   return signals;
 }
 
+void handle_bus_error(int /*signal*/) {
+  constexpr std::string_view message =
+      "lemarkd: stopping: cannot access a mapped page (SIGBUS): the disk of the trace or signer directory is "
+      "full or has failed\n";
+  [[maybe_unused]] const ssize_t size = write(STDERR_FILENO, message.data(), message.size());
+  _exit(1);
+}
+
 }  // namespace
 
 void configure_logging(const ServerConfig& config) {
@@ -96,6 +104,12 @@ void block_signals() {
   // Operators send SIGHUP to reload certificates, which lemarkd does without it.
   sigaddset(&signals, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void exit_on_bus_error() {
+  struct sigaction action {};
+  action.sa_handler = handle_bus_error;
+  sigaction(SIGBUS, &action, nullptr);
 }
 
 bool wait_for_stop_signal(Duration timeout) {

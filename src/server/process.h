@@ -23,6 +23,9 @@ void lock_directory(const std::filesystem::path& directory);
 
 // Call before any thread starts. It leaves SIGTERM and SIGINT to wait_for_stop_signal.
 void block_signals();
+// A write to a mapped file fails with SIGBUS, as on a full copy-on-write file system. This makes it an exit
+// with status 1 and a message.
+void exit_on_bus_error();
 // Returns false after `timeout` without a signal.
 bool wait_for_stop_signal(Duration timeout);
 

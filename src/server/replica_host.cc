@@ -60,7 +60,18 @@ TransportHandlers ReplicaHost::create_transport_handlers() {
   const auto handle_refused_key = [this](const PublicKey& public_key) {
     loop_.post_task([this, public_key] { replica_->handle_refused_key(public_key); });
   };
-  return {handle_message, handle_disconnect, handle_refused_key};
+  const auto handle_peer_configuration = [this](ReplicaId peer, uint64_t number) {
+    loop_.post_task([this, peer, number] { replica_->handle_peer_configuration(peer, number); });
+  };
+  const auto handle_unauthenticated_message = [this](SharedBytes message) {
+    if (has_unauthenticated_message_.exchange(true)) return;
+    loop_.post_task([this, message = std::move(message)] {
+      replica_->handle_unauthenticated_message(message);
+      has_unauthenticated_message_ = false;
+    });
+  };
+  return {handle_message, handle_disconnect, handle_refused_key, handle_peer_configuration,
+          handle_unauthenticated_message};
 }
 
 void ReplicaHost::start_replica() {

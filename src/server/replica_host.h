@@ -78,6 +78,7 @@ class ReplicaHost : private Environment {
   std::shared_ptr<const Configuration> configuration_;
   MonitoredFileSystem file_system_{get_posix_file_system()};
   TaskLoop loop_;
+  std::atomic<bool> has_unauthenticated_message_ = false;  // At most one waits in loop_.
   SchedulingDelay scheduling_delay_;
   std::deque<WorkerPool> queues_;
   PeerTransport transport_;

@@ -6,6 +6,7 @@
 
 #include "common/text.h"
 #include "crypto/parallel_hash.h"
+#include "io/unreadable_blocks.h"
 
 namespace lemark {
 
@@ -119,7 +120,7 @@ std::vector<PieceId> PieceStore::list_missing_pieces(const std::set<PieceId>& pi
 Bytes PieceStore::read_piece(const PieceId& id) const {
   const auto file = state_->file_system.open_file(get_path(id), OpenMode::read_only);
   if (file->get_size() == id.size) {
-    Bytes content = read_file_range(*file, 0, id.size);
+    Bytes content = read_range_around_damage(*file, 0, id.size);
     if (compute_piece_id(content) == id) return content;
   }
   state_->file_system.remove_file(get_path(id));
@@ -130,7 +131,8 @@ Bytes PieceStore::read_piece(const PieceId& id) const {
 
 Bytes PieceStore::read_range(const PieceId& id, uint64_t offset, size_t size) const {
   try {
-    return read_file_range(*state_->file_system.open_file(get_path(id), OpenMode::read_random), offset, size);
+    return read_range_around_damage(*state_->file_system.open_file(get_path(id), OpenMode::read_random),
+                                    offset, size);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;
     throw_error(ErrorCode::corrupt_data, "snapshot piece {}: {}", to_hex(id.digest), error.what());

@@ -1,6 +1,7 @@
 #include "snapshot/snapshot_store.h"
 
 #include "common/codec.h"
+#include "io/unreadable_blocks.h"
 
 namespace lemark {
 namespace {
@@ -28,7 +29,7 @@ Bytes read_saved_manifest(FileSystem& file_system, const std::filesystem::path& 
 
 SnapshotProof read_snapshot_proof(FileSystem& file_system, const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / certified_file_name;
-  const Bytes content = read_file(file_system, path);
+  const Bytes content = read_file_around_damage(file_system, path);
   ByteReader reader(content);
   if (const auto version = reader.read_value<uint8_t>(); version != certified_file_version) {
     throw_error(ErrorCode::corrupt_data, "{} has version {}, expected {}", path.string(), version,

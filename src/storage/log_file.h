@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "io/unreadable_blocks.h"
 #include "storage/log_store.h"
 
 namespace lemark {
@@ -75,7 +76,7 @@ class LogFileReader {
   bool is_torn_record(uint64_t data_end) const;
   bool try_skip_to_record(uint64_t data_end);
   void read_bytes(uint64_t offset, std::span<uint8_t> output) const {
-    file_->read_at(offset - base_offset_, output);
+    read_around_damage(*file_, offset - base_offset_, output);
   }
 
   std::shared_ptr<const File> file_;

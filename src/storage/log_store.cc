@@ -124,11 +124,12 @@ struct LogStore::State {
   }
 
   void quarantine_tail(LogIndex log_file, File& file, uint64_t offset, uint64_t data_end) {
+    const Bytes tail = read_range_around_damage(file, offset, data_end - offset);
     file.truncate_to(data_end);  // Frees the preallocated space for the copy.
     const auto target = make_damaged_path(log_file, offset);
     spdlog::warn("{} has a torn, damaged or rejected record at offset {}; moving {} bytes to {}",
                  get_file_path(log_file).string(), offset, data_end - offset, target.string());
-    replace_file(file_system, target, read_file_range(file, offset, data_end - offset));
+    replace_file(file_system, target, tail);
   }
 
   bool replay_record(const LogRecord& record, LogIndex first_index, const RecordFilter& accept_record) {

@@ -138,7 +138,10 @@ void VolatilePosition::store_position(TracePosition position) {
   file_.store_word(0, pack_position(position));
 }
 
-void VolatilePosition::remove_file() { get_posix_file_system().remove_file(file_.get_path()); }
+void VolatilePosition::remove_file() {
+  FileSystem& file_system = get_posix_file_system();
+  if (file_system.has_path(file_.get_path())) file_system.remove_file(file_.get_path());
+}
 
 TraceFileHeader recover_trace(const std::filesystem::path& directory,
                               const std::optional<TraceAnchor>& anchor, TracePosition volatile_position,

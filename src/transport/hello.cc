@@ -4,6 +4,23 @@
 
 namespace lemark {
 
+Bytes encode_hello(const Hello& hello, uint64_t configuration_number) {
+  return encode_fields(hello, configuration_number);
+}
+
+std::optional<uint64_t> parse_hello_configuration_number(ByteView encoded) {
+  ByteReader reader(encoded);
+  reader.read_value<Hello>();
+  return reader.get_remaining().size() < sizeof(uint64_t) ? std::nullopt
+                                                          : std::optional(reader.read_value<uint64_t>());
+}
+
+bool offers_later_configuration(const Configuration& configuration, ByteView encoded) {
+  const auto hello = ByteReader(encoded).read_value<Hello>();
+  return hello.origin == configuration.origin && hello.channel == Channel::bulk &&
+         parse_hello_configuration_number(encoded).value_or(0) > configuration.number;
+}
+
 Hello verify_hello(const Configuration& configuration, const PublicKey& peer_key, ByteView encoded) {
   auto hello = ByteReader(encoded).read_value<Hello>();
   if (hello.min_version > max_peer_protocol_version || hello.max_version < min_peer_protocol_version) {

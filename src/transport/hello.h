@@ -27,6 +27,14 @@ struct Hello {
   }
 };
 
+// The builds of protocol version 3 and later append the number of their latest configuration.
+Bytes encode_hello(const Hello& hello, uint64_t configuration_number);
+// Throws an Error if `encoded` is malformed.
+std::optional<uint64_t> parse_hello_configuration_number(ByteView encoded);
+// True if the sender opens the bulk channel, and claims a later configuration of the same ledger. It may then
+// send the links to that configuration, which prove themselves.
+bool offers_later_configuration(const Configuration& configuration, ByteView encoded);
+
 // Decodes the hello of a peer that proved possession of `peer_key`. Throws an Error unless the peer
 // speaks a common version and is the replica of `configuration` that it claims to be.
 Hello verify_hello(const Configuration& configuration, const PublicKey& peer_key, ByteView encoded);

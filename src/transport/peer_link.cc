@@ -16,13 +16,14 @@ constexpr size_t max_logged_reason_count = 16;
 
 PeerLink::PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
                    std::shared_ptr<const Configuration> configuration, Target target,
-                   TransportCounters& counters)
+                   TransportCounters& counters, ConfigurationHandler handle_peer_configuration)
     : context_(context),
       tls_context_(tls_context),
       options_(std::move(options)),
       configuration_(std::move(configuration)),
       target_(std::move(target)),
       counters_(counters),
+      handle_peer_configuration_(std::move(handle_peer_configuration)),
       endpoints_(parse_socket_address(target_.address)),
       retry_timer_(context) {}
 
@@ -100,6 +101,8 @@ size_t PeerLink::accept_hello(const PublicKey& peer_key, ByteView encoded) {
   }
   endpoints_.confirm_endpoint();
   set_established_connection(connection_);
+  if (const auto number = parse_hello_configuration_number(encoded); number && handle_peer_configuration_)
+    handle_peer_configuration_(target_.peer, *number);
   // The accepting side sends only keepalives.
   return 0;
 }

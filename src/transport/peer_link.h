@@ -20,9 +20,12 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
     bool operator==(const Target&) const = default;
   };
 
+  using ConfigurationHandler = decltype(TransportHandlers::handle_peer_configuration);
+
   // `configuration` holds the peer. `tls_context` and `counters` must outlive the io_context's handlers.
   PeerLink(asio::io_context& context, asio::ssl::context& tls_context, Connection::Options options,
-           std::shared_ptr<const Configuration> configuration, Target target, TransportCounters& counters);
+           std::shared_ptr<const Configuration> configuration, Target target, TransportCounters& counters,
+           ConfigurationHandler handle_peer_configuration);
 
   void start_link();
   void stop_link();
@@ -48,6 +51,7 @@ class PeerLink : public std::enable_shared_from_this<PeerLink> {
   const std::shared_ptr<const Configuration> configuration_;
   const Target target_;
   TransportCounters& counters_;
+  const ConfigurationHandler handle_peer_configuration_;
   std::atomic<size_t> posted_message_count_ = 0;
   std::atomic<std::chrono::steady_clock::time_point> last_send_time_{};
   mutable std::mutex mutex_;

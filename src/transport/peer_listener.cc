@@ -7,6 +7,8 @@ namespace {
 
 constexpr auto accept_retry_delay = std::chrono::milliseconds(50);
 constexpr auto refusal_log_interval = std::chrono::seconds(5);
+// A page of links, whose last one may exceed its target size.
+constexpr size_t max_unauthenticated_message_bytes = size_t{4} << 20;
 
 }  // namespace
 
@@ -47,27 +49,34 @@ void PeerListener::accept_next() {
 }
 
 void PeerListener::start_connection(Tcp::socket socket) {
-  const auto key = std::make_shared<ChannelKey>();
+  const auto key = std::make_shared<std::optional<ChannelKey>>();  // Set once the peer is authenticated.
   const ConnectionLimiter::Key handshake_key = handshakes_.create_key(socket);
   Connection::Handlers handlers;
   handlers.accept_hello = [this, key, handshake_key](Connection& connection, const PublicKey& peer_key,
                                                      ByteView hello) {
+    handshakes_.remove_connection(handshake_key);
     try {
-      *key = register_session(connection, peer_key, hello);
+      return get_max_message_bytes(key->emplace(register_session(connection, peer_key, hello)).second);
     } catch (const Error&) {
       if (handlers_.handle_refused_key) handlers_.handle_refused_key(peer_key);
-      throw;
+      if (!accepts_unknown_peer(hello)) throw;
     }
-    handshakes_.remove_connection(handshake_key);
-    return get_max_message_bytes(key->second);
+    unknown_peers_.add_connection(handshake_key, [connection = connection.shared_from_this()] {
+      connection->post_close("too many peers with unknown keys are connected");
+    });
+    return max_unauthenticated_message_bytes;
   };
   handlers.handle_message = [this, key](SharedBytes message, std::shared_ptr<void> credit) {
     counters_.received_bytes += message.size();
-    handlers_.handle_message(key->first, key->second, std::move(message), std::move(credit));
+    if (*key)
+      return handlers_.handle_message((*key)->first, (*key)->second, std::move(message), std::move(credit));
+    handlers_.handle_unauthenticated_message(std::move(message));
+    throw_error(ErrorCode::permission_denied, "a peer with an unknown key has offered a later configuration");
   };
   handlers.handle_close = [this, key, handshake_key](Connection& connection, const std::string& reason) {
-    if (connection.is_established()) return remove_session(*key, connection);
+    if (*key) return remove_session(**key, connection);
     handshakes_.remove_connection(handshake_key);
+    unknown_peers_.remove_connection(handshake_key);
     report_refusal(reason);
   };
 
@@ -95,6 +104,12 @@ PeerListener::ChannelKey PeerListener::register_session(Connection& connection, 
   if (session.connection) session.connection->post_close("the peer opened a newer connection");
   session = {peer_key, connection.shared_from_this()};
   return key;
+}
+
+bool PeerListener::accepts_unknown_peer(ByteView encoded_hello) {
+  const std::scoped_lock lock(mutex_);
+  return handlers_.handle_unauthenticated_message &&
+         offers_later_configuration(*configuration_, encoded_hello);
 }
 
 void PeerListener::remove_session(const ChannelKey& key, const Connection& connection) {

@@ -31,6 +31,7 @@ class PeerListener {
   void accept_next();
   void start_connection(Tcp::socket socket);
   ChannelKey register_session(Connection& connection, const PublicKey& peer_key, ByteView encoded_hello);
+  bool accepts_unknown_peer(ByteView encoded_hello);
   void remove_session(const ChannelKey& key, const Connection& connection);
   void report_refusal(const std::string& reason);
 
@@ -41,6 +42,7 @@ class PeerListener {
   const TransportHandlers handlers_;
   TransportCounters& counters_;
   ConnectionLimiter handshakes_{max_replica_count * channel_count};
+  ConnectionLimiter unknown_peers_{4};
   std::array<std::atomic<FormatVersion>, max_replica_count> announced_versions_{};
 
   std::mutex mutex_;

@@ -18,6 +18,7 @@ class PeerTransport::State {
   State(TransportOptions options, ReplicaId id, const SigningKey& key, TransportHandlers handlers)
       : options_(std::move(options)),
         id_(id),
+        handle_peer_configuration_(handlers.handle_peer_configuration),
         tls_context_(create_tls_context(key)),
         threads_("transport", options_.thread_count),
         listener_(threads_, tls_context_, options_.listen_address, std::move(handlers), counters_) {}
@@ -75,7 +76,8 @@ class PeerTransport::State {
   }
 
   Connection::Options get_connection_options(const Configuration& configuration, Channel channel) const {
-    return {.hello = encode_fields(Hello{.origin = configuration.origin, .sender = id_, .channel = channel}),
+    return {.hello = encode_hello({.origin = configuration.origin, .sender = id_, .channel = channel},
+                                  configuration.number),
             .timeout = options_.peer_timeout,
             .max_queue_bytes = max_queue_bytes};
   }
@@ -114,12 +116,14 @@ class PeerTransport::State {
     // Consecutive indexes spread the busy `frames` links over the threads.
     link = std::make_shared<PeerLink>(threads_.get_context(peer + static_cast<size_t>(channel)), tls_context_,
                                       get_connection_options(*configuration, channel), configuration, *target,
-                                      counters_);
+                                      counters_,
+                                      channel == Channel::bulk ? handle_peer_configuration_ : nullptr);
     link->start_link();
   }
 
   const TransportOptions options_;
   const ReplicaId id_;
+  const PeerLink::ConfigurationHandler handle_peer_configuration_;
   TransportCounters counters_;
   asio::ssl::context tls_context_;
   IoThreads threads_;

@@ -33,6 +33,10 @@ struct TransportHandlers {
   std::function<void(ReplicaId peer)> handle_disconnect;
   // Optional. The holder of `public_key` has connected, and its hello was refused.
   std::function<void(const PublicKey& public_key)> handle_refused_key;
+  // Optional. The bulk channel to `peer` has opened, and its latest configuration is `number`.
+  std::function<void(ReplicaId peer, uint64_t number)> handle_peer_configuration;
+  // Optional. The only message of a connection whose key is not in the configuration, but claims a later one.
+  std::function<void(SharedBytes message)> handle_unauthenticated_message;
 };
 
 struct TransportCounters {

@@ -138,6 +138,14 @@ def test_replica_that_missed_a_replacement_rejoins(start_cluster):
     run_transfer(cluster, "bank01", "bank02", check=True)
 
 
+def test_voter_that_missed_a_replacement_learns_it_from_the_new_voter(cluster):
+    cluster.kill_replicas("r0")
+    assert replace_replica(cluster, "r2") == "r3"
+    cluster.kill_replicas("r1", *filter(cluster.get_pid, ["r2"]))
+    start_without_history(cluster, "r0")
+    run_transfer(cluster, "bank01", "bank02", "--timeout", 60, check=True)
+
+
 def test_replica_is_promoted_only_after_it_catches_up(cluster, tmp_path):
     # These sockets reserve the addresses of r9, which never starts.
     with socket.socket() as peer_socket, socket.socket() as client_socket:

@@ -6,7 +6,8 @@ namespace lemark {
 
 // Whether the ledger keeps committing without some replicas.
 struct StopCheck {
-  size_t remaining_count = 0;  // The other voters that are healthy, caught up and not draining.
+  // The other voters that are healthy, caught up, not draining, and connected with one of them.
+  size_t remaining_count = 0;
   size_t majority_count = 0;
   std::vector<std::string> exclusion_reasons;  // Why each further voter does not count.
 

@@ -12,6 +12,9 @@ std::vector<ReplicaReport> make_healthy_reports(ReplicaId replica_count) {
     v1::GetStatisticsResponse statistics;
     statistics.mutable_status()->set_is_healthy(true);
     statistics.mutable_status()->set_durable_index(100);
+    for (ReplicaId peer = 0; peer < replica_count; ++peer) {
+      if (peer != id) statistics.add_connected_peer_ids(peer);
+    }
     reports.push_back({{.id = id}, statistics});
   }
   return reports;
@@ -33,6 +36,15 @@ TEST(StopCheckTest, NeedsMajorityOfAllVoters) {
   EXPECT_TRUE(evaluate_stop(make_healthy_reports(7), 100, 0b111).is_safe());
   EXPECT_FALSE(evaluate_stop(make_healthy_reports(7), 100, 0b1111).is_safe());
   EXPECT_FALSE(evaluate_stop(make_healthy_reports(1), 100, 0b1).is_safe());
+}
+
+TEST(StopCheckTest, CountsOnlyVotersThatReachOneAnother) {
+  auto reports = make_healthy_reports(3);
+  reports[1].statistics->mutable_connected_peer_ids()->RemoveLast();
+  EXPECT_THAT(evaluate_stop(reports, 100, to_replica_set(0)).exclusion_reasons,
+              testing::ElementsAre("r2 has no connection with r1"));
+  EXPECT_FALSE(evaluate_stop(reports, 100, to_replica_set(0)).is_safe());
+  EXPECT_TRUE(evaluate_stop(reports, 100, to_replica_set(1)).is_safe());
 }
 
 TEST(StopCheckTest, CountsOnlyVotersThatCanCoSign) {

@@ -1,0 +1,21 @@
+# An unreadable block or a full copy-on-write disk stopped a replica without a repair or a message
+
+**Found by** an independent tester (a model) of storage.
+
+**How it showed.** After one failed sync on ext4, or one flipped bit on Btrfs, reading a block of the log or of a snapshot piece failed with `EIO`, and the replica
+exited at every start. On a full Btrfs volume, `lemarkd` died of SIGBUS without a log line.
+
+**Cause.** Every repair started from wrong bytes, and a failed read was fatal. The trace is written through a mapping, where a failed write is a signal.
+
+**Fix.** The readers of the log, the snapshot, `identity` and the signer's ring read such a range again block by block, and take a block that fails three times as bytes of 0xff.
+The existing checks and repairs do the rest. Zeros would have looked like the clean end of a log. The signer accepts only one such block, since two could be both copies of its newest record.
+A disk that is gone altogether also fails the writes of the repair, so the replica still exits before it changes anything. SIGBUS prints its likely cause and exits with 1.
+
+Smaller faults of the same kind: a subdirectory such as `lost+found` in `history/filter` or `snapshots/pieces` stopped the replica, and SIGTERM exited with 1
+if the trace's file in `/dev/shm` was gone. Pieces of accounts and links were read only at a start, so damage could collect on all replicas; `PieceScrub` verifies them while the replica runs.
+
+**Cost.** One piece is read per scrub interval.
+
+**Remains.** An unreadable block in the history's catalog or in the trace still stops a start.
+
+**Tests.** `tests/integration/test_disk_faults.py`.

@@ -1,0 +1,68 @@
+#include "io/unreadable_blocks.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace lemark {
+namespace {
+
+constexpr size_t block_bytes = 4096;
+constexpr int max_attempt_count = 3;
+
+bool try_read_block(const File& file, uint64_t offset, std::span<uint8_t> output) {
+  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+    try {
+      file.read_at(offset, output);
+      return true;
+    } catch (const UnreadableBlock&) {
+      continue;
+    }
+  }
+  return false;
+}
+
+// Reads block by block, after `error` from a read of the whole range.
+size_t fill_unreadable_blocks(const File& file, uint64_t offset, std::span<uint8_t> output,
+                              const Error& error) {
+  size_t unreadable_count = 0;
+  for (size_t position = 0; position < output.size();) {
+    const auto block = output.subspan(
+        position, std::min(output.size() - position, block_bytes - (offset + position) % block_bytes));
+    if (!try_read_block(file, offset + position, block)) {
+      std::ranges::fill(block, 0xff);
+      ++unreadable_count;
+    }
+    position += block.size();
+  }
+  if (unreadable_count > 0) spdlog::warn("{}; {} blocks count as damaged", error.what(), unreadable_count);
+  return unreadable_count;
+}
+
+}  // namespace
+
+size_t read_around_damage(const File& file, uint64_t offset, std::span<uint8_t> output) {
+  try {
+    file.read_at(offset, output);
+    return 0;
+  } catch (const UnreadableBlock& error) {
+    return fill_unreadable_blocks(file, offset, output, error);
+  }
+}
+
+Bytes read_range_around_damage(const File& file, uint64_t offset, size_t size) {
+  try {
+    return read_file_range(file, offset, size);
+  } catch (const UnreadableBlock& error) {
+    Bytes content(size);
+    fill_unreadable_blocks(file, offset, content, error);
+    return content;
+  }
+}
+
+Bytes read_file_around_damage(FileSystem& file_system, const std::filesystem::path& path) {
+  const auto file = file_system.open_file(path, OpenMode::read_only);
+  return read_range_around_damage(*file, 0, file->get_size());
+}
+
+}  // namespace lemark

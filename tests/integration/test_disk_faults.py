@@ -1,0 +1,90 @@
+"""A replica repairs unreadable or damaged blocks, ignores stray files, and explains a failed write."""
+
+import os
+
+import pytest
+
+from support.audit import flip_byte
+from support.history import SMALL_HISTORY, check_receipts, submit_history
+from support.programs import BIN_DIRECTORY, wait_until
+
+
+def submit_until_certified(cluster):
+    history = submit_history(cluster.connect_client("bank01"), "old")
+    wait_until((cluster.directory / "data/r2/snapshots/certified").exists, "r2 has a snapshot")
+    return history
+
+
+@pytest.mark.parametrize("pattern", ["data/r2/log/*.log", "data/r2/snapshots/pieces/*", "signers/r2/state"])
+def test_unreadable_block_is_repaired(start_cluster, tmp_path, pattern):
+    has_snapshots = "snapshots" in pattern
+    cluster = start_cluster(settings=SMALL_HISTORY if has_snapshots else {})
+    client = cluster.connect_client("bank01")
+    history = submit_until_certified(cluster) if has_snapshots else submit_history(client, "old")
+    check_receipts(cluster, "r2", history[-1:])
+    cluster.stop_replica("r2")
+    paths = list(cluster.directory.glob(pattern))
+    if has_snapshots:
+        proof = (cluster.directory / "data/r2/snapshots/certified").read_bytes()
+        paths = [path for path in paths if not path.suffix and bytes.fromhex(path.name) in proof]
+    # The link keeps the inode number from being reused.
+    (tmp_path / "link").hardlink_to(paths[0])
+    (tmp_path / "marker").write_text(f"{paths[0].stat().st_ino} {0 if has_snapshots else 4096}")
+    environment = {
+        **os.environ,
+        "LD_PRELOAD": str(BIN_DIRECTORY / "libunreadable_block.so"),
+        "LEMARK_UNREADABLE_BLOCK": str(tmp_path / "marker"),
+    }
+    cluster.run_command("cluster", "start", "--replica", "r2", "--timeout", 60, env=environment)
+    cluster.stopped_names.clear()
+    cluster.wait_until_healthy()
+    check_receipts(cluster, "r2", history)
+    wait_until(lambda: "1 blocks count as damaged" in cluster.read_log("r2"), "r2 logs the damage")
+    assert "signer state is lost" not in cluster.read_log("r2")
+
+
+def test_scrub_repairs_a_piece_that_only_a_start_reads(start_cluster):
+    cluster = start_cluster(settings=SMALL_HISTORY)
+    submit_until_certified(cluster)
+    directory = cluster.directory / "data/r2/snapshots/pieces"
+
+    def find_names_piece():
+        """Of the pieces, only that of the account names and the manifest hold a member's name."""
+        try:
+            paths = [path for path in directory.glob("?" * 64) if b"bank02" in path.read_bytes()]
+            return min(paths, key=lambda path: path.stat().st_size)
+        except FileNotFoundError:
+            return None
+
+    path = wait_until(find_names_piece, "the pieces are stable")
+    content = path.read_bytes()
+    flip_byte(path)
+    wait_until(lambda: path.read_bytes() == content, "the piece is repaired")
+    cluster.wait_until_healthy()
+
+
+def test_stray_files_are_ignored(start_cluster):
+    cluster = start_cluster(replicas=1, settings=SMALL_HISTORY)
+    cluster.stop_replica("r0")
+    data_directory = cluster.directory / "data/r0"
+    paths = [data_directory / name / "lost+found" for name in ("history/filter", "snapshots/pieces")]
+    for path in paths:
+        path.mkdir(parents=True)
+    cluster.start_replica("r0")
+    client = cluster.connect_client("bank01")
+    history = submit_history(client, "first")
+    wait_until((cluster.directory / "data/r0/snapshots/certified").exists, "r0 has a snapshot")
+    check_receipts(cluster, "r0", history + submit_history(client, "second"))
+    assert all(path.is_dir() for path in paths)
+
+
+def test_failed_write_to_a_mapped_page_exits_with_a_message(start_cluster):
+    """A page beyond the end of its file fails in the same way as one for which a disk has no space."""
+    cluster = start_cluster(replicas=1)
+    cluster.stopped_names.add("r0")
+    cluster.expect_violation = True
+    os.truncate(cluster.directory / "signers/r0/trace-anchor", 0)
+    options = ("--account", "bank02", "--currency", "EUR", "--timeout", 1)
+    cluster.run_command("balance", *options, check=False)
+    wait_until(lambda: cluster.get_pid("r0") is None, "r0 exits")
+    assert "stopping: cannot access a mapped page" in cluster.read_log("r0")

@@ -1,0 +1,2 @@
+add_library(unreadable_block MODULE unreadable_block.cc)
+set_target_properties(unreadable_block PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
