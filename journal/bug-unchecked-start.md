@@ -22,6 +22,7 @@ compared the older files with the catalog.
 long, although it votes and answers. Nothing changes on the path of a transfer.
 
 **Remains.** A file that is removed under a running replica is noticed by a read, an upload, the scrub or the next start.
+A restore over a directory that was not emptied can leave overlapping log files. The replica has every frame, but `lemark audit` of that directory reports the overlap.
 
 **Tests.** `test_start_syncs_the_files_that_it_finds`, `test_replica_is_healthy_only_with_all_its_frames` and
 `test_check_stop_does_not_count_replicas_that_lack_frames` in `tests/integration/test_damaged_starts.py`, and the scenario

@@ -13,9 +13,11 @@ A disk that is gone altogether also fails the writes of the repair, so the repli
 
 Smaller faults of the same kind: a subdirectory such as `lost+found` in `history/filter` or `snapshots/pieces` stopped the replica, and SIGTERM exited with 1
 if the trace's file in `/dev/shm` was gone. Pieces of accounts and links were read only at a start, so damage could collect on all replicas; `PieceScrub` verifies them while the replica runs.
+Pieces of abandoned downloads were removed only with the next certified snapshot, so once they had filled the disk to its reserve, none was ever fetched. They go when a download
+has its manifest, or when a lagging replica runs out of space.
 
 **Cost.** One piece is read per scrub interval.
 
 **Remains.** An unreadable block in the history's catalog or in the trace still stops a start.
 
-**Tests.** `tests/integration/test_disk_faults.py`.
+**Tests.** `tests/integration/test_disk_faults.py`, and the scenario `abandoned_pieces_do_not_block_the_next_download`.

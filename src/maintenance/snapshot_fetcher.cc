@@ -198,6 +198,7 @@ void SnapshotFetcher::store_manifest(AssembledPiece piece) {
         return [this, certified, missing_pieces = store.list_missing_pieces(*certified.snapshot)] {
           download_->certified = certified;
           partial_snapshot_ = certified.snapshot;
+          remove_abandoned_pieces();
           request_pieces(missing_pieces);
           spdlog::info("fetching {} pieces of the snapshot at index {} from {} and {} more peers",
                        missing_pieces.size(), certified.snapshot->id.last_id.index,
@@ -259,6 +260,15 @@ void SnapshotFetcher::load_snapshot() {
       });
 }
 
+// The rest of an unusable snapshot stays, since its missing piece may yet be supplied.
+void SnapshotFetcher::remove_abandoned_pieces() {
+  if (log_writer_.get_required_snapshot_index()) return;
+  runtime_.submit_job(JobQueue::snapshot, [&store = snapshotter_.get_store()] {
+    store.remove_unused_pieces();
+    return Completion();
+  });
+}
+
 void SnapshotFetcher::finish_download() {
   if (download_->is_repair) next_download_time_ = runtime_.get_time() + runtime_.options.heartbeat_interval;
   download_.reset();
@@ -302,6 +312,8 @@ void SnapshotFetcher::handle_tick() {
   if (std::exchange(observed_commit_index_, commit_index) != commit_index || is_up_to_date)
     last_commit_time_ = now;
   if (partial_snapshot_ && partial_snapshot_->id.last_id.index <= commit_index) partial_snapshot_ = nullptr;
+  const bool lacks_space = !is_up_to_date && !log_writer_.has_space_for_writes();
+  if (!std::exchange(lacked_space_, lacks_space) && lacks_space) remove_abandoned_pieces();
 
   if (get_target_index() != 0 && !download_->assembler.is_finished() && !log_writer_.has_space_for_writes()) {
     fail_download(download_->cause.sender, "this replica's disk is nearly full");

@@ -91,6 +91,7 @@ class SnapshotFetcher : public Component {
   void request_pieces(const std::vector<PieceId>& pieces);
   void continue_download();
   void load_snapshot();
+  void remove_abandoned_pieces();
   void finish_download();
 
   const Consensus& consensus_;
@@ -106,6 +107,7 @@ class SnapshotFetcher : public Component {
   SharedSnapshot partial_snapshot_;              // Keeps the pieces of a failed download for the next one.
   Duration startup_deadline_ = Duration::max();  // By then the peers have announced their snapshots.
   Duration next_download_time_{};
+  bool lacked_space_ = false;
   LogIndex observed_commit_index_ = 0;
   Duration last_commit_time_{};
 };

@@ -101,6 +101,20 @@ LEMARK_SCENARIO(snapshot_is_not_fetched_into_the_reserve, 4) {
   script.wait_until_converged();
 }
 
+LEMARK_SCENARIO(abandoned_pieces_do_not_block_the_next_download, 2) {
+  start_cluster(script);
+  script.crash_replicas(make_set({2}));
+  grow_ledger(script);
+  SimulatedHost& host = script.get_host(2);
+  const uint64_t reserve_bytes = host.get_options().min_available_disk_bytes;
+  host.limit_available_bytes(reserve_bytes + (1 << 20));
+  PieceStore(host.get_disk(), host.get_options().data_directory / "snapshots/pieces")
+      .write_piece(Bytes(2 << 20, 1));
+  script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));
+  script.start_processes(make_set({2}));
+  script.wait_for_step(2, Step::install_snapshot);
+}
+
 // The snapshot drops the segment that could not be sealed, so no later attempt clears the error.
 LEMARK_SCENARIO(snapshot_clears_a_sealing_error, 5) {
   start_cluster(script);
