@@ -8,6 +8,7 @@
 
 **Fix.** Each write has a temporary file of its own, with a random name, so `adopt-archive` and a second holder of a replica ID cannot collide either. A failed write removes its file.
 Naming the file after the object was rejected: a retry would still truncate what the first attempt publishes.
+The replica and `adopt-archive` also shared the temporary file of `<signer>/archives`, which a new test hit; they take a lock.
 
 **Cost.** A crash can leave a `.tmp` file. An upload of frames to that directory removes it once it is a day old.
 

@@ -95,6 +95,32 @@ void edit_outcome(FrameContent& content) {
   content.results = SharedBytes(encode_results(results));
 }
 
+// `edit_frame` gets the first frame whose last transfer was skipped.
+DiskAttack make_skipped_transfer_attack(void (*edit_frame)(FrameContent&)) {
+  return [edit_frame](const ServerConfig& config, RandomSource& /*random*/) -> Json {
+    for (LogFile& segment : read_log(config)) {
+      for (LogRecord& record : segment.records) {
+        const auto* frame = std::get_if<SharedFrame>(&record);
+        if (frame == nullptr || (*frame)->results.empty() ||
+            decode_results((*frame)->results.get_view()).back().disposition == Disposition::appended)
+          continue;
+        FrameContent content = **frame;
+        edit_frame(content);
+        record = encode_frame(content);
+        write_log_file(config, segment);
+        return {{"first_index", content.header.first_index}};
+      }
+    }
+    throw_error(ErrorCode::not_found, "the log has no skipped transfer");
+  };
+}
+
+void edit_skipped_result(FrameContent& content) {
+  std::vector<TransferResult> results = decode_results(content.results.get_view());
+  results.back() = {Disposition::unauthorized};
+  content.results = SharedBytes(encode_results(results));
+}
+
 void swap_frames(std::vector<LogRecord>& records, ptrdiff_t position) {
   const auto next = std::find_if(records.begin() + position + 1, records.end(), [](const LogRecord& record) {
     return std::holds_alternative<SharedFrame>(record);
@@ -277,6 +303,8 @@ DiskAttacks list_data_attacks() {
           {"edit_time", make_frame_attack([](FrameContent& content) { ++content.header.ledger_time; })},
           {"edit_proposal",
            make_frame_attack([](FrameContent& content) { content.proposal->signature[0] ^= 1; })},
+          {"edit_skipped_amount", make_skipped_transfer_attack(edit_amount)},
+          {"edit_skipped_result", make_skipped_transfer_attack(edit_skipped_result)},
           {"drop_frame", make_log_attack([](auto& records, ptrdiff_t position) {
              records.erase(records.begin() + position);
            })},

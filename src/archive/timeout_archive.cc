@@ -23,6 +23,8 @@ constexpr size_t max_stalled_read_count = 4;
 // Between two background calls to a stalled archive lies this fraction of the stall's duration. So the number
 // of blocked threads grows with the logarithm of that duration.
 constexpr int probe_interval_divisor = 8;
+// The limit of that interval while no call is blocked, since nothing else can end the stall then.
+constexpr Duration max_idle_probe_interval = std::chrono::seconds(1);
 
 // Runs each task at once, on a new thread if none is idle. The threads are detached, because a call to a hung
 // file system cannot be interrupted.
@@ -79,7 +81,7 @@ class StallTracker : public std::enable_shared_from_this<StallTracker> {
   bool record_timeout(const std::atomic<bool>& is_finished) {
     const std::lock_guard lock(mutex_);
     if (start_time_ || is_finished) return false;
-    start_time_ = next_probe_time_ = SteadyClock::now();
+    start_time_ = next_probe_time_ = next_idle_probe_time_ = SteadyClock::now();
     return true;
   }
   void record_response() {
@@ -99,13 +101,18 @@ class StallTracker : public std::enable_shared_from_this<StallTracker> {
     const std::lock_guard lock(mutex_);
     if (!start_time_) return;
     const auto now = SteadyClock::now();
-    if (now < next_probe_time_) throw_stall_error(*start_time_);
+    if (now < (running_call_count_ > 0 ? next_probe_time_ : next_idle_probe_time_))
+      throw_stall_error(*start_time_);
     next_probe_time_ = now + (now - *start_time_) / probe_interval_divisor;
+    next_idle_probe_time_ = std::min(next_probe_time_, now + max_idle_probe_interval);
   }
+  void record_call_start() { ++running_call_count_; }
+  void record_call_end() { --running_call_count_; }
   // The archiver gets `delay` for the other archives before it waits for this one again.
   void postpone_probe(Duration delay) {
     const std::lock_guard lock(mutex_);
     next_probe_time_ = std::max(next_probe_time_, SteadyClock::now() + delay);
+    next_idle_probe_time_ = SteadyClock::now() + delay;
   }
 
  private:
@@ -117,6 +124,8 @@ class StallTracker : public std::enable_shared_from_this<StallTracker> {
   mutable std::mutex mutex_;
   std::optional<SteadyClock::time_point> start_time_;
   SteadyClock::time_point next_probe_time_;
+  SteadyClock::time_point next_idle_probe_time_;
+  std::atomic<size_t> running_call_count_ = 0;
   std::atomic<size_t> stalled_read_count_ = 0;
 };
 
@@ -180,7 +189,9 @@ class TimeoutArchive final : public Archive {
     const auto is_finished = std::make_shared<std::atomic<bool>>(false);
     const auto task = std::make_shared<std::packaged_task<Result<Value>()>>(
         [archive = archive_, tracker = tracker_, is_finished, call = std::move(call)] {
+          tracker->record_call_start();
           Result<Value> result = capture_error([&] { return call(*archive); });
+          tracker->record_call_end();
           *is_finished = true;
           const auto* error = std::get_if<Error>(&result);
           if (error == nullptr || error->get_code() == ErrorCode::not_found) tracker->record_response();

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <sstream>
+#include <thread>
 
 #include "common/text.h"
+#include "history/archive_refill.h"
 
 namespace lemark {
 namespace {
@@ -14,6 +16,8 @@ constexpr size_t max_inspected_manifest_count = 64;
 constexpr std::string_view generation_directory = "generations/";
 constexpr uint64_t segments_per_generation = 4;
 constexpr uint64_t generations_per_directory = 1024;
+constexpr auto lock_retry_interval = std::chrono::milliseconds(10);
+constexpr int max_lock_attempt_count = 3000;
 
 size_t count_names(const std::vector<std::string>& names, const std::string& prefix) {
   return std::ranges::count_if(names, [&](const std::string& name) { return name.starts_with(prefix); });
@@ -79,6 +83,16 @@ ArchiveRegistry::MarkerNames ArchiveRegistry::read_marker_names() const {
   return names;
 }
 
+std::shared_ptr<File> ArchiveRegistry::lock_files() {
+  auto file = file_system_.open_file(path_.string() + ".lock", OpenMode::create_or_truncate);
+  for (int attempt = 1; attempt < max_lock_attempt_count; ++attempt) {
+    if (describe_failure([&] { file->acquire_lock(); }).empty()) return file;
+    std::this_thread::sleep_for(lock_retry_interval);
+  }
+  file->acquire_lock();
+  return file;
+}
+
 void ArchiveRegistry::write_marker_names(const MarkerNames& names) {
   std::string text = fmt::format("{}\n", file_header);
   for (const auto& [location, marker] : names)
@@ -91,7 +105,8 @@ void ArchiveRegistry::verify_marker(Archive& archive, const Marker& marker) {
   if (identity == marker.identity) return;
   if (!marker.identity.empty())
     throw_unknown_archive(archive, "it has only a copy of this replica's identity marker");
-  record_marker(archive, {marker.name, std::move(identity)});
+  // A release that records no identities has also counted segments as archived that one archive lacked.
+  record_marker(archive, {marker.name, std::move(identity)}, true);
 }
 
 LedgerMatch ArchiveRegistry::match_segments(Archive& archive, LogIndex index) const {
@@ -166,14 +181,17 @@ ArchiveRegistry::Marker ArchiveRegistry::write_marker(Archive& archive, std::str
   return {name, read_marker_identity(archive, name)};
 }
 
-void ArchiveRegistry::record_marker(const Archive& archive, Marker marker) {
+void ArchiveRegistry::record_marker(const Archive& archive, Marker marker, bool needs_refill) {
+  const auto lock = lock_files();
+  if (needs_refill) request_archive_refill(file_system_, get_signer_directory(), marker.name);
   MarkerNames names = read_marker_names();
   names[archive.get_location()] = std::move(marker);
   write_marker_names(names);
 }
 
-void ArchiveRegistry::register_archive(Archive& archive) {
-  record_marker(archive, write_marker(archive, fmt::format("{}/{}-", archive_marker_directory, ledger_id_)));
+void ArchiveRegistry::register_archive(Archive& archive, bool needs_refill) {
+  Marker marker = write_marker(archive, fmt::format("{}/{}-", archive_marker_directory, ledger_id_));
+  record_marker(archive, std::move(marker), needs_refill);
 }
 
 // These markers are outside archive_marker_directory, so that its listing stays short.
@@ -187,18 +205,19 @@ void ArchiveRegistry::renew_marker(Archive& archive, uint64_t segment_count) {
   // The location may have come to name other storage before the write.
   verify_marker(archive, current);
   verify_marker(archive, marker);
-  record_marker(archive, std::move(marker));
+  record_marker(archive, std::move(marker), false);
 }
 
 void ArchiveRegistry::adopt_archive(Archive& archive) {
   archive.reset_volume_binding();
   holds_own_ledger(archive, 0);
   if (read_marker_names().empty()) record_all_as_used();
-  register_archive(archive);
+  register_archive(archive, true);
 }
 
 void ArchiveRegistry::record_all_as_used() {
-  MarkerNames names;
+  const auto lock = lock_files();
+  MarkerNames names = read_marker_names();
   for (const auto& archive : archives_) names.try_emplace(archive->get_location());
   write_marker_names(names);
 }
@@ -230,7 +249,7 @@ void ArchiveRegistry::verify_archive(Archive& archive, const Catalog& catalog) {
     if (!holds_own_ledger(archive, catalog.get_gaps().back().first_index - 1)) {
       claim_empty_archive(archive, names);
     }
-    register_archive(archive);
+    register_archive(archive, totals.segment_count > totals.unarchived_count);
     spdlog::info("registered the archive {}", archive.get_location());
   } else {
     verify_marker(archive, marker->second);

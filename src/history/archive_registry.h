@@ -38,6 +38,8 @@ class ArchiveRegistry {
   // another ledger. A replica that runs in another process notices this at its next verify_archive.
   void adopt_archive(Archive& archive);
 
+  FileSystem& get_file_system() const { return file_system_; }
+  std::filesystem::path get_signer_directory() const { return path_.parent_path(); }
   // True if a verify_archive since the last call has failed only for lack of claims.
   bool take_claim_wait() { return std::exchange(is_awaiting_claims_, false); }
 
@@ -49,6 +51,8 @@ class ArchiveRegistry {
   using MarkerNames = std::map<std::string, Marker>;  // By location.
 
   MarkerNames read_marker_names() const;
+  // While the result is held, no other process changes the markers or the request for a refill.
+  std::shared_ptr<File> lock_files();
   void write_marker_names(const MarkerNames& names);
   // Throws an Error unless `archive` holds the original of `marker`.
   void verify_marker(Archive& archive, const Marker& marker);
@@ -63,8 +67,9 @@ class ArchiveRegistry {
   void claim_empty_archive(Archive& archive, const MarkerNames& names);
   // The marker's name starts with `prefix`.
   Marker write_marker(Archive& archive, std::string_view prefix);
-  void record_marker(const Archive& archive, Marker marker);
-  void register_archive(Archive& archive);
+  void record_marker(const Archive& archive, Marker marker, bool needs_refill);
+  // With `needs_refill`, the archive may lack segments that the replica counts as archived.
+  void register_archive(Archive& archive, bool needs_refill);
   void renew_marker(Archive& archive, uint64_t segment_count);
   void reject_duplicate(Archive& archive, const MarkerNames& names) const;
 

@@ -26,12 +26,15 @@ class SegmentCheck {
     return is_complete;
   }
 
-  // Drops the archives that lack an object, without reading their content.
+  // Drops the archives that lack an object or its end.
   void find_copies() {
     manifest_ = store_.read_manifest(record_);
     visit_archives([&](Archive& archive) {
       const auto find_object = [&](ObjectKind kind, const Extent& extent) {
-        archive.read_back_object(format_object_name(record_.range, kind, extent.digest), 1);
+        const std::string name = format_object_name(record_.range, kind, extent.digest);
+        archive.read_back_object(name, 1);
+        if (archive.read_range(name, extent.size - 1, 2).size() != 1)
+          throw_error(ErrorCode::corrupt_data, "{} does not have {} bytes", name, extent.size);
       };
       verify_archive_(archive);
       find_object(ObjectKind::manifest, record_.manifest);
@@ -108,13 +111,19 @@ class SegmentCheck {
     }
     const bool needs_local_copy = record_.state != SegmentState::evicted && !content;
     std::vector<Archive*> incomplete_archives;
+    std::vector<std::pair<Archive*, Error>> unavailable_copies;
     for (Archive* archive : std::vector(verified_archives_)) {
       try {
         content = read_back_copy(archive);
       } catch (const Error& error) {
+        // A server that detects its own corruption fails the read as in an outage, but still shows its
+        // marker.
         if (error.get_code() == ErrorCode::unavailable) {
-          drop_archive(archive, error);
-          continue;
+          if (!describe_failure([&] { verify_archive_(*archive); }).empty()) {
+            drop_archive(archive, error);
+            continue;
+          }
+          unavailable_copies.emplace_back(archive, error);
         }
         // A missing object is normal before the first upload.
         if (record_.state != SegmentState::local || error.get_code() != ErrorCode::not_found) {
@@ -123,7 +132,10 @@ class SegmentCheck {
         incomplete_archives.push_back(archive);
       }
     }
-    if (!content) return std::nullopt;
+    if (!content) {
+      for (const auto& [archive, error] : unavailable_copies) drop_archive(archive, error);
+      return std::nullopt;
+    }
     for (Archive* archive : incomplete_archives) {
       try {
         verify_archive_(*archive);
@@ -146,6 +158,13 @@ class SegmentCheck {
   std::vector<Archive*> verified_archives_;
   uint64_t bad_copy_count_ = 0;
 };
+
+size_t count_present_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
+                            const SegmentRecord& record) {
+  ArchiverStep step;
+  SegmentCheck check(store, verify_archive, record, step);
+  return describe_failure([&] { check.find_copies(); }).empty() ? check.get_verified_archive_count() : 0;
+}
 
 LogIndex find_first_resident_index(const Catalog& catalog) {
   LogIndex index = catalog.get_gaps().front().first_index;
@@ -175,12 +194,9 @@ size_t count_verified_copies(SegmentStore& store, const ArchiveVerifier& verify_
 // The state `archived` proves nothing: it may date from when other archives were configured.
 void require_verified_copies(SegmentStore& store, const ArchiveVerifier& verify_archive,
                              const SegmentRecord& record) {
-  if (store.is_recently_verified(record)) {
-    ArchiverStep step;
-    SegmentCheck check(store, verify_archive, record, step);
-    check.find_copies();
-    if (check.get_verified_archive_count() >= min_verified_archive_count) return;
-  }
+  if (store.is_recently_verified(record) &&
+      count_present_copies(store, verify_archive, record) >= min_verified_archive_count)
+    return;
   if (count_verified_copies(store, verify_archive, record) < min_verified_archive_count)
     throw_error(ErrorCode::unavailable, "segment {} is not in two archives", record.range.first_index);
 }
@@ -250,12 +266,19 @@ ArchiverStep Archiver::verify_logged_segment(const LogStore& log) {
 }
 
 ArchiverStep Archiver::scrub_segment() {
-  const uint64_t segment_count = store_.get_catalog().get_totals().segment_count;
+  const uint64_t segment_count = get_segment_count();
   if (segment_count == 0) return {};
-  const uint64_t position = scrub_position_ % segment_count;
-  scrub_position_ = position + 1;
-  const auto record = store_.get_catalog().find_record_at(position);
+  const auto record = store_.get_catalog().find_record_at(scrub_cursor_.take_position(segment_count));
   return record ? process_segment(*record, false).step : ArchiverStep{};
+}
+
+ArchiverStep Archiver::refill_segment(uint64_t position) {
+  const auto record = store_.get_catalog().find_record_at(position);
+  if (!record || record->state == SegmentState::local ||
+      count_present_copies(store_, verify_archive_, *record) == store_.get_archives().size()) {
+    return {.has_progressed = true};
+  }
+  return process_segment(*record, false).step;
 }
 
 LogIndex Archiver::get_first_resident_index() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/scrub_cursor.h"
 #include "history/segment_store.h"
 
 namespace lemark {
@@ -38,18 +39,21 @@ class Archiver {
       : store_(store),
         verify_archive_(std::move(verify_archive)),
         local_retention_bytes_(local_retention_bytes),
-        scrub_position_(seed) {}
+        scrub_cursor_(seed) {}
 
   // Both throw an Error if the catalog is unreadable or unwritable.
   // Checks a suspect segment, or evicts or uploads one, as far as any is due.
   ArchiverStep run_step(bool is_disk_low);
   // Checks and repairs all copies of the next segment.
   ArchiverStep scrub_segment();
+  // Copies the segment at `position` to the archives that lack one of its objects. It reads no others.
+  ArchiverStep refill_segment(uint64_t position);
   // Verifies the oldest evicted segment whose frames are in `log`, unless this object has evicted it. An
   // adoption or a restart leaves such segments.
   ArchiverStep verify_logged_segment(const LogStore& log);
   // The log's frames before this index are in two verified archives.
   LogIndex get_first_resident_index() const;
+  uint64_t get_segment_count() const { return store_.get_catalog().get_totals().segment_count; }
 
  private:
   struct CheckResult {
@@ -68,7 +72,7 @@ class Archiver {
   SegmentStore& store_;
   ArchiveVerifier verify_archive_;
   const uint64_t local_retention_bytes_;
-  uint64_t scrub_position_;
+  ScrubCursor scrub_cursor_;
   LogIndex upload_index_ = 0;
   LogIndex eviction_index_ = 0;  // Nonzero while older segments cannot be evicted.
   // The first indexes of the unarchived segments that one archive has.

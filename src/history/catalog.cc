@@ -106,7 +106,7 @@ bool Catalog::can_put_range(IndexRange range) const {
 
 void Catalog::put_record(const SegmentRecord& record) {
   unfold_pages(record.range.first_index, 0);
-  if (!file_size_) write_file(entries_);
+  if (!file_size_ || !file_system_.has_path(path_)) write_file(entries_);
   const auto file = file_system_.open_file(path_, OpenMode::read_write);
   file->write_at(file_size_.value(), encode_with_mac({record}, mac_key_));
   file->sync_data();

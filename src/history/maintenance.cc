@@ -29,7 +29,9 @@ HistoryMaintenance::HistoryMaintenance(const History& history, ArchiveRegistry& 
       segment_archiver_(history.get_store(), bind_archive_verifier(history, registry),
                         local_retention_bytes - local_retention_bytes / table_share_divisor, seed),
       table_archiver_(reference_tree_.get_store(), bind_archive_verifier(history, registry),
-                      local_retention_bytes / table_share_divisor, seed) {}
+                      local_retention_bytes / table_share_divisor, seed),
+      refill_(registry.get_file_system(), registry.get_signer_directory(),
+              {&segment_archiver_, &table_archiver_}) {}
 
 ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   ArchiverStep total;
@@ -41,6 +43,8 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
   merge_step([&] { return table_archiver_.run_step(is_disk_low); }, total);
   merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, total);
   merge_step([&] { return segment_archiver_.verify_logged_segment(history_.get_log()); }, total);
+  if (history_.get_options().archives.size() >= min_verified_archive_count)
+    merge_step([&] { return refill_.run_step(history_.get_missing_ranges().empty()); }, total);
   return total;
 }
 

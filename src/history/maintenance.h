@@ -1,5 +1,6 @@
 #pragma once
 
+#include "history/archive_refill.h"
 #include "history/archive_registry.h"
 #include "history/archiver.h"
 #include "history/history.h"
@@ -22,12 +23,15 @@ class HistoryMaintenance {
   ArchiverStep scrub_segment();
   // The log's frames before this index are in two verified archives.
   LogIndex get_first_resident_index() const { return segment_archiver_.get_first_resident_index(); }
+  // The segments and tables that a new archive may still lack. Thread-safe.
+  uint64_t get_refill_count() const { return refill_.get_remaining_count(); }
 
  private:
   const History& history_;
   ReferenceTree& reference_tree_;
   Archiver segment_archiver_;
   Archiver table_archiver_;
+  ArchiveRefill refill_;
   uint64_t scrub_count_ = 0;
 };
 

@@ -256,12 +256,8 @@ Bytes SharedCatalog::synchronize_object(const std::string& name, const Extent& e
   }
   if (content.empty()) throw_error(ErrorCode::unavailable, "no archive has a readable copy of {}", name);
   require_copies([&](Archive& archive) {
-    try {
-      return verify_copy(archive, name, extent);
-    } catch (const Error& error) {
-      if (error.get_code() == ErrorCode::unavailable) throw;
-    }
-    verify_archive_(archive);  // An unmount may be why the copy is missing.
+    if (describe_failure([&] { verify_copy(archive, name, extent); }).empty()) return;
+    verify_archive_(archive);  // An unmount or an outage may be why the copy is unreadable.
     archive.write_object(name, content);
     verify_copy(archive, name, extent);
   });
@@ -300,9 +296,10 @@ uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
              : history_.get_store().adopt_entries(root.segments, missing_ranges.back().last_index);
 }
 
-void SharedCatalog::scrub_manifest(const CatalogRoot& root, uint64_t step_number) const {
+void SharedCatalog::scrub_manifest(const CatalogRoot& root, ScrubCursor& cursor) const {
   if (root.segments.empty()) return;
-  const SegmentRecord record = synchronize_pages(root.segments, step_number % count_segments(root.segments));
+  const SegmentRecord record =
+      synchronize_pages(root.segments, cursor.take_position(count_segments(root.segments)));
   synchronize_object(format_manifest_name(record), record.manifest);
 }
 
@@ -315,14 +312,14 @@ SegmentRecord SharedCatalog::synchronize_pages(CatalogPage entries, uint64_t pos
   }
 }
 
-void SharedCatalog::scrub_pages(const CatalogRoot& root, uint64_t step_number) const {
+void SharedCatalog::scrub_pages(const CatalogRoot& root, ScrubCursor& cursor) const {
   CatalogPage entries = root.segments;
   entries.insert(entries.end(), root.tables.begin(), root.tables.end());
   std::erase_if(entries, [](const CatalogEntry& entry) { return entry.level == 0; });
   const size_t page_entry_count = history_.get_options().catalog_page_entry_count;
   const uint64_t page_count = count_segments(entries) / page_entry_count;
   if (page_count == 0) return;
-  synchronize_pages(std::move(entries), step_number % page_count * page_entry_count);
+  synchronize_pages(std::move(entries), cursor.take_position(page_count) * page_entry_count);
 }
 
 }  // namespace lemark

@@ -47,11 +47,11 @@ class SharedCatalog {
   // number of adopted segments. Throws an Error unless one archive holds the end of `root`, and another
   // holds it or is unreachable.
   uint64_t adopt_root(const CatalogRoot& root) const;
-  // Checks and repairs the archived pages above one segment or table. Successive values of `step_number`
+  // Checks and repairs the archived pages above one segment or table. Successive calls with one `cursor`
   // cover all.
-  void scrub_pages(const CatalogRoot& root, uint64_t step_number) const;
+  void scrub_pages(const CatalogRoot& root, ScrubCursor& cursor) const;
   // The same for the certified manifest of one segment, which only its proposer has in its own catalog.
-  void scrub_manifest(const CatalogRoot& root, uint64_t step_number) const;
+  void scrub_manifest(const CatalogRoot& root, ScrubCursor& cursor) const;
 
  private:
   // Returns the checkpoint of its closing certificate.

@@ -22,7 +22,7 @@ CatalogAdopter::CatalogAdopter(Runtime& runtime, const ConfigurationChain& confi
       history_(history),
       shared_catalog_(shared_catalog) {
   if (!is_enabled()) return;
-  scrub_step_number_ = runtime_.environment.draw_random_number();
+  page_cursor_ = manifest_cursor_ = ScrubCursor(runtime_.environment.draw_random_number());
   FileSystem& file_system = runtime_.environment.get_file_system();
   try {
     if (!file_system.has_path(get_file_path())) return;
@@ -173,10 +173,10 @@ void CatalogAdopter::adopt_entries() {
 
 void CatalogAdopter::scrub_pages() {
   run_job(
-      [this, root = get_root(), step_number = scrub_step_number_++] {
-        shared_catalog_.scrub_pages(*root, step_number);
+      [this, root = get_root()] {
+        shared_catalog_.scrub_pages(*root, page_cursor_);
         for (int offset = 0; offset < segment_scrubs_per_page; ++offset)
-          shared_catalog_.scrub_manifest(*root, step_number * segment_scrubs_per_page + offset);
+          shared_catalog_.scrub_manifest(*root, manifest_cursor_);
         return 0;
       },
       [this](const Result<uint64_t>& result) {

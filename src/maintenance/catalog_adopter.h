@@ -66,7 +66,8 @@ class CatalogAdopter : public Component {
   std::set<LogIndex> tried_indexes_;
   std::map<ReplicaId, Peer> peers_;
   bool is_job_running_ = false;
-  uint64_t scrub_step_number_ = 0;
+  ScrubCursor page_cursor_;  // Only jobs use the cursors.
+  ScrubCursor manifest_cursor_;
   Duration next_announcement_time_{};
   Duration next_verification_time_{};
   Duration next_adoption_time_{};

@@ -179,6 +179,7 @@ void HistoryBackfill::find_next_segment() {
     }
     const IndexRange range{start.tree_size, attempt_->unassigned_range.last_index};
     attempt_->tasks.push_back({std::make_shared<SegmentRebuild>(start, range.last_index, attempt_->is_log),
+                               std::make_shared<HistoryFrameVerifier>(configurations_.get_configurations()),
                                range, range.first_index});
     attempt_->unassigned_range.last_index = range.first_index - 1;
     attempt_->is_finding_start = false;
@@ -214,7 +215,11 @@ void HistoryBackfill::fetch_frames(Task& task) {
 void HistoryBackfill::build_frames(Task& task) {
   task.is_building = true;
   run_job<std::monostate>(
-      [rebuild = task.rebuild, frames = std::exchange(task.fetched_frames, {})] {
+      [rebuild = task.rebuild, verifier = task.verifier, last_index = task.range.last_index,
+       frames = std::exchange(task.fetched_frames, {})] {
+        for (const SharedFrame& frame : frames) {
+          if (frame->header.first_index <= last_index) verifier->verify_frame(*frame);
+        }
         rebuild->add_frames(frames);
         return std::monostate();
       },

@@ -7,6 +7,7 @@
 #include "history/rebuild.h"
 #include "maintenance/catalog_adopter.h"
 #include "maintenance/history_exchange.h"
+#include "maintenance/history_frame_verifier.h"
 #include "maintenance/history_indexer.h"
 #include "pipeline/log_writer.h"
 #include "protocol/configuration_chain.h"
@@ -37,6 +38,7 @@ class HistoryBackfill : public Component {
  private:
   struct Task {
     std::shared_ptr<SegmentRebuild> rebuild;
+    std::shared_ptr<HistoryFrameVerifier> verifier;
     IndexRange range;
     LogIndex fetch_index = 0;
     std::vector<SharedFrame> fetched_frames;  // Fetched while the previous ones are being added.

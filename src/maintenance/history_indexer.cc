@@ -164,7 +164,7 @@ void HistoryIndexer::finish_archiver_step(ArchiverStep step, bool is_scrub) {
 HistoryStatus HistoryIndexer::get_status() const {
   const CatalogTotals totals = history_.get_store().get_catalog().get_totals();
   HistoryStatus status{.sealed_segment_count = totals.segment_count,
-                       .unarchived_segment_count = totals.unarchived_count,
+                       .unarchived_segment_count = totals.unarchived_count + maintenance_.get_refill_count(),
                        .evicted_segment_count = totals.evicted_count,
                        .damaged_segment_count = history_.get_store().get_damaged_ranges().size(),
                        .local_bytes = totals.resident_bytes,

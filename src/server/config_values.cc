@@ -12,10 +12,15 @@ void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_valu
   if (file.has_key(key)) value = std::chrono::milliseconds(file.get_integer(key, min_value, max_value));
 }
 
-std::filesystem::path read_path(TomlReader& file, std::string_view key, const std::filesystem::path& base) {
+std::filesystem::path read_unresolved_path(TomlReader& file, std::string_view key,
+                                           const std::filesystem::path& base) {
   const std::string text = file.get_string(key);
   if (text.empty()) file.throw_key_error(key, "the path is empty");
-  return std::filesystem::weakly_canonical(base / text);
+  return std::filesystem::absolute(base / text);
+}
+
+std::filesystem::path read_path(TomlReader& file, std::string_view key, const std::filesystem::path& base) {
+  return std::filesystem::weakly_canonical(read_unresolved_path(file, key, base));
 }
 
 bool is_inside(const std::filesystem::path& path, const std::filesystem::path& directory) {

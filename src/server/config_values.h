@@ -15,6 +15,9 @@ void read_milliseconds(TomlReader& file, std::string_view key, uint64_t min_valu
 
 // Returns a canonical path. A relative one is relative to `base`.
 std::filesystem::path read_path(TomlReader& file, std::string_view key, const std::filesystem::path& base);
+// The same, but it follows no symbolic link.
+std::filesystem::path read_unresolved_path(TomlReader& file, std::string_view key,
+                                           const std::filesystem::path& base);
 // True if `path` is `directory` or lies below it.
 bool is_inside(const std::filesystem::path& path, const std::filesystem::path& directory);
 

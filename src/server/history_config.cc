@@ -8,6 +8,7 @@
 #include <random>
 
 #include "history/archive_registry.h"
+#include "server/archive_path.h"
 #include "server/config_values.h"
 #include "server/mount_guard.h"
 
@@ -29,7 +30,8 @@ constexpr uint64_t max_lookup_thread_count = 1024;
 std::shared_ptr<Archive> read_directory_archive(TomlReader& table,
                                                 const std::filesystem::path& base_directory,
                                                 const ReplicaOptions& options, bool allow_local_archives) {
-  const std::filesystem::path root = read_path(table, "directory", base_directory);
+  const std::filesystem::path root =
+      resolve_archive_path(read_unresolved_path(table, "directory", base_directory));
   if (is_inside(root, options.data_directory)) {
     table.throw_key_error("directory", "must be outside data_directory");
   }
@@ -93,7 +95,9 @@ std::string get_environment_variable(const char* name) {
 std::function<S3Credentials()> read_credentials_source(TomlReader& table,
                                                        const std::filesystem::path& base_directory) {
   if (table.has_key("credentials_file")) {
-    const auto file = std::make_shared<CredentialsFile>(read_path(table, "credentials_file", base_directory));
+    // A renewal may replace a symbolic link.
+    const auto file =
+        std::make_shared<CredentialsFile>(read_unresolved_path(table, "credentials_file", base_directory));
     return [file] { return file->get_credentials(); };
   }
   const S3Credentials credentials = validate_credentials(
@@ -155,10 +159,9 @@ void read_history_options(TomlReader& file, const std::filesystem::path& base_di
 
 void adopt_configured_archive(const ReplicaOptions& options, const std::string& location) {
   const auto& archives = options.history.archives;
-  const std::filesystem::path path =
-      location.find("://") == std::string::npos
-          ? std::filesystem::weakly_canonical(std::filesystem::absolute(location))
-          : std::filesystem::path(location);
+  const std::filesystem::path path = location.find("://") == std::string::npos
+                                         ? resolve_archive_path(location)
+                                         : std::filesystem::path(location);
   std::vector<std::string> locations;
   for (const auto& archive : archives) {
     if (std::filesystem::path(locations.emplace_back(archive->get_location())) / "" != path / "") continue;

@@ -150,6 +150,25 @@ def test_temporary_credentials_are_reloaded_on_a_locked_and_throttled_bucket(
     check_receipts(cluster, "r0", history)
 
 
+def test_credentials_follow_a_replaced_symbolic_link(s3_mock, start_cluster, tmp_path):
+    link_path = tmp_path / "credentials.toml"
+
+    def link_credentials(token):
+        text = f'access_key_id = "id"\nsecret_access_key = "s"\nsession_token = "{token}"\n'
+        (tmp_path / token).write_text(text)
+        (tmp_path / "link").symlink_to(token)
+        (tmp_path / "link").replace(link_path)
+
+    link_credentials("expired-token")
+    archives = [
+        {"url": f"{s3_mock.url}/bucket/{prefix}", "credentials_file": str(link_path)} for prefix in "ab"
+    ]
+    cluster = start_cluster(format_archives_option(*archives), replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    link_credentials(s3_mock.token)
+    wait_until_evicted(cluster)
+
+
 def test_one_bucket_under_two_names_counts_once(s3_mock, start_cluster, monkeypatch):
     """The credentials come from the environment."""
     paths = ("bucket/ledger", "alias/ledger")

@@ -170,6 +170,41 @@ def test_recent_copy_of_an_archive_counts_only_after_its_adoption(start_cluster,
     check_receipts(cluster, "r0", history)
 
 
+def test_replaced_archive_is_filled_without_waiting_for_scrubs(start_cluster, archives):
+    settings = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
+    cluster = start_cluster(format_directories_option(archives), replicas=1, settings=settings)
+    history = submit_history(cluster.connect_client("bank01"), "old")
+    wait_until_evicted(cluster)
+    archives[1].rename(archives[1].with_suffix(".lost"))
+    archives[1].mkdir()
+    run_program("lemarkd", "--config", cluster.get_config_path("r0"), "adopt-archive", archives[1])
+
+    def list_objects(archive):
+        return {path.name for path in archive.glob("0*/*") if path.suffix != ".tmp"}
+
+    wait_until(lambda: list_objects(archives[1]) == list_objects(archives[0]), "the archive is filled")
+    wait_until(lambda: get_history_metric(cluster, "r0", "unarchived_segments") == 0, "the pass has ended")
+    archives[0].rename(archives[0].with_suffix(".lost"))
+    check_receipts(cluster, "r0", history)
+
+
+def test_replica_starts_although_the_path_of_an_archive_fails(start_cluster, archives):
+    cluster = start_archiving_cluster(start_cluster, archives)
+    history = submit_history(cluster.connect_client("bank01"), "old")
+    wait_until_evicted(cluster)
+    cluster.stop_all()
+    volume = archives[0].rename(archives[0].with_suffix(".volume"))
+    # Every access fails with ELOOP, as one of a broken mount does with another error.
+    archives[0].symlink_to(archives[0].name)
+    cluster.start_all()
+    check_receipts(cluster, "r0", history)
+    submit_history(cluster.connect_client("bank01"), "new", batch_count=4)
+    wait_until(lambda: cluster.get_metric("r0", "lemark_has_archive_error"), "r0 reports the outage")
+    archives[0].unlink()
+    volume.rename(archives[0])
+    wait_until_evicted(cluster)
+
+
 def test_new_replica_does_not_take_an_empty_mount_point_for_an_archive(
     start_cluster, archives
 ):

@@ -162,6 +162,79 @@ TEST_F(ArchiverTest, SegmentThatAnArchiveRefusesBlocksNoOtherEviction) {
   EXPECT_EQ(replica_.get_totals().evicted_count, segment_count - 1);
 }
 
+TEST_F(ArchiverTest, RewritesAnObjectWhoseReadsFailInAResponsiveArchive) {
+  struct ChecksummingArchive final : ForwardingArchive {
+    using ForwardingArchive::ForwardingArchive;
+
+    void write_object(const std::string& name, ByteView content) override {
+      written_names.insert(name);
+      ForwardingArchive::write_object(name, content);
+    }
+    Bytes read_back_object(const std::string& name, size_t max_bytes) override {
+      if (name.ends_with(".index") && !written_names.contains(name))
+        throw_error(ErrorCode::unavailable, "the transfer was closed");
+      return ForwardingArchive::read_back_object(name, max_bytes);
+    }
+
+    std::set<std::string> written_names;
+  };
+  replica_.archive_segments(UINT64_MAX);
+  replica_.options.archives[1] = std::make_shared<ChecksummingArchive>(replica_.options.archives[1]);
+  restart_replica();
+  EXPECT_EQ(replica_.archive_segments(0), "");
+  EXPECT_EQ(replica_.get_totals().resident_bytes, 0);
+}
+
+TEST_F(ArchiverTest, RewritesACatalogFileThatWasRemoved) {
+  file_system_.remove_file("/data/history/catalog");
+  EXPECT_EQ(replica_.archive_segments(0), "");
+  restart_replica();
+  replica_.expect_complete_history();
+}
+
+TEST(ScrubTest, ReturnsToOldSegmentsWhileSealingIsFaster) {
+  const TestChain chain(200, 16);
+  SimulatedFileSystem file_system(1);
+  TestReplica replica(file_system, chain, 32, 2);
+  replica.commit_from(1);
+  Archiver archiver(replica.history->get_store(), replica.bind_verifier(), UINT64_MAX, 0);
+  std::filesystem::path removed_path;
+  for (int step = 0; step < 20; ++step) {
+    for (int count = 0; count < 2; ++count) replica.history->seal_segment();
+    archiver.scrub_segment();
+    if (step > 0) continue;
+    removed_path = replica.list_files("/archive1", ".frames").at(0);
+    file_system.remove_file(removed_path);
+  }
+  EXPECT_TRUE(file_system.has_path(removed_path));
+}
+
+TEST(RefillTest, FillsAReplacedArchiveAcrossARestartAndCountsWhatRemains) {
+  const TestChain chain(400, 16);
+  SimulatedFileSystem file_system(1);
+  TestReplica replica(file_system, chain, 32, 2);
+  replica.commit_from(1);
+  replica.seal_segments();
+  replica.archive_segments(0);
+  file_system.restore_directory("/archive1", {});
+  replica.registry->adopt_archive(*replica.options.archives[1]);
+  const auto run_steps = [&](int step_count) {
+    replica.restart();
+    replica.commit_from(1);
+    HistoryMaintenance maintenance(*replica.history, *replica.registry, 0, 0);
+    for (int step = 0; step < step_count; ++step) maintenance.run_step(false);
+    return maintenance.get_refill_count();
+  };
+  const uint64_t initial_count = run_steps(1);
+  EXPECT_GT(initial_count, 64);
+  EXPECT_GT(run_steps(17), 0);
+  EXPECT_LT(run_steps(1), initial_count);
+  EXPECT_EQ(run_steps(20), 0);
+  EXPECT_EQ(replica.list_files("/archive1", "").size(), replica.list_files("/archive0", "").size());
+  file_system.remove_directory("/archive0");
+  replica.expect_complete_history(7);
+}
+
 TEST(SharedArchiveTest, LastReplicaRepairsBothArchivesBeforeItEvicts) {
   const TestChain chain(12, 1000);
   SimulatedFileSystem file_system(1);

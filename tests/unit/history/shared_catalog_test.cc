@@ -278,8 +278,9 @@ TEST_F(SharedCatalogTest, ScrubbingRepairsTheManifestsOfAnotherProposer) {
   for (const auto& path : paths) {
     if (path.parent_path().filename() == format_archive_directory(0)) file_system_.remove_file(path);
   }
+  ScrubCursor cursor;
   for (uint64_t step = 0; step < count_segments(root.segments); ++step)
-    open_catalog(new_replica_).scrub_manifest(root, step);
+    open_catalog(new_replica_).scrub_manifest(root, cursor);
   EXPECT_EQ(proposer_.list_files("/archive1", ".manifest"), paths);
 }
 
@@ -310,7 +311,8 @@ TEST_F(SharedCatalogTest, EditedPagesCauseErrorsUntilOneArchiveIsIntact) {
   EXPECT_ERROR(new_replica_.history->find_reference(make_search(5)), unavailable, "");
 
   for (const auto& [path, content] : intact_pages) replace_file(file_system_, path, content);
-  for (uint64_t step = 0; step < count_segments(root.segments) / 8; ++step) catalog.scrub_pages(root, step);
+  ScrubCursor cursor;
+  for (uint64_t step = 0; step < count_segments(root.segments) / 8; ++step) catalog.scrub_pages(root, cursor);
   for (const auto& path : list_pages("/archive1")) {
     EXPECT_EQ(read_file(file_system_, "/archive0" / path.lexically_relative("/archive1")),
               read_file(file_system_, path));

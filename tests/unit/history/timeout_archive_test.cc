@@ -97,5 +97,61 @@ TEST_F(TimeoutArchiveTest, ScrubReportsTheHungArchiveAndDamagesNothing) {
   EXPECT_THAT(replica_.history->get_store().get_damaged_ranges(), testing::IsEmpty());
 }
 
+// Each read ends with an error after `failure_delay`, as that of an S3 server without a route does.
+struct UnroutableArchive final : ForwardingArchive {
+  using ForwardingArchive::ForwardingArchive;
+
+  std::string get_location() const override { return "unroutable"; }
+  Bytes read_back_object(const std::string& /*name*/, size_t /*max_bytes*/) override {
+    ++call_count;
+    std::this_thread::sleep_for(failure_delay.load());
+    throw_error(ErrorCode::unavailable, "the request timed out");
+  }
+
+  std::atomic<Duration> failure_delay{std::chrono::seconds(1)};
+  std::atomic<size_t> call_count = 0;
+};
+
+TEST(StalledArchiveTest, ProbeIntervalIsLimitedWhileNoCallIsBlocked) {
+  const auto unroutable = std::make_shared<UnroutableArchive>(nullptr);
+  const auto archive = make_timeout_archive(unroutable, std::chrono::milliseconds(100));
+  describe_failure([&] { archive->read_back_object("0/object", 1); });
+  ASSERT_TRUE(archive->is_stalled());
+  unroutable->failure_delay = Duration::zero();
+  // An eighth of the stall's duration then exceeds the second sleep.
+  std::this_thread::sleep_for(std::chrono::seconds(12));
+  const size_t initial_count = unroutable->call_count;
+  describe_failure([&] { archive->read_back_object("0/object", 1); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(1100));
+  describe_failure([&] { archive->read_back_object("0/object", 1); });
+  EXPECT_EQ(unroutable->call_count, initial_count + 2);
+}
+
+TEST(ArchiveReaderTest, WaitsForTheArchiveThatAnsweredLastBeforeAHungOne) {
+  struct DistantArchive final : ForwardingArchive {
+    explicit DistantArchive(bool is_reachable) : ForwardingArchive(nullptr), responds(is_reachable) {}
+
+    std::string get_location() const override { return "distant"; }
+    std::optional<Bytes> try_read_range(const std::string& /*name*/, uint64_t /*offset*/,
+                                        size_t /*max_bytes*/) override {
+      return std::nullopt;
+    }
+    Bytes read_range(const std::string& /*name*/, uint64_t /*offset*/, size_t /*max_bytes*/) override {
+      ++wait_count;
+      if (!responds) throw_error(ErrorCode::unavailable, "no response");
+      return {};
+    }
+
+    bool responds;
+    size_t wait_count = 0;
+  };
+  const auto hung = std::make_shared<DistantArchive>(false);
+  ArchiveReader reader({hung, std::make_shared<DistantArchive>(true)});
+  for (int count = 0; count < 5; ++count)
+    EXPECT_TRUE(reader.read_extent(
+        "0/object", {}, [](const Bytes&) {}, [](const auto&...) {}));
+  EXPECT_EQ(hung->wait_count, 1);
+}
+
 }  // namespace
 }  // namespace lemark

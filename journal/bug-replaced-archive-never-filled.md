@@ -1,0 +1,14 @@
+# Scrubbing never returned to old segments, so a replaced archive stayed incomplete
+
+**Found by** an independent tester (a model) of the operator's tools.
+
+**Symptom.** Under load, the segments before the scrub position were never copied to an archive that had been replaced by an empty one. No metric showed it, and the loss of the other archive lost them.
+
+**Cause.** The position advanced modulo the current number of segments, which grows faster than the scrub above 13,100 entries/s. `adopt-archive` started no pass.
+
+**Fix.** A scrub pass covers the segments that exist at its start; the same holds for tables, catalog pages and certified manifests. An adopted or added archive starts a pass of its own without pauses, which copies each object that is absent or has a wrong size.
+Its position is durable, and `history_unarchived_segments` includes what it has not reached. It also runs once after an upgrade, because 449eaa9 could leave segments in one archive.
+
+**Cost.** About 20 small requests per segment and replica for such a pass. On an old ledger it can outlast the threshold of LemarkArchiveBacklog.
+
+**Tests.** `ScrubTest.ReturnsToOldSegmentsWhileSealingIsFaster`, `RefillTest.FillsAReplacedArchiveAcrossARestartAndCountsWhatRemains` and `test_replaced_archive_is_filled_without_waiting_for_scrubs`.
