@@ -1,6 +1,10 @@
 """The report and the journal of a payment file agree with the ledger, in the first run and in every rerun."""
 
 import csv
+import json
+import shutil
+import signal
+from datetime import timedelta
 from pathlib import Path
 
 from lemark import Transfer
@@ -8,7 +12,8 @@ from support.gateway import Gateway
 from support.governance import apply_change
 from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
 from support.payments import CSV_HEADER, get_current_time
-from support.programs import run_lemark, wait_until
+from support.programs import TIMEOUT_SECONDS, run_lemark, wait_until
+from support.recovery import back_up_replica, recover_ledger
 
 
 def wait_until_expired(cluster, created_at):
@@ -116,3 +121,87 @@ def test_gateway_pays_a_branch_that_its_configuration_lacks(cluster, tmp_path):
         gateway = Gateway(cluster, "bank01", tmp_path / "token") if index > 0 else running_gateway
         assert list_codes(sender.send_text(text, gateway)) == ["ACSC"]
     assert [sender.get_paid_minor(account) for account in ("primary", "branch")] == [0, 600]
+
+
+def test_resend_finds_its_original_after_the_creditor_has_become_a_member(cluster, tmp_path):
+    sender, uetr = MessageSender(cluster, tmp_path), generate_uetr()
+    admit_member(cluster, tmp_path, "primary", "ABCDDEFF")
+    sender.bics["bank02"] = "ABCDDEFF500"
+
+    def send_payment(message_id, uetr, header=""):
+        transaction = sender.format_transaction(uetr, "T")
+        return list_codes(sender.send_text(format_message(message_id, [transaction], header)))
+
+    assert send_payment("M", uetr) == ["ACSC"]
+    admit_member(cluster, tmp_path, "branch", "ABCDDEFF500")
+    assert send_payment("M", uetr) == send_payment("M", generate_uetr()) == ["ACSC replay"]
+    shutil.rmtree(cluster.directory / "client-state")
+    assert send_payment("N", generate_uetr(), POSSIBLE_DUPLICATE) == ["ACSC replay"]
+    sender.bics["bank02"] = "ABCDDEFF"
+    assert send_payment("M", uetr) == ["AM05"]
+    assert [sender.get_paid_minor(account) for account in ("primary", "branch")] == [100, 0]
+
+
+def test_expiry_that_a_longer_window_outlasts_allows_only_a_replay(cluster, tmp_path):
+    sender, gateway = MessageSender(cluster, tmp_path), Gateway(cluster, "bank01", tmp_path / "token")
+    expiry = f"<XpryDtTm>{(get_current_time() + timedelta(days=7)).isoformat()}</XpryDtTm>"
+    transactions = [sender.format_transaction(generate_uetr(), f"T{index}") for index in range(2)]
+    first_text, both_text = (
+        format_message("M", transactions[:count]).replace("<NbOfTxs>", expiry + "<NbOfTxs>") for count in (
+            1, 2
+        )
+    )
+    assert list_codes(sender.send_text(first_text)) == ["ACSC"]
+    apply_change(cluster, "--duplicate-window", 10 * 86400)
+    for optional_gateway in (None, gateway):
+        assert list_codes(sender.send_text(both_text, optional_gateway)) == ["ACSC replay", "DT01"]
+    assert sender.get_paid_minor() == 100
+
+
+def test_gateway_without_a_majority_does_not_refuse_an_unknown_currency_or_member(cluster, tmp_path):
+    sender = MessageSender(cluster, tmp_path)
+    sender.bics["bank02"] = "ABCDDEFF"
+    cluster.kill_replicas("r0", "r1")
+    gateway = Gateway(cluster, "bank01", tmp_path / "token", "--timeout", 0.5)
+    transfer = {"reference": "r", "creditor_account": "bank02", "amount": "1", "currency": "SEK"}
+    assert gateway.send_request("POST", "/v1/transfers", transfer)[0] == 503
+    text = format_message("M", [sender.format_transaction(generate_uetr())])
+    assert gateway.send_request("POST", "/v1/transfers", text, "application/xml")[0] == 503
+
+
+def back_up_ledger(cluster, directory):
+    transfer = Transfer("kept", "bank03", "bank04", 1, "EUR", get_current_time())
+    index = cluster.connect_client("bank03").submit_transfer(transfer).receipt.index
+    return back_up_replica(cluster, "r0", directory / "backup", index)
+
+
+def write_rows(sender, row_count):
+    row_suffix = f"{get_current_time().isoformat()},bank01,bank02,0.01,EUR\n"
+    return sender.write_file(CSV_HEADER + "".join(f"row{index},{row_suffix}" for index in range(row_count)))
+
+
+def test_run_that_waits_through_a_recovery_sends_the_revoked_transfers_again(cluster, tmp_path):
+    sender, backup, row_count = MessageSender(cluster, tmp_path), back_up_ledger(cluster, tmp_path), 200_000
+    path = write_rows(sender, row_count)
+    process = cluster.start_command("submit", path, "--member", "bank01", "--timeout", 600, "--json")
+    # No delay between the checks, so that most of the file is unsent at the signal.
+    while not any(journal.stat().st_size for journal in tmp_path.glob("*.results/*.journal")):
+        assert process.poll() is None, process.stderr.read()
+    process.send_signal(signal.SIGSTOP)
+    assert not Path(f"{path}.results/status.csv").exists()
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    process.send_signal(signal.SIGCONT)
+    summary = json.loads(process.communicate(timeout=4 * TIMEOUT_SECONDS)[0])
+    assert summary["settled_count"] == sender.get_paid_minor() == row_count and summary["revoked_count"] > 0
+
+
+def test_results_verify_after_a_failed_run_and_a_recovery(cluster, tmp_path):
+    sender, backup = MessageSender(cluster, tmp_path), back_up_ledger(cluster, tmp_path)
+    path = write_rows(sender, 3)
+    assert sender.submit_path(path)[0].returncode == 0
+    cluster.stop_all()
+    assert sender.submit_path(path, "--timeout", 0.2)[0].returncode == 1
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    assert sender.submit_path(path)[0].returncode == 0
+    run_lemark("receipt", "verify", f"{path}.results", "--genesis", cluster.genesis_path)

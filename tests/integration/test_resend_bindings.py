@@ -11,6 +11,7 @@ from datetime import timedelta
 import pytest
 
 from support.gateway import Gateway
+from support.governance import apply_change
 from support.messages import (
     DUPLICATE,
     POSSIBLE_DUPLICATE,
@@ -50,8 +51,37 @@ def test_flagged_resend_in_another_version_or_with_a_repaired_value_never_pays(s
     assert send_payment("N", generate_uetr()) == ["ACSC replay"]
     assert send_payment("O", generate_uetr(), text="Invoice.") == ["AM05"]
     assert send_payment("P", generate_uetr(), transaction_id="", text="Invoice 1") == ["AM05"]
-    assert send_payment("Q", generate_uetr(), transaction_id="other") == ["ACSC"]
+    assert send_payment("Q", generate_uetr(), transaction_id="other") == ["AM05"]
+    assert send_payment("R", generate_uetr(), transaction_id="third", text="Other") == ["ACSC"]
     assert sender.get_paid_minor() == 200
+
+
+@pytest.mark.parametrize("message_id, header", [("M", ""), ("N", POSSIBLE_DUPLICATE)])
+def test_transaction_id_that_repeats_the_uetr_may_change_with_it(sender, message_id, header):
+    original, resend = (
+        sender.format_transaction(uetr, uetr.replace("-", "").upper()) for uetr in (
+            generate_uetr(), generate_uetr()
+        )
+    )
+    assert list_codes(sender.send_text(format_message("M", [original]))) == ["ACSC"]
+    assert list_codes(sender.send_text(format_message(message_id, [resend], header))) == ["ACSC replay"]
+
+
+@pytest.mark.parametrize("message_id, has_records", [("N", True), ("O", True), ("O", False)])
+def test_flagged_resend_gets_the_settled_attempt_rather_than_a_rejected_one(
+    sender, cluster, message_id, has_records
+):
+    def send_payment(message_id, uetr, header=""):
+        transaction = sender.format_transaction(uetr, "T", amount="5")
+        return list_codes(sender.send_text(format_message(message_id, [transaction], header)))
+
+    apply_change(cluster, "--debit-cap", "bank01:EUR=1.00")
+    assert send_payment("M", "") == ["AM04"]
+    apply_change(cluster, "--debit-cap", "bank01:EUR=100.00")
+    assert send_payment("N", generate_uetr()) == ["ACSC"]
+    if not has_records:
+        shutil.rmtree(cluster.directory / "client-state")
+    assert send_payment(message_id, generate_uetr(), POSSIBLE_DUPLICATE) == ["ACSC replay"]
 
 
 def test_original_and_its_resends_in_one_file_pay_once(sender, optional_gateway):
@@ -89,6 +119,18 @@ def test_none_of_the_transactions_that_may_be_a_repaired_resend_pays(sender):
     for text in (repeated_text, repeated_text, format_salaries(sender, texts)):
         assert list_codes(sender.send_text(text)) == ["AM05"] * 2
     assert sender.get_paid_minor() == 100
+
+
+def test_payment_with_equal_values_does_not_take_the_original_of_a_repaired_resend(sender):
+    def send_payments(*texts_by_instruction):
+        transactions = [
+            sender.format_transaction(generate_uetr(), instruction_id=instruction_id, text=text)
+            for instruction_id, text in texts_by_instruction
+        ]
+        return list_codes(sender.send_text(format_message("M", transactions)))
+
+    assert send_payments(("I1", "Invoice")) == ["ACSC"]
+    assert send_payments(("I0", "Invoice"), ("I1", "Invoice 1")) == ["AM05"] * 2
 
 
 @pytest.mark.parametrize("has_equal_texts", [True, False])

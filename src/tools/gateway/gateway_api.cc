@@ -8,6 +8,7 @@
 #include "api/reference.h"
 #include "common/text.h"
 #include "receipt/amount.h"
+#include "receipt/recovery.h"
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
@@ -122,7 +123,8 @@ Result<std::vector<Answer>> collect_answers(std::vector<Result<Answer>>& results
 // Calls submit_item(index, callback) for each index below `count`, which must be positive.
 // Then calls `callback` with every answer, or with the first error.
 template <typename Answer, typename Submit>
-void submit_items(size_t count, const Submit& submit_item, Callback<std::vector<Answer>> callback) {
+void submit_items(const ClientContext& context, size_t count, const Submit& submit_item,
+                  Callback<std::vector<Answer>> callback) {
   struct Progress {
     std::vector<Result<Answer>> results;
     std::atomic<size_t> answered_count = 0;
@@ -130,7 +132,15 @@ void submit_items(size_t count, const Submit& submit_item, Callback<std::vector<
   };
   const auto progress = std::make_shared<Progress>();
   progress->results.resize(count);
-  progress->callback = std::move(callback);
+  progress->callback = [&context, history = context.get_configurations(),
+                        callback = std::move(callback)](Result<std::vector<Answer>> answers) {
+    const auto current_history = context.get_configurations();
+    if (current_history == history ||
+        list_recoveries(*current_history).size() == list_recoveries(*history).size())
+      return callback(std::move(answers));
+    callback(Error(ErrorCode::unavailable,
+                   "a disaster recovery may have revoked receipts of this request; repeat it"));
+  };
   for (size_t index = 0; index < count; ++index) {
     submit_item(index, [progress, index](Result<Answer> result) {
       progress->results[index] = std::move(result);
@@ -238,9 +248,14 @@ void GatewayApi::run_with_latest_configuration(CallHandler handle_call, Call cal
   try {
     (this->*handle_call)(call);
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::invalid_argument || monitor_.has_failed()) throw;
-    client_.refresh_configuration_async([=, this, call = std::move(call)](const auto& /*result*/) {
+    if (error.get_code() != ErrorCode::invalid_argument) throw;
+    client_.refresh_configuration_async([=, this, call = std::move(call)](const auto& result) {
       try {
+        // The request can be the repetition of one that has settled under a later configuration.
+        if (const auto* failure = std::get_if<Error>(&result)) {
+          throw_error(failure->get_code(), "{}; the ledger did not confirm that this applies: {}",
+                      error.what(), failure->what());
+        }
         if (client_.get_context().get_configuration()->number == known_number) throw error;
         (this->*handle_call)(call);
       } catch (const std::exception& exception) {
@@ -307,7 +322,7 @@ void GatewayApi::post_json_transfers(const Call& call) const {
       return submit_bound_transfer(client_, std::move(item), *binding, std::move(handle_result));
     submit_transfer(client_, std::move(item), std::move(handle_result));
   };
-  submit_items(input.transfers.size(), submit_item,
+  submit_items(client_.get_context(), input.transfers.size(), submit_item,
                make_response_callback<Answers>(call.respond, std::move(format_response)));
 }
 
@@ -336,6 +351,8 @@ void GatewayApi::submit_payment_file(const Call& call) const {
   const auto configuration = client_.get_context().get_configuration();
   PaymentFileOptions options = file_options_;
   options.max_created_at = get_max_created_at();
+  options.min_duplicate_window_seconds =
+      find_min_duplicate_window(*client_.get_context().get_configurations());
   std::istringstream input(call.request.body);
   const auto instructions = std::make_shared<Instructions>();
   const auto summary =
@@ -362,7 +379,7 @@ void GatewayApi::submit_payment_file(const Call& call) const {
   const auto submit_item = [&](size_t index, Callback<InstructionAnswer> callback) {
     submitter.submit_instruction({instructions, &(*instructions)[index]}, std::move(callback));
   };
-  submit_items(instructions->size(), submit_item,
+  submit_items(client_.get_context(), instructions->size(), submit_item,
                make_response_callback<InstructionAnswers>(call.respond, format_response));
 }
 

@@ -62,11 +62,6 @@ std::string GatewayMonitor::describe_health_failure() const {
              : "no majority of the replicas has answered recently";
 }
 
-bool GatewayMonitor::has_failed() const {
-  return std::chrono::steady_clock::now() >= start_time_ + result_lifetime &&
-         !describe_health_failure().empty();
-}
-
 HttpResponse GatewayMonitor::format_health() const {
   const std::string failure = describe_health_failure();
   if (!failure.empty()) return make_error_response(HttpStatus::unavailable, failure);

@@ -24,8 +24,6 @@ class GatewayMonitor {
 
   // Returns "" if a recent probe has succeeded, and the member may pay.
   std::string describe_health_failure() const;
-  // True if the gateway is unhealthy, and its first probe has had time to succeed.
-  bool has_failed() const;
   HttpResponse format_health() const;
   HttpResponse format_metrics() const;
 
@@ -36,7 +34,6 @@ class GatewayMonitor {
   prometheus::Family<prometheus::Counter>& responses_;
   prometheus::Gauge& health_gauge_;
   prometheus::Gauge& configuration_gauge_;
-  const std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();
   std::atomic<bool> is_probing_ = false;
   mutable std::mutex mutex_;  // Guards the rest.
   std::chrono::steady_clock::time_point result_expiry_time_;

@@ -50,7 +50,10 @@ struct PaymentInstruction {
   TransferRequest transfer;
   MessageIdentifiers identifiers;
   uint64_t message_index = 0;  // Of its ISO 20022 message in the file.
-  Binding binding;             // InstructionBinder sets it.
+  // XpryDtTm precedes the end of the duplicate window, but not that of a former one, so it can only be a
+  // replay.
+  bool has_early_expiry = false;
+  Binding binding;  // InstructionBinder sets it.
 };
 
 struct InstructionAnswer {
@@ -79,6 +82,8 @@ struct PaymentFileOptions {
   std::string control_sum;  // If set, the sum of all amounts, as a plain decimal number.
   std::optional<size_t> transfer_count;
   Timestamp max_created_at = UINT64_MAX;
+  // The shortest duplicate window that the ledger has had, if that is shorter than the current one.
+  uint64_t min_duplicate_window_seconds = UINT64_MAX;
   // A payment that is due after this time is refused.
   std::function<Timestamp()> get_current_time = get_current_timestamp;
 };

@@ -12,7 +12,6 @@
 namespace lemark {
 namespace {
 
-constexpr size_t institution_bic_size = 8;
 constexpr size_t branch_bic_size = 11;
 
 std::string to_uppercase(std::string_view text) { return absl::AsciiStrToUpper({text.data(), text.size()}); }

@@ -12,6 +12,7 @@ namespace lemark {
 
 // The duplicate check holds 20 bytes per transfer.
 constexpr size_t max_file_transfer_count = 10'000'000;
+constexpr size_t institution_bic_size = 8;
 
 // Converts to upper case, and removes the branch code XXX, which names the primary office.
 std::string normalize_bic(std::string_view bic);

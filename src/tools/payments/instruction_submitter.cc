@@ -19,12 +19,27 @@ bool has_own_reference(const PaymentInstruction& instruction) {
 
 // True if the origin's check of the reference suffices, unless that finds a possible use.
 bool is_probably_new(const PaymentInstruction& instruction) {
-  return instruction.identifiers.resend_flag != ResendFlag::duplicate && has_own_reference(instruction) &&
-         is_normalized_reference(instruction.transfer.reference);
+  return instruction.identifiers.resend_flag != ResendFlag::duplicate && !instruction.has_early_expiry &&
+         has_own_reference(instruction) && is_normalized_reference(instruction.transfer.reference);
+}
+
+// True if the fields leave it to the payloads whether `original` is the payment of `instruction`.
+bool requires_payload_comparison(const PaymentInstruction& instruction, const TransferFields& original) {
+  const TransferRequest& transfer = instruction.transfer;
+  return !instruction.identifiers.message_name.empty() && transfer.operation == original.operation &&
+         transfer.debtor_account == original.debtor_account &&
+         transfer.amount_minor == original.amount_minor && transfer.currency == original.currency;
+}
+
+// A BIC resolves to another member after a branch has been admitted, or --bic has changed.
+bool names_same_creditor(const TransferRequest& transfer, const SignedTransfer& original) {
+  return transfer.creditor_account == original.receipt.get_transfer().fields.creditor_account ||
+         has_same_instructed_agent(transfer.payload, to_string_view(original.payload));
 }
 
 // True if `original`, the entry of the instruction's ledger reference, is the payment of `instruction`.
 bool is_original_of_resend(const PaymentInstruction& instruction, const SignedTransfer& original) {
+  if (!names_same_creditor(instruction.transfer, original)) return false;
   if (instruction.binding.is_certain)
     return has_equivalent_payload(instruction, to_string_view(original.payload));
   const std::optional<PaymentIdentity> identity = find_payment_identity(original);
@@ -102,14 +117,14 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     call->original = answer.receipt;
     const TransferRequest& transfer = call->instruction->transfer;
     const TransferFields original = answer.receipt->get_transfer().fields;
-    if (!moves_same_money(transfer, original)) return handle_other_payment(call);
-    if (has_same_payload(transfer, original)) return answer_with_original(*call);
-    if (call->instruction->identifiers.message_name.empty()) return handle_other_payment(call);
+    if (has_same_content(transfer, original)) return answer_with_original(*call);
+    if (!requires_payload_comparison(*call->instruction, original)) return handle_other_payment(call);
     payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_payloads));
   }
 
   void compare_payloads(const SharedCall& call, const SignedTransfer& original) {
-    if (has_equivalent_payload(*call->instruction, to_string_view(original.payload)))
+    if (names_same_creditor(call->instruction->transfer, original) &&
+        has_equivalent_payload(*call->instruction, to_string_view(original.payload)))
       return answer_with_original(*call);
     handle_other_payment(call);
   }
@@ -148,9 +163,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
     if (!answer.receipt) return handle_unused_reference(call, answer.commit_index);
     call->original = answer.receipt;
     const TransferFields original = answer.receipt->get_transfer().fields;
-    if (!moves_same_money(instruction.transfer, original)) return refuse_possible_resend(*call);
-    if (has_same_payload(instruction.transfer, original)) return answer_with_original(*call);
-    if (instruction.identifiers.message_name.empty()) return refuse_possible_resend(*call);
+    if (has_same_content(instruction.transfer, original)) return answer_with_original(*call);
+    if (!requires_payload_comparison(instruction, original)) return refuse_possible_resend(*call);
     payloads_->read_payload(answer.receipt->get_index(), bind_step(call, &Pipeline::compare_identities));
   }
 
@@ -163,6 +177,10 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   void handle_unused_reference(const SharedCall& call, LogIndex commit_index) {
     const Binding& binding = call->instruction->binding;
     if (call->instruction->identifiers.resend_flag != ResendFlag::duplicate) {
+      if (call->instruction->has_early_expiry)
+        return refuse_call(
+            *call, "DT01",
+            "XpryDtTm precedes the end of the duplicate window, so the ledger cannot enforce it");
       call->lookup_index = commit_index;
       call->requires_unused_reference = true;
       return release_call(call);
@@ -280,9 +298,8 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
           if (!answer->receipt) return call->callback(error);
           const TransferFields original = answer->receipt->get_transfer().fields;
           const TransferRequest& request = call->instruction->transfer;
-          const bool is_same = moves_same_money(request, original) && has_same_payload(request, original) &&
-                               request.created_at == original.created_at;
-          if (is_same) return call->callback(error);
+          if (has_same_content(request, original) && request.created_at == original.created_at)
+            return call->callback(error);
           call->callback(create_duplicate_answer(*answer->receipt));
         });
   }

@@ -147,6 +147,7 @@ SettlementConditions::SettlementConditions(const XmlNode& group, uint64_t line_n
 }
 
 void SettlementConditions::check_transaction(const XmlNode& transaction, uint64_t line_number) {
+  has_early_expiry_ = has_early_group_expiry_;
   check_common_elements(transaction, line_number);
   check_expiry(transaction, "AddtlDtTm/XpryDtTm");
   if (const XmlNode* start_time = transaction.find_element("SttlmTmReq/FrTm")) {
@@ -180,13 +181,15 @@ void SettlementConditions::check_settlement_date(const std::string& date, uint64
 }
 
 // The end of the duplicate window is the only deadline that the ledger enforces.
-void SettlementConditions::check_expiry(const XmlNode& section, std::string_view path) const {
+void SettlementConditions::check_expiry(const XmlNode& section, std::string_view path) {
   const XmlNode* expiry = section.find_element(path);
   if (expiry == nullptr) return;
-  const absl::Duration window = absl::Seconds(checker_.get_configuration().duplicate_window_seconds);
-  if (parse_xml_time(path, expiry->text, time_zone_) < to_time(created_at_) + window) {
+  const uint64_t window_seconds = checker_.get_configuration().duplicate_window_seconds;
+  const absl::Duration lifetime = parse_xml_time(path, expiry->text, time_zone_) - to_time(created_at_);
+  if (lifetime >= absl::Seconds(window_seconds)) return;
+  if (lifetime < absl::Seconds(std::min(window_seconds, checker_.get_options().min_duplicate_window_seconds)))
     check_absence(section, std::array{RefusedElement{path, deadline_reason}});
-  }
+  (&section == &group_ ? has_early_group_expiry_ : has_early_expiry_) = true;
 }
 
 }  // namespace lemark

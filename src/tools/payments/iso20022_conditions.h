@@ -22,17 +22,21 @@ class SettlementConditions {
   SettlementConditions(const XmlNode& group, uint64_t line_number, InstructionChecker& checker);
 
   void check_transaction(const XmlNode& transaction, uint64_t line_number);
+  // Of the latest transaction, as in PaymentInstruction.
+  bool has_early_expiry() const { return has_early_expiry_; }
   Timestamp get_created_at() const { return created_at_; }
 
  private:
   // Checks the elements that both a group header and a transaction can have.
   void check_common_elements(const XmlNode& section, uint64_t line_number);
   void check_settlement_date(const std::string& date, uint64_t line_number);
-  void check_expiry(const XmlNode& section, std::string_view path) const;
+  void check_expiry(const XmlNode& section, std::string_view path);
 
   const XmlNode& group_;
   InstructionChecker& checker_;
   Timestamp created_at_ = 0;
+  bool has_early_group_expiry_ = false;
+  bool has_early_expiry_ = false;
   absl::TimeZone time_zone_;  // Of the dates and times that state no UTC offset.
   std::optional<std::string> checked_date_;
 };

@@ -187,9 +187,12 @@ bool EnvelopeReader::read_field(uint64_t line_number, std::string_view name, std
 const MemberRecord* EnvelopeReader::find_header_member(const XmlNode& header, const std::string& name) const {
   constexpr size_t test_indicator_offset = 7;
   const XmlNode* agent = header.find_element(name + "/FIId");
-  if (agent == nullptr) return checker_.find_member(header.get_text(name + "/OrgId/Id/OrgId/AnyBIC"));
-  const MemberRecord* member = checker_.find_member(get_agent_identifier(*agent));
-  const std::string& bic = agent->get_text("FinInstnId/BICFI");
+  const std::string& identifier =
+      agent == nullptr ? header.get_text(name + "/OrgId/Id/OrgId/AnyBIC") : get_agent_identifier(*agent);
+  const MemberRecord* member = checker_.find_member(identifier);
+  const bool is_bic = agent == nullptr || !agent->get_text("FinInstnId/BICFI").empty() ||
+                      !agent->get_text("FinInstnId/BIC").empty();
+  const std::string bic = is_bic ? identifier : "";
   if (member == nullptr && bic.size() > test_indicator_offset && bic[test_indicator_offset] == '0') {
     throw_error(ErrorCode::invalid_argument, "AppHdr/{} {} is a test BIC, and not that of a member", name,
                 quote_text(bic));

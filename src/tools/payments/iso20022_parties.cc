@@ -1,5 +1,7 @@
 #include "tools/payments/iso20022_parties.h"
 
+#include <absl/strings/match.h>
+
 #include "common/text.h"
 
 namespace lemark {
@@ -65,9 +67,10 @@ const MemberRecord* resolve_direct_agent(std::string_view name, const XmlNode& g
 void check_account(const XmlNode& account, const MemberRecord& member, bool is_owned_by_member,
                    const InstructionChecker& checker) {
   const std::string& identifier = account.get_text("Id/Othr/Id");
-  if (identifier == member.name) return;
-  if (is_owned_by_member ||
-      checker.get_configuration().find_member(get_account_owner(identifier)) != nullptr) {
+  if (absl::EqualsIgnoreCase(identifier, member.name)) return;
+  const std::string owner_name(get_account_owner(identifier));
+  const MemberRecord* owner = checker.find_member(owner_name);
+  if (is_owned_by_member || (owner != nullptr && absl::EqualsIgnoreCase(owner->name, owner_name))) {
     throw_error(ErrorCode::invalid_argument,
                 "{0} selects an account other than the settlement account {1}; "
                 "--ignore-element {0} uses the settlement account regardless",

@@ -14,8 +14,8 @@ constexpr const char* temporary_schema = R"(
       transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER, message_key INTEGER,
       has_instruction_id INTEGER, has_end_to_end_id INTEGER,
       ledger_reference BLOB, is_certain INTEGER DEFAULT 0, is_shared INTEGER DEFAULT 0);
-  CREATE TEMP TABLE IF NOT EXISTS claims(reference BLOB, value_key INTEGER, PRIMARY KEY(reference, value_key))
-      WITHOUT ROWID)";
+  CREATE TEMP TABLE IF NOT EXISTS claims(reference BLOB, value_key INTEGER, is_identified INTEGER,
+      PRIMARY KEY(reference, value_key)) WITHOUT ROWID)";
 
 // Reads the columns from value_key to has_end_to_end_id.
 PaymentIdentity read_identity(const SqliteRows& rows, int first_column) {
@@ -29,7 +29,7 @@ PaymentIdentity read_identity(const SqliteRows& rows, int first_column) {
 
 // Pairs unmatched transactions with the recorded payments that no transaction of the message has claimed.
 struct MessageMatcher::Rule {
-  // Of the transactions that the rule applies to.
+  // Of the transactions that the rule applies to. ?3 is 1 if only their own MsgId is searched.
   std::string_view filter;
   // The columns that `condition` depends on. Transactions that agree in them share one scan of `payments`.
   std::string_view group_columns;
@@ -86,7 +86,7 @@ MessageMatcher::Message MessageMatcher::read_message(int64_t first_index) {
 }
 
 void MessageMatcher::bind_message(Message message) {
-  // From the closest match to the loosest. A resend can gain or lose its TxId, but not change it.
+  // From the closest match to the loosest. Another TxId makes another payment, unless all else is equal.
   static constexpr Rule rules[] = {
       {"1", "value_key, transaction_id_key, date_key, instruction_key",
        "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND instruction_key = ?4"},
@@ -96,6 +96,9 @@ void MessageMatcher::bind_message(Message message) {
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
       {"1", "value_key, transaction_id_key, date_key",
        "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3"},
+      {"transaction_id_key > 0 AND (has_instruction_id OR (is_flagged AND ?3))",
+       "value_key, date_key, instruction_key",
+       "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
       {"1", "value_key, transaction_id_key", "value_key = ?1 AND transaction_id_key = ?2"},
       {"transaction_id_key > 0", "value_key", "value_key = ?1 AND transaction_id_key = 0"},
       {"transaction_id_key = 0", "value_key", "value_key = ?1 AND transaction_id_key > 0"},
@@ -117,9 +120,10 @@ void MessageMatcher::bind_message(Message message) {
   store_message(message);
 }
 
-bool MessageMatcher::claim_reference(std::string_view ledger_reference, int64_t value_key) {
-  connection_.execute_sql("INSERT OR IGNORE INTO claims VALUES(?, ?)", normalize_reference(ledger_reference),
-                          value_key);
+bool MessageMatcher::claim_reference(std::string_view ledger_reference, int64_t value_key,
+                                     bool is_identified) {
+  connection_.execute_sql("INSERT OR IGNORE INTO claims VALUES(?, ?, ?)",
+                          normalize_reference(ledger_reference), value_key, is_identified);
   return connection_.get_change_count() > 0;
 }
 
@@ -153,10 +157,12 @@ void MessageMatcher::match_references(Message& message) {
 
 void MessageMatcher::apply_rule(Message& message, const Rule& rule, bool is_same_message) {
   // The record of a doubtful resend has no date_key, and counts only for its own MsgId.
+  // Of the attempts in other messages, an earlier one can have been rejected.
   const std::string candidate_sql = fmt::format(
       "SELECT reference, value_key, transaction_id_key, date_key, instruction_key, message_key, 0, 0 "
       "FROM payments WHERE {}{}",
-      rule.condition, is_same_message ? " AND message_key = ?5" : " AND date_key != 0");
+      rule.condition,
+      is_same_message ? " AND message_key = ?5" : " AND date_key != 0 ORDER BY is_settled DESC, rowid DESC");
   std::optional<SqliteRows> candidates;
   std::string last_match;  // Of the current group.
   for (SqliteRows rows = connection_.execute_sql(
@@ -179,16 +185,18 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, bool is_same
     // A reused reference has several recorded payments, and the ledger's entry is at most one of them.
     const auto is_claimed = [&] {
       return connection_
-          .execute_sql("SELECT 1 FROM claims WHERE reference = ? AND (value_key = ? OR ?)",
-                       normalize_reference(candidate.get_string(0)), identity.value_key,
-                       !rule.has_equal_values)
+          .execute_sql(
+              "SELECT 1 FROM claims WHERE reference = ? AND (value_key = ? OR (? AND is_identified))",
+              normalize_reference(candidate.get_string(0)), identity.value_key, !rule.has_equal_values)
           .has_row();
     };
     while (candidate.has_row() && is_claimed()) candidate.read_next_row();
     if (!candidate.has_row() && (rule.has_equal_values || last_match.empty())) continue;
     if (candidate.has_row()) last_match = candidate.get_string(0);
-    const bool is_certain = candidate.has_row() && is_same_payment(identity, read_identity(candidate, 1));
-    const bool is_shared = !claim_reference(last_match, identity.value_key);
+    const PaymentIdentity original = candidate.has_row() ? read_identity(candidate, 1) : PaymentIdentity{};
+    const bool is_certain = is_same_payment(identity, original);
+    const bool is_shared = !claim_reference(
+        last_match, identity.value_key, !rule.has_equal_values || has_same_identifiers(identity, original));
     --message.unmatched_count;
     connection_.execute_sql(
         "UPDATE staged SET ledger_reference = ?, is_certain = ?, is_shared = ? WHERE file_index = ?",

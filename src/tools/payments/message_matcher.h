@@ -34,8 +34,9 @@ class MessageMatcher {
   void bind_message(Message message);
   void match_references(Message& message);
   void apply_rule(Message& message, const Rule& rule, bool is_same_message);
-  // Returns false if an equal transaction of the message has `ledger_reference`.
-  bool claim_reference(std::string_view ledger_reference, int64_t value_key);
+  // Returns false if an equal transaction of the message has `ledger_reference`. Unless `is_identified`,
+  // only its values match, and a transaction with the original's identifiers can still be the resend.
+  bool claim_reference(std::string_view ledger_reference, int64_t value_key, bool is_identified = true);
   void store_message(const Message& message);
 
   SentMessages& sent_messages_;

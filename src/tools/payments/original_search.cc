@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "common/text.h"
+#include "tools/payments/instruction_checker.h"
 #include "tools/payments/payload_read_queue.h"
 
 namespace lemark {
@@ -44,6 +45,13 @@ int64_t compute_transaction_key(const PaymentInstruction& instruction) {
 }
 
 }  // namespace
+
+OriginalSearch::CandidateKey OriginalSearch::get_candidate_key(uint64_t amount_minor,
+                                                               std::string_view creditor_account) const {
+  const MemberRecord* member = configuration_->find_member(creditor_account);
+  if (member == nullptr || member->bic.empty()) return {amount_minor, std::string(creditor_account)};
+  return {amount_minor, normalize_bic(member->bic).substr(0, institution_bic_size)};
+}
 
 bool OriginalSearch::is_recorded(std::string_view reference) const {
   return sent_messages_.has_payment(connection_, reference) ||
@@ -104,7 +112,7 @@ void OriginalSearch::import_version_1_records(const Instructions& instructions) 
                 "SELECT 1 FROM transactions WHERE message_key = ? AND transaction_key = ? AND reference = ?",
                 keys.first, keys.second, transfer.reference)
             .has_row()) {
-      unstored_payments_.emplace_back(transfer.reference, compute_payment_identity(transfer));
+      unstored_payments_.push_back({transfer.reference, compute_payment_identity(transfer)});
     } else {
       unknown_transactions.emplace(keys, instruction);
     }
@@ -149,12 +157,12 @@ void OriginalSearch::import_message_originals(const std::vector<std::string>& re
     // The record itself says only that the identifiers and the money are equal.
     identity.value_key = identity.date_key = 0;
     if (indexes[offset]) {
-      if (std::optional<PaymentIdentity> entry_identity = (original++)->second) {
+      if (std::optional<PaymentIdentity> entry_identity = (original++)->identity) {
         entry_identity->message_key = identity.message_key;
-        unstored_payments_.emplace_back(references[offset], *entry_identity);
+        unstored_payments_.push_back({references[offset], *entry_identity});
       }
     }
-    unstored_payments_.emplace_back(references[offset], identity);
+    unstored_payments_.push_back({references[offset], identity});
   }
   store_payments();
 }
@@ -169,7 +177,7 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
   for (size_t offset = 0; offset < instructions.size(); ++offset) {
     const TransferRequest& transfer = instructions[offset]->transfer;
     if (own_indexes[offset]) {
-      unstored_payments_.emplace_back(transfer.reference, compute_payment_identity(transfer));
+      unstored_payments_.push_back({transfer.reference, compute_payment_identity(transfer)});
       continue;
     }
     // The original can have had no UETR yet. The feed lacks it if it is rejected, or too old.
@@ -178,7 +186,8 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
       references.push_back(transaction_id);
     if (!accounts_.contains(transfer.currency)) accounts_[transfer.currency] = read_account(transfer);
     std::vector<LogIndex>& indexes =
-        accounts_[transfer.currency].unread_indexes[{transfer.amount_minor, transfer.creditor_account}];
+        accounts_[transfer.currency]
+            .unread_indexes[get_candidate_key(transfer.amount_minor, transfer.creditor_account)];
     if (indexes.size() > max_candidate_count) continue;
     candidate_indexes.insert(candidate_indexes.end(), indexes.begin(), indexes.end());
     indexes.clear();
@@ -186,17 +195,15 @@ void OriginalSearch::import_flagged_originals(const Instructions& instructions) 
   for (const std::optional<LogIndex>& index : look_up_references(references)) {
     if (index) candidate_indexes.push_back(*index);
   }
-  for (auto& [reference, identity] : read_payments(candidate_indexes)) {
-    if (identity) unstored_payments_.emplace_back(std::move(reference), *identity);
-  }
+  std::ranges::move(read_payments(candidate_indexes), std::back_inserter(unstored_payments_));
   store_payments();
 }
 
 bool OriginalSearch::is_complete(const TransferRequest& transfer) const {
   const auto account = accounts_.find(transfer.currency);
   if (account == accounts_.end() || !account->second.is_complete) return false;
-  const auto indexes =
-      account->second.unread_indexes.find({transfer.amount_minor, transfer.creditor_account});
+  const auto indexes = account->second.unread_indexes.find(
+      get_candidate_key(transfer.amount_minor, transfer.creditor_account));
   return indexes == account->second.unread_indexes.end() || indexes->second.empty();
 }
 
@@ -231,7 +238,7 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
     for (const Receipt& receipt : page.receipts) {
       const TransferFields fields = receipt.get_transfer().fields;
       if (fields.debtor_account != query.account) continue;
-      account.unread_indexes[{fields.amount_minor, std::string(fields.creditor_account)}].push_back(
+      account.unread_indexes[get_candidate_key(fields.amount_minor, fields.creditor_account)].push_back(
           receipt.get_index());
     }
     query.cursor = page.next_cursor;
@@ -240,9 +247,8 @@ OriginalSearch::Account OriginalSearch::read_account(const TransferRequest& tran
   return account;
 }
 
-std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> OriginalSearch::read_payments(
-    const std::vector<LogIndex>& indexes) {
-  std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> payments;
+std::vector<OriginalSearch::Payment> OriginalSearch::read_payments(const std::vector<LogIndex>& indexes) {
+  std::vector<Payment> payments;
   const auto payloads = std::make_shared<PayloadReadQueue>(client_);
   read_values<SignedTransfer>(
       indexes.size(),
@@ -250,8 +256,9 @@ std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> OriginalSear
         payloads->read_payload(indexes[offset], std::move(callback));
       },
       [&](const SignedTransfer& transfer) {
-        payments.emplace_back(transfer.receipt.get_transfer().fields.reference,
-                              find_payment_identity(transfer));
+        const TransferBody body = transfer.receipt.get_transfer();
+        payments.push_back({std::string(body.fields.reference), find_payment_identity(transfer),
+                            body.result.outcome == Outcome::settled});
       });
   return payments;
 }
@@ -259,8 +266,9 @@ std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> OriginalSear
 void OriginalSearch::store_payments() {
   if (unstored_payments_.empty()) return;
   sent_messages_.write_records(connection_, [this] {
-    for (const auto& [reference, identity] : std::exchange(unstored_payments_, {}))
-      sent_messages_.insert_payment(connection_, reference, identity, 0);
+    for (const auto& [reference, identity, is_settled] : std::exchange(unstored_payments_, {})) {
+      if (identity) sent_messages_.insert_payment(connection_, reference, *identity, 0, is_settled);
+    }
   });
 }
 

@@ -22,12 +22,20 @@ class OriginalSearch {
 
  private:
   using Instructions = std::vector<const PaymentInstruction*>;
+  using CandidateKey = std::pair<uint64_t, std::string>;
+  struct Payment {
+    std::string reference;
+    std::optional<PaymentIdentity> identity;  // Unless the payload is no ISO 20022 transaction.
+    bool is_settled = false;
+  };
   struct Account {
     bool is_complete = false;
-    // The settled transfers whose payloads have not been read, by amount and creditor.
-    std::map<std::pair<uint64_t, std::string>, std::vector<LogIndex>> unread_indexes;
+    // The settled transfers whose payloads have not been read, by get_candidate_key.
+    std::map<CandidateKey, std::vector<LogIndex>> unread_indexes;
   };
 
+  // The amount, and the creditor's institution, since a branch's BIC can have resolved to its primary office.
+  CandidateKey get_candidate_key(uint64_t amount_minor, std::string_view creditor_account) const;
   bool is_recorded(std::string_view reference) const;
   void index_version_1_chunks(int64_t message_key);
   void import_version_1_records(const Instructions& instructions);
@@ -37,17 +45,16 @@ class OriginalSearch {
   // Returns the index of each reference's entry, if it has one.
   std::vector<std::optional<LogIndex>> look_up_references(const std::vector<std::string>& references);
   Account read_account(const TransferRequest& transfer);
-  // Returns the reference of each entry, and its identity if its payload is an ISO 20022 transaction.
-  std::vector<std::pair<std::string, std::optional<PaymentIdentity>>> read_payments(
-      const std::vector<LogIndex>& indexes);
+  std::vector<Payment> read_payments(const std::vector<LogIndex>& indexes);
   // Stores the payments of `unstored_payments_`.
   void store_payments();
 
   Client& client_;
   SentMessages& sent_messages_;
   SqliteConnection& connection_;
+  const std::shared_ptr<const Configuration> configuration_ = client_.get_context().get_configuration();
   std::map<std::string, Account> accounts_;  // By currency.
-  std::vector<std::pair<std::string, PaymentIdentity>> unstored_payments_;
+  std::vector<Payment> unstored_payments_;
 };
 
 }  // namespace lemark

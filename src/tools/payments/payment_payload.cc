@@ -2,11 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <sstream>
 
 #include "tools/payments/instruction_checker.h"
+#include "tools/payments/iso20022_parties.h"
 #include "tools/payments/iso20022_schema.h"
 
 namespace lemark {
@@ -104,8 +107,8 @@ Values collect_identifying_values(const PaymentPayload& payload, bool selects_da
 template <typename Fields>
 PaymentIdentity compute_identity(const Fields& fields, std::string_view payload) {
   const PaymentPayload parsed(payload);
-  const std::string money = fmt::format("{} {} {} {}", fields.debtor_account, fields.creditor_account,
-                                        fields.amount_minor, fields.currency);
+  const std::string money =
+      fmt::format("{} {} {}", fields.debtor_account, fields.amount_minor, fields.currency);
   const auto compute_key = [&money](const Values& values) {
     uint64_t key = compute_checksum(to_byte_view(money));
     for (const auto& [path, text] : values)
@@ -116,7 +119,11 @@ PaymentIdentity compute_identity(const Fields& fields, std::string_view payload)
     const std::string& text = parsed.get_transaction().get_text(path);
     return is_placeholder(text) ? "" : text;
   };
-  const std::string transaction_id = read_identifier("PmtId/TxId");
+  std::string transaction_id = read_identifier("PmtId/TxId");
+  // A TxId that only repeats the UETR changes with it.
+  if (absl::EqualsIgnoreCase(
+          transaction_id, absl::StrReplaceAll(parsed.get_transaction().get_text("PmtId/UETR"), {{"-", ""}})))
+    transaction_id.clear();
   const std::string instruction_id = read_identifier("PmtId/InstrId");
   const std::string end_to_end_id = read_identifier("PmtId/EndToEndId");
   const std::string& message_id = parsed.get_message().get_text("GrpHdr/MsgId");
@@ -162,6 +169,20 @@ bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_v
   }
 }
 
+bool has_same_instructed_agent(std::string_view payload, std::string_view original_payload) {
+  const auto read_agent = [](std::string_view text) {
+    const PaymentPayload parsed(text);
+    const XmlNode* agent = parsed.get_transaction().find_element("InstdAgt");
+    if (agent == nullptr) agent = parsed.get_message().find_element("GrpHdr/InstdAgt");
+    return agent == nullptr ? "" : normalize_bic(get_agent_identifier(*agent));
+  };
+  try {
+    return read_agent(payload) == read_agent(original_payload);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 PaymentIdentity compute_payment_identity(const TransferRequest& transfer) {
   return compute_identity(transfer, transfer.payload);
 }
@@ -174,14 +195,19 @@ std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& trans
   }
 }
 
+bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right) {
+  return left.transaction_id_key != 0 && right.transaction_id_key != 0
+             ? left.transaction_id_key == right.transaction_id_key
+             : left.instruction_key == right.instruction_key;
+}
+
 // A recurring payment can repeat everything but its dates, and a resend can have a new InstrId.
 bool is_same_payment(const PaymentIdentity& left, const PaymentIdentity& right) {
-  if (left.value_key != right.value_key || left.date_key != right.date_key) return false;
-  if (left.transaction_id_key != 0 && right.transaction_id_key != 0)
-    return left.transaction_id_key == right.transaction_id_key;
-  return left.instruction_key == right.instruction_key &&
-         (left.has_instruction_id || left.has_end_to_end_id ||
-          (left.message_key != 0 && left.message_key == right.message_key));
+  const bool has_identifier = (left.transaction_id_key != 0 && right.transaction_id_key != 0) ||
+                              left.has_instruction_id || left.has_end_to_end_id ||
+                              (left.message_key != 0 && left.message_key == right.message_key);
+  return left.value_key == right.value_key && left.date_key == right.date_key && has_identifier &&
+         has_same_identifiers(left, right);
 }
 
 }  // namespace lemark

@@ -31,6 +31,9 @@ class PaymentPayload {
 // the fields of the two transfers.
 bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_view original_payload);
 
+// If this holds, equivalent payloads name the same creditor, whichever member has its BIC at present.
+bool has_same_instructed_agent(std::string_view payload, std::string_view original_payload);
+
 // A hash that is the same in every process and release, so that it can be stored.
 int64_t compute_stable_key(const auto&... fields) {
   uint64_t key = 0;
@@ -43,7 +46,8 @@ inline int64_t compute_payload_key(const Digest& payload_digest) {
 }
 
 // What identifies a transaction apart from its UETR. The first four keys are positive, and also cover the
-// accounts, the amount and the currency. State directories store the keys.
+// debtor, the amount and the currency, but not the member that the creditor's BIC resolves to, which can
+// change. State directories store the keys.
 struct PaymentIdentity {
   int64_t value_key = 0;           // Of the values that no resend changes.
   int64_t transaction_id_key = 0;  // 0 without a TxId, or with a placeholder.
@@ -59,6 +63,8 @@ PaymentIdentity compute_payment_identity(const TransferRequest& transfer);
 // Returns nothing for any other payload.
 std::optional<PaymentIdentity> find_payment_identity(const SignedTransfer& transfer);
 
+// Compares the TxIds if both have one, and otherwise InstrId and EndToEndId.
+bool has_same_identifiers(const PaymentIdentity& left, const PaymentIdentity& right);
 // True if two payments under different references are certainly one.
 bool is_same_payment(const PaymentIdentity& left, const PaymentIdentity& right);
 

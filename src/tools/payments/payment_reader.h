@@ -2,7 +2,7 @@
 
 #include <istream>
 
-#include "receipt/configuration.h"
+#include "receipt/configuration_history.h"
 #include "tools/payments/instruction.h"
 
 namespace lemark {
@@ -11,6 +11,9 @@ struct PaymentFileSummary {
   PaymentFormat format = PaymentFormat::csv;
   std::vector<std::string> warnings;
 };
+
+// Returns the value for PaymentFileOptions::min_duplicate_window_seconds.
+uint64_t find_min_duplicate_window(const ConfigurationHistory& history);
 
 // Reads a pacs.008, pacs.009 or CSV file, recognised by its content, from the seekable stream `input`.
 // Passes the instructions to `handler` in file order. The caller must send none of them before this

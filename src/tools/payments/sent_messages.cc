@@ -24,7 +24,7 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS messages(message_key INTEGER PRIMARY KEY);
   CREATE TABLE IF NOT EXISTS payments(reference_key INTEGER, reference BLOB, created_at INTEGER,
       value_key INTEGER, transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER,
-      message_key INTEGER);
+      message_key INTEGER, is_settled INTEGER);
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value
       ON payments(value_key, transaction_id_key, date_key, instruction_key, message_key);
@@ -119,12 +119,16 @@ bool SentMessages::has_payment(SqliteConnection& connection, std::string_view re
 }
 
 void SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
-                                  const PaymentIdentity& identity, Timestamp created_at) const {
+                                  const PaymentIdentity& identity, Timestamp created_at,
+                                  bool is_settled) const {
   connection.execute_sql(
-      "INSERT INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?) "
-      "ON CONFLICT DO UPDATE SET created_at = excluded.created_at WHERE created_at < excluded.created_at",
+      "INSERT INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE "
+      "SET created_at = max(created_at, excluded.created_at), is_settled = max(is_settled, "
+      "excluded.is_settled) "
+      "WHERE created_at < excluded.created_at OR is_settled < excluded.is_settled",
       compute_stable_key(member_, reference), reference, static_cast<int64_t>(created_at), identity.value_key,
-      identity.transaction_id_key, identity.date_key, identity.instruction_key, identity.message_key);
+      identity.transaction_id_key, identity.date_key, identity.instruction_key, identity.message_key,
+      is_settled);
   if (identity.message_key != 0)
     connection.execute_sql("INSERT OR IGNORE INTO messages VALUES(?)", identity.message_key);
 }

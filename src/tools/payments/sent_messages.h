@@ -35,8 +35,9 @@ class SentMessages {
   // True if a payment is recorded under the ledger reference `reference`.
   bool has_payment(SqliteConnection& connection, std::string_view reference) const;
   // Requires write_records. `created_at` is 0 unless the payment is about to be sent.
+  // `is_settled` is set if a search has read that outcome.
   void insert_payment(SqliteConnection& connection, std::string_view reference,
-                      const PaymentIdentity& identity, Timestamp created_at) const;
+                      const PaymentIdentity& identity, Timestamp created_at, bool is_settled = false) const;
 
  private:
   void create_schema();

@@ -58,16 +58,27 @@ class DocumentParser {
     if (!next_document_offset_ && !is_root_closed_) {
       diagnostics_.throw_fatal_error(get_line_number(), "malformed XML: the root element is incomplete");
     }
-    // libxml2 takes a zero byte after the root element for the end of the input.
-    if (!next_document_offset_ && context_->input->cur < context_->input->end)
-      diagnostics_.throw_fatal_error(get_line_number(),
-                                     "malformed XML: a zero byte follows the root element");
+    if (!next_document_offset_) check_end_of_input();
     return next_document_offset_;
   }
   uint64_t get_next_line_number() const { return next_line_number_; }
 
  private:
   uint64_t get_line_number() const { return first_line_number_ + context_->input->line - 1; }
+
+  // After the root element, libxml2 takes a zero byte or a conversion error for the end of the input.
+  void check_end_of_input() {
+    const xmlParserInput& input = *context_->input;
+    if (input.cur < input.end)
+      diagnostics_.throw_fatal_error(get_line_number(),
+                                     "malformed XML: a zero byte follows the root element");
+    if (input.buf == nullptr || input.buf->error != 0 ||
+        (input.buf->raw != nullptr && xmlBufUse(input.buf->raw) > 0) ||
+        input_.peek() != std::istream::traits_type::eof()) {
+      diagnostics_.throw_fatal_error(
+          get_line_number(), "malformed XML: a byte after the root element is invalid in its encoding");
+    }
+  }
 
   void check_limit(size_t count, size_t max_count, std::string_view description) {
     if (count <= max_count) return;

@@ -46,6 +46,8 @@ std::string_view find_unpayable_reason(const PaymentInstruction& instruction,
     return "the creditor is suspended";
   if (instruction.identifiers.resend_flag == ResendFlag::duplicate)
     return "CpyDplct is DUPL, so it can only be a replay";
+  if (instruction.has_early_expiry)
+    return "XpryDtTm precedes the end of the duplicate window, so it can only be a replay";
   const Duration window = std::chrono::seconds(configuration.duplicate_window_seconds);
   if (transfer.created_at + window.count() >= get_current_timestamp()) return "";
   return "created_at is older than the duplicate window, so it can only be a replay";
@@ -155,6 +157,8 @@ void run_check(SubmitCommandOptions& options) {
                "warning: the ledger did not answer, so the check uses the members and currencies of the "
                "local history\n");
   }
+  options.submission.file.min_duplicate_window_seconds =
+      find_min_duplicate_window(*client->get_context().get_configurations());
   const Json summary = summarize_file(options.submission, *client->get_context().get_configuration());
   options.use_json ? print_json(summary) : print_file_summary(summary);
   if (summary["unpayable_count"] != 0) throw CLI::RuntimeError(rejected_exit_status);

@@ -8,6 +8,7 @@
 #include "common/codec.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "receipt/recovery.h"
 #include "tools/common/progress_line.h"
 #include "tools/payments/instruction_binder.h"
 #include "tools/payments/status_report.h"
@@ -122,8 +123,9 @@ void withdraw_revoked_receipts(ReceiptJournal& journal, SubmissionSummary& summa
     fmt::print(stderr,
                "warning: a disaster recovery revoked transaction {}, reference {}; sending it again\n",
                format_transaction_id(leaf.id), quote_text(transfer.fields.reference));
-    std::filesystem::remove(summary.journal_path.parent_path() / "receipts" /
-                            format_receipt_file_name(transfer));
+    for (const char* directory : {"receipts", "previous/receipts"})
+      std::filesystem::remove(summary.journal_path.parent_path() / directory /
+                              format_receipt_file_name(transfer));
   });
 }
 
@@ -151,9 +153,7 @@ std::optional<Receipt> take_saved_receipt(ReceiptJournal& journal, const Payment
       reference != normalize_reference(instruction.binding.ledger_reference))
     return std::nullopt;
   journal.pop_receipt();
-  if (fields.created_at != transfer.created_at || !moves_same_money(transfer, fields) ||
-      !has_same_payload(transfer, fields))
-    return std::nullopt;
+  if (fields.created_at != transfer.created_at || !has_same_content(transfer, fields)) return std::nullopt;
   return receipt;
 }
 
@@ -186,39 +186,19 @@ size_t send_instructions(InstructionSpool& spool, InstructionBinder& binder, Rec
   return resumed_count;
 }
 
-}  // namespace
-
-PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
-                                 const InstructionHandler& handler) {
-  const std::string path = options.input_path.string();
-  std::ifstream input = open_input_file(path);
-  PaymentFileSummary summary;
-  try {
-    ProgressLine progress;
-    size_t checked_count = 0;
-    summary =
-        read_payment_file(input, configuration, options.file, [&](const PaymentInstruction& instruction) {
-          handler(instruction);
-          if (++checked_count % transfers_per_progress_update == 0) {
-            progress.update_text(fmt::format("{} transfers checked", checked_count));
-          }
-        });
-  } catch (const Error& error) {
-    throw_error(error.get_code(), "{} is refused, and nothing was sent:\n{}", path, error.what());
-  }
-  for (const std::string& warning : summary.warnings) fmt::print(stderr, "warning: {}: {}\n", path, warning);
-  return summary.format;
-}
-
-SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
-                                      Client& client, SentMessages& sent_messages) {
+// Returns false, and publishes no report, if the client has adopted a disaster recovery meanwhile, which can
+// have revoked the receipts of this run.
+bool try_submit_file(SubmissionOptions options, ResultDirectory& directory, Client& client,
+                     SentMessages& sent_messages, SubmissionSummary& summary) {
   const auto configuration = fetch_configuration(client);
+  const auto history = client.get_context().get_configurations();
+  options.file.min_duplicate_window_seconds = find_min_duplicate_window(*history);
   InstructionSpool spool(directory.get_path());
   const PaymentFormat format = check_payment_file(
       options, *configuration,
       [&](const PaymentInstruction& instruction) { spool.append_instruction(instruction); });
 
-  SubmissionSummary summary{.transfer_count = spool.get_instruction_count()};
+  summary.transfer_count = spool.get_instruction_count();
   summary.report_path = directory.get_report_path(format);
   summary.journal_path =
       directory.get_path() /
@@ -246,8 +226,44 @@ SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDi
                 error.what());
   }
   new_journal.sync_journal();
+  if (list_recoveries(*client.get_context().get_configurations()).size() != list_recoveries(*history).size())
+    return false;
   results.finish_report();
-  return summary;
+  return true;
+}
+
+}  // namespace
+
+PaymentFormat check_payment_file(const SubmissionOptions& options, const Configuration& configuration,
+                                 const InstructionHandler& handler) {
+  const std::string path = options.input_path.string();
+  std::ifstream input = open_input_file(path);
+  PaymentFileSummary summary;
+  try {
+    ProgressLine progress;
+    size_t checked_count = 0;
+    summary =
+        read_payment_file(input, configuration, options.file, [&](const PaymentInstruction& instruction) {
+          handler(instruction);
+          if (++checked_count % transfers_per_progress_update == 0) {
+            progress.update_text(fmt::format("{} transfers checked", checked_count));
+          }
+        });
+  } catch (const Error& error) {
+    throw_error(error.get_code(), "{} is refused, and nothing was sent:\n{}", path, error.what());
+  }
+  for (const std::string& warning : summary.warnings) fmt::print(stderr, "warning: {}: {}\n", path, warning);
+  return summary.format;
+}
+
+SubmissionSummary submit_payment_file(const SubmissionOptions& options, ResultDirectory& directory,
+                                      Client& client, SentMessages& sent_messages) {
+  for (size_t revoked_count = 0;;) {
+    SubmissionSummary summary;
+    const bool is_complete = try_submit_file(options, directory, client, sent_messages, summary);
+    revoked_count = summary.revoked_count += revoked_count;
+    if (is_complete) return summary;
+  }
 }
 
 }  // namespace lemark

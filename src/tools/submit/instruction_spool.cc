@@ -25,7 +25,7 @@ void InstructionSpool::append_instruction(const PaymentInstruction& instruction)
   ByteWriter(record_).write_fields(instruction.transfer.get_view(), instruction.identifiers);
   // The digest is part of a journal's name, so its input must not change.
   digest_ = XXH3_64bits_withSeed(record_.data(), record_.size(), digest_);
-  ByteWriter(record_).write_fields(instruction.message_index);
+  ByteWriter(record_).write_fields(instruction.message_index, instruction.has_early_expiry);
   file_.write_record(record_);
   ++instruction_count_;
 }
@@ -35,7 +35,7 @@ PaymentInstruction InstructionSpool::read_instruction() {
   if (!record) throw_error(ErrorCode::io_failure, "the spool file is truncated");
   ByteReader reader(*record);
   return {TransferRequest::from_view(reader.read_value<Transfer>()), reader.read_value<MessageIdentifiers>(),
-          reader.read_value<uint64_t>()};
+          reader.read_value<uint64_t>(), reader.read_value<bool>()};
 }
 
 }  // namespace lemark

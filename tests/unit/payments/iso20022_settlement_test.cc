@@ -118,6 +118,7 @@ TEST_F(Iso20022Settlement, RefusesAMessageThatMovesNoMoneyOnTheLedger) {
       {add_to_envelope("AppHdr/BizSvc", "swift.cbprplus.adv.02"), "BizSvc"},
       {add_to_envelope("AppHdr/BizSvc", "TEST"), "BizSvc"},
       {add_to_envelope("AppHdr/To/FIId/FinInstnId/BICFI", "BBBBFRP0XXX"), "is a test BIC"},
+      {add_to_envelope("AppHdr/To/OrgId/Id/OrgId/AnyBIC", "LEMKDEF0"), "is a test BIC"},
       {add_to_envelope("AppHdr/Fr/FIId/FinInstnId/BICFI", "BBBBFRPP"), "AppHdr/Fr is bank02"},
       {add_to_envelope("TstCode", "T"), "TstCode is \"T\""},
       {add_to_envelope("FType", "SCF"), "FType is \"SCF\""},
@@ -259,6 +260,15 @@ TEST_F(Iso20022Settlement, RefusesAZeroByteAfterARootElementAtAnyOffset) {
   expect_refusals({{encode_utf16(messages[0] + '\0' + messages[1]), "a zero byte"}});
 }
 
+TEST_F(Iso20022Settlement, RefusesAnEncodingErrorAfterARootElement) {
+  const auto messages = format_messages(2);
+  for (const std::string encoding : {"us-ascii", "Shift_JIS", "ISO-8859-3"}) {
+    const std::string first = "<?xml version='1.0' encoding='" + encoding + "'?>" + messages[0] + "\n";
+    EXPECT_EQ(read_instructions(first).size(), 1);
+    expect_refusals({{first + "\xff" + messages[1], "malformed XML"}, {first + "\xa5\xff", "malformed XML"}});
+  }
+}
+
 TEST_F(Iso20022Settlement, ReadsConcatenatedFilesWithTheirDeclarations) {
   std::string text;
   for (const std::string& message : format_messages(20))
@@ -299,6 +309,11 @@ TEST_F(Iso20022Settlement, RefusesAMembersOwnAccountAtAnyPositionOfTheChain) {
   }
 }
 
+TEST_F(Iso20022Settlement, RefusesALedgerAccountInAnyLetterCase) {
+  expect_refusals(
+      {{add_to_transaction("CdtrAcct/Id/Othr/Id", "BANK02/payroll"), "CdtrAcct selects an account"}});
+}
+
 TEST_F(Iso20022Settlement, ResendMayUseTheElementsOfAnotherVersion) {
   const std::string amount = "<Amt Ccy='EUR'>1</Amt>";
   const std::vector<std::pair<std::string, std::string>> element_pairs = {
@@ -330,8 +345,8 @@ TEST_F(Iso20022Settlement, IdentityKeysAreStable) {
   const PaymentIdentity identity = compute_payment_identity(read_instructions(format_message())[0].transfer);
   EXPECT_THAT((std::array{identity.value_key, identity.transaction_id_key, identity.date_key,
                           identity.instruction_key, identity.message_key}),
-              testing::ElementsAre(377670117371267093, 3730686559227721805, 6862926669584559283,
-                                   9198434256768476437, -3683048438549885421));
+              testing::ElementsAre(7528882593433850683, 8616990813396317249, 125903847345309387,
+                                   598653559396595869, -3683048438549885421));
 }
 
 TEST_F(Iso20022Settlement, ResendMayChangeOnlyWhatDescribesTheTransmission) {
