@@ -148,6 +148,18 @@ def test_resend_of_equal_amounts_holds_the_write_lock_briefly(sender, cluster, t
     assert list_codes(resend.result()) == ["ACSC replay"] * len(texts)
 
 
+def test_many_flagged_messages_with_equal_content_are_matched_in_linear_time(sender):
+    def format_messages(prefix, header):
+        transactions = (sender.format_transaction(generate_uetr()) for _ in range(10_000))
+        return "".join(
+            format_message(f"{prefix}{index}", [item], header) for index, item in enumerate(transactions)
+        )
+
+    sender.send_text(format_messages("M", ""))
+    # A quadratic match exceeds the timeout of the command.
+    assert set(list_codes(sender.send_text(format_messages("N", POSSIBLE_DUPLICATE)))) == {"ACSC replay"}
+
+
 def record_unsent_payment(sender, transaction_id):
     """Leaves a record without an entry, as a run that ends between binding and sending does."""
     uetr, created_at = generate_uetr(), get_current_time() - timedelta(days=30)

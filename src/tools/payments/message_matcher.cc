@@ -157,12 +157,19 @@ void MessageMatcher::match_references(Message& message) {
 
 void MessageMatcher::apply_rule(Message& message, const Rule& rule, bool is_same_message) {
   // The record of a doubtful resend has no date_key, and counts only for its own MsgId.
-  // Of the attempts in other messages, an earlier one can have been rejected.
-  const std::string candidate_sql = fmt::format(
-      "SELECT reference, value_key, transaction_id_key, date_key, instruction_key, message_key, 0, 0 "
-      "FROM payments WHERE {}{}",
-      rule.condition,
-      is_same_message ? " AND message_key = ?5" : " AND date_key != 0 ORDER BY is_settled DESC, rowid DESC");
+  std::string candidate_sql = fmt::format(
+      "SELECT reference, value_key, transaction_id_key, date_key, instruction_key, message_key, 0, 0, "
+      "is_settled, rowid AS record_id FROM payments WHERE {} AND {}",
+      rule.condition, is_same_message ? "message_key = ?5" : "date_key != 0");
+  // Of the attempts in other messages, an earlier one can have been rejected. The limit keeps the time
+  // linear.
+  const int64_t max_sorted_count = 64 + 8 * (message.last_index - message.first_index);
+  if (!is_same_message) {
+    candidate_sql = fmt::format(
+        "SELECT * FROM (SELECT * FROM ({0} LIMIT ?6) ORDER BY is_settled DESC, record_id DESC LIMIT ?6) "
+        "UNION ALL {0}",
+        candidate_sql);
+  }
   std::optional<SqliteRows> candidates;
   std::string last_match;  // Of the current group.
   for (SqliteRows rows = connection_.execute_sql(
@@ -179,7 +186,8 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, bool is_same
       candidates.reset();
       last_match.clear();
       candidates = connection_.execute_sql(candidate_sql, identity.value_key, identity.transaction_id_key,
-                                           identity.date_key, identity.instruction_key, identity.message_key);
+                                           identity.date_key, identity.instruction_key, identity.message_key,
+                                           max_sorted_count);
     }
     SqliteRows& candidate = candidates.value();
     // A reused reference has several recorded payments, and the ledger's entry is at most one of them.
