@@ -34,33 +34,6 @@ bool matches_time(const ReferenceKey& key, ByteView encoded_leaf) {
   return get_created_at_range(key).overlaps_range({created_at, created_at});
 }
 
-Timestamp get_window_length(const Configuration& configuration) {
-  return Duration(std::chrono::seconds(configuration.duplicate_window_seconds)).count();
-}
-
-// The shortest duplicate window of the ledger through `index`.
-Timestamp find_min_window_length(const ConfigurationHistory& history, LogIndex index) {
-  Timestamp length = get_window_length(history.get_genesis());
-  for (uint64_t number = 1; number <= history.get_latest().number; ++number) {
-    const Timestamp new_length = get_window_length(*history.find_configuration(number));
-    if (new_length >= length) continue;
-    const Checkpoint* resumed = history.find_resume_checkpoint(number - 1);
-    const EntryId start_id = resumed != nullptr
-                                 ? resumed->id
-                                 : parse_leaf(verify_receipt(history, history.get_link(number)).leaf).id;
-    if (start_id.index <= index) length = new_length;
-  }
-  return length;
-}
-
-// True if `created_at` is within the window of `use`, and had not expired when that executed. No later entry
-// changes the result, so neither `committed` nor `expired` ever changes.
-bool is_conflicting_use(const ConfigurationHistory& history, const Leaf& use, Timestamp created_at) {
-  const Timestamp length = find_min_window_length(history, use.id.index);
-  return created_at <= std::get<TransferBody>(use.body).fields.created_at + length &&
-         created_at + length >= use.ledger_time;
-}
-
 }  // namespace
 
 struct Queries::ReferenceRead {
@@ -223,7 +196,9 @@ void Queries::resolve_current_reference(const SharedRead& read) {
       answer.status = to_transfer_status(consensus_.get_entry_status(*id));
       answer.id = id;
     }
-  } else if (key.created_at && precedes_window(key)) {
+  } else if (key.created_at && precedes_window(key) &&
+             *key.created_at <= runtime_.environment.get_wall_time()) {
+    // A reset of ledger time can make a later created_at executable again.
     answer.status = TransferStatus::expired;
   }
   auto find_match = [this, read, id, answer](const std::optional<ReceiptRange>& conflicting_use) {
@@ -250,7 +225,10 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
                                    std::function<void(std::optional<ReceiptRange>)> handle_result) {
   const ReferenceKey& key = read->get_key();
   const Timestamp created_at = std::min(key.created_at.value_or(0), max_timestamp);
-  const Timestamp length = get_window_length(runtime_.options.genesis);
+  const std::string failure =
+      describe_failure([&] { windows_.update_from(ledger_.get_committed_configuration_state()->history); });
+  if (!failure.empty()) return read->callback(Error(ErrorCode::unavailable, failure));
+  const Timestamp length = windows_.get_max_window_length();
   range.min_time = std::max(range.min_time + length, created_at) - length;
   range.max_time = std::min<Timestamp>(range.max_time, created_at + length + max_clock_skew.count());
   if (range.min_time > range.max_time) return handle_result(std::nullopt);
@@ -264,11 +242,7 @@ void Queries::find_conflicting_use(const SharedRead& read, TimeRange range,
         const Leaf leaf = parse_leaf(receipt->leaves.get_leaf(0));
         const auto& transfer = std::get<TransferBody>(leaf.body);
         if (transfer.result.outcome == Outcome::duplicate) return handle_result(std::nullopt);
-        const Result<bool> is_conflict = capture_error([&] {
-          return is_conflicting_use(ledger_.get_committed_configuration_state()->history, leaf, created_at);
-        });
-        if (const auto* error = std::get_if<Error>(&is_conflict)) return read->callback(*error);
-        if (std::get<bool>(is_conflict)) return handle_result(std::move(receipt));
+        if (windows_.is_conflicting_use(leaf, created_at)) return handle_result(std::move(receipt));
         find_conflicting_use(read, {transfer.fields.created_at + 1, range.max_time}, handle_result);
       });
 }
@@ -312,6 +286,7 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
                             std::max(read->commit_index, receipt->first_index), read->query.include_receipt,
                             read->callback);
       };
+  if (ledger_.get_committed_retention_horizon() < read->horizon) return read->callback(create_reset_error());
   const ReferenceKey& key = read->get_key();
   ReferenceSearch search{key.member, key.reference, get_created_at_range(key)};
   // The caller has found no committed use inside the window.

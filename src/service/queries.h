@@ -9,6 +9,7 @@
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
 #include "service/receipt_lookup.h"
+#include "service/window_history.h"
 
 namespace lemark {
 
@@ -72,6 +73,7 @@ class Queries {
   FrameLog& frame_log_;
   HistoryQueries& history_queries_;
   ReceiptLookup& receipt_lookup_;
+  WindowHistory windows_;
 };
 
 }  // namespace lemark

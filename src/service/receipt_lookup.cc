@@ -104,6 +104,7 @@ void ReceiptLookup::search_history(ReferenceSearch search, Callback<std::optiona
       [=, this, callback = std::move(callback)](Result<std::optional<ReceiptRange>> result) {
         if (*absence != Absence::none)
           answer_steps_.confirm_absence(reference, created_at, *absence == Absence::complete ? horizon : 0);
+        if (ledger_.report_committed_horizon() < horizon) return callback(create_reset_error());
         callback(std::move(result));
       },
       absence);
