@@ -32,6 +32,19 @@ ClientOptions validate_options(ClientOptions options) {
   return options;
 }
 
+// A disaster recovery during a long list can discard the checkpoints of its first receipts.
+void replace_revoked_receipts(ClientContext& context, std::vector<Result<TransferAnswer>>& results) {
+  context.reload_configurations();
+  const auto history = context.get_configurations();
+  for (Result<TransferAnswer>& result : results) {
+    const auto* answer = std::get_if<TransferAnswer>(&result);
+    if (answer == nullptr || !answer->receipt) continue;
+    const Checkpoint& checkpoint = answer->receipt->get_range().receipts.certificate->checkpoint;
+    if (!describe_failure([&] { history->get_certifying_configuration(checkpoint); }).empty())
+      result = Error(ErrorCode::unavailable, "a disaster recovery revoked its receipt; send it again");
+  }
+}
+
 }  // namespace
 
 Client::Client(std::shared_ptr<ClientContext> context, std::string name, const SigningKey& key,
@@ -108,6 +121,8 @@ std::vector<Result<TransferAnswer>> Client::submit_transfers(const std::vector<T
   }
   std::unique_lock lock(mutex);
   answer_condition.wait(lock, [&] { return unanswered_bytes == 0; });
+  lock.unlock();
+  replace_revoked_receipts(*context_, results);
   return results;
 }
 

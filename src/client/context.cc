@@ -97,7 +97,10 @@ void ClientContext::reload_configurations() {
     return;
   }
   history_file_version_ = version;
-  if (has_new_recovery(*history, *view_.history)) adopt_configurations(std::move(*history));
+  // After an idle period, none of the known replicas may be left to report later configurations.
+  const bool is_extension = history->get_latest().number > view_.history->get_latest().number &&
+                            !has_new_recovery(*view_.history, *history);
+  if (is_extension || has_new_recovery(*history, *view_.history)) adopt_configurations(std::move(*history));
 }
 
 ClientContext::LedgerView ClientContext::get_view() const {

@@ -93,3 +93,14 @@ def test_outcome_is_reported_if_its_receipt_cannot_be_written(shared_cluster, tm
     report = json.loads(result.stdout)
     assert report["reason_code"] == "AM05" and "receipt_error" in report and "receipt_file" not in report
     assert f"receipt get --transaction-id {report['transaction_id']}" in result.stderr
+
+
+def test_output_replaces_no_checkpoint_proof_or_journal(shared_cluster, tmp_path):
+    checkpoint, proof, journal, genesis = (tmp_path / name for name in ("c", "p", "r.journal", "g"))
+    for _ in range(2):
+        shared_cluster.run_command("checkpoint", "get", "--output", checkpoint)
+        shared_cluster.run_command("checkpoint", "prove", checkpoint, checkpoint, "--output", proof)
+    journal.write_bytes(b"\x01")
+    genesis.write_text("# Edited.\n" + shared_cluster.genesis_path.read_text(), newline="\r\n")
+    for path in (checkpoint, proof, journal, genesis):
+        assert "would replace" in run_transfer(shared_cluster, "bank01", "bank02", "--receipt", path).stderr

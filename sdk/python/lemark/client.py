@@ -38,7 +38,7 @@ class Client:
     """Uses the nearest healthy replica, batches, signs, retries and verifies every receipt. Thread-safe.
 
     Each request is retried for `timeout` seconds, and then raises UnavailableError. The client adopts a
-    disaster recovery as soon as the file at `history_path` has it.
+    disaster recovery or a later configuration as soon as the file at `history_path` has it.
     """
 
     def __init__(
@@ -101,7 +101,9 @@ class Client:
 
     @property
     def configuration(self) -> Configuration:
-        """The latest known configuration."""
+        """The latest known configuration. Before the first receipt, it asks the replicas for up to 1 s."""
+        if self._connections.commit_index == 0:
+            self._connections.poll_configuration()
         return self._connections.verifier.configuration
 
     @property
@@ -147,7 +149,7 @@ class Client:
         start_lookups = partial(self._start_with_lookups, call_time=datetime.now(timezone.utc))
         start_first_attempts: StartFunction = partial(start_lookups, is_first_attempt=True)
         start_list: StartFunction = self._start_directly if is_normalized else start_first_attempts
-        return submit_list(transfers, start_list, start_lookups, self._timeout)
+        return submit_list(self._connections, transfers, start_list, start_lookups, self._timeout)
 
     def get_balance(self, account: str, currency: str) -> Balance:
         return read_balance(self._connections, account, currency, self._get_deadline())
@@ -156,7 +158,7 @@ class Client:
         self, reference: str, created_at: datetime | None = None, member: str | None = None
     ) -> Answer:
         """`member` defaults to this client. `created_at` narrows the search and permits EXPIRED."""
-        window = timedelta(seconds=self.configuration.duplicate_window_seconds)
+        window = timedelta(seconds=self._connections.verifier.configuration.duplicate_window_seconds)
         answers = self._read_spellings(reference, created_at, member)
         return select_answer(answers, created_at, datetime.now(timezone.utc) - window)
 

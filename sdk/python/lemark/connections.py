@@ -6,6 +6,7 @@ import random
 import threading
 import time
 from collections.abc import Collection, Iterator
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, TypeVar
@@ -126,7 +127,7 @@ class Connections:
             self.commit_index = max(self.commit_index, index)
 
     def reload_history_file(self) -> None:
-        """Adopts a disaster recovery that the file has gained. No replica can report one."""
+        """Adopts a disaster recovery, which no replica can report, or configurations with other replicas."""
         if self._history_path is None:
             return
         try:
@@ -141,6 +142,17 @@ class Connections:
             self._history_file_version = version
             if verifier.has_new_recovery(self.verifier):
                 self.verifier, self.commit_index, self._certificates = verifier, 0, {}
+            elif verifier.configuration.number > self.verifier.configuration.number:
+                if not self.verifier.has_new_recovery(verifier):
+                    self.verifier = verifier
+
+    def poll_configuration(self) -> None:
+        """Learns the latest configuration of a majority, or of the replicas that answer within a second."""
+        self.reload_history_file()
+        majority_count = len(self.verifier.configuration.replicas) // 2 + 1
+        statuses = (status for _, status, _ in self._poll_statuses(_INITIAL_ATTEMPT_SECONDS) if status)
+        with suppress(UnavailableError):  # The client is closed.
+            list(itertools.islice(statuses, majority_count))
 
     def get_method(self, replica: Replica, call_type: str, method: str, response_type: Any) -> Any:
         """`call_type` names a method of grpc.Channel, such as "unary_unary"."""

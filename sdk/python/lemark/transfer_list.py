@@ -6,9 +6,11 @@ from dataclasses import replace
 from queue import SimpleQueue
 
 from .answers import Answer, Status, UnsentTransfer, resolve_own_replay
-from .errors import InvalidArgumentError, LemarkError, UnavailableError
+from .connections import Connections
+from .errors import InvalidArgumentError, LemarkError, UnavailableError, VerificationError
 from .submitter import ResultCallback
 from .transfer import MAX_BATCH_TRANSFER_COUNT, Transfer
+from .verifier import Verifier
 
 # Either raises an error, or delivers one result per index.
 StartFunction = Callable[[list[Transfer], ResultCallback, range], None]
@@ -65,12 +67,23 @@ def _create_list_error(results: list[Answer | Exception]) -> Exception:
     return error
 
 
+def _replace_revoked_receipts(verifier: Verifier, results: list[Answer | Exception]) -> None:
+    for index, result in enumerate(results):
+        if isinstance(result, Answer) and result.receipt:
+            try:
+                verifier.get_signing_configuration(result.receipt.certificate.checkpoint)
+            except VerificationError:
+                results[index] = UnavailableError("a disaster recovery revoked its receipt; send it again")
+
+
 def submit_list(
+    connections: Connections,
     transfers: list[Transfer],
     start_first_attempts: StartFunction,
     start_lookups: StartFunction,
     timeout: float,
 ) -> list[Answer]:
+    first_verifier = connections.verifier
     results = _send_transfers(transfers, start_first_attempts)
     deadline = time.monotonic() + timeout
     # The reference may have been used, or the time that this call chose has expired.
@@ -97,6 +110,8 @@ def submit_list(
             resolve_own_replay(result, unsent_transfers[index])
             results[index] = result
         indexes = [index for index in indexes if isinstance(results[index], UnsentTransfer)]
+    if connections.verifier is not first_verifier:
+        _replace_revoked_receipts(connections.verifier, results)
     answers = [result for result in results if isinstance(result, Answer)]
     if len(answers) < len(results):
         raise _create_list_error(results)

@@ -5,7 +5,16 @@
 namespace lemark {
 
 // Only `other` may be a link, a device or a FIFO.
-enum class OutputKind : uint8_t { other, receipt, statement, evidence, history, cursor };
+enum class OutputKind : uint8_t {
+  other,
+  receipt,
+  statement,
+  evidence,
+  history,
+  checkpoint,
+  consistency_proof,
+  cursor
+};
 
 // Throws Error(invalid_argument) unless `path` is writable, and holds no key, no Lemark TOML file, and no
 // proof of another kind than `kind`.

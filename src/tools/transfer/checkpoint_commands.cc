@@ -113,13 +113,17 @@ void add_file_arguments(CLI::App& command, CheckpointOptions& options) {
 void add_checkpoint_commands(CLI::App& parent) {
   auto options = std::make_shared<CheckpointOptions>();
   CLI::App& get = *parent.add_subcommand("get", "Save the latest signed checkpoint");
-  add_output_option(get, "--output", options->output_path, "File to save the checkpoint to")->required();
+  add_output_option(get, "--output", options->output_path, "File to save the checkpoint to",
+                    OutputKind::checkpoint)
+      ->required();
   add_connection_options(get, options->connection);
   get.callback([options] { run_get_command(*options); });
 
   CLI::App& prove = *parent.add_subcommand("prove", "Fetch the proof that one checkpoint extends another");
   add_file_arguments(prove, *options);
-  add_output_option(prove, "--output", options->output_path, "File to save the proof to")->required();
+  add_output_option(prove, "--output", options->output_path, "File to save the proof to",
+                    OutputKind::consistency_proof)
+      ->required();
   add_connection_options(prove, options->connection);
   prove.callback([options] { run_prove_command(*options); });
 
