@@ -1,5 +1,6 @@
 #include "client/reader.h"
 
+#include "api/reference.h"
 #include "client/replica_tracker.h"
 #include "receipt/recovery.h"
 
@@ -51,7 +52,9 @@ void check_leaf_matches_key(const Leaf& leaf, const StatusQuery& query) {
   if (const auto* key = std::get_if<ReferenceKey>(&query.key)) {
     const auto* transfer = std::get_if<TransferBody>(&leaf.body);
     is_match = transfer != nullptr && transfer->fields.member == key->member &&
-               transfer->fields.reference == key->reference;
+               (query.any_spelling
+                    ? normalize_reference(transfer->fields.reference) == normalize_reference(key->reference)
+                    : transfer->fields.reference == key->reference);
   } else {
     is_match = leaf.id == std::get<EntryId>(query.key);
   }

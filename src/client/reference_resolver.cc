@@ -56,16 +56,18 @@ Callback<TransferAnswer> continue_call(const TransferAnswer& unsent, Callback<Tr
 
 }  // namespace
 
-bool ReferenceResolver::is_expired_spelling(const Receipt& original, Timestamp time) const {
+bool ReferenceResolver::is_expired_spelling(const Receipt& original) const {
   const TransferFields fields = original.get_transfer().fields;
   const std::chrono::seconds window(connections_.get_context().get_configuration()->duplicate_window_seconds);
   return !is_normalized_reference(fields.reference) && !is_uuid(normalize_reference(fields.reference)) &&
-         fields.created_at + Duration(window).count() < time;
+         fields.created_at + Duration(window).count() < get_current_timestamp();
 }
 
 void ReferenceResolver::read_status(StatusQuery query, Reader::StatusOptions options,
                                     Callback<TransferAnswer> callback) {
   const auto* key = std::get_if<ReferenceKey>(&query.key);
+  query.any_spelling = key != nullptr;
+  // A replica of an earlier release ignores any_spelling, so the normalised spelling can need its own query.
   const std::string reference = key == nullptr ? "" : normalize_reference(key->reference);
   if (key == nullptr || reference == key->reference || reference.empty())
     return reader_.read_status(std::move(query), options, std::move(callback));
@@ -84,7 +86,7 @@ void ReferenceResolver::read_status(StatusQuery query, Reader::StatusOptions opt
         const bool may_be_reused = !normalized_key.created_day &&
                                    answer->receipt->get_transfer().fields.created_at <
                                        normalized_key.created_at.value_or(UINT64_MAX) &&
-                                   is_expired_spelling(*answer->receipt, get_current_timestamp());
+                                   is_expired_spelling(*answer->receipt);
         if (!normalized.include_receipt) answer->receipt.reset();
         if (!may_be_reused) return callback(std::move(result));
         reader_.read_status(normalized, options, [callback, exact = *answer](Result<TransferAnswer> other) {
@@ -154,8 +156,9 @@ void ReferenceResolver::look_up_ordered_call(const SharedOrderedCall& call) {
     return find_original(spelling, std::move(handle_lookup),
                          call->attempt_count == 1 && reference == spelling);
   if (reference == spelling || !is_storable(spelling)) return handle_lookup(TransferAnswer{});
-  reader_.read_status({.key = ReferenceKey{connections_.get_name(), spelling}, .include_receipt = true},
-                      {.wait_while_pending = true}, std::move(handle_lookup));
+  reader_.read_status(
+      {.key = ReferenceKey{connections_.get_name(), spelling}, .include_receipt = true, .any_spelling = true},
+      {.wait_while_pending = true}, std::move(handle_lookup));
 }
 
 void ReferenceResolver::send_ordered_call(const SharedOrderedCall& call,
@@ -163,11 +166,10 @@ void ReferenceResolver::send_ordered_call(const SharedOrderedCall& call,
   waiting_bytes_ -= call->byte_count;
   if (const auto* error = std::get_if<Error>(&lookup_result)) return call->callback(*error);
   const auto& answer = std::get<TransferAnswer>(lookup_result);
-  // A later attempt has no check by the origin, so it must not depend on this host's clock.
-  const Timestamp created_at = call->transfer.created_at;
-  const Timestamp time = call->attempt_count == 0 ? get_current_timestamp() : created_at;
-  if (answer.receipt && (created_at <= answer.receipt->get_transfer().fields.created_at ||
-                         !is_expired_spelling(*answer.receipt, time)))
+  // Only a first attempt may disregard a use, since the origin checks it against the actual duplicate window.
+  if (answer.receipt && (call->attempt_count > 0 ||
+                         call->transfer.created_at <= answer.receipt->get_transfer().fields.created_at ||
+                         !is_expired_spelling(*answer.receipt)))
     return submit_used_reference(*call, *answer.receipt);
   call->transfer.reference = normalize_reference(call->transfer.reference);
   if (call->attempt_count == 0) return send_first_attempt(call->transfer, std::move(call->callback));

@@ -52,10 +52,11 @@ bool check_leaf_fields(const Leaf& leaf, const TransferFields& fields) {
 }
 
 // Interprets a second replica's answer about a transfer that the origin reported as too old to execute.
-TransferAnswer check_expiry_answer(Result<TransferAnswer> result, const TransferFields& fields,
+TransferAnswer check_expiry_answer(Result<TransferAnswer> result, TransferFields fields,
                                    BatchAttempts& attempts) {
   if (const auto* error = std::get_if<Error>(&result)) throw *error;
   auto& answer = std::get<TransferAnswer>(result);
+  if (answer.receipt) fields.reference = answer.receipt->get_transfer().fields.reference;  // Any spelling.
   if (answer.receipt && answer.receipt->get_transfer().fields != fields)
     throw create_other_content_error(*answer.receipt);
   if (!answer.receipt && answer.status != TransferStatus::expired) {
@@ -363,7 +364,8 @@ void Submitter::confirm_expiry(Batch& batch, uint32_t offset) {
   const TransferFields& fields = batch.signed_batch->items[offset].fields;
   const ReferenceKey key{std::string(fields.member), std::string(fields.reference), fields.created_at};
   reader_.read_status(
-      {.key = key, .include_receipt = true}, {.unconfirmed_replica = stream_.get_replica()},
+      {.key = key, .include_receipt = true, .any_spelling = true},
+      {.unconfirmed_replica = stream_.get_replica()},
       [signed_batch = batch.signed_batch, offset, condition = batch.conditions[offset],
        attempts = batch.attempts,
        callback = std::exchange(batch.callbacks[offset], nullptr)](Result<TransferAnswer> result) {

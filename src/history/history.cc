@@ -8,6 +8,9 @@
 namespace lemark {
 namespace {
 
+// The archiver's step, which follows index_references, can take many times as long as sealing a segment.
+constexpr size_t max_step_segment_count = 16;
+
 Digest derive_catalog_key(const Digest& genesis_leaf_hash, const SigningKey& replica_key) {
   return compute_sha256({to_byte_view("lemark/catalog-key/v1"), genesis_leaf_hash, replica_key.get_seed()});
 }
@@ -154,10 +157,44 @@ std::vector<bool> History::match_references(std::span<const ReferenceName> names
   return matches.take_matches();
 }
 
+// A segment that cannot be scanned must not stop the filter.
 bool History::index_references(bool may_merge) const {
-  spellings_.save_patterns();
-  // The archiver's step, which follows this one, can take many times as long as sealing a segment.
-  constexpr size_t max_step_segment_count = 16;
+  const Result<bool> has_scanned = capture_error([&] { return extend_spelling_index(); });
+  const bool has_extended_filter = extend_reference_filter(may_merge);
+  if (const auto* error = std::get_if<Error>(&has_scanned)) throw *error;
+  return has_extended_filter || std::get<bool>(has_scanned);
+}
+
+bool History::extend_spelling_index() const {
+  // Reading evicted segments must leave the archiver enough steps for the new ones.
+  constexpr size_t evicted_segment_weight = 4;
+  spellings_.save_changes(/*includes_ranges=*/false);
+  const std::vector<IndexRange> damaged_ranges = store_.get_damaged_ranges();
+  size_t count = 0;
+  for (IndexRange range : reverse_order(spellings_.list_unscanned_ranges(get_last_index(), true))) {
+    while (count < max_step_segment_count && range.first_index <= range.last_index) {
+      const auto record = store_.get_catalog().find_record_through(range.last_index);
+      if (!record || record->range.last_index < range.first_index) break;
+      range.last_index = record->range.first_index - 1;
+      if (std::ranges::count(damaged_ranges, record->range) > 0) continue;
+      scan_spellings(record->range.first_index);
+      count += record->state == SegmentState::evicted ? evicted_segment_weight : 1;
+    }
+  }
+  return count > 0;
+}
+
+void History::scan_spellings(LogIndex index) const {
+  const auto segment = open_segment(index);
+  const IndexRange range = segment->get_range();
+  const std::vector<IndexRange> unscanned = spellings_.list_unscanned_ranges(range.last_index, true);
+  if (unscanned.empty() || unscanned.back().last_index < range.first_index) return;
+  spellings_.add_leaves(segment->read_leaves(range));
+  spellings_.add_scanned_range(range);
+  spellings_.save_changes(/*includes_ranges=*/true);
+}
+
+bool History::extend_reference_filter(bool may_merge) const {
   bool has_progressed = false;
   for (size_t count = 0; count < max_step_segment_count; ++count) {
     has_progressed |= may_merge && reference_filter_.advance_merge();
@@ -169,22 +206,12 @@ bool History::index_references(bool may_merge) const {
       if (has_used_table) return true;
       store_.cache_layout(*record);
     }
-    if (needs_spelling_scan(*record))
-      spellings_.add_leaves(store_.open_reader(*record)->read_leaves(record->range));
-    spellings_.save_patterns();
     reference_filter_.add_segment(store_, *record);
     has_progressed = true;
     // Reading adopted segments must leave the archiver enough steps for the new ones.
     if (record->state == SegmentState::evicted) break;
   }
   return has_progressed;
-}
-
-// The replica that wrote a member index has learned the patterns, and the certified catalog gets them.
-bool History::needs_spelling_scan(const SegmentRecord& record) const {
-  return record.range.first_index < first_appended_index_ &&
-         (record.state != SegmentState::evicted ||
-          !store_.open_reader(record)->has_member_index(compute_member_key("")));
 }
 
 bool History::index_reference_table(const SegmentRecord& record) const {
@@ -200,7 +227,7 @@ bool History::index_reference_table(const SegmentRecord& record) const {
   TimeRange created_at;
   for (LogIndex index = range.last_index; index >= range.first_index;) {
     const auto segment = store_.get_catalog().find_record_through(index);
-    if (!segment || !segment->range.contains_index(index) || needs_spelling_scan(*segment)) return false;
+    if (!segment || !segment->range.contains_index(index)) return false;
     store_.cache_layout(*segment);
     created_at = {std::min(created_at.min_time, segment->created_at.min_time),
                   std::max(created_at.max_time, segment->created_at.max_time)};
@@ -250,9 +277,10 @@ void History::append_commit(const std::optional<MerkleFrontier>& start,
                             std::shared_ptr<const CommitCertificate> certificate) {
   std::vector builders{start ? std::make_shared<SegmentBuilder>(*start)
                              : get_unsealed_segments().builders.back()};
-  if (start) first_appended_index_ = start->tree_size;
   for (const CommittedFrame& committed : frames) {
+    const FrameHeader& header = committed.frame->header;
     spellings_.add_leaves(*committed.leaves);
+    spellings_.add_scanned_range({header.first_index, header.get_last_id().index});
     builders.back()->append_frame(committed);
     if (is_segment_end(options_, *committed.frame, builders.back()->get_frame_bytes())) {
       builders.push_back(std::make_shared<SegmentBuilder>(builders.back()->get_end_frontier()));
@@ -280,6 +308,8 @@ size_t History::get_closed_segment_count() const {
 void History::seal_segment() {
   const auto builders = get_unsealed_segments().builders;
   if (builders.size() < 2) return;
+  // After a restart, only the entries after the sealed segments are appended again.
+  spellings_.save_changes(/*includes_ranges=*/true);
   store_.add_segment(builders.front()->encode_segment(), {});
   const std::lock_guard lock(mutex_);
   std::erase(unsealed_.builders, builders.front());

@@ -65,6 +65,8 @@ class History {
   // Takes a bounded step in building the reference filter and the spelling index. Returns false if both are
   // complete. Calls must not overlap.
   bool index_references(bool may_merge) const;
+  // Adds the leaves of the sealed segment that holds `index` to the spelling index, unless it has had them.
+  void scan_spellings(LogIndex index) const;
   // The ranges before the unsealed entries that no segment holds, in index order.
   std::vector<IndexRange> get_missing_ranges() const;
 
@@ -83,8 +85,9 @@ class History {
   // Builds a run of the filter from the reference table of the newest entry of `record` that no run covers.
   // Returns false if the segments have to be read instead.
   bool index_reference_table(const SegmentRecord& record) const;
-  // True if the spellings of `record` can be learned only from its leaves.
-  bool needs_spelling_scan(const SegmentRecord& record) const;
+  // The two parts of index_references.
+  bool extend_spelling_index() const;
+  bool extend_reference_filter(bool may_merge) const;
   UnsealedSegments get_unsealed_segments() const;
   std::vector<IndexRange> find_missing_ranges(const UnsealedSegments& unsealed) const;
 
@@ -95,7 +98,6 @@ class History {
   mutable ReferenceTree reference_tree_;
   mutable ReferenceFilter reference_filter_;
   mutable SpellingIndex spellings_;
-  std::atomic<LogIndex> first_appended_index_ = UINT64_MAX;  // spellings_ has had every leaf from it on.
 
   mutable std::mutex mutex_;
   UnsealedSegments unsealed_;

@@ -297,6 +297,8 @@ void SegmentRebuild::install_segment(const History& history) {
   frames_object.reserve(is_in_log_ ? 0 : segment.manifest.frames_object.size);
   for (const SharedFrame& frame : frames_) ByteWriter(frames_object).write_fields(frame->encoded);
   history.get_store().add_segment(segment, frames_object);
+  // The archiver's next step repeats a failed scan, but an archive can delay that step.
+  describe_failure([&] { history.scan_spellings(last_index_); });
 }
 
 }  // namespace lemark

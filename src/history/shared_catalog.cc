@@ -100,11 +100,13 @@ std::optional<CatalogExtension> SharedCatalog::build_extension(const CatalogRoot
     ++index;
   }
   if (extension.segments.empty() && extension.tables.empty()) return std::nullopt;
-  for (const Bytes& pattern : history_.get_spellings().list_patterns()) {
-    if (extension.spelling_patterns.size() < max_extension_record_count &&
-        std::ranges::count(base.spelling_patterns, pattern) == 0) {
-      extension.spelling_patterns.push_back(pattern);
-    }
+  const SpellingIndex& spellings = history_.get_spellings();
+  extension.spelling_patterns =
+      spellings.list_new_elements(base.spelling_patterns, last_index, max_extension_record_count);
+  // The remaining members may not fit, and the catalog must name them before it gets their segments.
+  if (extension.spelling_patterns.size() == max_extension_record_count && !base.segments.empty()) {
+    extension.segments.clear();
+    extension.tables.clear();
   }
   return extension;
 }
@@ -147,12 +149,16 @@ CatalogRoot SharedCatalog::apply_extension(CatalogRoot base, const CatalogExtens
     }
     base.tables.insert(successor, {record});
   }
-  const std::set<Bytes> own_patterns = history_.get_spellings().list_patterns();
+  const SpellingIndex& spellings = history_.get_spellings();
+  const bool was_complete = SpellingIndex::is_complete(base.spelling_patterns);
   for (const Bytes& pattern : extension.spelling_patterns) {
-    if (!own_patterns.contains(pattern) || std::ranges::count(base.spelling_patterns, pattern) > 0) {
-      throw_error(ErrorCode::unavailable, "a spelling pattern is repeated, or unknown to this replica");
-    }
+    spellings.verify_new_element(base.spelling_patterns, pattern);
     base.spelling_patterns.push_back(pattern);
+  }
+  if ((!extension.segments.empty() || !was_complete) &&
+      !spellings.confirms_elements(base.spelling_patterns, last_index)) {
+    throw_error(ErrorCode::unavailable,
+                "the catalog may omit a member with spelling patterns through index {}", last_index);
   }
   fold_entries(base.segments);
   fold_entries(base.tables);
@@ -285,8 +291,8 @@ uint64_t SharedCatalog::adopt_root(const CatalogRoot& root) const {
   };
   // A majority has verified two copies, and the log keeps its frames until this replica has.
   require_copies(check_copy, /*allow_outage=*/true);
-  for (const Bytes& pattern : root.spelling_patterns) history_.get_spellings().add_patterns(pattern);
-  history_.get_spellings().save_patterns();
+  history_.get_spellings().adopt_elements(root.spelling_patterns, root.get_last_index());
+  history_.get_spellings().save_changes(/*includes_ranges=*/false);
   // The tables come first, or the replica would build them from the adopted segments.
   ReferenceTree& tree = history_.get_reference_tree();
   tree.get_store().adopt_entries(list_trusted_tables(tree, root), UINT64_MAX);

@@ -97,6 +97,8 @@ FrameOutput FrameExecutor::execute_entries() {
 
 void FrameExecutor::finish_frame() {
   if (!input_.defers_leaves) append_leaves();
+  for (const auto& [key, offset] : lookup_->variants)
+    state_.variants.add_variant(prepared_->transfers[offset].fields.member, key, output_.first_index);
   FrameBoundary& end = changes_.end;
   // A pending configuration change needs tree nodes that a snapshot lacks, so it defers the point.
   if (input_.ends_with_checkpoint && !end.configuration_state->pending)

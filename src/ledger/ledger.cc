@@ -102,6 +102,7 @@ Ledger::Ledger(const LedgerSummary& summary, SharedStoredReferences references, 
     : state_(std::make_unique<LedgerState>(hash_seed, std::move(references))) {
   state_->tree = MerkleTree(summary.frontier);
   state_->table_start_indexes = {summary.last_id.index};
+  state_->variants = RecentVariants(summary.last_id.index);
   state_->committed = {summary.last_id, summary.ledger_time, summary.retention_horizon,
                        std::make_shared<const ConfigurationState>(summary.configuration_state)};
 }
@@ -149,6 +150,7 @@ void Ledger::roll_back_to(LogIndex last_index) {
   LEMARK_CHECK(state_->get_latest().last_id.index == last_index,
                "last_index {} does not end a frame at or above commit_index {}", last_index,
                state_->committed.last_id.index);
+  state_->variants.remove_after(last_index);
   state_->tree.truncate_to(std::min(last_index + 1, state_->tree.get_size()));
   if (last_index < state_->substituted_index) {
     state_->substituted_index = 0;
@@ -180,6 +182,8 @@ void Ledger::replace_stored_references(SharedStoredReferences references) {
   state_->substituted_index = 0;
   state_->original_references = nullptr;
   state_->references.replace_stored_references(std::move(references));
+  // A batch that waits across one snapshot still needs the variants before it.
+  state_->variants.remove_through(get_stored_index());
   state_->table_start_indexes.pop_front();
 }
 
@@ -234,6 +238,12 @@ std::optional<std::vector<TransferResult>> Ledger::find_originals(const SignedBa
 // The tables in memory keep expired records, and the stored references do not.
 bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
                              std::span<const RecordKey> identity_keys) const {
+  const auto has_later_variant = [&](const BatchItem& item) {
+    return has_variant_after(batch.member, item.fields.reference, lookup_index & ~variants_only_flag);
+  };
+  if (state_->variants.has_member(batch.member) && std::ranges::any_of(batch.items, has_later_variant))
+    return true;
+  if (!is_full_lookup(lookup_index)) return false;
   if (lookup_index < get_stored_index()) return true;
   const BatchLookup empty_lookup;
   for (size_t offset = 0; offset < batch.items.size(); ++offset) {
@@ -250,6 +260,12 @@ bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
   }
   return false;
 }
+
+bool Ledger::has_variant_after(std::string_view member, std::string_view reference, LogIndex index) const {
+  return state_->variants.has_variant_after(member, reference, index);
+}
+
+LogIndex Ledger::get_variant_base_index() const { return state_->variants.get_base_index(); }
 
 const ReferenceRecord* Ledger::find_record(const RecordKey& key, const BatchLookup& lookup) const {
   return state_->references.find_record(lookup, state_->references.hash_key(key), key);

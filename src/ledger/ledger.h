@@ -16,6 +16,13 @@ namespace lemark {
 // How far created_at may exceed ledger time, and ledger time a follower's clock.
 constexpr Duration max_clock_skew = std::chrono::seconds(5);
 
+// In a lookup_index: only a use in another spelling makes the batch stale. To a replica that does not know
+// the flag, such an index is never stale.
+constexpr LogIndex variants_only_flag = LogIndex{1} << 63;
+constexpr bool is_full_lookup(std::optional<LogIndex> lookup_index) {
+  return lookup_index && *lookup_index < variants_only_flag;
+}
+
 struct FrameInput {
   Term term = 0;
   Timestamp ledger_time = 0;  // At least Ledger::get_time().
@@ -110,9 +117,13 @@ class Ledger {
                                                             const BatchLookup& lookup = {}) const;
   // True if an entry after `lookup_index` may have used a reference of `batch` with an earlier created_at.
   // That use leaves the duplicate window first, after which the batch's transfer would execute too.
-  // `identity_keys` are those of the batch, if the caller has them.
+  // Also true after has_variant_after. `identity_keys` are those of the batch, if the caller has them.
   bool is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
                        std::span<const RecordKey> identity_keys = {}) const;
+  // True if a frame after `index` has another spelling of the normalised `reference`.
+  bool has_variant_after(std::string_view member, std::string_view reference, LogIndex index) const;
+  // has_variant_after omits the frames through this index, which is at most get_stored_index.
+  LogIndex get_variant_base_index() const;
   // Returns the newest record of `key`, expired or not, or nullptr. `lookup` is in the current stored
   // references.
   const ReferenceRecord* find_record(const RecordKey& key, const BatchLookup& lookup) const;

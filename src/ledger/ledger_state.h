@@ -7,6 +7,7 @@
 #include "ledger/account_table.h"
 #include "ledger/configuration_state.h"
 #include "ledger/ledger.h"
+#include "ledger/recent_variants.h"
 #include "ledger/reference_window.h"
 
 namespace lemark {
@@ -59,6 +60,7 @@ struct LedgerState {
 
   AccountTable accounts;
   ReferenceWindow references;
+  RecentVariants variants;
   // The committed snapshot points, or genesis, after which the tables of `references` start.
   std::deque<LogIndex> table_start_indexes = {0};
   // While `references` uses the runs of a later snapshot point: its index, and the runs that they replace.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "api/reference.h"
 #include "ledger/batch_prefetch.h"
 
 namespace lemark {
@@ -21,6 +22,14 @@ const ReferenceRecord* BatchLookup::find_record(const RecordKey& key) const {
   return record != records.end() && record->key == key ? &*record : nullptr;
 }
 
+bool BatchLookup::follows_variant(size_t first_offset, size_t count) const {
+  return std::ranges::any_of(
+      std::span(identity_keys).subspan(first_offset, count), [&](const RecordKey& key) {
+        const auto variant = std::ranges::lower_bound(variants, ReferenceVariant{key, 0});
+        return variant != variants.end() && variant->normalized_key == key && variant->offset < first_offset;
+      });
+}
+
 BatchLookup look_up_reference(SharedStoredReferences source, std::string_view member,
                               std::string_view reference) {
   BatchLookup lookup{std::move(source), {compute_identity_key(member, reference)}};
@@ -33,9 +42,15 @@ BatchLookup look_up_batches(SharedStoredReferences source, std::span<const Share
   prefetch_batches(batches);
   for (const SharedBatch& batch : batches) {
     for (const BatchItem& item : batch->items) {
-      lookup.identity_keys.push_back(compute_identity_key(item.fields.member, item.fields.reference));
+      const auto& [member, reference] = std::tie(item.fields.member, item.fields.reference);
+      if (!is_normalized_reference(reference)) {
+        lookup.variants.push_back(
+            {compute_identity_key(member, normalize_reference(reference)), lookup.identity_keys.size()});
+      }
+      lookup.identity_keys.push_back(compute_identity_key(member, reference));
     }
   }
+  std::ranges::sort(lookup.variants);
   if (lookup.source == nullptr) return lookup;
   add_stored_records(lookup.identity_keys, lookup);
   if (lookup.records.empty()) return lookup;

@@ -25,14 +25,25 @@ class StoredReferences {
 };
 using SharedStoredReferences = std::shared_ptr<const StoredReferences>;
 
+// A transfer whose reference is not normalised.
+struct ReferenceVariant {
+  RecordKey normalized_key;  // The identity key of the normalised reference.
+  size_t offset = 0;
+
+  auto operator<=>(const ReferenceVariant&) const = default;
+};
+
 // Every stored record that the execution of some batches can need.
 struct BatchLookup {
   SharedStoredReferences source;
-  std::vector<RecordKey> identity_keys;  // One per transfer.
-  std::vector<ReferenceRecord> records;  // Sorted by key.
+  std::vector<RecordKey> identity_keys;    // One per transfer.
+  std::vector<ReferenceRecord> records;    // Sorted by key.
+  std::vector<ReferenceVariant> variants;  // Sorted.
 
   // Returns nullptr if `source` has no such record.
   const ReferenceRecord* find_record(const RecordKey& key) const;
+  // True if one of the `count` transfers from `first_offset` on has a variant before `first_offset`.
+  bool follows_variant(size_t first_offset, size_t count) const;
 };
 
 // Reads the identity record of one reference, for Ledger::find_reference.

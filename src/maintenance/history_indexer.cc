@@ -172,6 +172,8 @@ HistoryStatus HistoryIndexer::get_status() const {
   for (const IndexRange range : history_.get_missing_ranges()) {
     status.missing_entry_count += range.get_entry_count();
   }
+  for (const IndexRange range : history_.get_spellings().list_unscanned_ranges(indexed_index_, true))
+    status.unscanned_entry_count += range.get_entry_count();
   // The history has not reached its new start yet, or has skipped the latest commits.
   const LogIndex commit_index = consensus_.get_commit_id().index;
   const LogIndex known_index = next_index_ > commit_index ? start_index_ - 1 : commit_index;
@@ -187,6 +189,8 @@ std::string HistoryIndexer::describe_health_problem() const {
   if (status.damaged_segment_count > 0) {
     return fmt::format("repairing {} damaged segments of history", status.damaged_segment_count);
   }
+  if (!history_.get_spellings().list_unscanned_ranges(indexed_index_, false).empty())
+    return fmt::format("scanning the spellings of {} entries of history", status.unscanned_entry_count);
   return seal_error_.empty() ? "" : "cannot seal a segment: " + seal_error_;
 }
 

@@ -136,7 +136,7 @@ void Proposer::remove_copies(QueuedGroup& group) {
   if (frame_log_.get_format_version() == initial_format_version) return;
   for (ptrdiff_t offset = 0; offset < std::ssize(group.batches);) {
     const SignedBatch& batch = *group.batches[offset];
-    if (copy_detector_.try_add_batch(batch, group.lookup_indexes[offset].has_value()) ||
+    if (copy_detector_.try_add_batch(batch, is_full_lookup(group.lookup_indexes[offset])) ||
         !group.shared_block.empty()) {
       ++offset;
       continue;
@@ -191,10 +191,29 @@ void Proposer::prepare_frame(const std::shared_ptr<PendingFrame>& frame) {
       });
 }
 
+// Removes the batches whose lookup the frame's own variants make stale. Returns true if there was one.
+static bool remove_batches_after_variants(std::span<QueuedGroup> groups, const BatchLookup& lookup) {
+  if (lookup.variants.empty()) return false;
+  bool has_removed = false;
+  size_t first_offset = 0;
+  for (QueuedGroup& group : groups) {
+    for (ptrdiff_t offset = 0; offset < std::ssize(group.batches); ++offset) {
+      const size_t count = group.batches[offset]->items.size();
+      if (group.lookup_indexes[offset] && lookup.follows_variant(first_offset, count)) {
+        group.remove_batch(offset--);
+        has_removed = true;
+      }
+      first_offset += count;
+    }
+  }
+  return has_removed;
+}
+
 bool Proposer::drop_stale_batches(PendingFrame& frame) {
   bool has_dropped = false;
   std::span<const RecordKey> identity_keys = frame.preparation.lookup.value().identity_keys;
   for (QueuedGroup& group : frame.groups) has_dropped |= group.remove_stale_batches(ledger_, &identity_keys);
+  if (!has_dropped) has_dropped = remove_batches_after_variants(frame.groups, *frame.preparation.lookup);
   std::erase_if(frame.groups, [](const QueuedGroup& group) { return group.batches.empty(); });
   return has_dropped;
 }

@@ -59,6 +59,7 @@
 #include "service/queries.h"
 #include "service/receipt_lookup.h"
 #include "service/reference_checker.h"
+#include "service/status_reads.h"
 
 namespace lemark {
 
@@ -168,13 +169,14 @@ struct ReplicaComponents final : LocalConditions {
                                log,     read_barrier, frame_log, history_queries};
   Queries queries{runtime,      *this,     ledger,          consensus,
                   read_barrier, frame_log, history_queries, receipt_lookup};
+  StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
   BatchAnswers batch_answers{runtime, ledger, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,
                 commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};
-  ReferenceChecker reference_checker{runtime, ledger, consensus, history, history_indexer, intake};
+  ReferenceChecker reference_checker{runtime, *this, ledger, consensus, history, history_indexer, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
   LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
 };

@@ -102,8 +102,7 @@ void Replica::read_balance(BalanceQuery query, Callback<BalanceAnswer> callback)
 }
 
 void Replica::read_status(StatusQuery query, Callback<StatusAnswer> callback) {
-  callback = components_->answer_gate.guard_callback(query, std::move(callback));
-  components_->queries.read_status(std::move(query), std::move(callback));
+  components_->status_reads.read_status(std::move(query), std::move(callback));
   components_->runtime.make_progress();
 }
 

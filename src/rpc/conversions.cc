@@ -253,6 +253,7 @@ v1::GetStatusRequest to_proto(const StatusQuery& query) {
   }
   message.set_include_receipt(query.include_receipt);
   message.set_allow_stale_absence(query.allow_stale_absence);
+  message.set_any_spelling(query.any_spelling);
   message.set_min_commit_index(query.min_commit_index);
   return message;
 }
@@ -260,7 +261,8 @@ v1::GetStatusRequest to_proto(const StatusQuery& query) {
 StatusQuery from_proto(const v1::GetStatusRequest& message) {
   StatusQuery query{.include_receipt = message.include_receipt(),
                     .min_commit_index = message.min_commit_index(),
-                    .allow_stale_absence = message.allow_stale_absence()};
+                    .allow_stale_absence = message.allow_stale_absence(),
+                    .any_spelling = message.any_spelling()};
   if (message.has_reference()) {
     const auto& reference = message.reference();
     validate_party_name("member", reference.member());

@@ -132,6 +132,8 @@ void Monitor::update_status_metrics() {
             history.damaged_segment_count);
   set_gauge("history_missing_entries", "Entries that are still to be backfilled.",
             history.missing_entry_count);
+  set_gauge("history_unscanned_entries", "Entries whose spellings of references are still to be learned.",
+            history.unscanned_entry_count);
   set_gauge("history_certified_index", "The last entry in the certified catalog.", history.certified_index);
   set_gauge("history_local_bytes", "The size of the sealed segments on the local disk.", history.local_bytes);
   set_gauge("archives", "Configured archives.", context_.config.replica.history.archives.size());

@@ -274,8 +274,9 @@ void Intake::refuse_unrepeatable_batches() {
     OpenBatch& open = **entry;
     if (open.execution) executed_members.insert(&open.usage);
     if (!open.is_waiting() || !open.delivery) continue;
-    const bool has_state_changed = open.delivery->configuration_number != current.configuration_number ||
-                                   (open.queued.lookup_index && open.delivery->term != current.term);
+    const bool has_state_changed =
+        open.delivery->configuration_number != current.configuration_number ||
+        (is_full_lookup(open.queued.lookup_index) && open.delivery->term != current.term);
     if (open.delivery->leader != current.leader && is_abandoned(open)) {
       drop_abandoned_batch(open);
     } else if (has_state_changed && executed_members.contains(&open.usage)) {

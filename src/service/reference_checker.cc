@@ -17,6 +17,11 @@ struct Probe {
   bool may_be_in_history = false;
 };
 
+ReferenceCheck get_strictest_check(const Submission& submission) {
+  const std::vector<ReferenceCheck>& checks = submission.reference_checks;
+  return checks.empty() ? ReferenceCheck::none : std::ranges::max(checks);
+}
+
 }  // namespace
 
 struct ReferenceChecker::Check {
@@ -25,7 +30,8 @@ struct ReferenceChecker::Check {
   int remaining_job_count = 0;
   size_t first_probe = 0;  // In its job.
   size_t end_probe = 0;
-  std::vector<UsedReference> used_references;
+  LogIndex known_index = 0;  // The probes have every spelling through it.
+  std::optional<SubmitUpdate> refusal;
   BatchLookup originals;
 };
 
@@ -44,6 +50,7 @@ struct ReferenceChecker::CheckJob {
     std::vector<Probe*> old_probes;
     for (const SharedCheck& check : checks) {
       const SignedBatch& batch = *check->submission.batch;
+      check->known_index = history.get_spellings().get_known_index(batch.member);
       const bool has_patterns = history.get_spellings().has_patterns(batch.member);
       check->first_probe = probes.size();
       for (uint32_t offset = 0; offset < batch.items.size(); ++offset) {
@@ -78,26 +85,79 @@ struct ReferenceChecker::CheckJob {
   }
 };
 
-bool ReferenceChecker::needs_check(const Submission& submission) const {
-  const std::vector<ReferenceCheck>& checks = submission.reference_checks;
-  return !checks.empty() && (std::ranges::find(checks, ReferenceCheck::any_age) != checks.end() ||
-                             history_.get_spellings().has_patterns(submission.batch->member));
+std::optional<Error> ReferenceChecker::find_input_error(const Submission& submission) const {
+  const SignedBatch& batch = *submission.batch;
+  if (const size_t count = submission.reference_checks.size(); count > 0 && count != batch.items.size()) {
+    return Error(ErrorCode::invalid_argument,
+                 fmt::format("reference_checks has {} elements for {} transfers", count, batch.items.size()));
+  }
+  const SpellingIndex& spellings = history_.get_spellings();
+  if (!spellings.has_max_exceptions(batch.member)) return std::nullopt;
+  for (const BatchItem& item : batch.items) {
+    if (!spellings.is_new_exception(batch.member, item.fields.reference)) continue;
+    return Error(ErrorCode::invalid_argument,
+                 fmt::format("{} has stored {} references in irregular spellings; send '{}' without "
+                             "surrounding spaces, and a UUID in lower case",
+                             batch.member, SpellingIndex::max_member_exception_count, item.fields.reference));
+  }
+  return std::nullopt;
 }
 
+bool ReferenceChecker::needs_check(const Submission& submission, LogIndex known_index) const {
+  const ReferenceCheck check = get_strictest_check(submission);
+  return check == ReferenceCheck::any_age ||
+         (check == ReferenceCheck::spellings &&
+          (known_index < ledger_.get_variant_base_index() ||
+           history_.get_spellings().has_patterns(submission.batch->member)));
+}
+
+std::optional<SubmitUpdate> ReferenceChecker::check_recent_variants(Submission& submission,
+                                                                    LogIndex known_index) const {
+  const ReferenceCheck check = get_strictest_check(submission);
+  if (check == ReferenceCheck::none) return std::nullopt;
+  if (ledger_.is_lookup_stale(*submission.batch, known_index | variants_only_flag)) {
+    return SubmitUpdate{
+        .error = Error(ErrorCode::unavailable, "a reference of the batch was just sent in another spelling"),
+        .is_final = true,
+        .is_lookup_stale = true};
+  }
+  LogIndex index = consensus_.get_commit_id().index;
+  if (check == ReferenceCheck::spellings) {
+    // A leader of the initial format version may not know a batch with a lookup_index.
+    if (conditions_.get_format_version() == initial_format_version) return std::nullopt;
+    index |= variants_only_flag;
+  }
+  submission.lookup_index = std::min(submission.lookup_index.value_or(index), index);
+  return std::nullopt;
+}
+
+// No replica may have the history that the leader lacks, and the ledger must take writes without it.
+bool ReferenceChecker::should_redirect(LogIndex known_index) const {
+  if (known_index >= ledger_.get_variant_base_index() ||
+      conditions_.get_format_version() == initial_format_version)
+    return false;
+  return !consensus_.is_leader() || !history_indexer_.get_status().lacks_entries();
+}
+
+// A transfer is ahead of ledger time if it has executed before a reset of that time.
 bool ReferenceChecker::may_have_stored_originals(const SignedBatch& batch) const {
   const Timestamp created_at = batch.items.front().fields.created_at;
   return ledger_.get_stored_references() != nullptr && created_at >= ledger_.get_retention_horizon() &&
-         created_at + min_stored_age.count() < ledger_.get_time();
+         (created_at + min_stored_age.count() < ledger_.get_time() ||
+          created_at >
+              std::max(ledger_.get_time(), runtime_.environment.get_wall_time()) + max_clock_skew.count());
 }
 
 void ReferenceChecker::submit_batch(Submission submission) {
   const SignedBatch& batch = *submission.batch;
-  if (const size_t count = submission.reference_checks.size(); count > 0 && count != batch.items.size()) {
-    const std::string message =
-        fmt::format("reference_checks has {} elements for {} transfers", count, batch.items.size());
-    return submission.callback({.error = Error(ErrorCode::invalid_argument, message), .is_final = true});
+  if (auto error = find_input_error(submission))
+    return submission.callback({.error = std::move(error), .is_final = true});
+  const LogIndex known_index = history_.get_spellings().get_known_index(batch.member);
+  const bool has_check = needs_check(submission, known_index);
+  if (!has_check) {
+    if (auto refusal = check_recent_variants(submission, known_index))
+      return submission.callback(std::move(*refusal));
   }
-  const bool has_check = needs_check(submission);
   const bool may_be_retry = may_have_stored_originals(batch);
   const int job_count = static_cast<int>(has_check) + static_cast<int>(may_be_retry);
   auto position = queues_.find(batch.member);
@@ -169,18 +229,28 @@ void ReferenceChecker::finish_job(const CheckJob& job) {
     unstarted_checks_.insert(unstarted_checks_.begin(), job.checks.begin(), job.checks.end());
     return;
   }
-  const LogIndex commit_index = consensus_.get_commit_id().index;
   for (const SharedCheck& check : job.checks) {
-    Submission& submission = check->submission;
-    check->used_references = find_used_references(job, *check);
+    if (should_redirect(check->known_index)) {
+      runtime_.environment.increment_counter("batch_redirected_for_unknown_spellings");
+      check->refusal = {.error = Error(ErrorCode::not_leader, "this replica is still reading the history"),
+                        .is_final = true};
+    } else if (auto used_references = find_used_references(job, *check); !used_references.empty()) {
+      runtime_.environment.increment_counter("batch_refused_for_used_reference");
+      check->refusal = {
+          .error = Error(ErrorCode::unavailable, "a reference of the batch may have been used before"),
+          .is_final = true,
+          .used_references = std::move(used_references)};
+    } else {
+      check->refusal = check_recent_variants(check->submission, check->known_index);
+    }
     --check->remaining_job_count;
-    if (std::ranges::max(submission.reference_checks) == ReferenceCheck::any_age)
-      submission.lookup_index = std::min(submission.lookup_index.value_or(commit_index), commit_index);
     release_submissions(*check->queue);
   }
 }
 
-// The tables in memory hold every reference after stored_index, expired or not.
+// The tables in memory hold every reference after stored_index, expired or not. The lookup of any spelling
+// finds all, but a client of format version 2 looks up only the reported one and the transfer's own. So a
+// certain use takes precedence over a possible one.
 std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob& job,
                                                                   const Check& check) const {
   std::vector<UsedReference> used_references;
@@ -193,12 +263,16 @@ std::vector<UsedReference> ReferenceChecker::find_used_references(const CheckJob
     const bool is_any_age = check.submission.reference_checks[offset] == ReferenceCheck::any_age;
     const bool has_use = record != nullptr &&
                          (is_any_age || record->created_at >= std::min(job.horizon, item.fields.created_at));
-    if (!has_use && !may_be_in_history && job.is_lookup_complete) continue;
+    const bool may_have_use = may_be_in_history || !job.is_lookup_complete ||
+                              (is_any_age && check.known_index < ledger_.get_variant_base_index());
+    if (!has_use && !may_have_use) continue;
+    if (has_use) decided_offset = offset;
     // Execution recognises an exact retry, and any retained use of the transfer's own spelling.
     const bool is_retry = has_use && record->content_tag == get_content_tag(item.transfer_digest);
-    const bool needs_lookup = !is_retry && (is_any_age || !other_spelling.empty());
-    if (needs_lookup) used_references.push_back({offset, other_spelling});
-    if (needs_lookup || has_use) decided_offset = offset;
+    if (other_spelling.empty() && (is_retry || !is_any_age)) continue;
+    if (used_references.empty() || used_references.back().offset != offset)
+      used_references.push_back({offset});
+    if (has_use || used_references.back().spelling.empty()) used_references.back().spelling = other_spelling;
   }
   return used_references;
 }
@@ -207,15 +281,11 @@ void ReferenceChecker::release_submissions(std::deque<SharedCheck>& queue) {
   while (!queue.empty() && queue.front()->remaining_job_count == 0) {
     const SharedCheck check = std::move(queue.front());
     queue.pop_front();
-    if (check->used_references.empty()) {
+    if (check->refusal) {
+      check->submission.callback(std::move(*check->refusal));
+    } else {
       intake_.submit_batch(std::move(check->submission), check->originals);
-      continue;
     }
-    runtime_.environment.increment_counter("batch_refused_for_used_reference");
-    check->submission.callback(
-        {.error = Error(ErrorCode::unavailable, "a reference of the batch may have been used before"),
-         .is_final = true,
-         .used_references = std::move(check->used_references)});
   }
 }
 

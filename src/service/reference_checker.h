@@ -6,6 +6,7 @@
 #include "history/history.h"
 #include "ledger/ledger.h"
 #include "maintenance/history_indexer.h"
+#include "protocol/local_conditions.h"
 #include "runtime/runtime.h"
 #include "service/intake.h"
 
@@ -17,12 +18,14 @@ namespace lemark {
 //
 // A check reads only this replica's memory and disk. If those cannot exclude an earlier use, the client looks
 // the reference up, so no batch ever waits here for an archive. The leader's check of lookup_index covers the
-// entries that this replica lacks.
+// entries that this replica lacks, and the spellings that it has not indexed yet.
 class ReferenceChecker : public Component {
  public:
-  ReferenceChecker(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, const History& history,
-                   const HistoryIndexer& history_indexer, Intake& intake)
+  ReferenceChecker(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
+                   const Consensus& consensus, const History& history, const HistoryIndexer& history_indexer,
+                   Intake& intake)
       : Component(runtime),
+        conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
         history_(history),
@@ -38,7 +41,15 @@ class ReferenceChecker : public Component {
   struct CheckJob;
 
   static std::vector<SharedCheck> take_job_checks(std::deque<SharedCheck>& unstarted);
-  bool needs_check(const Submission& submission) const;
+  std::optional<Error> find_input_error(const Submission& submission) const;
+  // `known_index` is a SpellingIndex::get_known_index from before this call.
+  bool needs_check(const Submission& submission, LogIndex known_index) const;
+  // Completes a check that has covered the spellings through `known_index`, and lets the leader check the
+  // entries that this replica lacks. Returns the refusal, if there is one.
+  std::optional<SubmitUpdate> check_recent_variants(Submission& submission, LogIndex known_index) const;
+  // True if this replica should redirect a batch whose member's spellings it knows only through
+  // `known_index`.
+  bool should_redirect(LogIndex known_index) const;
   bool may_have_stored_originals(const SignedBatch& batch) const;
   void start_retry_job();
   void start_job();
@@ -46,6 +57,7 @@ class ReferenceChecker : public Component {
   std::vector<UsedReference> find_used_references(const CheckJob& job, const Check& check) const;
   void release_submissions(std::deque<SharedCheck>& queue);
 
+  const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
   const History& history_;

@@ -11,6 +11,7 @@ from .connections import Connections, RetrySchedule
 from .errors import LemarkError, UnavailableError, VerificationError
 from .leaf import ExecutedTransfer, TransactionId
 from .receipt import Receipt
+from .transfer import normalize_reference
 from .v1 import ledger_pb2
 
 Value = TypeVar("Value")
@@ -67,9 +68,10 @@ def _matches_request(receipt: Receipt, request: ledger_pb2.GetStatusRequest) -> 
             request.transaction_id.term, request.transaction_id.index
         )
     transfer = receipt.leaf.body
-    return isinstance(transfer, ExecutedTransfer) and (transfer.member, transfer.reference) == (
-        request.reference.member,
-        request.reference.reference,
+    return (
+        isinstance(transfer, ExecutedTransfer)
+        and transfer.member == request.reference.member
+        and normalize_reference(transfer.reference) == normalize_reference(request.reference.reference)
     )
 
 
@@ -103,7 +105,8 @@ def read_references(
         for reference in references:
             query = request.queries.add().status
             query.reference.member, query.reference.reference = member, reference
-            query.include_receipt, query.min_commit_index = True, connections.commit_index
+            query.include_receipt = query.any_spelling = True
+            query.min_commit_index = connections.commit_index
         read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
         responses = read(iter([request]), timeout, connections.get_metadata())
         with connections.tracker.track_call(replica, responses):
@@ -130,6 +133,7 @@ def read_status(
 ) -> Answer:
     """No receipt proves INVALID or EXPIRED, so two replicas must give them. `first_source` has already."""
     request.include_receipt = True
+    request.any_spelling = request.HasField("reference")
 
     def read_replica(replica: Replica, timeout: float) -> tuple[Answer, Replica]:
         request.min_commit_index = connections.commit_index

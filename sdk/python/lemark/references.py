@@ -100,7 +100,7 @@ def _create_reused_reference_error(original: Receipt) -> ReusedReferenceError:
     )
 
 
-def _has_same_content(transfer: Transfer, original: Receipt) -> bool:
+def has_same_content(transfer: Transfer, original: Receipt) -> bool:
     fields = original.transfer
     return (
         _get_money_fields(transfer) == _get_money_fields(fields)
@@ -116,7 +116,7 @@ def _resolve_used_reference(
     created_at = transfer.created_at or fields.created_at
     if not is_uuid(fields.reference.strip()):
         return transfer, created_at, SubmitRequest.NONE, None, None
-    if not _has_same_content(transfer, original):
+    if not has_same_content(transfer, original):
         # The ledger retains the original for as long as a created_at up to the original's can execute. So
         # the transfer cannot settle, whichever clock and duplicate window this client has.
         created_at = min(created_at, fields.created_at)
@@ -127,7 +127,7 @@ def _resolve_used_reference(
             member=fields.member, reference=fields.reference, created_at=to_microseconds(created_at)
         )
         use = read_status(connections, GetStatusRequest(reference=key), deadline).receipt
-        if use and _has_same_content(transfer, use):
+        if use and has_same_content(transfer, use):
             original = use
     return Answer(Status.COMMITTED, original, is_replay=True)
 
@@ -160,10 +160,9 @@ def resolve_transfers(
             # The caller may as well mean a new payment, such as the next month's rent.
             if created_at is None and original.transfer.created_at < call_time - window:
                 return _create_reused_reference_error(original)
-            # A later attempt has no check by the replica, so it must not depend on this host's clock.
-            if created_at is None or not is_expired_spelling(
-                original, created_at, (now if is_first_attempt else created_at) - window
-            ):
+            # Only a first attempt may disregard a use: the replica checks it against the actual window.
+            is_checked = is_first_attempt and created_at is not None
+            if not (is_checked and is_expired_spelling(original, created_at, now - window)):
                 return _resolve_used_reference(connections, transfer, original, deadline)
         reference = normalize_reference(transfer.reference)
         if reference != transfer.reference:

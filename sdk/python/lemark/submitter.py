@@ -27,7 +27,7 @@ from .errors import (
 from .leaf import BODY_OFFSET, LEAF_TAG, OUTCOME_OFFSET, EntryKind, Outcome
 from .reader import read_status
 from .receipt import Receipt
-from .references import create_other_content_error
+from .references import create_other_content_error, has_same_content
 from .submit_stream import SubmitStream
 from .transfer import (
     MAX_BATCH_BYTES,
@@ -93,6 +93,10 @@ class Submission:
     def matches_receipt(self, receipt: Receipt) -> bool:
         leaf = receipt.leaf_bytes
         return leaf[BODY_OFFSET:_FIELDS_END] == self.fields and leaf[:_PREFIX_END] == _TRANSFER_LEAF_PREFIX
+
+    def matches_in_any_spelling(self, receipt: Receipt) -> bool:
+        transfer = decode_transfer(self.record)
+        return receipt.transfer.created_at == self.created_at and has_same_content(transfer, receipt)
 
 
 def _refuse_unchecked_submissions(batch: list[Submission], attempts: BatchAttempts) -> list[Submission]:
@@ -370,7 +374,7 @@ class Submitter:
                 submission.set_result(submission.expiry_error or answer)
         elif submission.requires_unused_reference():
             submission.return_transfer(attempts)
-        elif submission.matches_receipt(answer.receipt):
+        elif submission.matches_in_any_spelling(answer.receipt):
             answer.is_replay = attempts.resolve_replay(answer.receipt, True)
             submission.set_result(answer)
         else:

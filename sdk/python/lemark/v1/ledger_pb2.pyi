@@ -147,7 +147,7 @@ class GetSignedTransferResponse(_message.Message):
     def __init__(self, receipt: _Optional[_Union[ReceiptRange, _Mapping]] = ..., payload: _Optional[bytes] = ..., public_key: _Optional[bytes] = ..., signature: _Optional[bytes] = ..., transfer_count: _Optional[int] = ..., batch_root: _Optional[bytes] = ..., offset: _Optional[int] = ..., proof: _Optional[_Iterable[bytes]] = ..., commit_index: _Optional[int] = ...) -> None: ...
 
 class GetStatusRequest(_message.Message):
-    __slots__ = ["allow_stale_absence", "include_receipt", "min_commit_index", "reference", "transaction_id"]
+    __slots__ = ["allow_stale_absence", "any_spelling", "include_receipt", "min_commit_index", "reference", "transaction_id"]
     class Reference(_message.Message):
         __slots__ = ["created_at", "created_day", "member", "reference"]
         CREATED_AT_FIELD_NUMBER: _ClassVar[int]
@@ -160,16 +160,18 @@ class GetStatusRequest(_message.Message):
         reference: str
         def __init__(self, member: _Optional[str] = ..., reference: _Optional[str] = ..., created_at: _Optional[int] = ..., created_day: _Optional[int] = ...) -> None: ...
     ALLOW_STALE_ABSENCE_FIELD_NUMBER: _ClassVar[int]
+    ANY_SPELLING_FIELD_NUMBER: _ClassVar[int]
     INCLUDE_RECEIPT_FIELD_NUMBER: _ClassVar[int]
     MIN_COMMIT_INDEX_FIELD_NUMBER: _ClassVar[int]
     REFERENCE_FIELD_NUMBER: _ClassVar[int]
     TRANSACTION_ID_FIELD_NUMBER: _ClassVar[int]
     allow_stale_absence: bool
+    any_spelling: bool
     include_receipt: bool
     min_commit_index: int
     reference: GetStatusRequest.Reference
     transaction_id: TransactionId
-    def __init__(self, transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., reference: _Optional[_Union[GetStatusRequest.Reference, _Mapping]] = ..., include_receipt: bool = ..., min_commit_index: _Optional[int] = ..., allow_stale_absence: bool = ...) -> None: ...
+    def __init__(self, transaction_id: _Optional[_Union[TransactionId, _Mapping]] = ..., reference: _Optional[_Union[GetStatusRequest.Reference, _Mapping]] = ..., include_receipt: bool = ..., min_commit_index: _Optional[int] = ..., allow_stale_absence: bool = ..., any_spelling: bool = ...) -> None: ...
 
 class GetStatusResponse(_message.Message):
     __slots__ = ["commit_index", "receipt", "status", "transaction_id"]

@@ -1,0 +1,26 @@
+# A retry paid twice if its original was stored in another spelling
+
+**Found by** independent testers (models) of the clients and of the history. Three cases were a documented limit.
+
+**How it showed.** Release 1.0.0 stored a padded or upper-case reference, and the normalised retry settled too.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A false positive, or an incomplete filter | The origin reported one spelling, and the client looked up only that | A status query with `any_spelling` reads all, on the replica (`StatusReads`), so both clients and the payment files get it. The origin reports a certain use first |
+| An upgrade, a new replica, a lost `spellings` file | No patterns meant no other spellings | The index records which entries it has scanned. Beyond them the replica redirects batches and fails lookups. A certified catalog states that it names every member with a pattern, and its signers verify that |
+| Mixed case, a 17th pattern | No pattern yields them | They are listed one by one, up to a limit that refuses further ones |
+| An uncommitted original | The leader's check of `lookup_index` compared bytes | The ledger keeps the normalised keys of recent variants, outside its replicated state. Every checked batch carries a `lookup_index`, and the leader drops it after a variant, also in the same frame |
+
+**Designs that were dropped.**
+
+- Execution under the normalised key, from format version 3 on. The Merkle root does not cover a frame's version, so a bad leader could have given replicas different states under one root.
+  The audit's model would also have needed a rule over two partitions.
+- A plain `lookup_index` for every batch. Each snapshot would have refused and reordered batches that wait, so `variants_only_flag` limits it to variants.
+- Exceptions in the certified catalog. A member could grow it without bound. It names the member, and a new replica reads the leaves.
+- Refusing checked batches at a leader with missing history. If that history is lost on all replicas, the ledger would never pay again. This case stays open for references that are not UUIDs.
+
+**Cost.** Each replica reads all leaves once after the upgrade, and is not healthy until then. A new replica does so too if any member has a pattern, and redirects that member meanwhile.
+A backfilling follower is no origin for the libraries. Each sealed segment rewrites the `spellings` file. Each checked batch has 8 more bytes to the leader, and each transfer one `is_normalized_reference` on a pool thread.
+The file has version 2, which earlier releases ignore.
+
+**Tests.** `tests/integration/test_spellings.py`, and `SpellingIndex` in `tests/unit/history/reference_filter_test.cc`.

@@ -1,0 +1,149 @@
+"""A retry finds an original that another client stored in any spelling, whatever its origin knows."""
+
+import shutil
+import time
+import uuid
+from datetime import datetime, timezone
+
+import pytest
+
+from lemark import Status, Transfer
+from lemark.transfer import encode_transfer, sign_batch
+from lemark.v1 import ledger_pb2
+from support.governance import run_transfer
+from support.history import (
+    SMALL_HISTORY,
+    format_directories_option,
+    get_history_metric,
+    submit_history,
+    wait_until_evicted,
+)
+from support.programs import wait_until
+from support.raw_client import RawClient
+
+
+def create_uuid():
+    return "abcdef" + str(uuid.uuid4())[6:]
+
+
+def create_transfer(spelling, created_at):
+    return Transfer(spelling, "bank01", "bank03", 100, "EUR", created_at)
+
+
+def create_request(client, spellings, created_at, check="NONE", request_id=0):
+    encoded = [encode_transfer("bank01", create_transfer(text, created_at), created_at) for text in spellings]
+    batch = sign_batch(client.configuration.origin, "bank01", client.key, encoded)
+    checks = [check] * len(spellings)
+    return ledger_pb2.SubmitRequest(request_id=request_id, batch=batch, forward=True, reference_checks=checks)
+
+
+def submit_at_replica(cluster, name, spellings, created_at, check="NONE"):
+    client = RawClient(cluster, name, "bank01")
+    return list(client.send_requests([create_request(client, spellings, created_at, check)]))[-1]
+
+
+def store_originals(cluster, spellings):
+    """Returns their created_at."""
+    created_at = datetime.now(timezone.utc)
+    assert submit_at_replica(cluster, cluster.wait_for_leader(), spellings, created_at).receipts
+    return created_at
+
+
+def list_irregular_spellings():
+    """The last two are a 17th pattern and a UUID in mixed case."""
+    reference = create_uuid()
+    return [f"INVOICE-{width}".ljust(width) for width in range(20, 37)] + ["ABC" + reference[3:]]
+
+
+def assert_retries_are_replays(cluster, spellings, created_at):
+    client = cluster.connect_client("bank01")
+    payment_count = cluster.connect_client("bank03").get_balance("bank03", "EUR").sequence
+    for spelling in spellings:
+        reference = spelling.strip() if spelling.startswith("INVOICE") else spelling.lower()
+        check = "SPELLINGS" if spelling.startswith("INVOICE") else "ANY_AGE"
+        for name in cluster.get_replica_names():
+            assert not submit_at_replica(cluster, name, [reference], created_at, check).receipts
+        for stored_time in (created_at, None):
+            answer = client.submit_transfer(create_transfer(reference, stored_time))
+            assert answer.is_replay and answer.receipt.transfer.reference == spelling
+        assert client.get_status(reference, created_at).status == Status.COMMITTED
+        options = ("--reference", reference, "--created-at", created_at.isoformat())
+        assert "REPLAY" in run_transfer(cluster, "bank01", "bank03", *options, check=True).stdout
+    assert cluster.connect_client("bank03").get_balance("bank03", "EUR").sequence == payment_count
+
+
+def rename_archives(archives, old_suffix, new_suffix):
+    for archive in archives:
+        archive.with_suffix(old_suffix).rename(archive.with_suffix(new_suffix))
+
+
+def test_mixed_case_and_a_17th_pattern_are_found(cluster):
+    spellings = list_irregular_spellings()
+    assert_retries_are_replays(cluster, spellings[-2:], store_originals(cluster, spellings))
+
+
+@pytest.mark.parametrize("check", ["SPELLINGS", "ANY_AGE"])
+def test_original_that_the_origin_has_not_committed_is_found(cluster, check):
+    for position, name in enumerate(cluster.get_replica_names()):
+        client, created_at = RawClient(cluster, name, "bank01"), datetime.now(timezone.utc)
+        reference = create_uuid()
+        request = create_request(client, [" " * (position + 1) + reference], created_at)
+        request.further_requests.append(create_request(client, [reference], created_at, check, request_id=1))
+        responses = [response for response in client.send_requests([request]) if response.is_final]
+        assert {item.request_id: bool(item.receipts) for item in responses} == {0: True, 1: False}
+
+
+@pytest.mark.parametrize("fault", ["edited_file", "removed_file", "empty_disk"])
+def test_replica_without_its_spellings_takes_no_retry_for_new(start_cluster, archives, fault):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    spellings = list_irregular_spellings()
+    created_at = store_originals(cluster, spellings)
+    submit_history(cluster.connect_client("bank01"), "later")
+    wait_until_evicted(cluster)
+    wait_until(lambda: get_history_metric(cluster, "r2", "certified_index") > 200, "a catalog is certified")
+    cluster.stop_replica("r2")
+    path = cluster.directory / "data/r2/history/spellings"
+    if fault == "empty_disk":
+        shutil.rmtree(cluster.directory / "data/r2")
+    elif fault == "removed_file":
+        path.unlink()
+    else:
+        path.write_bytes(path.read_bytes()[:-1] + b"?")
+    if fault != "empty_disk":
+        rename_archives(archives, "", ".offline")
+    cluster.start_replica("r2")
+    if fault != "empty_disk":
+        wait_until(lambda: "scanning the spellings" in cluster.fetch_page("r2", "/healthz")[1], "r2 scans")
+        for spelling in (spellings[0], spellings[-2]):
+            assert not submit_at_replica(cluster, "r2", [spelling.strip()], created_at, "SPELLINGS").receipts
+        rename_archives(archives, ".offline", "")
+    cluster.wait_until_healthy()
+    assert_retries_are_replays(cluster, spellings[-2:], created_at)
+    wait_until(lambda: get_history_metric(cluster, "r2", "unscanned_entries") == 0, "r2 has read all leaves")
+    response = submit_at_replica(cluster, "r2", [spellings[-2].strip()], created_at, "SPELLINGS")
+    assert [used.spelling for used in response.used_references] == [spellings[-2]]
+
+
+def test_possible_use_of_the_own_spelling_hides_no_other(start_cluster, archives):
+    window_seconds = 8
+    cluster = start_cluster(
+        format_directories_option(archives), "--duplicate-window", window_seconds, settings=SMALL_HISTORY
+    )
+    client, reference = cluster.connect_client("bank01"), create_uuid()
+    created_at = store_originals(cluster, [reference.upper()])
+    submit_history(client, "old")
+    time.sleep(window_seconds + 1)
+    submit_history(client, "recent")
+    wait_until_evicted(cluster)
+    # Without its filter, r2 cannot exclude any reference.
+    cluster.stop_replica("r2")
+    shutil.rmtree(cluster.directory / "data/r2/history/filter")
+    rename_archives(archives, "", ".offline")
+    cluster.start_replica("r2")
+    used_references = wait_until(
+        lambda: submit_at_replica(cluster, "r2", [reference], created_at, "ANY_AGE").used_references,
+        "r2 checks the batch",
+    )
+    assert [used.spelling for used in used_references] == [reference.upper()]
+    rename_archives(archives, ".offline", "")
+    assert client.submit_transfer(create_transfer(reference, datetime.now(timezone.utc))).is_replay
