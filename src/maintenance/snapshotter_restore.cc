@@ -3,12 +3,23 @@
 #include <spdlog/spdlog.h>
 
 #include "maintenance/snapshotter.h"
+#include "receipt/recovery.h"
 
 namespace lemark {
 namespace {
 
 // Each hashes about 1.2 GB/s.
 constexpr size_t filter_loader_count = 8;
+
+// A data directory from before a disaster recovery may hold a snapshot that is not part of the ledger.
+void reject_discarded_certificate(const ConfigurationHistory& known, const Checkpoint& checkpoint) {
+  for (const Recovery& recovery : list_recoveries(known)) {
+    if (!recovery.has_discarded_entry(checkpoint.id) || known.is_resume_checkpoint(checkpoint)) continue;
+    throw_error(ErrorCode::bad_signature,
+                "its certificate of {} was discarded by the recovery that resumed from {}",
+                format_transaction_id(checkpoint.id), format_transaction_id(recovery.resume_id));
+  }
+}
 
 }  // namespace
 
@@ -71,6 +82,7 @@ void Snapshotter::restore_snapshot(const ConfigurationHistory& known) {
       has_unusable_snapshot_ = store_.get_pieces().has_any_piece();
       return;
     }
+    reject_discarded_certificate(known, certified->proof.certificate.checkpoint);
     loaded = store_.load_snapshot(certified->snapshot, runtime_.environment.draw_random_number());
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::io_failure) throw;

@@ -13,7 +13,6 @@ namespace lemark {
 namespace {
 
 constexpr std::string_view history_header = "lemark/history/v1";
-constexpr std::string_view recovery_header = "lemark/recovery/v1";
 constexpr size_t min_thread_link_count = 16;
 constexpr size_t max_group_link_count = 256;
 constexpr size_t max_history_bytes = size_t{4} << 30;

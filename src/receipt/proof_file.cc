@@ -2,6 +2,7 @@
 
 #include "common/text.h"
 #include "receipt/receipt.h"
+#include "receipt/recovery.h"
 #include "receipt/shortcut.h"
 
 namespace lemark {
@@ -75,6 +76,14 @@ std::string_view ProofFileReader::read_raw_line() {
   return strip_white_space(std::string_view(buffer_.get(), input_.gcount() - (input_.eof() ? 0 : 1)));
 }
 
+void ProofFileReader::apply_link(std::string_view encoded) {
+  if (++link_count_ > history_.get_latest().number) {
+    history_.append_link(to_string_view(parse_base64(encoded)));
+  } else if (history_.find_resume_checkpoint(link_count_ - 1) != nullptr) {
+    has_discarded_links_ = !to_string_view(parse_base64(encoded)).starts_with(recovery_header);
+  }
+}
+
 std::string_view ProofFileReader::peek_line() {
   while (!next_line_ && !input_.eof()) {
     const std::string_view line = read_raw_line();
@@ -82,8 +91,8 @@ std::string_view ProofFileReader::peek_line() {
       apply_shortcut(history_, parse_base64(line.substr(shortcut_prefix.size())));
     } else if (uses_shortcuts_ || !line.starts_with(link_prefix)) {
       if (!line.empty()) next_line_ = line;
-    } else if (++link_count_ > history_.get_latest().number) {
-      history_.append_link(to_string_view(parse_base64(line.substr(link_prefix.size()))));
+    } else if (!has_discarded_links_) {
+      apply_link(line.substr(link_prefix.size()));
     }
   }
   return next_line_.value_or("");

@@ -49,6 +49,7 @@ class ProofFileReader {
   // Returns the next line that is neither empty nor a link, or "" at the end.
   std::string_view peek_line();
   std::string_view read_raw_line();
+  void apply_link(std::string_view encoded);
 
   std::istream& input_;
   ConfigurationHistory& history_;
@@ -56,6 +57,7 @@ class ProofFileReader {
   std::optional<std::string_view> next_line_;
   uint64_t line_number_ = 0;
   uint64_t link_count_ = 0;
+  bool has_discarded_links_ = false;  // A recovery of history_ has discarded the remaining links.
   bool uses_shortcuts_ = false;
 };
 

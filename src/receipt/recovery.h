@@ -7,6 +7,9 @@
 
 namespace lemark {
 
+// The first line of the link of a recovery.
+constexpr std::string_view recovery_header = "lemark/recovery/v1";
+
 // Whether the ledger that resumed from `resume_id` lacks the entry `id` of the earlier replicas. A later term
 // can have replaced the salvaged tail, so its entries are discarded at any index.
 inline bool is_discarded(EntryId id, EntryId resume_id) {
@@ -25,6 +28,10 @@ struct Recovery {
 
   // The new replicas hold their first election above this term.
   Term get_base_term() const { return Term(resume_id.term.get_number() + (1U << 20) + salt % (1U << 26)); }
+  // Whether `id` is an entry of the earlier replicas that the recovered ledger lacks.
+  bool has_discarded_entry(EntryId id) const {
+    return is_discarded(id, resume_id) && id.term <= get_base_term();
+  }
 };
 
 uint64_t compute_recovery_salt(const Configuration& configuration);

@@ -1,5 +1,6 @@
 """Copies of the disks and archives of a stopped cluster, for audits and recoveries that start no replica."""
 
+import os
 import re
 import shutil
 
@@ -7,6 +8,7 @@ from support.audit import copy_directory, run_audit
 from support.history import SMALL_HISTORY, format_directories_option, get_history_metric, submit_history
 from support.programs import run_lemark, wait_until
 from support.recovery import create_replica
+from support.stored_frames import LOG_RECORD_HEADER, list_log_records
 
 # Each log file has several frames, and the disks keep every entry.
 RETAINED_HISTORY = {**SMALL_HISTORY, "segment_bytes": 16384, "history.local_retention_bytes": 1 << 30}
@@ -61,6 +63,10 @@ class StoppedLedger:
             *("--output", output_directory / "recovery.toml", *options),
             check=False,
         )
+        # The preallocated space of all salvaged logs would add up to gigabytes.
+        for path in output_directory.glob("salvaged/log/*.log"):
+            _, offset, size = list_log_records(path.read_bytes())[-1]
+            os.truncate(path, offset + LOG_RECORD_HEADER.size + size)
         match = re.search(r"after checkpoint \d+\.(\d+)", result.stdout)
         result.resume_index = match and int(match[1])
         return result

@@ -6,7 +6,7 @@ from itertools import islice
 from .encoding import parse_base64, strip_white_space
 from .errors import InvalidArgumentError
 from .shortcut import apply_shortcut
-from .verifier import Verifier
+from .verifier import RECOVERY_HEADER, Verifier
 
 
 def get_header_line(text: str) -> str:
@@ -27,19 +27,26 @@ class ProofFileReader:
         self._next_line = next(self._lines, "")
         self._verifier = verifier
         self._link_count = 0
+        self._has_discarded_links = False
 
     def _take_encoded_value(self) -> str:
         line, self._next_line = self._next_line, next(self._lines, "")
         return line.partition(" ")[2]
+
+    def _apply_link(self, encoded: str) -> None:
+        self._link_count += 1
+        if self._link_count > self._verifier.configuration.number:
+            self._verifier.add_link(parse_base64("link", encoded).decode(errors="replace"))
+        elif self._verifier.is_created_by_recovery(self._link_count):
+            self._has_discarded_links = not parse_base64("link", encoded).startswith(RECOVERY_HEADER.encode())
 
     def _peek_line(self) -> str:
         while self._uses_shortcuts and self._next_line.startswith("shortcut "):
             apply_shortcut(self._verifier, parse_base64("shortcut", self._take_encoded_value()))
         while not self._uses_shortcuts and self._next_line.startswith("link "):
             encoded = self._take_encoded_value()
-            self._link_count += 1
-            if self._link_count > self._verifier.configuration.number:
-                self._verifier.add_link(parse_base64("link", encoded).decode(errors="replace"))
+            if not self._has_discarded_links:
+                self._apply_link(encoded)
         return self._next_line
 
     def read_optional_value(self, name: str) -> bytes | None:

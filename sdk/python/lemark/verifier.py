@@ -25,8 +25,8 @@ from .merkle import hash_leaf, verify_inclusion
 from .receipt import RECEIPT_HEADER, Receipt
 
 _HISTORY_HEADER = "lemark/history/v1\n"
-_RECOVERY_HEADER = "lemark/recovery/v1"
-_LINK_START = re.compile(f"^(?=(?:{re.escape(RECEIPT_HEADER)}|{_RECOVERY_HEADER})$)", re.MULTILINE)
+RECOVERY_HEADER = "lemark/recovery/v1"
+_LINK_START = re.compile(f"^(?=(?:{re.escape(RECEIPT_HEADER)}|{RECOVERY_HEADER})$)", re.MULTILINE)
 MAX_RECEIPT_SIZE = 16 << 20
 
 
@@ -66,6 +66,10 @@ class Verifier:
         configuration = self._proposals[self._count_through(number) - 1].configuration
         return configuration if configuration.number == number else None
 
+    def is_created_by_recovery(self, number: int) -> bool:
+        proposal = self._proposals[self._count_through(number) - 1]
+        return proposal.configuration.number == number and proposal.resume_checkpoint is not None
+
     def copy_history(self) -> "Verifier":
         """Returns a verifier whose further links do not affect this one."""
         verifier = Verifier(self._proposals[0].configuration)
@@ -103,10 +107,10 @@ class Verifier:
     def _verify_link(self, link: str, is_base_exact: bool = True) -> Proposal:
         base = self.configuration
         link = normalize_text_file(link)
-        is_recovery = link.startswith(_RECOVERY_HEADER + "\n")
+        is_recovery = link.startswith(RECOVERY_HEADER + "\n")
         if is_recovery:
             signed_proposal = parse_base64(
-                "recovery link", link[len(_RECOVERY_HEADER) + 1 :].removesuffix("\n")
+                "recovery link", link[len(RECOVERY_HEADER) + 1 :].removesuffix("\n")
             )
         else:
             receipt = self.verify_receipt(link)

@@ -159,6 +159,15 @@ bool has_cosigned(ReplicaId id, const AuditedLedger& ledger, const Branch& branc
   return false;
 }
 
+// Uncommitted tails count on neither side.
+bool lacks_committed_transfer(const AuditedLedger& ledger, const AuditedLedger& longest) {
+  const LogIndex common_index =
+      std::min(ledger.last_index, longest.terms.find_common_entry(ledger.terms.list_run_ends(0)).index);
+  const size_t position = longest.transfer_indexes.find_lower_bound(common_index + 1, std::identity());
+  return position < longest.transfer_indexes.size() &&
+         longest.transfer_indexes.get_element(position) <= longest.commit_index;
+}
+
 // A replica may lag, but it must hold what it has co-signed. Only a directory's name says whose it is.
 void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Comparison& comparison) {
   // The disk of a replica that a recovery replaced cannot have the later entries.
@@ -176,7 +185,7 @@ void check_length(const AuditedLedger& ledger, const AuditedLedger& longest, Com
   const bool is_archive = !std::filesystem::exists(ledger.directory / "log");
   const bool has_lost_entries =
       owner ? has_cosigned(*owner, ledger, {longest, common_end, longest.checkpoints.size()})
-            : !is_archive && !reaches_recovery && ledger.transfer_count < longest.transfer_count;
+            : !is_archive && !reaches_recovery && lacks_committed_transfer(ledger, longest);
   if (reaches_recovery && !has_lost_entries) return;
   (has_lost_entries ? comparison.problems : comparison.warnings)
       .push_back({fmt::format("{} {} the committed entries {} to {}", ledger.directory.string(),

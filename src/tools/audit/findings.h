@@ -37,6 +37,7 @@ struct AuditedLedger {
   std::optional<ConfigurationHistory> history;
   FileBackedVector<AuditedCheckpoint> checkpoints;  // The first is genesis, or that of the starting snapshot.
   FileBackedVector<SnapshotId> snapshots;           // The starting one, and those that execution gives.
+  FileBackedVector<LogIndex> transfer_indexes;      // Of the last transfer of each frame that has one.
   SharedStoredSnapshot attested_snapshot;           // The latest of them that a majority has signed, or null.
   TermRuns terms;
   std::vector<LogIndex> resume_indexes;    // Of the checkpoints that `recovery prepare` appended.
@@ -67,6 +68,11 @@ struct AuditedLedger {
   bool holds_checkpoint(const Checkpoint& checkpoint) const {
     const size_t position = locate_checkpoint(checkpoint.id.index);
     return position < checkpoints.size() && get_checkpoint(position) == checkpoint;
+  }
+  // Before its start, the ledger has only the term of each entry.
+  bool contains_checkpoint(const Checkpoint& checkpoint) const {
+    return checkpoint.id.index < start_index ? terms.holds_entry(checkpoint.id)
+                                             : holds_checkpoint(checkpoint);
   }
   void add_signers(size_t position, ReplicaSet signers) {
     AuditedCheckpoint entry = checkpoints.get_element(position);

@@ -11,7 +11,7 @@ KnownEntries find_known_entries(const LedgerSource& source, EntryId last_id) {
   KnownEntries known{last_id.index, last_id.index};
   const auto add_entry = [&](EntryId id, LogIndex& last_index) {
     const auto has_discarded_entry = [&](const Recovery& recovery) {
-      return is_discarded(id, recovery.resume_id) && id.term <= recovery.get_base_term();
+      return recovery.has_discarded_entry(id);
     };
     if (id.term >= last_id.term && std::ranges::none_of(source.recoveries, has_discarded_entry))
       last_index = std::max(last_index, id.index);

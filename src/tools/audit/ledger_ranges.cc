@@ -26,6 +26,7 @@ void append_range(AuditedLedger range, AuditedLedger& ledger) {
     ledger.try_add_certificate(checkpoint, signers);
   ledger.checkpoints.append_elements(range.checkpoints, 1);
   ledger.snapshots.append_elements(range.snapshots, 1);
+  ledger.transfer_indexes.append_elements(range.transfer_indexes, 0);
   ledger.attested_snapshot = std::move(range.attested_snapshot);
   ledger.history = std::move(range.history);
   ledger.terms = std::move(range.terms);

@@ -150,7 +150,11 @@ class LedgerReplay {
     }
     terms_.extend_to(header.get_last_id());
     result_.last_index = header.get_last_id().index;
-    result_.transfer_count += header.entry_count - frame->control_entries.size() - (frame->proposal ? 1 : 0);
+    const uint64_t transfer_count =
+        header.entry_count - frame->control_entries.size() - (frame->proposal ? 1 : 0);
+    result_.transfer_count += transfer_count;
+    if (transfer_count > 0)
+      result_.transfer_indexes.push_back(result_.last_index - (frame->proposal ? 1 : 0));
     context_.audited_bytes += frame->encoded.size();
     if (frame->certificate)
       signatures_.check_embedded_certificate(ledger_.get_configuration_state(), *frame->certificate);

@@ -30,18 +30,32 @@ void add_source_losses(const AuditedLedger& ledger, const AuditedLedger& selecte
   }
 }
 
+LogIndex find_common_index(const AuditedLedger& ledger, const StoredSnapshot& snapshot) {
+  return std::min(ledger.last_index,
+                  ledger.terms.find_common_entry(snapshot.manifest.log.terms.list_run_ends(0)).index);
+}
+
 }  // namespace
 
 Losses list_losses(const ReplayedSources& replayed, const AuditedLedger& selected,
                    const ConfigurationHistory& history) {
-  Losses losses;
+  Losses losses{.last_kept_index = selected.last_index};
   for (const AuditedLedger& ledger : replayed.ledgers) add_source_losses(ledger, selected, history, losses);
   for (const RecoveryBase& candidate : replayed.snapshots) {
-    const LogIndex index = candidate.snapshot->id.last_id.index;
-    if (index <= selected.last_index || is_discarded_snapshot(history, *candidate.snapshot)) continue;
+    const StoredSnapshot& snapshot = *candidate.snapshot;
+    if (selected.contains_checkpoint(snapshot.get_checkpoint()) || is_discarded_snapshot(history, snapshot))
+      continue;
+    const LogIndex common_index = find_common_index(selected, snapshot);
     losses.by_damage.push_back(
         fmt::format("the snapshot of {} shows that entries {} to {} committed, but no source holds them",
-                    candidate.directory.string(), selected.last_index + 1, index));
+                    candidate.directory.string(), std::min(common_index + 1, snapshot.id.last_id.index),
+                    snapshot.id.last_id.index));
+    // A later term starts after a checkpoint. After a recovery, an ID may name two entries.
+    const bool is_tail_replaced = common_index < std::min(selected.last_index, snapshot.id.last_id.index) &&
+                                  common_index >= selected.commit_index &&
+                                  common_index >= selected.start_index &&
+                                  !has_further_recoveries(snapshot.get_configurations(), *selected.history);
+    if (is_tail_replaced) losses.last_kept_index = std::min(losses.last_kept_index, common_index);
   }
   if (const auto base = replayed.bases.find(selected.directory); base != replayed.bases.end()) {
     for (const IndexRange range : base->second.unarchived_history.missing_ranges) {

@@ -8,6 +8,7 @@ namespace lemark {
 struct Losses {
   std::vector<std::string> by_damage;    // Sources are damaged or incomplete, so the operator must consent.
   std::vector<std::string> by_disaster;  // Only the lost disks held it.
+  LogIndex last_kept_index = 0;  // A snapshot may prove that a later term replaced the entries after it.
 };
 
 // `selected` is one of replayed.ledgers, and `history` has every known recovery.

@@ -18,12 +18,6 @@ EntryId get_last_id(const AuditedLedger& ledger) {
   return {ledger.checkpoints.back().checkpoint.id.term, ledger.last_index};
 }
 
-// Before its snapshot, a ledger has only the term of each entry.
-bool contains_checkpoint(const AuditedLedger& ledger, const Checkpoint& checkpoint) {
-  return checkpoint.id.index < ledger.start_index ? ledger.terms.holds_entry(checkpoint.id)
-                                                  : ledger.holds_checkpoint(checkpoint);
-}
-
 // The highest index of `selected` that a certificate of `other` covers.
 LogIndex find_certified_index(const AuditedLedger& selected, const AuditedLedger& other) {
   for (size_t count = other.checkpoints.size(); count > 0; --count) {
@@ -40,7 +34,7 @@ void check_branch(const AuditedLedger& selected, const AuditedLedger& other,
   LogIndex common_index = 0;
   for (size_t position = 0; position < other.checkpoints.size(); ++position) {
     const auto [checkpoint, signers] = other.checkpoints.get_element(position);
-    if (contains_checkpoint(selected, checkpoint)) {
+    if (selected.contains_checkpoint(checkpoint)) {
       common_index = checkpoint.id.index;
     } else if (signers != 0) {
       throw_error(ErrorCode::corrupt_data,
@@ -160,7 +154,7 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
   std::vector<std::string> loss_descriptions = losses.by_damage;
   std::ranges::copy(losses.by_disaster, std::back_inserter(loss_descriptions));
   std::ranges::for_each(loss_descriptions, report_warning);
-  if (selected.last_index == 0) throw_error(ErrorCode::not_found, "the sources hold no entry");
+  if (losses.last_kept_index == 0) throw_error(ErrorCode::not_found, "the sources hold no entry");
   if (selected.history->get_latest().number != selected.checkpoints.back().checkpoint.configuration_number) {
     throw_error(ErrorCode::corrupt_data, "{} is damaged next to a configuration change; leave it out",
                 selected.directory.string());
@@ -181,8 +175,14 @@ SalvagedLedger select_ledger(const ConfigurationHistory& known_configurations,
       selected.last_index,
       certified_index};
   salvaged.losses = std::move(loss_descriptions);
+  if (losses.last_kept_index < selected.last_index) {
+    const Checkpoint last_kept = selected.get_checkpoint(selected.locate_checkpoint(losses.last_kept_index));
+    salvaged.history = selected.history->copy_prefix(last_kept.configuration_number);
+    salvaged.last_index = last_kept.id.index;
+    salvaged.certified_index = std::min(certified_index, salvaged.last_index);
+  }
   // The source may be the output of an earlier attempt, whose resume checkpoint is replaced.
-  if (!selected.resume_indexes.empty() && selected.resume_indexes.back() == selected.last_index)
+  if (!selected.resume_indexes.empty() && selected.resume_indexes.back() == salvaged.last_index)
     --salvaged.last_index;
   if (const LogIndex first_index = salvaged.get_first_copied_index(); first_index > 1) {
     salvaged.certified_catalog =

@@ -2,6 +2,7 @@
 
 import { decodeText, parseBase64, quoteText, stripWhiteSpace } from "./encoding.js";
 import { applyShortcut } from "./shortcut.js";
+import { recoveryHeader } from "./verifier.js";
 
 const linkPrefix = "link ";
 const shortcutPrefix = "shortcut ";
@@ -13,13 +14,22 @@ export const getHeaderLine = (text) => stripWhiteSpace(stripWhiteSpace(text).spl
 export class ProofFileReader {
   #verifier;
   #reversedLines;
-  #linkCount = 0;
+  #linkCount = 0n;
+  #hasDiscardedLinks = false;
   #usesShortcuts;
 
   constructor(verifier, text) {
     this.#verifier = verifier;
     this.#usesShortcuts = getHeaderLine(text).endsWith("/v2");
     this.#reversedLines = text.split("\n").map(stripWhiteSpace).filter(Boolean).slice(1).reverse();
+  }
+
+  async #applyLink(encoded) {
+    if (++this.#linkCount > this.#verifier.getLatestConfiguration().number) {
+      await this.#verifier.addLink(decodeText(parseBase64("link", encoded)));
+    } else if (this.#verifier.isCreatedByRecovery(this.#linkCount)) {
+      this.#hasDiscardedLinks = !decodeText(parseBase64("link", encoded)).startsWith(recoveryHeader);
+    }
   }
 
   async #peekLine() {
@@ -29,9 +39,7 @@ export class ProofFileReader {
     }
     while (!this.#usesShortcuts && this.#reversedLines.at(-1)?.startsWith(linkPrefix)) {
       const encoded = this.#reversedLines.pop().slice(linkPrefix.length);
-      if (++this.#linkCount > this.#verifier.getLatestConfiguration().number) {
-        await this.#verifier.addLink(decodeText(parseBase64("link", encoded)));
-      }
+      if (!this.#hasDiscardedLinks) await this.#applyLink(encoded);
     }
     return this.#reversedLines.at(-1) ?? "";
   }

@@ -17,7 +17,7 @@ import { parseLeaf } from "./leaf.js";
 
 export const receiptHeader = "c2sp.org/tlog-proof@v1";
 export const historyHeader = "lemark/history/v1";
-const recoveryHeader = "lemark/recovery/v1";
+export const recoveryHeader = "lemark/recovery/v1";
 const linkStart = /(?<=\n)(?=(?:c2sp\.org\/tlog-proof@v1|lemark\/recovery\/v1)\n)/;
 export const maxReceiptBytes = 16 << 20;
 const keyIdSize = 4;
@@ -93,6 +93,11 @@ export class Verifier {
   findConfiguration(number) {
     const { configuration } = this.#proposals[this.#countThrough(number) - 1];
     return configuration.number === number ? configuration : null;
+  }
+
+  isCreatedByRecovery(number) {
+    const { configuration, resumeCheckpoint } = this.#proposals[this.#countThrough(number) - 1];
+    return configuration.number === number && resumeCheckpoint !== null;
   }
 
   // Returns a verifier whose further links do not affect this one.

@@ -1,0 +1,37 @@
+# Recovery and audit took damage for the end of the ledger
+
+**Found by** independent testers (models) of the operator's tools and of the verdicts.
+
+| Case | Effect |
+|---|---|
+| A flipped bit in the last log file | `prepare` kept 500 of 5,000 receipted transfers, and the audit said `VALID` |
+| A missing or empty frames object | Both ignored every later segment, without a message |
+| One damaged object in each of two archives | `prepare` did not take the other archive's copy |
+| Records under `log/damaged/` | Nothing read them |
+| A flipped bit in an embedded certificate | `prepare` copied it, and the other new replicas refused the frame for good |
+| Overlapping log files after a restore | `prepare` stopped at the overlap |
+
+**Cause.** Their shared reader stopped at the first bad record, checked no object's digest, and never looked for files beyond the point where it stopped.
+
+## Fix
+
+A record's checksum is valid at one offset only, so the reader searches for the next intact record. Only a last record with a zeroed or missing part
+counts as torn. A gap is filled from intact segments, then from other logs and `log/damaged/`, and last from a damaged object, which needs consent.
+At its end, the reader asks the directory's files how far the ledger goes (`known_entries.cc`). `prepare` stops at a loss and names the entries; with
+`--allow-damage` the proposal file lists them. It also removes an embedded certificate that does not verify.
+
+**An attempt that failed.** The name of the last log file first counted as proof of the entries before it. A name has no term, so a disk on a branch that an
+earlier recovery had discarded stopped the next recovery. It now counts only if that file has no frame.
+
+## Cost
+
+- A power loss can leave a hole in unsynced records that intact ones follow. That looks like damage, so it fails the audit and needs `--allow-damage`.
+- A flipped bit in the last record is only a warning if that record ends in a zero byte, or if it enlarges the record's size.
+- An archive whose last segment lacks its frames gets only a warning, since an interrupted upload leaves the same files.
+- A proposal file with losses has version 2, which older builds refuse. Signatures do not cover the list: that would change the format of the ledger and of every verifier.
+- `prepare` verifies each embedded certificate that it copies, on one thread.
+
+## Tests
+
+`tests/integration/test_damaged_sources.py` has each case. `test_random_damage.py` flips, zeroes, truncates and removes files by seed, and compares the result with its own
+parser's list of intact frames; `LEMARK_DAMAGE_SEED_COUNT=300` passed. It found that the audit ignored several fields of a local manifest, which it now checks.

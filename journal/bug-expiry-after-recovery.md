@@ -1,0 +1,14 @@
+# An expired transfer executed after a disaster recovery
+
+**Found by** an independent tester (a model) of the operator's tools. A member paid an expired invoice under a new reference. After a recovery from an older disk, it
+resubmitted both transfers, and both settled.
+
+**Cause.** The ledger resumed at the salvaged ledger time, so its retention horizon was below the one from which the lost replicas had answered.
+
+**Fix.** The resume checkpoint has the time of `prepare`, also if the source is the output of an earlier attempt. Two recoveries from the same entries then have
+different checkpoints with one ID, so the reader tells them apart by root.
+
+**Cost.** The host's clock matters: one that is far ahead expires new transfers until governors reset ledger time. Two runs give the same root only with the same `--ledger-time`.
+An expiry that rested on a lost shortening of the duplicate window can still be undone.
+
+**Test.** `test_an_expired_transfer_stays_expired_after_a_recovery_from_an_older_disk`.
