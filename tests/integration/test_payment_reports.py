@@ -50,6 +50,7 @@ def test_resumed_run_completes_a_journal_that_has_the_receipt_of_a_resend(cluste
     resumed_counts = []
     for _ in range(2):
         resumed_counts.append(cluster.run_json("submit", path, "--member", "bank01")["resumed_count"])
+        Path(f"{journal_path}.partial").write_bytes(journal_path.read_bytes()[:100])
         result = run_lemark("receipt", "verify", journal_path.parent, "--genesis", cluster.genesis_path)
         assert "5000 settled" in result.stdout
     assert resumed_counts[0] < resumed_counts[1] == 4999

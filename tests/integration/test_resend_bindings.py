@@ -11,7 +11,7 @@ from datetime import timedelta
 import pytest
 
 from support.gateway import Gateway
-from support.governance import apply_change
+from support.governance import apply_change, run_transfer
 from support.messages import (
     DUPLICATE,
     POSSIBLE_DUPLICATE,
@@ -260,6 +260,9 @@ def test_uetr_of_a_resend_names_its_payment_on_every_route(sender, cluster, tmp_
     (answer,) = csv.DictReader(gateway.send_request("POST", "/v1/transfers", row, "text/csv")[1].splitlines())
     assert answer["reason_code"] == "AM05"
     assert sender.submit_path(sender.write_file(row))[0].returncode == 3
+    assert "AM05" in run_transfer(cluster, "bank01", "bank02", "--reference", uetr).stdout
+    status = cluster.run_json("status", "--member", "bank01", "--reference", uetr)
+    assert status["transaction_id"] == original.transaction_id
     assert list_codes(sender.send_text(format_message("", [sender.format_transaction(uetr, "T")]))) == [
         "ACSC replay"
     ]

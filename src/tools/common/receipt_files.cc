@@ -19,7 +19,8 @@ bool is_revoked_journal_path(const std::filesystem::path& path) {
 // Also true for the temporary file of an interrupted run.
 bool is_report_path(const std::filesystem::path& path) {
   const std::filesystem::path name = path.extension() == ".partial" ? path.stem() : path.filename();
-  return name == "status.csv" || name == "pacs.002.xml";
+  // A run that was killed can leave an incomplete copy of its journal.
+  return name == "status.csv" || name == "pacs.002.xml" || path.native().ends_with(".journal.partial");
 }
 
 }  // namespace

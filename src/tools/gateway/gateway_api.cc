@@ -12,6 +12,7 @@
 #include "tools/common/created_at.h"
 #include "tools/common/formats.h"
 #include "tools/gateway/transfer_json.h"
+#include "tools/payments/bound_reference.h"
 #include "tools/payments/instruction_binder.h"
 #include "tools/payments/instruction_submitter.h"
 #include "tools/payments/payment_reader.h"
@@ -86,7 +87,6 @@ void submit_transfer(Client& client, GatewayTransfer input, Callback<TransferAns
   client.submit_by_reference_async(std::move(input.transfer), std::move(callback));
 }
 
-// The reference of a resend names the payment that it is bound to, unless it has an entry of its own.
 void submit_bound_transfer(Client& client, GatewayTransfer input, const Binding& binding,
                            Callback<TransferAnswer> callback) {
   const std::string reference = input.transfer.reference;
@@ -95,11 +95,8 @@ void submit_bound_transfer(Client& client, GatewayTransfer input, const Binding&
                               callback = std::move(callback)](const Result<TransferAnswer>& result) mutable {
                                const auto* answer = std::get_if<TransferAnswer>(&result);
                                if (answer == nullptr) return callback(result);
-                               if (!answer->receipt) {
-                                 input.transfer.reference = binding.ledger_reference;
-                                 // With a new created_at, a TxId would pay again after the duplicate window.
-                                 if (!is_uuid(binding.ledger_reference)) input.has_created_at = false;
-                               }
+                               if (!answer->receipt && !apply_binding(binding, input.transfer))
+                                 input.has_created_at = false;
                                submit_transfer(client, std::move(input), std::move(callback));
                              });
 }
@@ -398,22 +395,17 @@ void GatewayApi::read_status(StatusQuery query, Callback<TransferAnswer> callbac
   const std::optional<Binding> binding =
       key == nullptr ? std::nullopt : sent_messages_.find_binding(key->reference);
   if (!binding) return client_.get_status_async(std::move(query), std::move(callback));
-  StatusQuery bound_query = query;
-  bound_query.key = ReferenceKey{key->member, binding->ledger_reference};
+  const StatusQuery bound_query = create_bound_query(*binding, query);
   client_.get_status_async(
       std::move(query), [&client = client_, bound_query, binding = *binding,
                          callback = std::move(callback)](const Result<TransferAnswer>& result) {
         const auto* own_answer = std::get_if<TransferAnswer>(&result);
         if (own_answer == nullptr || own_answer->id) return callback(result);
-        client.get_status_async(bound_query, [binding, callback,
-                                              result](const Result<TransferAnswer>& bound_result) {
-          const auto* answer = std::get_if<TransferAnswer>(&bound_result);
-          if (answer == nullptr || (binding.is_certain && answer->id)) return callback(bound_result);
-          const bool has_own_payload =
-              answer->receipt && compute_payload_key(answer->receipt->get_transfer().fields.payload_digest) ==
-                                     binding.payload_key;
-          callback(has_own_payload ? bound_result : result);
-        });
+        client.get_status_async(
+            bound_query, [binding, callback, result](const Result<TransferAnswer>& bound_result) {
+              const auto* answer = std::get_if<TransferAnswer>(&bound_result);
+              callback(answer == nullptr || is_status_of_resend(binding, *answer) ? bound_result : result);
+            });
       });
 }
 

@@ -36,6 +36,10 @@ constexpr const char* schema = R"(
       payload_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
   PRAGMA user_version = 2)";
 
+std::string format_file_name(const Configuration& genesis) {
+  return to_hex(compute_configuration_digest(genesis)) + ".messages-v1";
+}
+
 void check_writable(const std::filesystem::path& path) {
   if (access(path.c_str(), W_OK) == 0 || errno == ENOENT) return;
   throw_error(ErrorCode::io_failure, "cannot write {}: {}", path.string(),
@@ -50,7 +54,7 @@ SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_sta
   try {
     const std::filesystem::path directory = std::filesystem::absolute(get_state_directory());
     get_posix_file_system().create_directories(directory);
-    path_ = directory / (to_hex(compute_configuration_digest(genesis)) + ".messages-v1");
+    path_ = directory / format_file_name(genesis);
     check_writable(directory);
     check_writable(path_);
   } catch (const Error& error) {
@@ -59,6 +63,17 @@ SentMessages::SentMessages(const std::function<std::filesystem::path()>& get_sta
     path_ = fmt::format("file:/{}?vfs=memdb", generate_random_hex(16));
   }
   create_schema();
+}
+
+std::optional<Binding> SentMessages::find_stored_binding(
+    const std::function<std::filesystem::path()>& get_state_directory, const Configuration& genesis,
+    const std::string& member, Duration lock_timeout, std::string_view reference) {
+  const auto directory = capture_error(get_state_directory);
+  const auto* path = std::get_if<std::filesystem::path>(&directory);
+  if (std::error_code error;
+      path == nullptr || !std::filesystem::exists(*path / format_file_name(genesis), error))
+    return std::nullopt;
+  return SentMessages(get_state_directory, genesis, member, lock_timeout).find_binding(reference);
 }
 
 void SentMessages::create_schema() {

@@ -24,6 +24,11 @@ class SentMessages {
   SentMessages(const std::function<std::filesystem::path()>& get_state_directory,
                const Configuration& genesis, std::string member, Duration lock_timeout);
 
+  // As find_binding, but creates no database.
+  static std::optional<Binding> find_stored_binding(
+      const std::function<std::filesystem::path()>& get_state_directory, const Configuration& genesis,
+      const std::string& member, Duration lock_timeout, std::string_view reference);
+
   const std::string& get_member() const { return member_; }
   Connection acquire_connection();
   // Runs `action` in a write transaction of `connection`, which is durable when this returns.

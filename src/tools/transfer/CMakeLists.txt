@@ -1,1 +1,1 @@
-lemark_add_commands(transfer)
+lemark_add_commands(transfer lemark_payments)

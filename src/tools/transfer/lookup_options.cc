@@ -2,6 +2,8 @@
 
 #include "tools/common/connect.h"
 #include "tools/common/formats.h"
+#include "tools/payments/bound_reference.h"
+#include "tools/payments/sent_messages.h"
 
 namespace lemark {
 namespace {
@@ -45,6 +47,13 @@ void add_lookup_options(CLI::App& command, LookupOptions& options) {
   add_read_options(command, options);
 }
 
+std::optional<Binding> find_resend_binding(const ConnectionOptions& options, const Client& client,
+                                           const std::string& member, std::string_view reference) {
+  return SentMessages::find_stored_binding(std::bind_front(get_state_directory, options),
+                                           client.get_context().get_configurations()->get_genesis(), member,
+                                           options.get_timeout(), reference);
+}
+
 std::unique_ptr<Client> connect_for_lookup(const LookupOptions& options) {
   const ConnectionOptions& connection = options.connection;
   if (options.transaction_id.empty() && options.member.empty() && connection.party.empty() &&
@@ -64,7 +73,15 @@ TransferAnswer look_up_transfer(Client& client, const LookupOptions& options, bo
     if (!options.date.empty()) key.created_day = parse_day(options.date);
     query.key = std::move(key);
   }
-  return client.get_status(std::move(query), options.get_replica());
+  TransferAnswer answer = client.get_status(query, options.get_replica());
+  const auto* key = std::get_if<ReferenceKey>(&query.key);
+  if (key == nullptr || answer.id) return answer;
+  const auto binding = find_resend_binding(options.connection, client, key->member, key->reference);
+  if (!binding) return answer;
+  TransferAnswer bound_answer = client.get_status(create_bound_query(*binding, query), options.get_replica());
+  if (!is_status_of_resend(*binding, bound_answer)) return answer;
+  if (!include_receipt) bound_answer.receipt.reset();
+  return bound_answer;
 }
 
 Receipt look_up_receipt(Client& client, const LookupOptions& options) {

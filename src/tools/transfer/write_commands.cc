@@ -7,6 +7,8 @@
 #include "tools/common/connect.h"
 #include "tools/common/created_at.h"
 #include "tools/common/output_option.h"
+#include "tools/payments/bound_reference.h"
+#include "tools/transfer/lookup_options.h"
 #include "tools/transfer/receipt_report.h"
 
 namespace lemark {
@@ -68,13 +70,20 @@ Json save_submitted_receipt(const Receipt& receipt, std::filesystem::path path) 
 
 void run_write_command(const WriteOptions& options) {
   const auto client = connect_client(options.connection, get_account_owner(options.request.debtor_account));
-  const TransferRequest request = build_request(options, *client);
+  TransferRequest request = build_request(options, *client);
   // After an interruption, a second run would otherwise generate another reference and pay again.
   if (options.request.reference.empty() && request.operation == Operation::transfer) {
     fmt::print(stderr, "To repeat this transfer without paying twice, add --reference {}\n",
                request.reference);
   }
-  const bool resolves_time = !options.request.reference.empty() && options.created_at.empty();
+  bool resolves_time = !options.request.reference.empty() && options.created_at.empty();
+  if (!options.request.reference.empty()) {
+    const auto binding =
+        find_resend_binding(options.connection, *client, client->get_name(), request.reference);
+    if (binding && !client->get_status({.key = ReferenceKey{client->get_name(), request.reference}}).id &&
+        !apply_binding(*binding, request))
+      resolves_time = true;
+  }
   const TransferAnswer answer = submit_request(*client, request, resolves_time);
   if (!answer.receipt) {
     const std::string created_at = format_timestamp(request.created_at);
