@@ -24,6 +24,24 @@ std::optional<SegmentRecord> find_archived_record(const SegmentStore& store, Log
   return record;
 }
 
+// After a restart, a replica's segments that end at segment_bytes differ from the others', until the next
+// multiple of segment_entry_count. So a list that more segments follow ends at such a multiple if it can.
+std::vector<SegmentRecord> list_proposed_segments(const History& history, LogIndex first_index) {
+  const uint64_t entry_count = history.get_options().segment_entry_count;
+  std::vector<SegmentRecord> records;
+  size_t aligned_count = 0;
+  for (LogIndex index = first_index; records.size() < max_extension_segment_count;) {
+    const auto record = find_archived_record(history.get_store(), index);
+    if (!record || record->range.first_index != index) break;
+    index = records.emplace_back(*record).range.last_index + 1;
+    if (index / entry_count != record->range.first_index / entry_count) aligned_count = records.size();
+    if (aligned_count > 0 && records.size() >= max_extension_record_count) break;
+  }
+  if (records.size() >= max_extension_record_count)
+    records.resize(aligned_count > 0 ? aligned_count : max_extension_record_count);
+  return records;
+}
+
 LogIndex get_extended_last_index(const CatalogRoot& base, const CatalogExtension& extension) {
   return extension.segments.empty() ? base.get_last_index() : extension.segments.back().range.last_index;
 }
@@ -79,11 +97,7 @@ std::optional<CatalogExtension> SharedCatalog::build_extension(const CatalogRoot
   ReferenceTree& tree = history_.get_reference_tree();
   CatalogExtension extension{.configuration_number = configuration_number,
                              .table_format_id = tree.get_format_id()};
-  for (LogIndex index = base.get_last_index() + 1; extension.segments.size() < max_extension_record_count;) {
-    const auto record = find_archived_record(history_.get_store(), index);
-    if (!record || record->range.first_index != index) break;
-    index = extension.segments.emplace_back(*record).range.last_index + 1;
-  }
+  extension.segments = list_proposed_segments(history_, base.get_last_index() + 1);
   const LogIndex last_index = get_extended_last_index(base, extension);
   // Tables follow once a segment has brought their format into the catalog.
   for (LogIndex index = 1; base.table_format_id == extension.table_format_id &&

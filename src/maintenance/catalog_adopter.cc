@@ -46,10 +46,10 @@ void CatalogAdopter::add_catalog(CertifiedCatalog catalog) {
   has_candidate_failed_ = false;
 }
 
-void CatalogAdopter::broadcast_message(const PeerMessage& message) {
+void CatalogAdopter::broadcast_message(const PeerMessage& message, FormatVersion min_version) {
   for (const ReplicaRecord& replica : configurations_.get_latest()->replicas) {
     if (replica.id != runtime_.get_self() &&
-        runtime_.environment.get_announced_version(replica.id) > initial_format_version) {
+        runtime_.environment.get_announced_version(replica.id) >= min_version) {
       messenger_.send_message(replica.id, message);
     }
   }
@@ -191,7 +191,7 @@ void CatalogAdopter::handle_tick() {
   const bool has_catalog = current_->version.last_index > 0;
   if (has_catalog && now >= next_announcement_time_) {
     next_announcement_time_ = now + runtime_.options.election_timeout;
-    broadcast_message(CatalogAnnouncement{current_->version});
+    broadcast_message(CatalogAnnouncement{current_->version}, salted_format_version);
   }
   if (is_job_running_) return;
   if (can_verify_candidate()) return verify_candidate();

@@ -103,7 +103,7 @@ void CatalogCertifier::start_proposal() {
         {base_version, SharedBytes(encode_fields(*extension))},
         root.compute_version(),
         {std::move(root)},
-        std::max(extension->segments.size(), extension->tables.size()) == max_extension_record_count};
+        std::max(extension->segments.size(), extension->tables.size()) >= max_extension_record_count};
   };
   runtime_.submit_job(JobQueue::archive, [this, build_proposal]() -> Completion {
     return [this, result = capture_error(build_proposal)] {
@@ -134,7 +134,8 @@ void CatalogCertifier::handle_tick() {
   } else if (now >= next_send_time_) {
     next_send_time_ = now + runtime_.options.election_timeout;
     ++proposal_->send_count;
-    adopter_.broadcast_message(proposal_->message);
+    const bool is_short = proposal_->message.tail.size() <= max_short_extension_bytes;
+    adopter_.broadcast_message(proposal_->message, is_short ? salted_format_version : guarded_format_version);
   }
 }
 

@@ -131,6 +131,22 @@ TEST_F(SharedCatalogTest, OtherBoundariesCertificatesAndFormatsAreVerified) {
   new_replica_.expect_complete_history(7);
 }
 
+TEST_F(SharedCatalogTest, ExtensionReachesABoundaryThatARestartHasNotMoved) {
+  TestReplica replica(file_system_, get_chain(), 2048, 2, "/restarted");
+  replica.options.segment_bytes = 1;
+  replica.restart();
+  replica.commit_from(1);
+  replica.seal_segments();
+  // Its segments end only at multiples of segment_entry_count.
+  TestReplica signer(file_system_, get_chain(), 2048, 2, "/aligned");
+  signer.commit_from(1);
+  signer.seal_segments();
+  for (TestReplica* archiving_replica : {&replica, &signer}) archiving_replica->archive_segments(UINT64_MAX);
+  const CatalogExtension extension = open_catalog(replica).build_extension({}, 0).value();
+  EXPECT_GT(extension.segments.size(), max_extension_record_count);
+  EXPECT_GE(open_catalog(signer).apply_extension({}, extension, configurations_).get_last_index(), 2047);
+}
+
 TEST_F(SharedCatalogTest, SegmentThatHidesAReferenceIsNotSigned) {
   proposer_.remove_key_entries(
       [](uint64_t entry) { return (entry & ~key_value_mask) == compute_reference_key("bank01", "r100"); });
