@@ -11,7 +11,7 @@ A new ledger evicted to scratch buckets that all replicas had mistyped alike, an
 
 - Each write and read-back of a directory archive goes through a descriptor of its root, and fails if that is not the directory in which the marker was last verified.
 - The replica records what a copy of its marker cannot have: the inode and creation time (the change time if there is none), the subvolume on btrfs and ZFS, or `Last-Modified`. A copy needs `lemarkd adopt-archive`.
-- A new archive needs that command too if its bucket or directory holds anything unrelated. The first attempt listed the bucket only without a prefix, which the testers' S3 mocks fail, so a failed listing is repeated per initial character.
+- A new archive needs that command too if its bucket or directory holds anything unrelated, except objects under 8 bytes, as a test of the access leaves. The first attempt listed the bucket only without a prefix, which the testers' S3 mocks fail, so a failed listing is repeated per initial character.
   A bucket that announces the expiry of the marker never counts.
 
 The reproduction of the scratch buckets waits for an eviction, which no longer happens, so it ends as a setup error. The tests check the refusal directly.

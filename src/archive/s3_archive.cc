@@ -19,6 +19,8 @@ constexpr size_t max_listing_bytes = size_t{4} << 20;
 constexpr size_t max_listed_object_count = 1'000'000;
 constexpr size_t max_listing_page_count = 10'000;
 constexpr size_t max_inspected_key_count = 1000;
+// A smaller object is the placeholder of a directory, or was written to test the access.
+constexpr uint64_t min_inspected_object_bytes = 8;
 constexpr size_t max_error_body_bytes = 4096;
 constexpr long min_bytes_per_second = 1024;
 constexpr unsigned max_attempt_count = 6;
@@ -169,10 +171,9 @@ class S3Archive final : public Archive {
     return response.modification_time < 0 ? "" : std::to_string(response.modification_time);
   }
 
-  // A key that ends with '/' is the placeholder of a directory.
   std::string find_foreign_object() override {
     static const std::regex expected_keys(
-        R"(/$|(^|/)((claims|identity|(catalog|checks)-[0-9a-f]+)/[0-9a-f]{32}|generations/\d{8}/|\d+/\d{20}-\d{20}-))");
+        R"((^|/)((claims|identity|(catalog|checks)-[0-9a-f]+)/[0-9a-f]{32}|generations/\d{8}/|\d+/\d{20}-\d{20}-))");
     for (const std::string& key : sample_bucket_keys()) {
       if (!std::regex_search(key, expected_keys)) return key;
     }
@@ -183,16 +184,20 @@ class S3Archive final : public Archive {
   // A server that fails a listing without a prefix is asked for each initial letter and digit.
   std::vector<std::string> sample_bucket_keys() {
     std::vector<std::string> keys;
-    if (describe_failure([&] { keys = list_keys("", max_inspected_key_count); }).empty()) return keys;
+    if (describe_failure([&] {
+          keys = list_keys("", max_inspected_key_count, min_inspected_object_bytes);
+        }).empty())
+      return keys;
     for (char initial = '0'; initial <= 'z' && keys.size() < max_inspected_key_count; ++initial) {
       if (std::isalnum(initial) != 0)
-        std::ranges::move(list_keys({initial}, max_inspected_key_count), std::back_inserter(keys));
+        std::ranges::move(list_keys({initial}, max_inspected_key_count, min_inspected_object_bytes),
+                          std::back_inserter(keys));
     }
     return keys;
   }
 
   // Requests no further page once it has `max_count` keys. A page that is not the last may have no key.
-  std::vector<std::string> list_keys(const std::string& prefix, size_t max_count) {
+  std::vector<std::string> list_keys(const std::string& prefix, size_t max_count, uint64_t min_bytes = 0) {
     std::vector<std::string> keys;
     std::string token;
     for (size_t page_count = 0; page_count < max_listing_page_count; ++page_count) {
@@ -213,7 +218,8 @@ class S3Archive final : public Archive {
       const size_t previous_count = keys.size();
       for (const auto object : listing.children("Contents")) {
         const std::string_view key = object.child_value("Key");
-        if (key.starts_with(prefix)) keys.emplace_back(key);
+        if (key.starts_with(prefix) && object.child("Size").text().as_ullong(min_bytes) >= min_bytes)
+          keys.emplace_back(key);
       }
       if (!listing.child("IsTruncated").text().as_bool() || keys.size() >= max_count) return keys;
       token = listing.child_value("NextContinuationToken");

@@ -57,8 +57,6 @@ def run_s3_server(directory, bucket):
         wait_until(
             lambda: server.send_request("PUT", f"{bucket}/ready", "1") is not None, "S3 accepts objects"
         )
-        # A new archive in a bucket with other objects needs `lemarkd adopt-archive`.
-        assert server.send_request("DELETE", f"{bucket}/ready") is not None
         yield server
     finally:
         process.kill()
