@@ -6,9 +6,12 @@ import threading
 from contextlib import contextmanager
 from datetime import datetime, timezone
 
+import grpc
+
 from fault.check_records import check_record_files
 from lemark import Transfer, Verifier
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, wait_until
+from support.raw_client import RawClient
 
 BATCH_TRANSFER_COUNT = 20
 
@@ -116,3 +119,10 @@ class Load:
         assert audit["problems"] == []
         assert max(entry["transfer_count"] for entry in audit["directories"]) >= len(self.receipts)
         return audit
+
+
+def get_status(cluster, name):
+    client = RawClient(cluster, name, "operator")
+    with client.channel:
+        grpc.channel_ready_future(client.channel).result(120)
+        return client.start_call("GetReplicaStatus").result()

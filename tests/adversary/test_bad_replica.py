@@ -8,12 +8,12 @@ from contextlib import contextmanager
 from pathlib import Path
 from uuid import uuid4
 
-import grpc
 import pytest
 from attack_support import (
     Load,
     check_client_history,
     count_events,
+    get_status,
     run_audit,
     start_adversary,
     transfer_leadership,
@@ -22,19 +22,11 @@ from attack_support import (
 from support.history import SMALL_HISTORY, submit_history
 from support.payments import create_transfers
 from support.programs import run_lemark_json, run_program, wait_until
-from support.raw_client import RawClient
 from support.recovery import prepare_recovery
 
 REFUSALS = tomllib.loads(Path(__file__).with_name("attacks.toml").read_text())
 # r3 is the first replica of its site, and so the relay and the nearest source of r4.
 CORRECT_NAMES = ["r0", "r1", "r2", "r4", "r5", "r6"]
-
-
-def get_status(cluster, name):
-    client = RawClient(cluster, name, "operator")
-    with client.channel:
-        grpc.channel_ready_future(client.channel).result(120)
-        return client.start_call("GetReplicaStatus").result()
 
 
 def alternate_leader(cluster):

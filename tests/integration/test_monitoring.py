@@ -9,11 +9,10 @@ from pathlib import Path
 from lemark import Transfer
 from support.cluster import fetch_page
 from support.governance import run_transfer
-from support.programs import SOURCE_DIRECTORY, TIMEOUT_SECONDS, find_free_ports, wait_until
+from support.programs import PROMTOOL_PATH, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from support.status_page import get_text, open_status_page, wait_for_card
 
 ALERTS_PATH = SOURCE_DIRECTORY / "packaging/alerts.yml"
-# scripts/test.sh unpacks it.
-PROMTOOL_PATH = SOURCE_DIRECTORY / "build/prometheus/usr/bin/promtool"
 RUNBOOK_PATH = SOURCE_DIRECTORY / "docs/operations.md"
 
 
@@ -62,23 +61,6 @@ def test_health_and_readiness_follow_the_quorum(cluster):
     )
     assert cluster.fetch_page("r0", "/healthz")[0] == 503
     assert cluster.get_metric("r0", "lemark_has_leader") == 0
-
-
-def get_text(browser, selector):
-    """Reads in one step, because the page replaces its elements every second."""
-    return browser.execute_script("return document.querySelector(arguments[0])?.innerText ?? ''", selector)
-
-
-def open_status_page(cluster, browser):
-    address = f"127.0.0.1:{find_free_ports(1)[0]}"
-    server = cluster.start_command("status-page", "--listen", address, "--interval", 0.25)
-    assert address in server.stderr.readline()
-    browser.get(f"http://{address}/")
-    return server, address
-
-
-def wait_for_card(browser, selector, text):
-    wait_until(lambda: text in get_text(browser, selector), f"{selector} shows {text!r}")
 
 
 def test_status_page_shows_load_and_failures(cluster, browser, tmp_path):

@@ -19,45 +19,21 @@ from support.governance import apply_change, generate_party_key
 from support.power_loss import drop_unsynced_trace
 from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_lemark, run_lemark_json, wait_until
 from support.raw_client import CHANNEL_OPTIONS
+from support.traces import declare_trace_loss, fetch_status, index_replicas, list_segments, run_load
 
 ANCHOR_SLOT_OFFSETS = (512, 536)
 SEAL_BYTES = 71
 SEGMENT_BYTES = 4 << 20
 
 
-def run_load(cluster):
-    cluster.run_command(
-        "bench", "--rate", 300, "--duration", 0.5, "--accounts", 4, "--timeout", TIMEOUT_SECONDS
-    )
-
-
-def fetch_status(cluster):
-    return cluster.run_json("validator", "status", "--timeout", TIMEOUT_SECONDS, check=False)
-
-
-def index_replicas(report):
-    return {replica["id"]: replica for replica in report["replicas"]}
-
-
 def assert_partial(report):
     assert (report["verdict"], report["valid"], report["violations"]) == ("partial", False, []), report
-
-
-def list_segments(trace_directory):
-    """Leaves out the empty segment that a running or killed replica has prepared."""
-    return [path for path in sorted(trace_directory.glob("*.trace")) if path.read_bytes()[:1] != b"\0"]
 
 
 def list_events_before_last_save(cluster, name):
     """Returns the events before the last raise_mark that a save_signer follows."""
     output = run_lemark("trace", "dump", cluster.directory / "traces" / name).stdout
     return output[: output.rindex("raise_mark", 0, output.rindex("save_signer"))].splitlines()[:-1]
-
-
-def declare_trace_loss(cluster, name):
-    shutil.rmtree(cluster.directory / "traces" / name)
-    for file_name in ("trace-anchor", "state"):
-        (cluster.directory / "signers" / name / file_name).unlink()
 
 
 def stop_replicas_and_fetch_status(cluster):

@@ -1,5 +1,6 @@
 """TCP proxies between the clients and the replicas of a test cluster."""
 
+import math
 import socket
 import socketserver
 import threading
@@ -16,18 +17,27 @@ class ClientProxy(socketserver.ThreadingTCPServer):
     allow_reuse_address = daemon_threads = True
     generation = 0
     delay_seconds = 0
+    bytes_per_second = math.inf
 
     def __init__(self, address, target_port):
         host, port = address.split(":")
         super().__init__((host, int(port)), None)
         self.target_port = target_port
+        # The connections of all proxies with the same lock share bytes_per_second.
+        self.link_lock = threading.Lock()
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def _receive_chunk(self, reader):
+        """A chunk occupies a limited link for at most 10 ms."""
+        return reader.recv(int(min(1 << 16, self.bytes_per_second / 100)))
 
     def finish_request(self, source, _):
         generation = self.generation
         with suppress(OSError), socket.create_connection(("127.0.0.1", self.target_port)) as target:
-            while data := (reader := select([source, target], [], [])[0][0]).recv(1 << 16):
+            while data := self._receive_chunk(reader := select([source, target], [], [])[0][0]):
                 time.sleep(self.delay_seconds)
+                with self.link_lock:
+                    time.sleep(len(data) / self.bytes_per_second)
                 if generation == self.generation:
                     (target if reader is source else source).sendall(data)
 
@@ -42,3 +52,15 @@ def start_client_proxies(stack, cluster):
         stack.callback(proxies[replica.name].shutdown)
         cluster.start_replica(replica.name, {"client_listen_address": f"127.0.0.1:{port}"})
     return proxies
+
+
+def start_peer_proxy(stack, cluster, name):
+    """Restarts the replica behind a proxy for the connections of its peers, which ends with `stack`."""
+    replicas = cluster.connect_client("bank01").configuration.replicas
+    address = next(replica.peer_address for replica in replicas if replica.name == name)
+    (port,) = find_free_ports(1)
+    cluster.stop_replica(name)
+    proxy = stack.enter_context(ClientProxy(address, port))
+    stack.callback(proxy.shutdown)
+    cluster.start_replica(name, {"peer_listen_address": f"127.0.0.1:{port}"})
+    return proxy

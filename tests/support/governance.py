@@ -1,5 +1,7 @@
 """Governance commands on a local cluster."""
 
+from datetime import datetime, timedelta, timezone
+
 from support.programs import run_lemark
 
 
@@ -56,3 +58,15 @@ def start_without_history(cluster, name):
     history_path.unlink()
     cluster.start_replica(name)
     history_path.write_text(history_text)
+
+
+def reset_ledger_time(cluster):
+    """Returns the new time. A slow host needs a later one."""
+    for delay_seconds in (8, 30, 120):
+        reset_time = datetime.now(timezone.utc) + timedelta(seconds=delay_seconds)
+        path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
+        result = cluster.run_command("governance", "submit", path, check=False)
+        if result.returncode == 0:
+            return reset_time
+        assert "propose a later one" in result.stderr, result.stderr
+    raise AssertionError("every proposed time had passed")

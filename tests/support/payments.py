@@ -1,6 +1,8 @@
 """Transfers and payment files for tests."""
 
+import os
 import tomllib
+from dataclasses import replace
 from datetime import datetime, timezone
 from xml.sax.saxutils import escape
 
@@ -20,6 +22,11 @@ def create_transfers(prefix, count, debtor="bank01", creditor="bank02", currency
         Transfer(f"{prefix}{index}", debtor, creditor, index + 1, currency, created_at, **fields)
         for index in range(count)
     ]
+
+
+def create_large_transfers(prefix, count):
+    """Each payload has 60 kB, which do not compress."""
+    return [replace(transfer, payload=os.urandom(60_000)) for transfer in create_transfers(prefix, count)]
 
 
 def load_bics(cluster):

@@ -9,12 +9,17 @@ SYNCED_POSITION_OFFSET = 4096
 POSITION_OFFSET_BITS = 28
 
 
-def drop_unsynced_trace(cluster, name, extra_bytes=0):
-    """With `extra_bytes`, also removes that much of the synced trace, which no power loss does."""
+def reset_anchor_slots(cluster, name):
+    """Erases the anchor's record of the unsynced events. Returns the synced segment number and offset."""
     with (cluster.directory / "signers" / name / "trace-anchor").open("r+b") as anchor:
         (position,) = struct.unpack_from("<Q", anchor.read(), SYNCED_POSITION_OFFSET)
         os.pwrite(anchor.fileno(), bytes(ANCHOR_SLOTS_BYTES), ANCHOR_SLOTS_OFFSET)
-    synced_number, synced_offset = divmod(position, 1 << POSITION_OFFSET_BITS)
+    return divmod(position, 1 << POSITION_OFFSET_BITS)
+
+
+def drop_unsynced_trace(cluster, name, extra_bytes=0):
+    """With `extra_bytes`, also removes that much of the synced trace, which no power loss does."""
+    synced_number, synced_offset = reset_anchor_slots(cluster, name)
     for path in (cluster.directory / "traces" / name).glob("*.trace"):
         if int(path.stem) >= synced_number:
             size = path.stat().st_size

@@ -17,6 +17,8 @@ SOURCE_DIRECTORY = Path(__file__).parents[2]
 BIN_DIRECTORY = Path(
     os.environ.get("LEMARK_BIN_DIRECTORY", SOURCE_DIRECTORY / "build/release/bin")
 ).absolute()
+# scripts/test.sh unpacks it.
+PROMTOOL_PATH = SOURCE_DIRECTORY / "build/prometheus/usr/bin/promtool"
 # Only a hung test reaches this, even under a sanitizer on a busy machine.
 TIMEOUT_SECONDS = 120
 PORT_BLOCK_SIZE = 40

@@ -1,6 +1,7 @@
 // A library for LD_PRELOAD. While the file $LEMARK_FAILING_DIRECTORY.fail exists, fdatasync of a file below
 // $LEMARK_FAILING_DIRECTORY fails with EIO. If the file $LEMARK_FAILING_DIRECTORY.fail_msync exists, one
-// msync removes it and fails with EIO.
+// msync removes it and fails with EIO. While $LEMARK_FAILING_DIRECTORY.hang exists, that fdatasync blocks.
+// While $LEMARK_FAILING_DIRECTORY.hang_msync exists, msync blocks, and makes that file non-empty.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,22 +10,24 @@
 #include <cstdlib>
 #include <filesystem>
 #include <string>
+#include <thread>
 
 namespace {
 
-bool is_failing(int descriptor) {
+bool is_marked(int descriptor, const char* marker_suffix) {
   const char* variable = std::getenv("LEMARK_FAILING_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
   if (variable == nullptr) return false;
   const std::string directory = variable;
   const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
-  return path.string().starts_with(directory + "/") && std::filesystem::exists(directory + ".fail");
+  return path.string().starts_with(directory + "/") && std::filesystem::exists(directory + marker_suffix);
 }
 
 }  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int fdatasync(int descriptor) {
-  if (!is_failing(descriptor)) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
+  while (is_marked(descriptor, ".hang")) std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  if (!is_marked(descriptor, ".fail")) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   errno = EIO;
   return -1;
 }
@@ -32,6 +35,8 @@ extern "C" int fdatasync(int descriptor) {
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int msync(void* address, size_t size, int flags) {
   const char* directory = std::getenv("LEMARK_FAILING_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  while (directory != nullptr && truncate((std::string(directory) + ".hang_msync").c_str(), 1) == 0)
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
   if (directory == nullptr || !std::filesystem::remove(std::string(directory) + ".fail_msync"))
     return static_cast<int>(syscall(SYS_msync, address, size, flags));
   errno = EIO;

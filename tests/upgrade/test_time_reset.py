@@ -2,12 +2,12 @@
 
 import time
 from contextlib import ExitStack
-from datetime import datetime, timedelta, timezone
+from datetime import datetime, timezone
 
 from lemark import Verifier
 from support.cluster import Cluster
 from support.fake_clock import FakeClock
-from support.governance import propose_change, run_transfer
+from support.governance import reset_ledger_time, run_transfer
 from support.previous_release import PreviousReleaseCluster, build_previous_release
 from support.programs import reserve_ports, run_lemark, wait_until
 
@@ -17,18 +17,6 @@ REPLICA_NAMES = ("r0", "r1", "r2")
 def pay(cluster, reference, created_at, *options):
     identity_options = ("--reference", reference, "--created-at", created_at.isoformat())
     return run_transfer(cluster, "bank01", "bank02", *identity_options, *options)
-
-
-def reset_ledger_time(cluster):
-    """Returns the new time. A slow host needs a later one."""
-    for delay_seconds in (8, 30, 120):
-        reset_time = datetime.now(timezone.utc) + timedelta(seconds=delay_seconds)
-        path = propose_change(cluster, "--reset-ledger-time", reset_time.isoformat())
-        result = cluster.run_command("governance", "submit", path, check=False)
-        if result.returncode == 0:
-            return reset_time
-        assert "propose a later one" in result.stderr, result.stderr
-    raise AssertionError("every proposed time had passed")
 
 
 def test_reset_resumes_payments_and_pays_nothing_twice(tmp_path):

@@ -1,0 +1,135 @@
+"""The validator accepts what it has not checked, or charges a correct replica."""
+
+import shutil
+import subprocess
+import tomllib
+from contextlib import contextmanager
+
+import pytest
+
+from support.governance import apply_change
+from support.known_issues import is_true_within, require_setup
+from support.programs import BIN_DIRECTORY, run_lemark, run_lemark_json, wait_until
+from support.traces import (
+    declare_trace_loss,
+    fetch_status,
+    index_replicas,
+    list_charges,
+    list_segments,
+    record_read_events,
+    run_load,
+)
+
+pytestmark = pytest.mark.own_assertion
+
+# Validator::max_pending_event_count
+MAX_PENDING_EVENT_COUNT = 250_000
+
+
+@contextmanager
+def run_validator_with_pruned_traces(cluster, state_directory):
+    address = tomllib.loads(cluster.get_config_path("validator").read_text())["listen_address"]
+    command = [BIN_DIRECTORY / "lemark", "validator", "run", "--accept-pruned", "--listen", address]
+    command += ["--genesis", cluster.genesis_path, "--key", cluster.directory / "keys/validator.pem"]
+    with subprocess.Popen([*command, "--state-directory", state_directory]) as validator:
+        try:
+            wait_until(lambda: cluster.run_command("validator", "status", check=False).stdout, "it answers")
+            yield
+        finally:
+            validator.terminate()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verdict ignores events that are not read")
+def test_status_is_not_valid_before_the_validator_has_read_the_traces(cluster):
+    run_load(cluster)
+    cluster.stop_all()
+
+    def is_early_status_valid():
+        """A replica becomes silent 1 s after the start, so a slow attempt gets `partial`."""
+        shutil.rmtree(cluster.directory / "traces/validator", ignore_errors=True)
+        cluster.start_replica("validator")
+        result = cluster.run_command("validator", "status", "--timeout", 0.2, check=False)
+        cluster.stop_replica("validator")
+        return result.returncode == 0
+
+    assert not is_true_within(60, is_early_status_valid)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced replica is inferred from its ID")
+def test_current_period_is_not_valid_while_a_configured_learner_is_silent(start_cluster):
+    cluster = start_cluster(replicas=4)
+    apply_change(cluster, "--demote-replica", "r1", "--allow-site-majority")
+    cluster.kill_replicas("r1")
+    wait_until(lambda: index_replicas(fetch_status(cluster))["r1"]["silent"], "r1 is silent")
+
+    def is_period_valid():
+        cluster.run_command("bench", "--rate=300", "--duration=0.5", "--accounts=4", check=False)
+        return fetch_status(cluster)["current_period"]["verdict"] == "valid"
+
+    assert not is_true_within(60, is_period_valid)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a lost process is recognised only at the end of its trace"
+)
+def test_destroyed_trace_disk_charges_nobody_in_a_long_run(start_cluster):
+    cluster = start_cluster(settings={"election_timeout_ms": 2000, "peer_timeout_ms": 5000})
+    cluster.expect_violation = True
+    run_load(cluster)
+    name = min(set(cluster.get_replica_names()) - {cluster.wait_for_leader()})
+    cluster.stop_replica("validator")
+    cluster.kill_replicas(name)
+    declare_trace_loss(cluster, name)
+    cluster.start_replica(name)
+    cluster.wait_until_healthy()
+    record_read_events(cluster, name, 2 * MAX_PENDING_EVENT_COUNT)
+    cluster.stop_all()
+    assert list_charges(cluster.validate_traces()) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="--accept-pruned applies only to a first file")
+def test_outdated_validator_checkpoint_charges_nobody(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"trace_retention_bytes": 0})
+    cluster.expect_violation = True
+    traces = cluster.directory / "traces"
+    run_load(cluster)
+    fetch_status(cluster)
+    cluster.stop_replica("validator")
+    backup_directory = shutil.copytree(traces / "validator", tmp_path / "backup")
+    cluster.stop_replica("r0")
+    first_segment = list_segments(traces / "r0")[0]
+    cluster.start_all()
+    run_load(cluster)
+    wait_until(lambda: not first_segment.exists(), "the first segment is pruned")
+    cluster.stop_replica("validator")
+    with run_validator_with_pruned_traces(cluster, backup_directory):
+        assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of a running trace counts as complete")
+def test_incident_bundles_of_running_replicas_charge_nobody(cluster, tmp_path):
+    def collect_bundle(name):
+        options = ("--replica-config", cluster.get_config_path(name), "--output", tmp_path / name)
+        run_lemark("incident", "collect", *options)
+        shutil.copytree(tmp_path / name, tmp_path / "merged", dirs_exist_ok=True)
+
+    collect_bundle("r0")
+    # Each further commit cites events of r0.
+    cluster.stop_replica("r2")
+    run_load(cluster)
+    for name in ("r1", "r2"):
+        collect_bundle(name)
+    assert list_charges(run_lemark_json("trace", "validate", tmp_path / "merged/traces", check=False)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the diagram is written only for a violation")
+def test_valid_run_leaves_no_earlier_diagram(cluster, tmp_path):
+    run_load(cluster)
+    cluster.stop_all()
+    diagram_path, traces = tmp_path / "violation.html", cluster.directory / "traces"
+    (traces / "r0").rename(tmp_path / "r0")
+    run_lemark("trace", "validate", traces, "--diagram", diagram_path, check=False)
+    (tmp_path / "r0").rename(traces / "r0")
+    require_setup(diagram_path.exists(), "the first run drew no violation")
+    run_lemark("trace", "validate", traces, "--diagram", diagram_path)
+    assert not (diagram_path.exists() and "Violation charged to" in diagram_path.read_text())

@@ -1,0 +1,49 @@
+"""The traces of a local cluster, and its live validator."""
+
+import shutil
+
+from lemark.v1 import ledger_pb2
+from support.programs import TIMEOUT_SECONDS
+from support.raw_client import RawClient
+
+
+def run_load(cluster):
+    cluster.run_command(
+        "bench", "--rate", 300, "--duration", 0.5, "--accounts", 4, "--timeout", TIMEOUT_SECONDS
+    )
+
+
+def fetch_status(cluster):
+    return cluster.run_json("validator", "status", "--timeout", TIMEOUT_SECONDS, check=False)
+
+
+def index_replicas(report):
+    return {replica["id"]: replica for replica in report["replicas"]}
+
+
+def list_segments(trace_directory):
+    """Leaves out the empty segment that a running or killed replica has prepared."""
+    return [path for path in sorted(trace_directory.glob("*.trace")) if path.read_bytes()[:1] != b"\0"]
+
+
+def declare_trace_loss(cluster, name):
+    shutil.rmtree(cluster.directory / "traces" / name)
+    for file_name in ("trace-anchor", "state"):
+        (cluster.directory / "signers" / name / file_name).unlink()
+
+
+def list_charges(report):
+    return [(violation["charged_replica"], violation["condition"]) for violation in report["violations"]]
+
+
+def record_read_events(cluster, name, event_count):
+    """Reads balances from the replica `name`, which takes no save of its signer state."""
+    query = ledger_pb2.ReadRequest.Query(balance={"account": "bank01", "currency": "EUR"})
+    client = RawClient(cluster, name, "auditor")
+    with client.channel:
+        while event_count > 0:
+            request = ledger_pb2.ReadRequest(queries=[query] * min(event_count, 256))
+            responses = client.open_read_stream([request] * min(event_count // 256 + 1, 8))
+            event_count -= sum(
+                answer.HasField("balance") for response in responses for answer in response.answers
+            )
