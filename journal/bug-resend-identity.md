@@ -42,7 +42,8 @@ A JSON transfer costs one local read. A resend can settle under its original's U
 rejected payment gets that rejection. The former release does not see the records that this one writes.
 
 **Open.** An unflagged resend from another or a lost state directory: `tests/known_issues/test_resend_from_another_state_directory.py`.
-A CSV row that names its creditor by BIC gets AM05 in a rerun after that BIC has passed to another member.
+After a branch is admitted, the rerun of a CSV row with its BIC gets AM05, and that of a file with the BIC of another branch is refused:
+`tests/known_issues/test_rerun_after_branch_admission.py`.
 
 **Tests.** `tests/integration/test_resend_bindings.py`, `test_random_resends.py`, `test_resend_finds_its_original_after_the_creditor_has_become_a_member`,
 `test_used_reference_never_pays_after_the_duplicate_window_is_lengthened` and `Iso20022Settlement.ResendMayUseTheElementsOfAnotherVersion`.

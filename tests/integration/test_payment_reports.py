@@ -10,7 +10,14 @@ from pathlib import Path
 from lemark import Transfer
 from support.gateway import Gateway
 from support.governance import apply_change
-from support.messages import POSSIBLE_DUPLICATE, MessageSender, format_message, generate_uetr, list_codes
+from support.messages import (
+    POSSIBLE_DUPLICATE,
+    MessageSender,
+    admit_member,
+    format_message,
+    generate_uetr,
+    list_codes,
+)
 from support.payments import CSV_HEADER, get_current_time
 from support.programs import TIMEOUT_SECONDS, run_lemark, wait_until
 from support.recovery import back_up_replica, recover_ledger
@@ -100,13 +107,6 @@ def test_used_reference_never_pays_after_the_duplicate_window_is_lengthened(star
     apply_change(cluster, "--duplicate-window", 5 * 86400)
     assert send_payments("Corrected") == ["AM05"] * 2
     assert sender.get_paid_minor() == 200
-
-
-def admit_member(cluster, directory, name, bic):
-    public_path = directory / f"{name}.toml"
-    key_path = cluster.directory / "keys" / f"{name}.pem"
-    run_lemark("keygen", "member", "--name", name, "--bic", bic, "--key", key_path, "--output", public_path)
-    apply_change(cluster, "--add", public_path)
 
 
 def test_gateway_pays_a_branch_that_its_configuration_lacks(cluster, tmp_path):

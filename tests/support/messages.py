@@ -4,7 +4,9 @@ import uuid
 from typing import NamedTuple
 from xml.etree import ElementTree
 
+from support.governance import apply_change
 from support.payments import get_current_time, load_bics
+from support.programs import run_lemark
 
 POSSIBLE_DUPLICATE = "<AppHdr><PssblDplct>true</PssblDplct></AppHdr>"
 DUPLICATE = "<AppHdr><CpyDplct>DUPL</CpyDplct></AppHdr>"
@@ -14,6 +16,13 @@ class Status(NamedTuple):
     code: str  # ACSC, or the reason code.
     transaction_id: str | None
     is_replay: bool
+
+
+def admit_member(cluster, directory, name, bic):
+    public_path = directory / f"{name}.toml"
+    key_path = cluster.directory / "keys" / f"{name}.pem"
+    run_lemark("keygen", "member", "--name", name, "--bic", bic, "--key", key_path, "--output", public_path)
+    apply_change(cluster, "--add", public_path)
 
 
 def generate_uetr():
