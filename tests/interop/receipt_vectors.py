@@ -128,7 +128,9 @@ def format_receipt(leaf=None, index=5, tree_size=13, signers=MAJORITY, configura
     return f"c2sp.org/tlog-proof@v1\nextra {to_base64(leaf)}\nindex {index}\n{proof}\n{text}\n{signatures}"
 
 
-def sign_proposal(base, signer_names, resume_checkpoint=None, certified_index=None, **changes):
+def sign_proposal(
+    base, signer_names, resume_checkpoint=None, certified_index=None, reset_time=None, **changes
+):
     proposal = base.compute_digest() + encode_configuration(replace(base, number=base.number + 1, **changes))
     if resume_checkpoint:
         term, index = resume_checkpoint.term, resume_checkpoint.tree_size - 1
@@ -137,6 +139,8 @@ def sign_proposal(base, signer_names, resume_checkpoint=None, certified_index=No
             proposal += b"\x01" + checkpoint
         else:
             proposal += b"\x02" + checkpoint + struct.pack("<Q", certified_index)
+    elif reset_time:
+        proposal += b"\x03" + struct.pack("<Q", to_microseconds(reset_time))
     else:
         proposal += b"\x00"
     message = encode_string("lemark/governance/v1") + proposal
@@ -361,10 +365,17 @@ def build_consistency_proof(hashes, old_size, is_whole_tree=True):
     return build_consistency_proof(hashes[split:], old_size - split, False) + [compute_root(hashes[:split])]
 
 
-def format_evidence(signer="bank01", linked_size=None, links=(), configuration_number=0, **changes):
+def format_evidence(
+    signer="bank01",
+    linked_size=None,
+    links=(),
+    configuration_number=0,
+    sent_payload=MARKUP_PAYLOAD,
+    **changes,
+):
     """The transfer is at offset 1 of a batch of 3. `changes` replaces parts of the file after the signing."""
     fields = encode_transfer(
-        "bank01", Transfer("INV-2027-0042", "bank01", "bank02", 1250050, "EUR", payload=MARKUP_PAYLOAD), TIME
+        "bank01", Transfer("INV-2027-0042", "bank01", "bank02", 1250050, "EUR", payload=sent_payload), TIME
     )[1]
     batch = RangeTree([bytes(32), compute_transfer_digest(fields), bytes(32)], 0, 3, [])
     key = get_public_key(create_key(signer))
@@ -373,7 +384,7 @@ def format_evidence(signer="bank01", linked_size=None, links=(), configuration_n
         encode_string("lemark/signature/v1") + key + encode_integer(3, 4) + batch.root + signature
     ).digest()
     parts = {
-        "payload": MARKUP_PAYLOAD,
+        "payload": sent_payload,
         "signature": signature,
         "offset": 1,
         "commitment": commitment,

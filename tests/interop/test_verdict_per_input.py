@@ -16,7 +16,7 @@ TEXTS = {
     "genesis.toml": format_genesis(GENESIS),
     "other.toml": format_genesis(replace(GENESIS, origin="other.example/ledger")),
     "recovery_history": VECTORS["after_recovery"].history,
-    "empty_history": "lemark/history/v1\n",
+    "other_recovery_history": VECTORS["later_term_than_resume_checkpoint"].history,
     "same_checkpoint": format_receipt().split("\n\n", 1)[1],
     "later_checkpoint": format_receipt(tree_size=20).split("\n\n", 1)[1],
     "forked_checkpoint": format_receipt(index=4).split("\n\n", 1)[1],
@@ -85,7 +85,7 @@ def test_changed_genesis_or_history_changes_the_verdicts(page, add_files):
     assert result.count("from another ledger") == 2 and "has replaced a different genesis" in result
 
 
-@pytest.mark.parametrize("names", [["other.toml"], ["recovery_history", "empty_history"]])
+@pytest.mark.parametrize("names", [["other.toml"], ["recovery_history", "other_recovery_history"]])
 def test_page_does_not_choose_between_conflicting_files(page, add_files, names):
     assert "files differ" in add_files(*names, "genesis.toml", "beyond_resume_checkpoint")
     assert page.get_verdicts() == ["invalid"]

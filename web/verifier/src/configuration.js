@@ -60,7 +60,7 @@ const recoveryCodec = {
   },
   encode: (value) => codec.concatenateBytes([[value.tag], recoveryVariants[value.tag].encode(value)]),
 };
-const proposalCodec = defineRecord({
+export const proposalCodec = defineRecord({
   baseDigest: digest,
   configuration: configurationCodec,
   recovery: recoveryCodec,

@@ -1,22 +1,38 @@
-// An input is a file or a pasted text: { name, slot, text, bytes }, or { name, slot, error } if it is unreadable.
+// An input is a file or a pasted text: { name, slot, text, bytes }, or { name, slot, error } if it is unusable.
 
 import { decodeText, encodeText, normalizeTextFile } from "./encoding.js";
-import { evidenceHeaders } from "./evidence.js";
+import { parseGenesis } from "./genesis.js";
+import { proofHeaders, splitPastedText } from "./pasted_text.js";
 import { getHeaderLine } from "./proof_file.js";
-import { statementHeaders } from "./statement.js";
-import { historyHeader, receiptHeader } from "./verifier.js";
+import { historyHeader } from "./verifier.js";
 
 const maxInputBytes = 64 << 20;
-const proofHeaders = [receiptHeader, ...evidenceHeaders, ...statementHeaders];
+const pastedTextName = "Pasted text";
+
+// The second half of a receipt is a valid checkpoint, so only its name tells the two apart.
+const isReceiptName = (name) => name.startsWith(pastedTextName) || /\.(receipt|tlog-proof)\b/i.test(name);
 
 // An input of no known format counts as a receipt, so that a damaged receipt gets a verdict too.
-function selectSlot(name, text) {
+async function classifyInput(name, text, bytes) {
   const header = getHeaderLine(text);
-  if (header === historyHeader) return "history";
-  if (proofHeaders.includes(header)) return "receipt";
-  if (name === "history.txt") return "history";
-  if (/^\S+\n\d+\n\S{44}\nterm /.test(normalizeTextFile(text))) return "checkpoint";
-  return name.toLowerCase().endsWith(".toml") || text.includes("[[replicas]]") ? "genesis" : "receipt";
+  if (header === historyHeader) return { slot: "history" };
+  if (proofHeaders.includes(header)) return { slot: "receipt" };
+  if (name === "history.txt") return { slot: "history" };
+  if (/^\S+\n\d+\n\S{44}\nterm /.test(normalizeTextFile(text))) {
+    if (!isReceiptName(name)) return { slot: "checkpoint" };
+    throw new Error(
+      "it proves no payment: it is only a checkpoint, or the second half of a receipt. " +
+        "To use a checkpoint of your own, add it as a file named *.checkpoint",
+    );
+  }
+  if (!name.toLowerCase().endsWith(".toml") && !text.includes("[[replicas]]")) return { slot: "receipt" };
+  try {
+    await parseGenesis(bytes);
+    return { slot: "genesis" };
+  } catch ({ message }) {
+    const error = new Error(`${message}; it is neither a receipt nor a valid genesis file`);
+    return { slot: "receipt", error, isInvalidGenesis: true };
+  }
 }
 
 export async function readInput(file) {
@@ -25,21 +41,10 @@ export async function readInput(file) {
     if (file.size > maxInputBytes) throw new Error(`it exceeds ${maxInputBytes} bytes; use the command line`);
     const bytes = new Uint8Array(await file.arrayBuffer());
     const text = decodeText(bytes);
-    return { name, slot: selectSlot(name, text), text, bytes };
+    return { name, text, bytes, ...(await classifyInput(name, text, bytes)) };
   } catch (error) {
-    return { name, slot: selectSlot(name, ""), error };
+    return { name, slot: name === "history.txt" ? "history" : "receipt", error };
   }
-}
-
-// The clipboard can hold several receipts, which become one file each.
-function splitPastedText(text) {
-  if (getHeaderLine(text) === historyHeader) return [text];
-  const parts = [""];
-  for (const line of text.split("\n")) {
-    if (proofHeaders.includes(getHeaderLine(line))) parts.push("");
-    parts[parts.length - 1] += `${line}\n`;
-  }
-  return parts.filter((part) => parts.length === 1 || getHeaderLine(part) !== "");
 }
 
 // Returns the files of a drop or a paste, or else its text as files.
@@ -48,6 +53,9 @@ export function listTransferredFiles(dataTransfer) {
   if (dataTransfer.files.length > 0 || text === "") return [...dataTransfer.files];
   return splitPastedText(text).map(
     (part, index, parts) =>
-      new File([encodeText(part)], parts.length > 1 ? `Pasted text, part ${index + 1}` : "Pasted text"),
+      new File(
+        [encodeText(part)],
+        parts.length > 1 ? `${pastedTextName}, part ${index + 1}` : pastedTextName,
+      ),
   );
 }

@@ -2,9 +2,11 @@
 
 import { computeSha256 } from "./crypto.js";
 import { toHex } from "./encoding.js";
+import { evidenceHeaders } from "./evidence.js";
 import { listTransferredFiles, readInput } from "./inputs.js";
+import { getHeaderLine } from "./proof_file.js";
 import { createElement } from "./report.js";
-import { createVerdicts, loadVerifier } from "./verdicts.js";
+import { createVerdicts, listUnusableInputVerdicts, loadVerifier } from "./verdicts.js";
 
 const resultPanel = document.getElementById("result");
 const progressHint = document.getElementById("progress");
@@ -25,27 +27,50 @@ function createSlot(id) {
   return slot;
 }
 
-// Returns the one input that a slot holds after `inputs` arrive together.
-function selectSingleInput(inputs, previousInput) {
+// `firstText` is that of the first genesis file since the slot was empty.
+function storeGenesis(inputs) {
   const [first] = inputs;
-  if (inputs.every(({ text }) => text === first.text)) {
-    return { ...first, isReplacement: previousInput !== undefined && previousInput.text !== first.text };
-  }
-  const error = new Error(`these ${first.slot} files differ; add only one of them`);
-  return { name: inputs.map(({ name }) => name).join(", "), error };
+  const firstText = slots.genesis.inputs[0]?.firstText;
+  const error = new Error("these genesis files differ; add only one of them");
+  slots.genesis.inputs = [
+    inputs.every(({ text }) => text === first.text)
+      ? { ...first, firstText: firstText ?? first.text }
+      : { name: inputs.map(({ name }) => name).join(", "), error, firstText },
+  ];
+}
+
+// Earlier files stay, because a later one may lack their recovery links.
+function storeHistories(inputs) {
+  const earlierInputs = slots.history.inputs
+    .filter((input) => !inputs.some(({ text }) => text === input.text))
+    .map((input) => ({ ...input, isSuperseded: true }));
+  slots.history.inputs = [...earlierInputs, ...inputs];
+}
+
+// An input that has had no verdict yet is never replaced.
+function removeReportedInputs(slot, isReplaced = () => true) {
+  slot.inputs = slot.inputs.filter((input) => !(input.wasReported && isReplaced(input)));
 }
 
 async function storeFiles(files) {
   const inputs = [];
   for (const file of files) inputs.push(await readInput(file));
-  for (const [id, slot] of Object.entries(slots)) {
-    const newInputs = inputs.filter((input) => input.slot === id);
-    if (newInputs.length === 0) continue;
-    // An input that has had no verdict yet is never replaced.
-    slot.inputs = ["genesis", "history"].includes(id)
-      ? [selectSingleInput(newInputs, slot.inputs[0])]
-      : [...slot.inputs.filter((input) => !input.wasReported), ...newInputs];
+  const [geneses, proofs, histories, checkpoints] = Object.keys(slots).map((id) =>
+    inputs.filter((input) => input.slot === id),
+  );
+  if (geneses.length > 0) {
+    storeGenesis(geneses);
+    removeReportedInputs(slots.receipt, (input) => input.isInvalidGenesis);
   }
+  if (histories.length > 0) storeHistories(histories);
+  if (checkpoints.length > 0) {
+    removeReportedInputs(slots.checkpoint);
+    // It may be part of a receipt, so only evidence, whose verdict depends on the checkpoint, stays.
+    removeReportedInputs(slots.receipt, ({ text = "" }) => !evidenceHeaders.includes(getHeaderLine(text)));
+  }
+  if (proofs.length > 0) removeReportedInputs(slots.receipt);
+  slots.checkpoint.inputs.push(...checkpoints);
+  slots.receipt.inputs.push(...proofs);
 }
 
 async function showSlots() {
@@ -59,38 +84,41 @@ async function showSlots() {
     bytes && crypto.subtle ? `SHA-256 ${toHex(await computeSha256(bytes))}` : "";
 }
 
-// Failures come first, so that no valid input hides one.
+// Failures come first, so that no valid input hides one. Checkpoints, which prove no payment, are next.
 function listVerdictElements(verdicts) {
-  const failureCount = verdicts.filter(({ isValid }) => !isValid).length;
-  const summary =
-    failureCount > 0
-      ? createElement(
-          "p",
-          "summary invalid",
-          `${failureCount} of ${verdicts.length} inputs failed verification.`,
-        )
-      : createElement(
-          "p",
-          "summary",
-          `All ${verdicts.length} inputs are authentic. Each one's outcome follows.`,
-        );
-  const articles = verdicts
-    .toSorted((left, right) => left.isValid - right.isValid)
-    .map(({ elements }) => createElement("article", "", ...elements));
-  return verdicts.length > 1 ? [summary, ...articles] : articles;
+  const failures = verdicts.filter(({ isValid }) => !isValid);
+  const checkpoints = verdicts.filter(({ isValid, isCheckpoint }) => isValid && isCheckpoint);
+  const proofs = verdicts.filter(({ isValid, isCheckpoint }) => isValid && !isCheckpoint);
+  const articles = [...failures, ...checkpoints, ...proofs].map(({ elements }) =>
+    createElement("article", "", ...elements),
+  );
+  if (verdicts.length < 2) return articles;
+  const [className, summary] =
+    failures.length > 0
+      ? ["summary invalid", `${failures.length} of ${verdicts.length} inputs failed verification.`]
+      : checkpoints.length > 0
+        ? ["summary", `${checkpoints.length} of ${verdicts.length} inputs can only serve as your checkpoint.`]
+        : ["summary", `All ${verdicts.length} inputs are authentic. Each one's outcome follows.`];
+  return [createElement("p", className, summary), ...articles];
 }
 
 // Returns the elements of the result panel, and the inputs on which they give a verdict.
 async function createResult() {
   const [genesis] = slots.genesis.inputs;
-  if (!genesis) return { elements: [createElement("p", "hint", "Now add the ledger's genesis.toml.")] };
-  const { verifier, verdict } = await loadVerifier(genesis, slots.history.inputs[0]);
-  if (!verifier) return { elements: listVerdictElements([verdict]) };
   const [proofs, checkpoints] = [slots.receipt.inputs, slots.checkpoint.inputs];
-  const elements = listVerdictElements(await createVerdicts(verifier, proofs, checkpoints));
-  if (proofs.length === 0)
+  if (!genesis) {
+    const reportedInputs = proofs.filter((input) => input.isInvalidGenesis);
+    const hint = createElement("p", "hint", "Now add the ledger's genesis.toml.");
+    const verdicts = await listUnusableInputVerdicts(reportedInputs);
+    return { elements: [...listVerdictElements(verdicts), hint], reportedInputs };
+  }
+  const { verifier, verdict } = await loadVerifier(genesis, slots.history.inputs);
+  const elements = listVerdictElements(
+    verifier ? await createVerdicts(verifier, proofs, checkpoints) : [verdict],
+  );
+  if (verifier && proofs.length === 0)
     elements.push(createElement("p", "hint", "Now add a receipt, an evidence file or a statement."));
-  if (genesis.isReplacement) {
+  if (!genesis.error && genesis.text !== genesis.firstText) {
     elements.unshift(
       createElement(
         "p",
@@ -99,7 +127,7 @@ async function createResult() {
       ),
     );
   }
-  return { elements, reportedInputs: [...proofs, ...checkpoints] };
+  return { elements, reportedInputs: verifier ? [...proofs, ...checkpoints] : [] };
 }
 
 // The old result disappears at once, and only the last of several overlapping updates shows one.

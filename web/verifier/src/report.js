@@ -1,14 +1,18 @@
 // Builds the result panel. Text enters the page only through Element.append, never as markup.
 
-import { decodeText, toHex } from "./encoding.js";
+import { toHex } from "./encoding.js";
 import { operationNames, rejectionReasons } from "./leaf.js";
+import { appendVisibleBytes, appendVisibleText } from "./visible_text.js";
 
 const duplicateOutcome = 4;
 
 export function createElement(tagName, className, ...children) {
   const element = document.createElement(tagName);
   if (className) element.className = className;
-  element.append(...children);
+  for (const child of children) {
+    if (typeof child === "string") appendVisibleText(element, child);
+    else element.append(child);
+  }
   return element;
 }
 
@@ -97,11 +101,13 @@ function createSignerList({ configuration, signers }) {
 
 function createEvidenceSection({ leaf, payload, linkedCheckpoint }, isCheckpointMatched) {
   const source = isCheckpointMatched ? "your checkpoint" : "a checkpoint that the evidence itself supplies";
+  const payloadElement = createElement("pre");
+  appendVisibleBytes(payloadElement, payload);
   return [
     createElement("h3", "", `Authorised: signed by the key of ${leaf.body.fields.member}`),
     createDetailList([
       ["Consistent with", linkedCheckpoint && `${source}, of ${linkedCheckpoint.index + 1n} entries`],
-      ["Payload", payload.length > 0 ? createElement("pre", "", decodeText(payload)) : "empty"],
+      ["Payload", payload.length > 0 ? payloadElement : "empty"],
     ]),
   ];
 }
@@ -143,7 +149,7 @@ export function createReceiptReport(inputName, receipt, comparison) {
 }
 
 export function createCheckpointReport(inputName, { checkpoint }) {
-  const summary = `${inputName} is an authentic checkpoint of ${checkpoint.index + 1n} entries.`;
+  const summary = `${inputName} is an authentic checkpoint of ${checkpoint.index + 1n} entries. It proves no payment.`;
   return [createElement("p", "banner neutral", summary)];
 }
 

@@ -16,8 +16,8 @@ const columnNames = ["Ledger time", "Reference", "Counterparty", "Amount", "Bala
 const createRow = (cellTagName, texts) =>
   createElement("tr", "", ...texts.map((text) => createElement(cellTagName, "", text)));
 
-// A search ignores letter case, white space and the punctuation of a UUID.
-const toSearchKey = (text) => text.toLowerCase().replace(/urn:uuid:|[\s{}-]/g, "");
+// Like `lemark statement verify --reference`, a search compares only ASCII letters and digits, in any case.
+const toSearchKey = (text) => text.replace(/urn:uuid:|[^a-z0-9]/gi, "").toLowerCase();
 
 function createEntryTable(entries, formatMoney) {
   const searchField = createElement("input");
@@ -40,7 +40,10 @@ function createEntryTable(entries, formatMoney) {
   };
   const showMatches = () => {
     const key = toSearchKey(searchField.value);
-    const matches = entries.filter(({ leaf }) => toSearchKey(leaf.body.fields.reference).includes(key));
+    const getKey = ({ leaf }) => toSearchKey(leaf.body.fields.reference);
+    const matches = entries.filter((entry) => getKey(entry).includes(key));
+    // Whole references come first, so that the row limit does not hide one.
+    if (key) matches.sort((left, right) => (getKey(right) === key) - (getKey(left) === key));
     const limitText = matches.length > maxRowCount ? `; the first ${maxRowCount} are listed` : "";
     table.replaceChildren(
       createElement("caption", "hint", `${matches.length} of ${entries.length} transfers${limitText}`),
@@ -53,11 +56,18 @@ function createEntryTable(entries, formatMoney) {
   return [searchField, table];
 }
 
-export function createStatementReport(inputName, { opening, closing, entries }, comparison) {
+function formatBalanceTime(verifier, leaf) {
+  if (!leaf) return "before the account's first transfer";
+  const correctedTime = verifier.getCorrectedTime(leaf);
+  if (correctedTime === leaf.ledgerTime) return `at ${formatTime(correctedTime)}`;
+  return `before ledger time was reset to ${formatTime(correctedTime)} (wrongly dated ${formatTime(leaf.ledgerTime)})`;
+}
+
+export function createStatementReport(inputName, verifier, { opening, closing, entries }, comparison) {
   const { configuration, account, currency } = closing;
   const formatMoney = (amountMinor) => formatAmount(configuration, amountMinor, currency);
   const formatBalance = ({ leaf, balanceMinor }) =>
-    `${formatMoney(balanceMinor)} ${leaf ? `at ${formatTime(leaf.ledgerTime)}` : "before the account's first transfer"}`;
+    `${formatMoney(balanceMinor)} ${formatBalanceTime(verifier, leaf)}`;
   return [
     createBanner(
       "settled",

@@ -1,4 +1,4 @@
-// Verifies each input separately. A verdict is { isValid, elements }.
+// Verifies each input separately. A verdict is { isValid, elements }, and has `isCheckpoint` if its input is one.
 
 import { LineReader, areBytesEqual, normalizeTextFile, quoteText } from "./encoding.js";
 import { evidenceHeaders, verifyEvidence } from "./evidence.js";
@@ -11,8 +11,8 @@ import { Verifier, areCheckpointsEqual, receiptHeader } from "./verifier.js";
 
 async function createVerdict(input, verifyInput) {
   try {
-    if (input.error) throw input.error;
     if (!crypto.subtle) throw new Error("browsers allow cryptography only in a local file or over HTTPS");
+    if (input.error) throw input.error;
     return { isValid: true, elements: await verifyInput(input) };
   } catch ({ name, message }) {
     const cause =
@@ -38,7 +38,7 @@ class OwnCheckpoints {
         checkpoints.push(certificate.checkpoint);
         return createCheckpointReport(name, certificate);
       });
-      if (!this.verdicts[index]?.isValid) this.verdicts[index] = verdict;
+      if (!this.verdicts[index]?.isValid) this.verdicts[index] = { ...verdict, isCheckpoint: true };
     }
     return checkpoints;
   }
@@ -70,7 +70,7 @@ async function verifyProof(verifier, { name, text }, ownCheckpoints) {
   }
   if (statementHeaders.includes(header)) {
     const statement = await verifyStatement(verifier, text);
-    return createStatementReport(name, statement, await compareWithOwn(statement.checkpoints));
+    return createStatementReport(name, verifier, statement, await compareWithOwn(statement.checkpoints));
   }
   if (!evidenceHeaders.includes(header)) {
     const cause = header === "" ? "it is empty" : `its first line is ${quoteText(header)}`;
@@ -92,17 +92,30 @@ async function verifyProof(verifier, { name, text }, ownCheckpoints) {
   );
 }
 
-// Returns the verifier, or the verdict on a genesis or history input that is not valid.
-export async function loadVerifier(genesisInput, historyInput) {
-  let verifier;
+// Returns the verifier of the current one among the histories, or the verdict on a genesis or history input that
+// is not valid. Of an invalid history that a later input has superseded, the verified links still count.
+export async function loadVerifier(genesisInput, historyInputs) {
+  let genesis;
   let verdict = await createVerdict(genesisInput, async ({ bytes }) => {
-    verifier = new Verifier(await parseGenesis(bytes));
+    genesis = await parseGenesis(bytes);
   });
-  if (verdict.isValid && historyInput) {
-    verdict = await createVerdict(historyInput, ({ text }) => verifier.addHistory(text));
+  if (!verdict.isValid) return { verdict };
+  const candidates = [new Verifier(genesis)];
+  for (const input of historyInputs) {
+    const candidate = new Verifier(genesis);
+    candidates.push(candidate);
+    verdict = await createVerdict(input, ({ text }) => candidate.addHistory(text));
+    if (!verdict.isValid && !input.isSuperseded) return { verdict };
   }
-  return verdict.isValid ? { verifier } : { verdict };
+  const verifier = candidates.find((candidate) => candidates.every((other) => candidate.supersedes(other)));
+  if (verifier) return { verifier };
+  const names = historyInputs.map(({ name }) => name).join(", ");
+  const cause =
+    "these history files differ, and none continues the others; remove them and add the current one";
+  return { verdict: { isValid: false, elements: createErrorReport(names, cause) } };
 }
+
+export const listUnusableInputVerdicts = (inputs) => Promise.all(inputs.map((input) => createVerdict(input)));
 
 export async function createVerdicts(verifier, proofInputs, checkpointInputs) {
   const ownCheckpoints = new OwnCheckpoints(checkpointInputs);

@@ -1,6 +1,6 @@
 // Offline verification of receipts against genesis.toml and the configuration history.
 
-import { checkpointCodec, computeKeyId, verifyProposal } from "./configuration.js";
+import { checkpointCodec, computeKeyId, proposalCodec, verifyProposal } from "./configuration.js";
 import { computeRootFromInclusion, hashLeaf, isSignatureValid } from "./crypto.js";
 import {
   LineReader,
@@ -107,6 +107,32 @@ export class Verifier {
     return verifier;
   }
 
+  // True if this history has every link of `other`, except for changes that one of its own recoveries lost.
+  // Neither history may have shortcuts.
+  supersedes(other) {
+    const number = other.#proposals.findIndex(
+      (proposal, index) =>
+        index > 0 &&
+        (index >= this.#proposals.length ||
+          !areBytesEqual(proposalCodec.encode(proposal), proposalCodec.encode(this.#proposals[index]))),
+    );
+    return (
+      number < 0 ||
+      (this.isCreatedByRecovery(BigInt(number)) &&
+        other.#proposals.slice(number).every(({ resumeCheckpoint }) => resumeCheckpoint === null))
+    );
+  }
+
+  // Returns the ledger time of `leaf`, or the lowest time to which a later entry has reset ledger time.
+  getCorrectedTime(leaf) {
+    return this.#proposals
+      .filter(({ recovery, entryIndex }) => recovery?.resetTime !== undefined && entryIndex > leaf.index)
+      .reduce(
+        (time, { recovery }) => (recovery.resetTime < time ? recovery.resetTime : time),
+        leaf.ledgerTime,
+      );
+  }
+
   // Requires that no link has been added yet.
   async addHistory(text) {
     const history = normalizeTextFile(text);
@@ -138,7 +164,7 @@ export class Verifier {
     const link = normalizeTextFile(text);
     const base = this.getLatestConfiguration();
     const isRecovery = link.startsWith(`${recoveryHeader}\n`);
-    let signedProposal;
+    let signedProposal, entryIndex;
     if (isRecovery) {
       signedProposal = parseBase64("recovery link", link.slice(recoveryHeader.length + 1, -1));
     } else {
@@ -146,13 +172,13 @@ export class Verifier {
       if (leaf.kind !== "governance" || configuration !== base) {
         throw new Error(`the link is not a governance entry of configuration ${base.number}`);
       }
-      signedProposal = leaf.body;
+      [signedProposal, entryIndex] = [leaf.body, leaf.index];
     }
     const proposal = await verifyProposal(this.getConfigurations(), signedProposal, isBaseExact);
     if (isRecovery !== (proposal.resumeCheckpoint !== null)) {
       throw new Error("a link has a resume checkpoint exactly if it is a recovery link");
     }
-    return proposal;
+    return { ...proposal, entryIndex };
   }
 
   // Returns the configuration that `checkpoint` names, unless a recovery has revoked the checkpoint.

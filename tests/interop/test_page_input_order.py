@@ -1,0 +1,160 @@
+"""No later, stray or partial input makes the browser verifier's verdicts wrong or misleading."""
+
+from dataclasses import replace
+from datetime import timedelta
+from itertools import permutations
+
+import pytest
+from selenium.webdriver.common.by import By
+
+from interop.receipt_vectors import (
+    GENESIS,
+    TIME,
+    VECTORS,
+    encode_leaf,
+    format_evidence,
+    format_genesis,
+    format_history,
+    format_receipt,
+    sign_proposal,
+)
+from interop.statement_vectors import STATEMENT_VECTORS, UETR
+from interop.verifier_page import VerifierPage
+from lemark import EntryKind
+from lemark.encoding import encode_integer
+
+RECEIPT = format_receipt()
+CUT_RECEIPT = VECTORS["insufficient_funds"].receipt.split("\n\n", 1)[1]
+RECOVERY_HISTORY = VECTORS["after_recovery"].history
+OTHER_ORIGIN = "other.example/ledger"
+
+
+def format_reset_history():
+    """The reset follows the closing balance of the statement vectors."""
+    proposal = sign_proposal(GENESIS, ("governor1", "governor2"), reset_time=TIME - timedelta(days=1))
+    leaf = encode_leaf(EntryKind.GOVERNANCE, encode_integer(len(proposal), 4) + proposal, index=7)
+    return "lemark/history/v1\n" + format_receipt(leaf, index=7)
+
+
+TEXTS = {
+    "genesis.toml": format_genesis(GENESIS),
+    "other.toml": format_genesis(replace(GENESIS, origin=OTHER_ORIGIN)),
+    "other.receipt": format_receipt(origin=OTHER_ORIGIN),
+    "auditor.toml": 'name = "auditor"\n',
+    "replica.toml": "version = 1\n[[replicas]]\nid = 9\n",
+    "good.receipt": RECEIPT,
+    "altered.receipt": VECTORS["amount_altered"].receipt,
+    "revoked.receipt": VECTORS["beyond_resume_checkpoint"].receipt,
+    "cut.receipt": CUT_RECEIPT,
+    "cut.txt": CUT_RECEIPT,
+    "recovery_history": RECOVERY_HISTORY,
+    "empty_history": "lemark/history/v1\n",
+    "lost_change_history": format_history(sign_proposal(GENESIS, ("governor1", "governor2"))),
+    "damaged_history": RECOVERY_HISTORY + "lemark/recovery/v1\nAAAA\n",
+    "reset_history": format_reset_history(),
+    "evidence": format_evidence(),
+    "bidi_evidence": format_evidence(
+        sent_payload=b"Pay \xe2\x80\xae00.001 RUE\xe2\x80\xac\nM\xfcller \xc3\xa9\0"
+    ),
+    "statement": STATEMENT_VECTORS["statement_plain"].receipt,
+}
+
+
+@pytest.fixture
+def add_files(page, tmp_path):
+    for name, text in TEXTS.items():
+        (tmp_path / name).write_text(text)
+    return lambda *names: page.add_files(*(tmp_path / name for name in names))
+
+
+@pytest.mark.parametrize("old_history", ["empty_history", "lost_change_history"])
+def test_older_history_never_restores_a_revoked_receipt(page, add_files, old_history):
+    histories = ("recovery_history", old_history)
+    drops = [[[name] for name in order] for order in permutations(("revoked.receipt", *histories))]
+    for groups in [*drops, [["revoked.receipt", *histories]]]:
+        VerifierPage(page.driver)
+        add_files("genesis.toml")
+        results = [add_files(*names) for names in groups]
+        assert "revoked this checkpoint" in results[-1] and page.get_verdicts() == ["invalid"]
+
+
+def test_recovery_in_a_damaged_history_is_kept(page, add_files):
+    assert "damaged_history: history link" in add_files("genesis.toml", "damaged_history", "revoked.receipt")
+    assert "revoked this checkpoint" in add_files("empty_history")
+
+
+@pytest.mark.parametrize("is_pasted", [False, True])
+def test_cut_receipt_is_refused_and_is_no_checkpoint(page, add_files, is_pasted):
+    add_files("genesis.toml", "good.receipt")
+    result = page.paste_text(CUT_RECEIPT) if is_pasted else add_files("cut.receipt")
+    assert "proves no payment" in result and page.get_verdicts() == ["invalid"]
+    add_files("evidence")
+    assert page.get_verdicts() == ["settled"]
+
+
+def test_checkpoint_of_any_name_never_passes_for_a_receipt(page, add_files):
+    add_files("genesis.toml", "good.receipt")
+    assert "proves no payment" in add_files("cut.txt") and page.get_verdicts() == []
+    assert "inputs are authentic" not in add_files("cut.txt", "altered.receipt", "statement")
+    result = add_files("statement")
+    assert "inputs are authentic" not in result and result.index("no payment") < result.index("Complete")
+
+
+@pytest.mark.parametrize("name", ["auditor.toml", "replica.toml"])
+@pytest.mark.parametrize("is_one_drop", [False, True])
+def test_stray_toml_file_gets_its_own_verdict(page, add_files, name, is_one_drop):
+    if not is_one_drop:
+        add_files("genesis.toml")
+    add_files("good.receipt", "altered.receipt", name, *["genesis.toml"] * is_one_drop)
+    assert page.get_verdicts() == ["invalid", "invalid", "settled"]
+
+
+def test_genesis_warning_stays_until_the_first_genesis_is_back(page, add_files):
+    warning = "has replaced a different genesis file"
+    add_files("genesis.toml")
+    for _ in range(2):
+        assert warning in add_files("other.toml", "other.receipt") and page.get_verdicts() == ["settled"]
+    assert warning not in add_files("genesis.toml")
+
+
+def test_payload_shows_control_characters_and_invalid_bytes(page, add_files):
+    add_files("genesis.toml", "bidi_evidence")
+    payload = page.driver.find_element(By.TAG_NAME, "pre")
+    assert payload.text == "Pay <U+202E>00.001 RUE<U+202C>\nM<BYTE FC>ller \u00e9<U+0000>"
+    assert len(payload.find_elements(By.TAG_NAME, "mark")) == 4
+
+
+@pytest.mark.parametrize("line_format", ["{}", "> {}", "    {}  "])
+@pytest.mark.parametrize(
+    "name, verdict", [("good.receipt", "settled"), ("evidence", "settled"), ("statement", "complete")]
+)
+def test_file_in_a_pasted_mail_verifies(page, add_files, name, verdict, line_format):
+    add_files("genesis.toml")
+    quoted_text = "\n".join(map(line_format.format, TEXTS[name].splitlines()))
+    result = page.paste_text(f"Dear auditor,\n\n{quoted_text}\n\nKind regards\n\u2014 Alice\n")
+    assert page.get_verdicts() == ["invalid", "invalid", verdict]
+    assert 'its first line is "Kind regards"' in result
+
+
+def test_history_in_a_pasted_mail_stays_whole(page, add_files):
+    add_files("genesis.toml")
+    vector = VECTORS["new_voters"]
+    page.paste_text(f"Dear auditor,\n\n{vector.history}\n{vector.receipt}")
+    assert page.get_verdicts() == ["invalid", "settled"]
+    page.paste_text(f"{TEXTS['revoked.receipt']}\n{RECOVERY_HISTORY}\nKind regards\n")
+    assert "revoked this checkpoint" in page.wait_for_result()
+
+
+def test_statement_search_ignores_what_the_command_line_ignores(page, add_files):
+    add_files("genesis.toml", "statement")
+    field = page.driver.find_element(By.CSS_SELECTOR, "[type=search]")
+    spellings = [f"\u200e{UETR}", UETR.replace("-", "\u2011"), UETR.replace("-", "_"), f"({UETR})"]
+    for query in [*spellings, "INV-1\u200b", "INV/1", "INV\u20131"]:
+        field.clear()
+        field.send_keys(query)
+        assert "1 of 3 transfers" in page.wait_for_result(), query
+
+
+def test_statement_shows_a_later_reset_of_ledger_time(add_files):
+    assert "was reset" not in add_files("genesis.toml", "statement")
+    assert "3.00 EUR before ledger time was reset to 2027-01-04 09:30:00" in add_files("reset_history")

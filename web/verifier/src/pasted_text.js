@@ -1,0 +1,56 @@
+// Splits pasted text, such as a mail, into the files that it holds and the text around them.
+
+import { parseBase64, stripWhiteSpace } from "./encoding.js";
+import { evidenceHeaders } from "./evidence.js";
+import { parseLeaf } from "./leaf.js";
+import { statementHeaders } from "./statement.js";
+import { historyHeader, receiptHeader, recoveryHeader } from "./verifier.js";
+
+export const proofHeaders = [receiptHeader, ...evidenceHeaders, ...statementHeaders];
+const fileHeaders = [historyHeader, ...proofHeaders];
+
+const removeQuoting = (line) => stripWhiteSpace(line.replace(/^[>\s]+/, ""));
+const isSignatureLine = (line) => line.startsWith("\u2014 ");
+const isProofLine = (line) => /^[a-z]+ [A-Za-z0-9+/=]{24}/.test(line);
+
+// A damaged receipt counts as a link, so that the history before it is not accepted as complete.
+function isHistoryLink([header, extraLine]) {
+  if (header !== receiptHeader) return false;
+  try {
+    return parseLeaf(parseBase64("extra", extraLine.slice("extra ".length))).kind === "governance";
+  } catch {
+    return true;
+  }
+}
+
+// Returns how many of `lines` belong to the file that they start with.
+function countFileLines(lines) {
+  if (!fileHeaders.includes(lines[0])) return lines.length;
+  if (![receiptHeader, historyHeader].includes(lines[0])) {
+    return Math.max(lines.findLastIndex(isProofLine), 0) + 1;
+  }
+  const linkIndex = lines.findLastIndex((line) => [receiptHeader, recoveryHeader].includes(line));
+  if (lines[linkIndex] === recoveryHeader) return linkIndex + 2;
+  const signatureIndex = lines.findIndex((line, index) => index > linkIndex && isSignatureLine(line));
+  const endIndex = lines.findIndex((line, index) => index > signatureIndex && !isSignatureLine(line));
+  return signatureIndex < 0 || endIndex < 0 ? lines.length : endIndex;
+}
+
+// Text outside a file is a part too, since it can be a file that lost its header.
+export function splitPastedText(text) {
+  const lines = text.split("\n").map(removeQuoting);
+  if (!lines.some((line) => fileHeaders.includes(line))) return [text];
+  const segments = [[]];
+  for (const [index, line] of lines.entries()) {
+    const isLink = segments.at(-1)[0] === historyHeader && isHistoryLink(lines.slice(index, index + 2));
+    if (fileHeaders.includes(line) && !isLink) segments.push([]);
+    segments.at(-1).push(line);
+  }
+  return segments
+    .flatMap((segment) => {
+      const lineCount = countFileLines(segment);
+      return [segment.slice(0, lineCount), segment.slice(lineCount)];
+    })
+    .filter((part) => part.some(Boolean))
+    .map((part) => `${part.join("\n")}\n`);
+}
