@@ -3,6 +3,7 @@
 import base64
 import csv
 import re
+from datetime import timedelta
 from decimal import Decimal
 from xml.etree import ElementTree
 
@@ -203,7 +204,8 @@ def test_auditor_exports_an_account_whose_owner_has_recorded_no_balance(cluster,
         return [leaf.body.reference for leaf in statement.entries], statement.closing_balance_minor
 
     assert export_period() == (["early", "a", "b", "c", "late"], 129)
-    end_time = answers[0].receipt.leaf.ledger_time.isoformat()
+    # The statement ends at the first transfer after --to, within the range proof of that transfer's frame.
+    end_time = (answers[0].receipt.leaf.ledger_time - timedelta(microseconds=1)).isoformat()
     assert export_period("--from", "2001-01-31", "--to", end_time) == (["early", "a"], 110)
     result = cluster.run_command("statement", "export", *options, "--previous", path, check=False)
     assert "does not end at a recorded balance" in result.stderr

@@ -1,6 +1,8 @@
 """Member feeds, through `lemark watch` and the Python client."""
 
 import json
+import re
+import subprocess
 from datetime import datetime, timezone
 from itertools import islice
 
@@ -9,6 +11,7 @@ import pytest
 import lemark
 from lemark.feed import SequenceChecker
 from support.payments import create_transfers
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS
 
 
 def watch_until_end(cluster, member, *options):
@@ -114,3 +117,17 @@ def test_omitted_entry_is_detected(cluster):
         match=f"sequence 3 follows 1; read again from cursor {answers[0].receipt.index}",
     ):
         checker.check_entry(answers[2].receipt)
+
+
+def test_output_is_synced_before_its_cursor(cluster, tmp_path):
+    tracer = ["strace", "--output", tmp_path / "calls", "--trace", "/^(write|fdatasync|fsync|rename.*)$"]
+    if subprocess.run([*tracer, "true"]).returncode != 0:
+        pytest.skip("this host does not permit ptrace")
+    cluster.connect_client("bank01").submit_transfers(create_transfers("in", 2))
+    options = ["--directory", cluster.directory, "--member", "bank02", "--cursor-file", tmp_path / "cursor"]
+    with (tmp_path / "output").open("w") as output:
+        command = [*tracer, BIN_DIRECTORY / "lemark", "watch", "--no-follow", *options]
+        subprocess.run(command, stdout=output, check=True, timeout=TIMEOUT_SECONDS)
+    pattern = r'^(write(?=\(1,)|fdatasync(?=\(1\))|rename(?=.*/cursor"))'
+    calls = re.findall(pattern, (tmp_path / "calls").read_text(), re.MULTILINE)
+    assert "write" in calls and calls[-2:] == ["fdatasync", "rename"]

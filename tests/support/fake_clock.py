@@ -11,21 +11,21 @@ class FakeClock:
     def __init__(self, offset_path):
         self._offset_path = offset_path
         offset_path.write_text("+0")
-
-    def start_replica(self, cluster, name):
-        library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-        environment = os.environ | {
+        self._library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+        self.environment = os.environ | {
             # libfaketime deadlocks in the initialization of jemalloc, so the default allocator is used.
-            "LD_PRELOAD": f"{library_path} libstdc++.so.6 libc.so.6",
+            "LD_PRELOAD": f"{self._library_path} libstdc++.so.6 libc.so.6",
             "FAKETIME_TIMESTAMP_FILE": str(self._offset_path),
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
             "NO_FAKE_STAT": "1",
         }
+
+    def start_replica(self, cluster, name):
         cluster.run_command(
-            "cluster", "start", "--replica", name, "--timeout", TIMEOUT_SECONDS, env=environment
+            "cluster", "start", "--replica", name, "--timeout", TIMEOUT_SECONDS, env=self.environment
         )
-        assert library_path.name in Path(f"/proc/{cluster.get_pid(name)}/maps").read_text()
+        assert self._library_path.name in Path(f"/proc/{cluster.get_pid(name)}/maps").read_text()
 
     def set_offset(self, offset):
         """Returns once the replicas have read `offset`, such as "+10d"."""

@@ -1,6 +1,7 @@
 #include "tools/common/buffered_file.h"
 
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <bit>
@@ -70,6 +71,14 @@ void BufferedFile::sync_data() {
 
 bool BufferedFile::try_lock() { return flock(fileno(file_.get()), LOCK_EX | LOCK_NB) == 0; }
 
+bool BufferedFile::is_at_path() const {
+  struct stat open_status {};
+  struct stat path_status {};
+  check_result(fstat(fileno(file_.get()), &open_status) == 0, "inspect");
+  return stat(path_.c_str(), &path_status) == 0 && path_status.st_dev == open_status.st_dev &&
+         path_status.st_ino == open_status.st_ino;
+}
+
 void BufferedFile::check_result(bool is_successful, std::string_view operation) const {
   if (!is_successful) {
     throw_error(ErrorCode::io_failure, "cannot {} {}: {}", operation, path_.string(),
@@ -78,13 +87,26 @@ void BufferedFile::check_result(bool is_successful, std::string_view operation) 
 }
 
 AtomicOutputFile::AtomicOutputFile(std::filesystem::path path)
-    : path_(require_replaceable_path(std::move(path))), file_(get_temporary_path(), "we") {}
+    : path_(require_replaceable_path(std::move(path))), file_(get_temporary_path(), "ae") {
+  // The previous holder of the lock may have published the file since it was opened here.
+  if (!file_.try_lock() || !file_.is_at_path()) {
+    throw_error(ErrorCode::invalid_argument, "another process is writing {}", path_.string());
+  }
+  file_.truncate_at(0);
+}
 
-AtomicOutputFile::~AtomicOutputFile() { unlink(get_temporary_path().c_str()); }
+// After publish_file, the temporary path can be another process's file.
+AtomicOutputFile::~AtomicOutputFile() {
+  if (!is_published_) unlink(get_temporary_path().c_str());
+}
 
 void AtomicOutputFile::publish_file() {
   file_.sync_data();
   std::filesystem::rename(get_temporary_path(), path_);
+  is_published_ = true;
+  // This orders the renames of several files across a power loss. A write-only directory cannot be synced.
+  const std::filesystem::path directory = std::filesystem::absolute(path_).parent_path();
+  if (access(directory.c_str(), R_OK) == 0) BufferedFile(directory, "re").sync_data();
 }
 
 }  // namespace lemark

@@ -29,6 +29,8 @@ class BufferedFile {
   void sync_data();
   // Takes an exclusive lock for the lifetime of this object. Returns false if another process has it.
   bool try_lock();
+  // False once the open file has been renamed or removed.
+  bool is_at_path() const;
 
  private:
   void check_result(bool is_successful, std::string_view operation) const;
@@ -41,6 +43,7 @@ class BufferedFile {
 // Streams into a temporary file beside `path`, which replaces `path` only at publish_file.
 class AtomicOutputFile {
  public:
+  // Throws Error(invalid_argument) while another process writes `path`.
   explicit AtomicOutputFile(std::filesystem::path path);
   AtomicOutputFile(const AtomicOutputFile&) = delete;
   AtomicOutputFile& operator=(const AtomicOutputFile&) = delete;
@@ -55,6 +58,7 @@ class AtomicOutputFile {
  private:
   std::filesystem::path path_;
   BufferedFile file_;
+  bool is_published_ = false;
 };
 
 }  // namespace lemark

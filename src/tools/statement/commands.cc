@@ -13,6 +13,7 @@
 #include "tools/statement/reference_matcher.h"
 #include "tools/statement/statement_export.h"
 #include "tools/statement/statement_reports.h"
+#include "tools/statement/time_resets.h"
 
 namespace lemark {
 namespace {
@@ -28,13 +29,16 @@ struct StatementOptions {
   bool use_json = false;
 };
 
-Json describe_balance(const BalanceEntry& balance, uint8_t minor_digits) {
+Json describe_balance(const BalanceEntry& balance, uint8_t minor_digits, const TimeResets& resets) {
   const bool is_recorded = !balance.receipt_text.empty();
-  return {{"balance", format_amount(balance.balance_minor, minor_digits)},
-          {"balance_minor", balance.balance_minor},
-          {"sequence", balance.sequence},
-          {"transaction_id", is_recorded ? Json(format_transaction_id(balance.id)) : Json()},
-          {"ledger_time", is_recorded ? Json(format_timestamp(balance.ledger_time)) : Json()}};
+  Json report = {{"balance", format_amount(balance.balance_minor, minor_digits)},
+                 {"balance_minor", balance.balance_minor},
+                 {"sequence", balance.sequence},
+                 {"transaction_id", is_recorded ? Json(format_transaction_id(balance.id)) : Json()},
+                 {"ledger_time", is_recorded ? Json(format_timestamp(balance.ledger_time)) : Json()}};
+  const Timestamp corrected_time = resets.get_corrected_time(balance.id.index, balance.ledger_time);
+  if (corrected_time < balance.ledger_time) report["reset_time"] = format_timestamp(corrected_time);
+  return report;
 }
 
 Json describe_match(const StatementEntry& entry, uint8_t minor_digits) {
@@ -56,7 +60,8 @@ StatementSummary summarize_statement_file(ConfigurationHistory history, const st
 
 // Verifies the statement file, and writes the requested reports. `client` is nullptr offline.
 Json verify_statement_file(ConfigurationHistory history, const std::filesystem::path& path,
-                           const StatementOptions& options, Client* client = nullptr) {
+                           const StatementOptions& options, ReportFiles& report_files,
+                           Client* client = nullptr) {
   StatementSummary summary;
   if (!options.camt_path.empty()) summary = summarize_statement_file(history, path);
   std::ifstream input = open_input_file(path);
@@ -64,8 +69,7 @@ Json verify_statement_file(ConfigurationHistory history, const std::filesystem::
   const BalanceEntry& opening = verifier.get_opening();
   const BalanceEntry& closing = verifier.get_closing();
   const uint8_t minor_digits = get_minor_digits(history.get_latest(), closing.currency);
-  StatementReports reports(options.camt_path, options.csv_path, history.get_latest(), opening, closing,
-                           std::move(summary), client);
+  StatementReports reports(report_files, history, opening, closing, std::move(summary), client);
   const ReferenceMatcher matcher(options.reference);
   Json matches = Json::array();
   Json similar_matches = Json::array();
@@ -76,14 +80,25 @@ Json verify_statement_file(ConfigurationHistory history, const std::filesystem::
         .push_back(describe_match(entry, minor_digits));
   });
   reports.finish_reports();
+  const TimeResets resets(history);
   Json report = {{"valid", true},
                  {"account", closing.account},
                  {"currency", closing.currency},
                  {"entry_count", closing.sequence - opening.sequence},
-                 {"opening", describe_balance(opening, minor_digits)},
-                 {"closing", describe_balance(closing, minor_digits)}};
+                 {"opening", describe_balance(opening, minor_digits, resets)},
+                 {"closing", describe_balance(closing, minor_digits, resets)}};
   if (!options.reference.empty()) report.update({{"matches", matches}, {"similar_matches", similar_matches}});
   return report;
+}
+
+std::string format_balance_time(const Json& balance) {
+  if (balance["ledger_time"].is_null()) return "before the account's first transfer";
+  const auto ledger_time = balance["ledger_time"].get<std::string>();
+  const auto transaction_id = balance["transaction_id"].get<std::string>();
+  if (!balance.contains("reset_time"))
+    return fmt::format("at {} (transaction {})", ledger_time, transaction_id);
+  return fmt::format("before ledger time was reset to {} (transaction {}, wrongly dated {})",
+                     balance["reset_time"].get<std::string>(), transaction_id, ledger_time);
 }
 
 void print_statement_report(const Json& report, const StatementOptions& options) {
@@ -95,10 +110,7 @@ void print_statement_report(const Json& report, const StatementOptions& options)
   for (const char* name : {"opening", "closing"}) {
     const Json& balance = report[name];
     fmt::print("  {} balance  {} {} {}\n", name, get_text(balance, "balance"), currency,
-               balance["ledger_time"].is_null()
-                   ? "before the account's first transfer"
-                   : fmt::format("at {} (transaction {})", get_text(balance, "ledger_time"),
-                                 get_text(balance, "transaction_id")));
+               format_balance_time(balance));
   }
   if (!report.contains("matches")) return;
   if (report["matches"].empty() && report["similar_matches"].empty()) {
@@ -128,30 +140,40 @@ void check_distinct_paths(const std::filesystem::path& statement_path, const Sta
 }
 
 void run_export(const StatementOptions& options) {
-  if (options.request.end_time && options.request.start_time >= options.request.end_time)
-    throw_error(ErrorCode::invalid_argument, "--from must precede --to");
-  const auto client = connect_client(options.connection, get_account_owner(options.request.account));
-  fetch_minor_digits(*client, options.request.currency);
-  export_statement(*client, options.request);
-  print_statement_report(verify_statement_file(*client->get_context().get_configurations(),
-                                               options.request.output_path, options, client.get()),
-                         options);
+  const StatementRequest& request = options.request;
+  check_distinct_paths(request.output_path, options);
+  // An export that finds a file locked has no effect on the ledger or on the other export's reports.
+  AtomicOutputFile output(request.output_path);
+  ReportFiles report_files(options.camt_path, options.csv_path);
+  Json report;
+  run_without_stale_reports({options.camt_path, options.csv_path}, [&] {
+    if (request.end_time && request.start_time > request.end_time)
+      throw_error(ErrorCode::invalid_argument, "--from must precede --to");
+    const auto client = connect_client(options.connection, get_account_owner(request.account));
+    fetch_minor_digits(*client, request.currency);
+    export_statement(*client, request, output);
+    report = verify_statement_file(*client->get_context().get_configurations(), output.get_temporary_path(),
+                                   options, report_files, client.get());
+    // The output may replace --previous, so it is last: after any failure, a rerun covers the period again.
+    output.publish_file();
+  });
+  print_statement_report(report, options);
 }
 
 void run_verify(const StatementOptions& options) {
-  if (options.input_paths.size() > 1 && (!options.camt_path.empty() || !options.csv_path.empty())) {
-    throw_error(ErrorCode::invalid_argument, "--camt053 and --csv require a single statement");
-  }
-  verify_files(
-      options.offline, options.input_paths, options.use_json,
-      [&](const auto& history, const auto& path) { return verify_statement_file(history, path, options); },
-      [&](const Json& report) { print_statement_report(report, options); });
-}
-
-void run_command(const std::filesystem::path& statement_path, const StatementOptions& options,
-                 void (*write_reports)(const StatementOptions&)) {
-  check_distinct_paths(statement_path, options);
-  run_without_stale_reports({options.camt_path, options.csv_path}, [&] { write_reports(options); });
+  check_distinct_paths(options.input_paths.front(), options);
+  ReportFiles report_files(options.camt_path, options.csv_path);
+  run_without_stale_reports({options.camt_path, options.csv_path}, [&] {
+    if (options.input_paths.size() > 1 && (report_files.camt || report_files.csv)) {
+      throw_error(ErrorCode::invalid_argument, "--camt053 and --csv require a single statement");
+    }
+    verify_files(
+        options.offline, options.input_paths, options.use_json,
+        [&](const auto& history, const auto& path) {
+          return verify_statement_file(history, path, options, report_files);
+        },
+        [&](const Json& report) { print_statement_report(report, options); });
+  });
 }
 
 // A date without a time is `date_offset` after its start in UTC.
@@ -186,18 +208,18 @@ void register_statement_commands(CLI::App& app) {
   add_time_option(export_command, "--from", request.start_time, {},
                   "Start at the last recorded balance before this UTC date or time")
       ->excludes("--previous");
-  add_time_option(export_command, "--to", request.end_time, std::chrono::days(1),
+  add_time_option(export_command, "--to", request.end_time, std::chrono::days(1) - Duration(1),
                   "End at the first recorded balance after this UTC date or time")
       ->excludes("--closing");
   add_connection_options(export_command, options->connection);
-  export_command.callback([options] { run_command(options->request.output_path, *options, run_export); });
+  export_command.callback([options] { run_export(*options); });
 
   CLI::App& verify_command = *group.add_subcommand("verify", "Prove offline that a statement is complete");
   verify_command.add_option("file", options->input_paths, "One or more statements")->required();
   add_offline_options(verify_command, options->offline);
   verify_command.add_option("--reference", options->reference,
                             "Also prove or disprove a transfer with this reference");
-  verify_command.callback([options] { run_command(options->input_paths.front(), *options, run_verify); });
+  verify_command.callback([options] { run_verify(*options); });
 
   for (CLI::App* command : {&export_command, &verify_command}) {
     add_output_option(*command, "--camt053", options->camt_path,

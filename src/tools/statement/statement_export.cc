@@ -4,9 +4,9 @@
 #include "common/text.h"
 #include "crypto/random_text.h"
 #include "receipt/statement.h"
-#include "tools/common/buffered_file.h"
 #include "tools/common/feed_reader.h"
 #include "tools/common/progress_line.h"
+#include "tools/statement/time_resets.h"
 
 namespace lemark {
 namespace {
@@ -56,8 +56,10 @@ BalanceEntry obtain_closing_balance(Client& client, const StatementRequest& requ
 }
 
 struct RecordedBalances {
-  std::optional<Receipt> opening;  // The last one before start_time.
-  // The first balance entry or settled transfer at or after end_time, or else the last one.
+  // The last one before start_time that precedes every entry of the period.
+  std::optional<Receipt> opening;
+  // The first balance entry or settled transfer that follows every entry up to end_time, or else the last
+  // one.
   std::optional<Receipt> closing;
   int64_t closing_balance_minor = 0;
   bool spans_end_time = false;
@@ -67,6 +69,11 @@ struct RecordedBalances {
 // `may_close_at_transfer`.
 RecordedBalances find_recorded_balances(Client& client, const StatementRequest& request,
                                         const BalanceEntry& start, bool may_close_at_transfer) {
+  // The history may lack a reset that followed the entries, because their receipts verify without it.
+  client.refresh_configuration();
+  const TimeResets resets(*client.get_context().get_configurations());
+  const Timestamp start_time = request.start_time.value_or(0);
+  const Timestamp end_time = request.end_time.value_or(get_current_timestamp());
   const FeedCursor cursor =
       CursorCodec(*client.get_context().get_configurations()).encode_index(start.id.index);
   FeedReader feed(client, {.member = std::string(get_account_owner(request.account)),
@@ -74,23 +81,32 @@ RecordedBalances find_recorded_balances(Client& client, const StatementRequest& 
                            .account = request.account,
                            .currency = request.currency});
   RecordedBalances balances{.closing_balance_minor = start.balance_minor};
+  bool has_period_started = false;
+  bool closes_at_balance = false;
   for (;;) {
     const TransferPage page = feed.read_page();
     for (const Receipt& receipt : page.receipts) {
       const Leaf leaf = receipt.get_leaf();
       const auto& transfer = std::get<TransferBody>(leaf.body);
-      if (transfer.result.outcome != Outcome::settled) continue;
-      if (transfer.fields.operation == Operation::close_statement) {
-        if (leaf.ledger_time < request.start_time.value_or(0)) balances.opening = receipt;
-      } else if (transfer.fields.operation == Operation::transfer && may_close_at_transfer) {
+      const bool is_balance = transfer.fields.operation == Operation::close_statement;
+      if (transfer.result.outcome != Outcome::settled || !(is_balance || is_settled_transfer(leaf))) continue;
+      const Timestamp corrected_time = resets.get_corrected_time(leaf.id.index, leaf.ledger_time);
+      const bool is_after_period = request.end_time && corrected_time > end_time;
+      // Entries share a ledger time, so a balance at exactly end_time closes the period only if no other
+      // entry of that time follows.
+      if (is_after_period && balances.spans_end_time && closes_at_balance) return balances;
+      has_period_started |= leaf.ledger_time >= start_time && leaf.ledger_time <= end_time;
+      if (is_balance && !has_period_started && leaf.ledger_time < start_time) balances.opening = receipt;
+      balances.spans_end_time = false;
+      if (!is_balance) {
+        if (!may_close_at_transfer) continue;
         balances.closing_balance_minor =
             apply_transfer_amount(balances.closing_balance_minor, request.account, transfer.fields);
-      } else {
-        continue;
       }
       balances.closing = receipt;
-      balances.spans_end_time = request.end_time && leaf.ledger_time >= *request.end_time;
-      if (balances.spans_end_time) return balances;
+      balances.spans_end_time = request.end_time && corrected_time >= end_time;
+      closes_at_balance = is_balance;
+      if (is_after_period) return balances;
     }
     if (page.is_at_end) return balances;
   }
@@ -130,16 +146,20 @@ std::pair<BalanceEntry, BalanceEntry> select_balances(Client& client, const Stat
   if (request.start_time || request.end_time || !has_closing_source)
     balances = find_recorded_balances(client, request, opening, !has_closing_source);
   if (balances.opening) opening = verify_balance(client, *balances.opening);
-  return {opening, has_closing_source && !balances.spans_end_time
-                       ? obtain_closing_balance(client, request)
-                       : select_existing_balance(client, request, balances, opening)};
+  if (!has_closing_source || balances.spans_end_time)
+    return {opening, select_existing_balance(client, request, balances, opening)};
+  const BalanceEntry closing = obtain_closing_balance(client, request);
+  if (request.end_time > closing.ledger_time) {
+    fmt::print(stderr, "warning: the statement ends before --to, at the current ledger time {}\n",
+               format_timestamp(closing.ledger_time));
+  }
+  return {opening, closing};
 }
 
 }  // namespace
 
-void export_statement(Client& client, const StatementRequest& request) {
+void export_statement(Client& client, const StatementRequest& request, AtomicOutputFile& output) {
   const ClientContext& context = client.get_context();
-  AtomicOutputFile output(request.output_path);
   const CursorCodec cursor_codec(*context.get_configurations());
   const auto [opening, closing] = select_balances(client, request);
   StatementFormatter formatter;
@@ -166,11 +186,6 @@ void export_statement(Client& client, const StatementRequest& request) {
         fmt::format("{} of {} entries read", entry_count, closing.sequence - opening.sequence));
   }
   output.flush_buffer();
-  // A replica could have omitted an entry, and the output may replace the previous statement.
-  ConfigurationHistory history = *context.get_configurations();
-  std::ifstream input = open_input_file(output.get_temporary_path());
-  StatementVerifier(input, history).verify_entries([](const StatementEntry& /*entry*/) {});
-  output.publish_file();
 }
 
 }  // namespace lemark

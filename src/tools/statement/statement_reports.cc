@@ -100,22 +100,28 @@ void StatementSummary::add_entry(const StatementEntry& entry) {
   if (has_payload(entry.fields)) payload_indexes.push_back(entry.id.index);
 }
 
-StatementReports::StatementReports(const std::filesystem::path& camt_path,
-                                   const std::filesystem::path& csv_path, Configuration configuration,
+ReportFiles::ReportFiles(const std::filesystem::path& camt_path, const std::filesystem::path& csv_path) {
+  if (!camt_path.empty()) camt.emplace(camt_path);
+  if (!csv_path.empty()) csv.emplace(csv_path);
+}
+
+StatementReports::StatementReports(ReportFiles& files, const ConfigurationHistory& history,
                                    const BalanceEntry& opening, const BalanceEntry& closing,
                                    StatementSummary summary, Client* client)
-    : configuration_(std::move(configuration)),
-      currency_{closing.currency, get_minor_digits(configuration_, closing.currency)} {
-  if (!camt_path.empty()) {
-    camt_file_.emplace(camt_path).write_text(format_camt_header(opening, closing) +
-                                             format_camt_totals(summary));
+    : configuration_(history.get_latest()),
+      currency_{closing.currency, get_minor_digits(configuration_, closing.currency)},
+      camt_file_(files.camt),
+      csv_file_(files.csv) {
+  if (camt_file_) {
+    camt_file_->write_text(format_camt_header(opening, closing, TimeResets(history)) +
+                           format_camt_totals(summary));
     if (client != nullptr) payload_reader_.emplace(*client, std::move(summary.payload_indexes));
   }
-  if (csv_path.empty()) return;
+  if (!csv_file_) return;
   std::string row;
   append_csv_row(row, {"sequence", "ledger_time", "transaction_id", "member", "reference", "debtor_account",
                        "creditor_account", "amount", "currency", "balance"});
-  csv_file_.emplace(csv_path).write_text(row);
+  csv_file_->write_text(row);
 }
 
 void StatementReports::write_entry(const StatementEntry& entry) {
@@ -148,8 +154,12 @@ std::string StatementReports::format_signed_amount(__int128 amount_minor) const 
   return format_amount(amount_minor, currency_.minor_digits);
 }
 
-std::string StatementReports::format_camt_header(const BalanceEntry& opening,
-                                                 const BalanceEntry& closing) const {
+std::string StatementReports::format_camt_header(const BalanceEntry& opening, const BalanceEntry& closing,
+                                                 const TimeResets& resets) const {
+  const Timestamp end_time = resets.get_corrected_time(closing.id.index, closing.ledger_time);
+  // A statement file can omit the link of a reset between its balances.
+  const Timestamp start_time =
+      std::min(resets.get_corrected_time(opening.id.index, opening.ledger_time), end_time);
   const auto format_balance = [this](std::string_view type_code, const BalanceEntry& balance) {
     const bool is_negative = balance.balance_minor < 0;
     return fmt::format(
@@ -164,9 +174,9 @@ std::string StatementReports::format_camt_header(const BalanceEntry& opening,
       "<GrpHdr><MsgId>{0}</MsgId><CreDtTm>{1}</CreDtTm></GrpHdr>\n"
       "<Stmt><Id>{0}</Id><CreDtTm>{1}</CreDtTm><FrToDt><FrDtTm>{2}</FrDtTm><ToDtTm>{1}</ToDtTm></"
       "FrToDt>\n{3}\n{4}{5}",
-      format_transaction_id(closing.id), format_timestamp(closing.ledger_time),
-      format_timestamp(opening.ledger_time), format_camt_account("Acct", closing.account, currency_.code),
-      format_balance("OPBD", opening), format_balance("CLBD", closing));
+      format_transaction_id(closing.id), format_timestamp(end_time), format_timestamp(start_time),
+      format_camt_account("Acct", closing.account, currency_.code), format_balance("OPBD", opening),
+      format_balance("CLBD", closing));
 }
 
 std::string StatementReports::format_camt_agent(std::string_view element_name,

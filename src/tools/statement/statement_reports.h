@@ -3,6 +3,7 @@
 #include "receipt/statement.h"
 #include "tools/common/buffered_file.h"
 #include "tools/statement/payload_reader.h"
+#include "tools/statement/time_resets.h"
 
 namespace lemark {
 
@@ -20,21 +21,30 @@ struct StatementSummary {
   std::deque<LogIndex> payload_indexes;  // Of the entries that have a payload.
 };
 
+// The requested reports, which are locked against other commands.
+struct ReportFiles {
+  // An empty path omits that report.
+  ReportFiles(const std::filesystem::path& camt_path, const std::filesystem::path& csv_path);
+
+  std::optional<AtomicOutputFile> camt;
+  std::optional<AtomicOutputFile> csv;
+};
+
 // Writes a statement as camt.053.001.08 and as CSV. The files appear only at finish_reports.
 class StatementReports {
  public:
-  // An empty path omits that report. `configuration` has the currency and the members' BICs.
+  // `files` must outlive this object. `history` has the currency, the members' BICs and the resets of time.
   // Only camt.053 uses `summary`, and `client`, which reads the payloads and is nullptr offline.
-  StatementReports(const std::filesystem::path& camt_path, const std::filesystem::path& csv_path,
-                   Configuration configuration, const BalanceEntry& opening, const BalanceEntry& closing,
-                   StatementSummary summary, Client* client);
+  StatementReports(ReportFiles& files, const ConfigurationHistory& history, const BalanceEntry& opening,
+                   const BalanceEntry& closing, StatementSummary summary, Client* client);
 
   void write_entry(const StatementEntry& entry);
   void finish_reports();
 
  private:
   std::string format_signed_amount(__int128 amount_minor) const;
-  std::string format_camt_header(const BalanceEntry& opening, const BalanceEntry& closing) const;
+  std::string format_camt_header(const BalanceEntry& opening, const BalanceEntry& closing,
+                                 const TimeResets& resets) const;
   std::string format_camt_totals(const StatementSummary& summary) const;
   std::string format_camt_entry(const StatementEntry& entry, std::string_view payload) const;
   std::string format_camt_agent(std::string_view element_name, std::string_view account) const;
@@ -42,8 +52,8 @@ class StatementReports {
   Configuration configuration_;
   CurrencyRecord currency_;
   std::optional<PayloadReader> payload_reader_;
-  std::optional<AtomicOutputFile> camt_file_;
-  std::optional<AtomicOutputFile> csv_file_;
+  std::optional<AtomicOutputFile>& camt_file_;
+  std::optional<AtomicOutputFile>& csv_file_;
 };
 
 }  // namespace lemark

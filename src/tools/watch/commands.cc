@@ -1,8 +1,11 @@
 #include "tools/watch/commands.h"
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <cerrno>
+#include <system_error>
 
 #include "common/file.h"
 #include "tools/common/connect.h"
@@ -51,10 +54,16 @@ void print_entry(const Receipt& receipt, const Leaf& leaf, FeedCursor cursor, Re
   fmt::print("{}\n", report.dump());
 }
 
-// The cursor is saved only after the output that it covers, so a crash never causes a gap.
+// The cursor is saved only after the output that it covers, so neither a crash nor a power loss causes a gap.
 void save_cursor(const WatchOptions& options, FeedCursor cursor) {
   if (std::fflush(stdout) != 0) throw_error(ErrorCode::io_failure, "cannot write to standard output");
-  if (!options.cursor_path.empty()) replace_file(options.cursor_path, fmt::format("{}\n", cursor));
+  if (options.cursor_path.empty()) return;
+  // A pipe, a socket or a terminal has nothing to sync.
+  if (fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL) {
+    throw_error(ErrorCode::io_failure, "cannot sync standard output: {}",
+                std::generic_category().message(errno));
+  }
+  replace_file(options.cursor_path, fmt::format("{}\n", cursor));
 }
 
 void run_watch(const WatchOptions& options) {
