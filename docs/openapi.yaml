@@ -130,7 +130,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 2048, default: 1000}}
         - name: wait
           in: query
-          description: Holds the request for up to a second while the member has no new entry
+          description: Holds the request for up to a second while the member has no new entry. `cursor=now` returns at once
           schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/receipt"
       responses:

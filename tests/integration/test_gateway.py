@@ -5,6 +5,7 @@ import os
 import re
 import resource
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from urllib.parse import quote
@@ -115,6 +116,17 @@ def test_iso20022_and_csv_bodies(gateway, shared_cluster):
         content_type="Text/CSV; charset=utf-8",
     )
     assert report.splitlines()[1].startswith("'@csv,settled,")
+
+
+def test_feed_from_now_returns_its_cursor_without_waiting(gateway):
+    """A retry after a wait of a second would resolve `now` again, and skip the payments of that second."""
+
+    def returns_without_waiting():
+        start_time = time.monotonic()
+        page = gateway.read_resource("/v1/incoming-payments?cursor=now&wait=true")
+        return page["payments"] == [] and time.monotonic() - start_time < 0.9
+
+    assert any(returns_without_waiting() for _ in range(20))
 
 
 def test_incoming_payments_are_paged_by_cursor(gateway, shared_cluster, tmp_path):

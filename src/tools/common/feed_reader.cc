@@ -66,8 +66,6 @@ FeedReader::PageRequest FeedReader::request_page(std::optional<FeedCursor> curso
   WatchQuery query = query_;
   query.cursor = cursor;
   query.last_index = last_index;
-  // A page without a cursor returns at once, so that a retry cannot move its start.
-  if (!cursor) query.wait = {};
   const auto promise = std::make_shared<std::promise<Result<TransferPage>>>();
   PageRequest request{cursor, last_index, promise->get_future()};
   client_.read_transfers_async(
