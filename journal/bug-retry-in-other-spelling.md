@@ -17,10 +17,11 @@
   The audit's model would also have needed a rule over two partitions.
 - A plain `lookup_index` for every batch. Each snapshot would have refused and reordered batches that wait, so `variants_only_flag` limits it to variants.
 - Exceptions in the certified catalog. A member could grow it without bound. It names the member, and a new replica reads the leaves.
-- Refusing checked batches at a leader with missing history. If that history is lost on all replicas, the ledger would never pay again. This case stays open for references that are not UUIDs.
+- Refusing checked batches at a leader with missing history. If that history is lost everywhere, the ledger would never pay again. So a leader
+  whose sources are exhausted takes them, and that case stays open for references that are not UUIDs (`tests/known_issues/test_spelling_in_lost_history.py`).
 
 **Cost.** Each replica reads all leaves once after the upgrade, and is not healthy until then. A new replica does so too if any member has a pattern, and redirects that member meanwhile.
-A backfilling follower is no origin for the libraries. Each sealed segment rewrites the `spellings` file. Each checked batch has 8 more bytes to the leader, and each transfer one `is_normalized_reference` on a pool thread.
+A backfilling replica is no origin for the libraries, so after a disaster recovery, payments wait for one complete history. Each sealed segment rewrites the `spellings` file. Each checked batch has 8 more bytes to the leader, and each transfer one `is_normalized_reference` on a pool thread.
 The file has version 2, which earlier releases ignore.
 
 **Tests.** `tests/integration/test_spellings.py`, and `SpellingIndex` in `tests/unit/history/reference_filter_test.cc`.

@@ -8,9 +8,6 @@
 namespace lemark {
 namespace {
 
-// The archiver's step, which follows index_references, can take many times as long as sealing a segment.
-constexpr size_t max_step_segment_count = 16;
-
 Digest derive_catalog_key(const Digest& genesis_leaf_hash, const SigningKey& replica_key) {
   return compute_sha256({to_byte_view("lemark/catalog-key/v1"), genesis_leaf_hash, replica_key.get_seed()});
 }
@@ -166,19 +163,20 @@ bool History::index_references(bool may_merge) const {
 }
 
 bool History::extend_spelling_index() const {
-  // Reading evicted segments must leave the archiver enough steps for the new ones.
-  constexpr size_t evicted_segment_weight = 4;
+  // Payments can wait for the scan, but it must leave the archiver enough steps for the new segments.
+  constexpr uint64_t max_step_entry_count = uint64_t{1} << 20;
+  constexpr uint64_t min_segment_cost = max_step_entry_count / 64;
   spellings_.save_changes(/*includes_ranges=*/false);
   const std::vector<IndexRange> damaged_ranges = store_.get_damaged_ranges();
-  size_t count = 0;
+  uint64_t count = 0;
   for (IndexRange range : reverse_order(spellings_.list_unscanned_ranges(get_last_index(), true))) {
-    while (count < max_step_segment_count && range.first_index <= range.last_index) {
+    while (count < max_step_entry_count && range.first_index <= range.last_index) {
       const auto record = store_.get_catalog().find_record_through(range.last_index);
       if (!record || record->range.last_index < range.first_index) break;
       range.last_index = record->range.first_index - 1;
       if (std::ranges::count(damaged_ranges, record->range) > 0) continue;
       scan_spellings(record->range.first_index);
-      count += record->state == SegmentState::evicted ? evicted_segment_weight : 1;
+      count += std::max(record->range.get_entry_count(), min_segment_cost);
     }
   }
   return count > 0;
@@ -189,12 +187,21 @@ void History::scan_spellings(LogIndex index) const {
   const IndexRange range = segment->get_range();
   const std::vector<IndexRange> unscanned = spellings_.list_unscanned_ranges(range.last_index, true);
   if (unscanned.empty() || unscanned.back().last_index < range.first_index) return;
-  spellings_.add_leaves(segment->read_leaves(range));
+  // Otherwise each block is a request to an archive.
+  constexpr uint64_t read_entry_count = 16'384;
+  for (LogIndex first_index = range.first_index; first_index <= range.last_index;
+       first_index += read_entry_count) {
+    const IndexRange part = clip_range(*segment, first_index, read_entry_count);
+    if (segment->is_evicted()) segment->prefetch_pages(part);
+    spellings_.add_leaves(segment->read_leaves(part));
+  }
   spellings_.add_scanned_range(range);
   spellings_.save_changes(/*includes_ranges=*/true);
 }
 
 bool History::extend_reference_filter(bool may_merge) const {
+  // The archiver's step, which follows this one, can take many times as long as sealing a segment.
+  constexpr size_t max_step_segment_count = 16;
   bool has_progressed = false;
   for (size_t count = 0; count < max_step_segment_count; ++count) {
     has_progressed |= may_merge && reference_filter_.advance_merge();

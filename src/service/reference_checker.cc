@@ -131,12 +131,12 @@ std::optional<SubmitUpdate> ReferenceChecker::check_recent_variants(Submission& 
   return std::nullopt;
 }
 
-// No replica may have the history that the leader lacks, and the ledger must take writes without it.
+// The ledger must take writes without history that no archive and no peer can supply.
 bool ReferenceChecker::should_redirect(LogIndex known_index) const {
   if (known_index >= ledger_.get_variant_base_index() ||
       conditions_.get_format_version() == initial_format_version)
     return false;
-  return !consensus_.is_leader() || !history_indexer_.get_status().lacks_entries();
+  return !consensus_.is_leader() || !conditions_.is_backfilling();
 }
 
 // A transfer is ahead of ledger time if it has executed before a reset of that time.

@@ -1,0 +1,42 @@
+"""Nothing records the spelling of a reference once the history and every `spellings` file are lost."""
+
+import shutil
+from datetime import datetime, timezone
+
+import pytest
+
+from lemark import Transfer
+from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
+from support.programs import wait_until
+from support.raw_client import RawClient
+
+
+@pytest.fixture
+def cluster_without_history(start_cluster, archives):
+    """Its first payment has the reference "rent "."""
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    raw_client = RawClient(cluster, cluster.wait_for_leader(), "bank01")
+    assert raw_client.submit_batches(raw_client.sign_transfer("rent "))[0].receipts
+    submit_history(cluster.connect_client("bank01"), "later")
+    wait_until_evicted(cluster)
+    wait_until(lambda: not [*cluster.directory.glob(f"data/*/log/{1:020}.log")], "the first logs are removed")
+    cluster.stop_all()
+    for directory in [*cluster.directory.glob("data/*/history"), *archives]:
+        shutil.rmtree(directory)
+    for name in ("validator", *cluster.get_replica_names()):
+        cluster.start_replica(name)
+    return cluster
+
+
+def submit_payment(cluster, reference):
+    transfer = Transfer(reference, "bank01", "bank02", 1, "EUR", datetime.now(timezone.utc))
+    return cluster.connect_client("bank01").submit_transfer(transfer)
+
+
+def test_ledger_takes_new_payments(cluster_without_history):
+    assert submit_payment(cluster_without_history, "new").is_settled
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader takes writes without lost history")
+def test_normalized_retry_does_not_settle(cluster_without_history):
+    assert not submit_payment(cluster_without_history, "rent").is_settled
