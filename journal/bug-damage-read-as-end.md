@@ -9,7 +9,6 @@
 | One damaged object in each of two archives | `prepare` did not take the other archive's copy |
 | Records under `log/damaged/` | Nothing read them |
 | A flipped bit in an embedded certificate | `prepare` copied it, and the other new replicas refused the frame for good |
-| Overlapping log files after a restore | `prepare` stopped at the overlap |
 
 **Cause.** Their shared reader stopped at the first bad record, checked no object's digest, and never looked for files beyond the point where it stopped.
 
@@ -20,6 +19,8 @@ counts as torn. A gap is filled from intact segments, then from other logs and `
 At its end, the reader asks the directory's files how far the ledger goes (`known_entries.cc`). `prepare` stops at a loss and names the entries; with
 `--allow-damage` the proposal file lists them. It also removes an embedded certificate that does not verify.
 
+The reader also skips frames that overlapping log files repeat, as after a restore into a directory that was not empty. No test shows that.
+
 **An attempt that failed.** The name of the last log file first counted as proof of the entries before it. A name has no term, so a disk on a branch that an
 earlier recovery had discarded stopped the next recovery. It now counts only if that file has no frame.
 
@@ -28,6 +29,8 @@ earlier recovery had discarded stopped the next recovery. It now counts only if 
 - A power loss can leave a hole in unsynced records that intact ones follow. That looks like damage, so it fails the audit and needs `--allow-damage`.
 - A flipped bit in the last record is only a warning if that record ends in a zero byte, or if it enlarges the record's size.
 - An archive whose last segment lacks its frames gets only a warning, since an interrupted upload leaves the same files.
+- A replica can upload a segment before its predecessor is in any archive. If every disk is lost in that moment, the gap is real, and `prepare` stops at it.
+  The tester's script for two damaged archives assumes no such gap, and so failed in 2 of 14 runs on a loaded host; in the run whose objects were listed, both archives lacked the range.
 - A proposal file with losses has version 2, which older builds refuse. Signatures do not cover the list: that would change the format of the ledger and of every verifier.
 - `prepare` verifies each embedded certificate that it copies, on one thread.
 

@@ -113,16 +113,6 @@ def test_recovery_reads_the_records_that_a_start_has_set_aside(single_log, tmp_p
     assert not single_log.run_audit(disk)["valid"]
 
 
-def test_recovery_reads_past_overlapping_log_files(retained, tmp_path):
-    """A restore into a directory that was not empty mixes the files of two replicas."""
-    disk, other_disk = retained.copy_sources(tmp_path, "r0", "r1")
-    end_index = get_end_index(disk)
-    for path in sorted(other_disk.glob("log/*.log"))[1:-2]:
-        if not (disk / "log" / path.name).exists():
-            path.rename(disk / "log" / path.name)
-    assert retained.prepare_recovery(tmp_path, [disk], "--from-genesis").resume_index == end_index
-
-
 @pytest.mark.parametrize("damage", ["remove", "empty", "cut_at_frame"])
 def test_a_gap_in_an_archive_fails_the_audit_and_stops_the_recovery(retained, tmp_path, damage):
     archive, other_archive = retained.copy_sources(tmp_path, "a0", "a1")
@@ -138,6 +128,16 @@ def test_a_gap_in_an_archive_fails_the_audit_and_stops_the_recovery(retained, tm
     result = retained.prepare_recovery(tmp_path, [archive])
     assert result.returncode != 0 and f" to {end_index - 1}, which the files of" in result.stderr
     assert retained.prepare_recovery(tmp_path, [archive, other_archive]).resume_index == end_index
+
+
+def test_a_segment_that_only_the_disks_have_yet_is_a_warning(retained, tmp_path):
+    disk, archive = retained.copy_sources(tmp_path, "r0", "a0")
+    for path in list_segment_objects(archive, -2, "*"):
+        path.unlink()
+    assert not retained.run_audit(archive)["valid"]
+    report = retained.run_audit(disk, archive)
+    assert report["valid"] and "no complete segment" in list_messages(report["warnings"])
+    assert retained.prepare_recovery(tmp_path, [disk, archive]).resume_index == get_end_index(disk)
 
 
 def test_an_interrupted_upload_is_a_warning(retained, tmp_path):

@@ -4,7 +4,7 @@ import json
 import shutil
 import subprocess
 
-from support.history import submit_history, wait_until_evicted
+from support.history import get_history_metric, submit_history, wait_until_evicted
 from support.programs import run_lemark, wait_until
 
 
@@ -14,6 +14,14 @@ def run_audit(cluster, *arguments):
     report = json.loads(result.stdout)
     assert report["valid"] == (result.returncode == 0)
     return report
+
+
+def wait_until_archives_have_no_gap(cluster, *names):
+    """A replica that has installed a snapshot uploads the segments after it before those that it lacks."""
+    wait_until_evicted(cluster, *names)
+    for name in names or cluster.get_replica_names():
+        wait_until(lambda: get_history_metric(cluster, name, "missing_entries") == 0, f"{name} has no gap")
+    wait_until_evicted(cluster, *names)
 
 
 def submit_archived_history(cluster, prefix, *names):
@@ -29,7 +37,7 @@ def submit_archived_history(cluster, prefix, *names):
     wait_until(
         lambda: all(old != new for old, new in zip(old_proofs, read_proofs())), "a new snapshot is certified"
     )
-    wait_until_evicted(cluster, *names)
+    wait_until_archives_have_no_gap(cluster, *names)
     return history
 
 

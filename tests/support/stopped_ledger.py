@@ -40,6 +40,7 @@ class StoppedLedger:
             segment_count = get_history_metric(self.cluster, name, "segments")
             return (
                 segment_count >= self.history[-1][1].index // 64
+                and get_history_metric(self.cluster, name, "missing_entries") == 0
                 and get_history_metric(self.cluster, name, "unarchived_segments") == 0
                 and (disk / "snapshots/certified").exists()
                 and not (is_evicting and any(int(path.stem) < 200 for path in disk.glob("log/*.log")))

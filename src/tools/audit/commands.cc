@@ -69,6 +69,7 @@ AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, cons
   std::atomic<uint64_t> audited_bytes = 0;
   const AuditContext directory_context{history.get_genesis(), options.archives, pool, audited_bytes,
                                        list_recoveries(history)};
+  // A lagging replica can upload a segment before its predecessor, which only the disks then have.
   AuditContext archive_context = directory_context;
   std::ranges::copy(directories, std::back_inserter(archive_context.archives));
   uint64_t total_bytes = 1;
@@ -78,7 +79,7 @@ AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, cons
         {directory, options.archives, {}, ranges.start ? ranges.start->id.last_id : EntryId{}},
         ranges.get_indexes().last_index);
     audits.push_back(std::async(std::launch::async, [&, directory, is_further_archive] {
-      const AuditContext& context = is_further_archive ? archive_context : directory_context;
+      const AuditContext& context = exists(directory / "log") ? directory_context : archive_context;
       DerivedFileAudit derived_files(derived_file_pool, task_count, directory, ranges.get_indexes());
       AuditedLedger ledger = replay_ranges(context, range_pool, directory, ranges);
       if (!is_further_archive) check_continuation(ledger);

@@ -54,7 +54,6 @@ class RecordMerger {
         visit_record_(visit_record),
         report_(report),
         copies_(source),
-        is_archive_(!exists(source.directory / "log")),
         last_id_(source.start_id) {}
 
   void visit_log() {
@@ -108,7 +107,8 @@ class RecordMerger {
   using Kind = SourceDamage::Kind;
 
   struct Gap {
-    LogIndex end_index = UINT64_MAX;  // Only a gap with an end is worth the other logs and damaged objects.
+    LogIndex end_index =
+        UINT64_MAX;  // Only a gap with an end is filled from other directories or damaged objects.
     bool has_branches = false;
     std::optional<Term> max_term;
   };
@@ -198,9 +198,8 @@ class RecordMerger {
   // Returns the path of the file that has continued the ledger, or an empty path.
   std::filesystem::path visit_next_copy(const Gap& gap) {
     const bool has_end = gap.end_index != UINT64_MAX;
-    // A data directory ends where its own files do, or an archive would hide its rollback.
-    const std::vector<SegmentFile> segments =
-        copies_.find_segments(last_id_.index + 1, has_end || is_archive_);
+    // A directory ends where its own files do, or an archive would hide its rollback.
+    const std::vector<SegmentFile> segments = copies_.find_segments(last_id_.index + 1, has_end);
     for (const SegmentFile& file : segments) {
       if (visit_segment(file, gap)) return file.path;
     }
@@ -266,7 +265,6 @@ class RecordMerger {
   const RecordVisitor& visit_record_;
   ReadReport& report_;
   FrameCopies copies_;
-  const bool is_archive_;
   EntryId last_id_;
   LogIndex log_index_ = 0;  // The highest entry that the log has shown, also before source_.start_id.
   bool has_passed_log_frame_ = false;
