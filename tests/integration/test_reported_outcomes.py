@@ -7,9 +7,10 @@ from datetime import datetime, timedelta, timezone
 
 import pytest
 
-from lemark import InvalidArgumentError, Transfer, UnavailableError, submitter
+from lemark import InvalidArgumentError, Transfer, UnavailableError, submitter, transfer_list
 from lemark.v1 import ledger_pb2
 from support.governance import run_transfer
+from support.recovery import back_up_replica, recover_ledger
 
 
 def create_transfer(reference=None, amount_minor=100, age=timedelta()):
@@ -51,6 +52,24 @@ def test_permanent_error_of_a_list_does_not_hide_an_unknown_outcome(shared_clust
     with pytest.raises(UnavailableError) as caught:
         client.submit_transfers([refused, lost])
     assert list(map(type, caught.value.results)) == [InvalidArgumentError, UnavailableError]
+
+
+def test_list_returns_no_receipt_that_a_recovery_has_revoked(cluster, tmp_path, monkeypatch):
+    client = cluster.connect_client("bank01")
+    index = client.submit_transfer(create_transfer()).receipt.index
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", index)
+    send_transfers = transfer_list._send_transfers
+
+    def send_and_recover(*arguments):
+        results = send_transfers(*arguments)
+        cluster.stop_all()
+        recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+        assert client.get_balance("bank01", "EUR").sequence == 1
+        return results
+
+    monkeypatch.setattr(transfer_list, "_send_transfers", send_and_recover)
+    with pytest.raises(UnavailableError, match="revoked its receipt"):
+        client.submit_transfers([create_transfer()])
 
 
 @pytest.mark.parametrize("is_refused", [False, True])
