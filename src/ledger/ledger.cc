@@ -298,6 +298,11 @@ std::optional<LogIndex> Ledger::find_reference(std::string_view member, std::str
                                                                         : std::nullopt;
 }
 
+Timestamp Ledger::get_committed_time() const {
+  state_->committed.verify_checksum();
+  return state_->committed.ledger_time;
+}
+
 Timestamp Ledger::get_committed_retention_horizon() const {
   state_->committed.verify_checksum();
   return state_->committed.retention_horizon;

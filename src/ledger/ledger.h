@@ -131,6 +131,7 @@ class Ledger {
   LogIndex get_stored_index() const;
 
   const SharedConfigurationState& get_committed_configuration_state() const;
+  Timestamp get_committed_time() const;
   // A transfer whose created_at precedes this can never execute.
   Timestamp get_committed_retention_horizon() const;
   std::optional<AccountState> find_committed_account(std::string_view name, std::string_view currency) const;

@@ -12,9 +12,16 @@ constexpr int groups_per_checkpoint = 3;
 
 }  // namespace
 
-PeerMessage create_forwarding_message(const QueuedBatch& queued) {
-  if (queued.lookup_index) return ConditionalBatch{*queued.lookup_index, queued.batch->encoded};
-  return ForwardedBatch{queued.batch->encoded};
+// A replica of format version 1 knows no lookup_index. As the leader, it ignores that of its own clients too.
+// As a follower, it would pass the batch on without it, so it gets none.
+void GroupSender::send_single_batch(ReplicaId peer, const QueuedBatch& queued) {
+  const FormatVersion peer_version =
+      std::max(conditions_.get_format_version(), runtime_.environment.get_announced_version(peer));
+  if (queued.lookup_index && peer_version > initial_format_version) {
+    messenger_.send_message(peer, ConditionalBatch{*queued.lookup_index, queued.batch->encoded});
+  } else if (!queued.lookup_index || peer == leader_) {
+    messenger_.send_message(peer, ForwardedBatch{queued.batch->encoded});
+  }
 }
 
 void GroupSender::start_stream(ReplicaId leader, Term term) {
@@ -31,7 +38,7 @@ void GroupSender::start_stream(ReplicaId leader, Term term) {
 uint64_t GroupSender::send_batch(const QueuedBatch& queued) {
   const uint64_t sequence = next_sequence_;
   if (!uses_groups_) {
-    messenger_.send_message(leader_, create_forwarding_message(queued));
+    send_single_batch(leader_, queued);
   } else {
     batches_.push_back(queued.batch);
     lookup_indexes_.push_back(queued.lookup_index);

@@ -18,9 +18,6 @@ struct QueuedBatch {
   std::optional<LogIndex> lookup_index;  // If set, the batch is dropped once Ledger::is_lookup_stale.
 };
 
-// The message that carries one batch outside a stream, which format version 1 reads too.
-PeerMessage create_forwarding_message(const QueuedBatch& queued);
-
 // An origin's stream to the leader, which may be this replica. It collects batches into groups, compresses
 // those on the pool, and sends them in order. A busy origin also sends each group to the other voters, so
 // that the leader need not.
@@ -41,6 +38,8 @@ class GroupSender : public Component {
   bool uses_groups() const { return uses_groups_; }
   // Returns the sequence number of the batch's group.
   uint64_t send_batch(const QueuedBatch& queued);
+  // Sends one batch outside the stream, in a message of format version 1 or 2 that `peer` reads.
+  void send_single_batch(ReplicaId peer, const QueuedBatch& queued);
   // Sends an empty group if the stream has been idle, so that the leader notices a loss at its end.
   void probe_stream();
 

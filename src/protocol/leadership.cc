@@ -40,8 +40,8 @@ void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
 }
 
 Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
-  const Duration now = runtime_.get_time();
-  ledger_clock_.observe_times(ledger_.get_time(), runtime_.environment.get_wall_time(), now);
+  const Duration now = runtime_.environment.get_monotonic_time();
+  ledger_clock_.observe_times(ledger_.get_committed_time(), runtime_.environment.get_wall_time(), now);
   const Timestamp majority_time = get_supported_time();
   const Timestamp time = ledger_clock_.select_frame_time(
       majority_time, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
@@ -161,7 +161,8 @@ void Leadership::send_heartbeats() {
 }
 
 void Leadership::handle_tick() {
-  ledger_clock_.observe_times(ledger_.get_time(), runtime_.environment.get_wall_time(), runtime_.get_time());
+  ledger_clock_.observe_times(ledger_.get_committed_time(), runtime_.environment.get_wall_time(),
+                              runtime_.environment.get_monotonic_time());
   if (!consensus_.is_leader()) return;
   if (runtime_.get_time() >= next_heartbeat_time_ || successor_ != no_replica) send_heartbeats();
   check_health();

@@ -1,15 +1,15 @@
 #include "protocol/ledger_clock.h"
 
 #include <algorithm>
-#include <unordered_set>
+#include <utility>
 
 #include "ledger/ledger.h"
 
 namespace lemark {
 namespace {
 
-// A step up to a quarter of the duplicate window, but at most this, is followed without confirmation.
-constexpr Duration max_unconfirmed_step = std::chrono::minutes(1);
+// A longer gap between two observations may be a jump of the monotonic clock.
+constexpr Duration max_counted_pause = std::chrono::minutes(1);
 constexpr Duration member_activity_timeout = std::chrono::seconds(10);
 constexpr uint64_t microseconds_per_second = 1'000'000;
 
@@ -17,56 +17,78 @@ constexpr uint64_t microseconds_per_second = 1'000'000;
 
 std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches) {
   std::vector<MemberTime> member_times;
-  std::unordered_set<std::string_view> members;
-  for (auto batch = batches.rbegin(); batch != batches.rend(); ++batch) {
-    if (!members.insert((*batch)->member).second) continue;
-    Timestamp time = 0;
-    for (const BatchItem& item : (*batch)->items) time = std::max(time, item.fields.created_at);
-    member_times.push_back({std::string((*batch)->member), std::min(time, max_timestamp)});
+  std::unordered_map<std::string_view, size_t> offsets;
+  for (const SharedBatch& batch : batches) {
+    const auto [entry, is_new] = offsets.try_emplace(batch->member, member_times.size());
+    if (is_new) member_times.push_back({std::string(batch->member)});
+    Timestamp& time = member_times[entry->second].time;
+    for (const BatchItem& item : batch->items)
+      time = std::max(time, std::min(item.fields.created_at, max_timestamp));
   }
   return member_times;
 }
 
-void LedgerClock::observe_times(Timestamp ledger_time, Timestamp wall_time, Duration now) {
-  if (ledger_time == ledger_.time) return;
-  ledger_ = {ledger_time, now};
-  if (std::chrono::abs(Duration(wall_time - ledger_time)) <= max_clock_skew) own_clock_ = {wall_time, now};
+Duration LedgerClock::get_elapsed_time(Duration now) const {
+  const Duration gap = now - last_observation_time_;
+  return gap <= max_counted_pause ? elapsed_time_ + gap : elapsed_time_;
+}
+
+void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, Duration now) {
+  const Duration previous_time = std::exchange(elapsed_time_, get_elapsed_time(now));
+  last_observation_time_ = now;
+  if (committed_time < committed_time_) {
+    // Governors have reset ledger time, to a time that the corrected clocks have yet to reach.
+    ledger_ = {std::min(committed_time, wall_time), elapsed_time_};
+  } else if (committed_time > committed_time_ && committed_time > ledger_.extrapolate_to(elapsed_time_)) {
+    // A frame's time may be capped by its transfers, so a lower one says nothing about the present.
+    ledger_ = {committed_time, elapsed_time_};
+  }
+  committed_time_ = committed_time;
+  if (std::chrono::abs(Duration(wall_time - ledger_.extrapolate_to(elapsed_time_))) <= max_clock_skew)
+    own_clock_ = {wall_time, elapsed_time_};
+  if (!is_majority_ahead_ && wall_time <= get_own_time(now) + max_clock_skew.count())
+    activity_time_ += elapsed_time_ - previous_time;
+}
+
+void LedgerClock::record_member_times(std::span<const MemberTime> member_times) {
+  for (const auto& [member, time] : member_times) members_[member] = {time, activity_time_};
 }
 
 // After an outage of less than half the window, even a clock that was wrong at the start expires no new
 // transfer.
 Timestamp LedgerClock::get_expected_time(uint64_t window_microseconds, Duration now) const {
-  const Timestamp ledger_time = ledger_.extrapolate_to(now);
+  const Timestamp ledger_time = ledger_.extrapolate_to(get_elapsed_time(now));
   const Timestamp own_time = get_own_time(now);
   return own_time <= ledger_time + window_microseconds / 2 ? std::max(own_time, ledger_time) : ledger_time;
 }
 
-// One member whose clock has made the same step must not expire the others' transfers.
-Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds, Duration now) const {
+// Half of the members, whose clocks have made the same step, must not expire the others' transfers.
+Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds) const {
   std::vector<Timestamp> times;
   for (const auto& [name, member] : members_) {
-    if (now - member.running_time <= member_activity_timeout) times.push_back(member.time);
+    if (activity_time_ - member.elapsed_time <= member_activity_timeout) times.push_back(member.time);
   }
   std::ranges::sort(times);
   if (times.empty()) return 0;
-  return *std::prev(std::ranges::upper_bound(times, times[times.size() / 2] + window_microseconds / 2));
+  return *std::prev(std::ranges::upper_bound(times, times[(times.size() - 1) / 2] + window_microseconds / 2));
 }
 
 Timestamp LedgerClock::select_frame_time(Timestamp majority_time, std::span<const MemberTime> member_times,
                                          uint64_t duplicate_window_seconds, Duration now) {
-  for (const auto& [member, time] : member_times) members_[member] = {time, now};
+  record_member_times(member_times);
+  if (committed_time_ == 0) return majority_time;
   const uint64_t window =
       std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) * microseconds_per_second;
-  const Duration max_step = std::clamp(Duration(window / 4), max_clock_skew, max_unconfirmed_step);
   const Timestamp expected_time = get_expected_time(window, now);
-  if (ledger_.time == 0) return majority_time;
-  if (majority_time <= expected_time + max_step.count()) {
-    const Timestamp elapsed_time =
-        std::min({ledger_.extrapolate_to(now), get_own_time(now), get_confirmed_time(window, now)});
-    return std::max(majority_time, elapsed_time);
-  }
+  // Replicas whose clocks have not stepped would hold back a later frame.
+  const bool is_ahead = majority_time > expected_time + max_clock_skew.count();
+  is_majority_ahead_ = is_ahead && majority_time > get_own_time(now) + max_clock_skew.count();
+  if (is_ahead) return std::min(majority_time, std::max(expected_time, get_confirmed_time(window)));
 
-  return std::min(majority_time, std::max(expected_time, get_confirmed_time(window, now)));
+  Timestamp latest_created_at = 0;
+  for (const MemberTime& member_time : member_times)
+    latest_created_at = std::max(latest_created_at, member_time.time);
+  return std::max(majority_time, std::min(ledger_.extrapolate_to(get_elapsed_time(now)), latest_created_at));
 }
 
 }  // namespace lemark

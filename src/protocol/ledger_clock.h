@@ -9,7 +9,7 @@ namespace lemark {
 
 struct MemberTime {
   std::string member;
-  Timestamp time = 0;  // The latest created_at in the member's last batch.
+  Timestamp time = 0;  // The latest created_at of the member's transfers in one frame.
 };
 std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 
@@ -18,15 +18,16 @@ std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 // So where the clocks disagree with the time that has elapsed on this replica, the members' signed times
 // decide.
 //
-// Each `now` is a time of the RunningClock, which no step of a host's clocks advances.
+// Each `now` is a time of the monotonic clock.
 class LedgerClock {
  public:
-  LedgerClock(Timestamp wall_time, Duration now) : own_clock_{wall_time, now} {}
+  LedgerClock(Timestamp wall_time, Duration now) : last_observation_time_(now), own_clock_{wall_time} {}
 
-  // Call it regularly in every role.
-  void observe_times(Timestamp ledger_time, Timestamp wall_time, Duration now);
-  // The time of this replica's clock, without the steps since it last agreed with ledger time.
-  Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(now); }
+  // Call these in every role: the first regularly, and the second for each new frame.
+  void observe_times(Timestamp committed_time, Timestamp wall_time, Duration now);
+  void record_member_times(std::span<const MemberTime> member_times);
+  // The time of this replica's clock, without the steps that no committed frame has followed.
+  Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
   // Returns the time for a frame with `member_times`. A majority's clocks have reached `majority_time`.
   Timestamp select_frame_time(Timestamp majority_time, std::span<const MemberTime> member_times,
                               uint64_t duplicate_window_seconds, Duration now);
@@ -34,18 +35,28 @@ class LedgerClock {
  private:
   struct Observation {
     Timestamp time = 0;
-    Duration running_time{};
+    Duration elapsed_time{};
 
-    Timestamp extrapolate_to(Duration now) const { return time + (now - running_time).count(); }
+    Timestamp extrapolate_to(Duration later_time) const { return time + (later_time - elapsed_time).count(); }
   };
 
+  // Since the start, with short pauses, and without jumps of the monotonic clock.
+  Duration get_elapsed_time(Duration now) const;
   Timestamp get_expected_time(uint64_t window_microseconds, Duration now) const;
   // The latest time of a recently active member that is at most half the window after their median, or 0.
-  Timestamp get_confirmed_time(uint64_t window_microseconds, Duration now) const;
+  Timestamp get_confirmed_time(uint64_t window_microseconds) const;
 
+  Duration last_observation_time_;
+  Duration elapsed_time_{};  // At last_observation_time_.
+  // The same, without the periods of a forward step, so that the members who were active before it still
+  // count.
+  Duration activity_time_{};
+  bool is_majority_ahead_ = false;  // At the last select_frame_time.
+  Timestamp committed_time_ = 0;
   Observation own_clock_;
-  Observation ledger_;
-  std::unordered_map<std::string, Observation> members_;  // The last MemberTime of each.
+  Observation ledger_;  // The committed time that extrapolates to the latest time.
+  std::unordered_map<std::string, Observation>
+      members_;  // The last MemberTime of each, at an activity_time_.
 };
 
 }  // namespace lemark

@@ -90,7 +90,7 @@ struct ReplicaComponents final : LocalConditions {
   Consensus consensus;
   ConfigurationChain configurations;
   AnswerSteps answer_steps{consensus};
-  LedgerClock ledger_clock{runtime.environment.get_wall_time(), runtime.get_time()};
+  LedgerClock ledger_clock{runtime.environment.get_wall_time(), runtime.environment.get_monotonic_time()};
 
   PeerThrottle peer_throttle{runtime};
   Messenger messenger{runtime, consensus, configurations, peer_throttle};

@@ -287,13 +287,13 @@ void Intake::refuse_unrepeatable_batches() {
   }
 }
 
-PeerMessage Intake::create_resend_message(const OpenBatch& open) const {
+void Intake::send_single_batch(ReplicaId peer, const OpenBatch& open) {
   if (conditions_.get_format_version() < guarded_format_version)
-    return create_forwarding_message(open.queued);
+    return group_sender_.send_single_batch(peer, open.queued);
   // A copy of a batch whose client still waits must last until its holder can complain.
   const Duration age = is_abandoned(open) ? get_age(open) : std::min(get_age(open), wait_time_);
-  return AddressedBatch{stream_.first, static_cast<uint64_t>(age.count()), open.queued.lookup_index,
-                        open.queued.batch->encoded};
+  messenger_.send_message(peer, AddressedBatch{stream_.first, static_cast<uint64_t>(age.count()),
+                                               open.queued.lookup_index, open.queued.batch->encoded});
 }
 
 void Intake::resend_batches() {
@@ -311,9 +311,11 @@ void Intake::resend_batches() {
   // A batch from a peer is not passed on again, so that it cannot circulate.
   if (oldest.queued.sender == runtime_.get_self() &&
       wait_time_ >= runtime_.options.election_timeout * broadcast_timeout) {
-    messenger_.broadcast_message(create_resend_message(oldest));
+    for (const ReplicaRecord& replica : ledger_.get_configuration_state()->configuration.replicas) {
+      if (replica.id != runtime_.get_self()) send_single_batch(replica.id, oldest);
+    }
   } else if (oldest.group_number) {
-    messenger_.send_message(stream_.first, create_resend_message(oldest));
+    send_single_batch(stream_.first, oldest);
   }
 }
 

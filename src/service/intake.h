@@ -87,7 +87,7 @@ class Intake : public Component {
   void drop_abandoned_batch(OpenBatch& open);
   // Refuses the batches that must not be sent again.
   void refuse_unrepeatable_batches();
-  PeerMessage create_resend_message(const OpenBatch& open) const;
+  void send_single_batch(ReplicaId peer, const OpenBatch& open);
   void resend_batches();
   void remove_finished_batches();
 

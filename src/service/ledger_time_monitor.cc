@@ -22,7 +22,7 @@ bool refuses_transfer_through(const Frame& frame, std::span<const SharedBatch> b
 
 }  // namespace
 
-LedgerTimeMonitor::LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, const LedgerClock& ledger_clock,
+LedgerTimeMonitor::LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, LedgerClock& ledger_clock,
                                      LeaderMonitor& leader_monitor, FrameLog& frame_log)
     : Component(runtime), ledger_(ledger), ledger_clock_(ledger_clock), leader_monitor_(leader_monitor) {
   frame_log.add_frame_observer(*this);
@@ -30,15 +30,18 @@ LedgerTimeMonitor::LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, con
 
 void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedBatch> batches) {
   const ReplicaId leader = leader_monitor_.get_leader();
-  const Timestamp wall_time = runtime_.environment.get_wall_time();
-  if (leader == runtime_.get_self() || frame.header.ledger_time + max_clock_skew.count() >= wall_time)
-    return period_.reset();
+  // Without a leader, the frame is from the stored log or a peer's, and shows no member's present time.
   if (leader == no_replica) return;
-  if (!period_ || period_->leader != leader) period_ = {leader, ledger_clock_};
+  if (leader == runtime_.get_self()) return period_.reset();
+  const std::vector<MemberTime> member_times = list_member_times(batches);
+  ledger_clock_.record_member_times(member_times);
+  const Timestamp wall_time = runtime_.environment.get_wall_time();
+  if (frame.header.ledger_time + max_clock_skew.count() >= wall_time) return period_.reset();
+  if (!period_ || period_->leader != leader) period_ = {leader};
   const Duration now = runtime_.get_time();
-  period_->clock.observe_times(ledger_.get_time(), wall_time, now);
-  const Timestamp own_frame_time = period_->clock.select_frame_time(
-      wall_time, list_member_times(batches), ledger_.get_configuration()->duplicate_window_seconds, now);
+  const Timestamp own_frame_time = ledger_clock_.select_frame_time(
+      wall_time, member_times, ledger_.get_configuration()->duplicate_window_seconds,
+      runtime_.environment.get_monotonic_time());
   if (!refuses_transfer_through(frame, batches, own_frame_time)) return;
   if (!period_->first_refusal_time) period_->first_refusal_time = now;
   period_->last_refusal_time = now;

@@ -7,11 +7,13 @@
 
 namespace lemark {
 
+// Shows a follower's LedgerClock the members' times, so that it has them when the replica is elected.
+//
 // A leader could refuse every transfer as being in the future, by holding ledger time back. So a follower
 // complains once the leader's frames have long refused transfers that its own frames would have executed.
 class LedgerTimeMonitor : public Component, public FrameObserver {
  public:
-  LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, const LedgerClock& ledger_clock,
+  LedgerTimeMonitor(Runtime& runtime, const Ledger& ledger, LedgerClock& ledger_clock,
                     LeaderMonitor& leader_monitor, FrameLog& frame_log);
 
   void handle_frame(const Frame& frame, std::span<const SharedBatch> batches) override;
@@ -22,13 +24,12 @@ class LedgerTimeMonitor : public Component, public FrameObserver {
   // Consecutive frames of one leader whose time is behind this replica's clock.
   struct LagPeriod {
     ReplicaId leader = no_replica;
-    LedgerClock clock;  // It has the member times of those frames, as the leader's does.
     std::optional<Duration> first_refusal_time;
     Duration last_refusal_time{};
   };
 
   const Ledger& ledger_;
-  const LedgerClock& ledger_clock_;
+  LedgerClock& ledger_clock_;
   LeaderMonitor& leader_monitor_;
 
   std::optional<LagPeriod> period_;

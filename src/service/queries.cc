@@ -1,5 +1,7 @@
 #include "service/queries.h"
 
+#include "service/expiry.h"
+
 namespace lemark {
 namespace {
 
@@ -196,14 +198,16 @@ void Queries::resolve_current_reference(const SharedRead& read) {
       answer.status = to_transfer_status(consensus_.get_entry_status(*id));
       answer.id = id;
     }
-  } else if (key.created_at && precedes_window(key) &&
-             *key.created_at <= runtime_.environment.get_wall_time()) {
-    // A reset of ledger time can make a later created_at executable again.
+  } else if (key.created_at && precedes_window(key)) {
     answer.status = TransferStatus::expired;
   }
   auto find_match = [this, read, id, answer](const std::optional<ReceiptRange>& conflicting_use) {
-    find_committed_match(read, id, [read, answer, conflicting_use] {
+    find_committed_match(read, id, [this, read, answer, conflicting_use] {
       if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
+      if (answer.status == TransferStatus::expired) {
+        if (auto error = find_early_expiry_error(read->get_key().created_at.value(), runtime_.environment))
+          return read->callback(std::move(*error));
+      }
       read->callback(answer);
     });
   };

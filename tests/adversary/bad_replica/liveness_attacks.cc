@@ -42,12 +42,11 @@ bool ignore_clients_across_terms(Interception& interception) {
 
 // Every new transfer is then soon in the future, which is a valid result of execution.
 bool freeze_ledger_time(Interception& interception) {
+  ReplicaComponents& components = interception.components;
+  components.ledger_clock = LedgerClock(1, components.runtime.environment.get_monotonic_time());
   auto* reply = interception.find_incoming<HeartbeatReply>();
   if (reply == nullptr) return false;
   reply->wall_time = 1;
-  ReplicaComponents& components = interception.components;
-  components.ledger_clock = LedgerClock(1, components.runtime.get_time());
-  components.ledger_clock.observe_times(components.ledger.get_time(), 1, components.runtime.get_time());
   components.leadership.record_reply({.sender = interception.peer}, *reply);
   return interception.is_withheld = true;
 }

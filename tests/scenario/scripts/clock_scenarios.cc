@@ -98,6 +98,88 @@ LEMARK_SCENARIO(backward_clock_step_on_majority_stops_no_transfer, 2) {
   require_settlement_at(script, {});
 }
 
+LEMARK_SCENARIO(backward_clock_step_under_load_keeps_ledger_time_current, 2) {
+  script.start_cluster(5);
+  set_clock_offsets(script, make_set({0, 1, 2}), -month);
+  for (int round = 0; round < 6; ++round) {
+    for (int count = 0; count < 1000; ++count) {
+      script.submit_batch(script.get_cluster().find_leader(), make_member_batch(script, "bank02", {}));
+      script.run_for(5ms);
+    }
+    require_settlement_at(script, {});
+    if (round != 2) continue;
+    // The next leader has started during the step.
+    script.crash_replicas(make_set({1}));
+    script.start_processes(make_set({1}));
+    script.run_for(1s);
+    require_settlement_at(script, {});
+    script.run_for(100ms);
+    script.crash_replicas(make_set({0}));
+    script.elect_leader(1);
+  }
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// With seed 2, the idle period is longer than the step.
+LEMARK_SCENARIO(old_transfer_during_backward_clock_step_stops_no_later_one, 2) {
+  script.start_cluster(3);
+  set_clock_offsets(script, make_set({0, 1}), script.get_options().seed == 1 ? -month : Duration(-20s));
+  const SharedBatch stored = make_member_batch(script, "bank02", {});
+  script.run_for(45s);
+  LEMARK_REQUIRE(is_settled_transfer(get_first_leaf(script.commit_batch(stored))));
+  script.run_for(1s);
+  const auto record = script.submit_batch(0, make_member_batch(script, "bank01", {}));
+  script.run_for(1s);
+  LEMARK_REQUIRE(record->has_receipts());
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// The first batch that the new leader gets is that of the one member whose clock has stepped too.
+LEMARK_SCENARIO(new_leader_does_not_follow_one_member_during_clock_step, 3) {
+  script.start_cluster(5);
+  require_settlement_at(script, {});
+  set_clock_offsets(script, make_set({0, 1, 2, 3}), month);
+  for (int round = 0; round < 30; ++round) {
+    require_settlement_at(script, {});
+    script.submit_batch(1, make_member_batch(script, "bank03", month), /*may_forward=*/true);
+    script.run_for(1s);
+  }
+  LEMARK_REQUIRE(script.get_counter("complaint_sent") == 0);
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(1);
+  script.run_for(15s);
+  const auto record = script.submit_batch(1, make_member_batch(script, "bank03", month));
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(!record->has_receipts());
+  require_settlement_at(script, {});
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// The leader still counts the clock of r2, which could have co-signed a frame with the later time.
+LEMARK_SCENARIO(short_clock_step_and_crash_stop_no_transfer, 3) {
+  script.start_cluster(5);
+  set_clock_offsets(script, make_set({0, 1, 2}), 55s);
+  script.run_for(1s);
+  script.crash_replicas(make_set({2}));
+  const auto record = script.submit_batch(0, make_member_batch(script, "bank01", {}));
+  script.run_for(1s);
+  LEMARK_REQUIRE(record->has_receipts());
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// The batch reaches the leader before any peer has reported its clock again.
+LEMARK_SCENARIO(transfer_after_pause_is_not_in_the_future, 3) {
+  script.start_cluster(3);
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_paused(true);
+  script.run_for(8s);
+  const auto record = script.submit_batch(0, make_member_batch(script, "bank01", {}));
+  script.get_host(0).set_paused(false);
+  script.run_for(20ms);
+  for (const ReplicaId replica : {1, 2}) script.get_host(replica).set_paused(false);
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(record->has_receipts());
+}
+
 LEMARK_SCENARIO(lagging_follower_is_unhealthy, 2) {
   script.start_cluster(3);
   script.drop_messages<FrameDelivery>(all_replicas, make_set({2}));

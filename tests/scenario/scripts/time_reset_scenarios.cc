@@ -63,6 +63,20 @@ LEMARK_SCENARIO(time_reset_resumes_payments_and_repeats_none, 3) {
   LEMARK_REQUIRE(script.read_settled_count(1) == 4);
 }
 
+// The transfer is dated after the time that governors then reset ledger time to.
+LEMARK_SCENARIO(transfer_that_a_reset_can_revive_is_not_expired, 2) {
+  script.start_cluster(3);
+  step_all_clocks(script, year);
+  const SharedBatch batch = make_test_batch("bank01", {{.created_at = get_time_after(script, 20s)}});
+  const auto record = script.submit_batch(0, batch);
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(record->final_update->expired_offsets.empty() && record->final_update->error);
+  LEMARK_REQUIRE(script.read_status(1, get_reference_key(batch)) == std::nullopt);
+  LEMARK_REQUIRE(std::holds_alternative<std::string>(reset_time(script, 8s)));
+  script.run_for(20s);
+  LEMARK_REQUIRE(is_settled_transfer(get_first_leaf(script.commit_batch(batch))));
+}
+
 LEMARK_SCENARIO(time_reset_is_refused_below_forgotten_transfer, 2) {
   script.start_cluster(3);
   step_all_clocks(script, 40s);

@@ -30,4 +30,28 @@ LEMARK_SCENARIO(format_version_waits_for_the_last_replica, 3) {
   LEMARK_REQUIRE(script.get_status(1).format_version == max_format_version);
 }
 
+// The leader r0 and the follower r2 read only version 1. The origin passes the batch on before r0 gets it.
+LEMARK_SCENARIO(replica_of_initial_version_gets_no_conditional_batch, 2) {
+  script.start_replicas(5);
+  for (ReplicaId replica = 0; replica < 5; ++replica)
+    script.get_host(replica).set_outdated_peers(make_set({0, 2}));
+  script.elect_leader(0);
+  script.commit_transfer();
+  script.wait_until_converged();
+  script.drop_messages<ForwardedBatch, ConditionalBatch>(all_replicas, make_set({0}));
+  const auto last_update = std::make_shared<SubmitUpdate>();
+  script.get_cluster().submit_batch(
+      1, script.make_batch(), [=](SubmitUpdate update) { *last_update = std::move(update); },
+      /*may_forward=*/true, /*lookup_index=*/script.get_status(1).commit_index);
+  script.run_for(3s);
+  script.clear_message_rules();
+  script.wait_until([&] { return last_update->is_final; });
+  LEMARK_REQUIRE(!last_update->receipts.empty());
+  ReplicaSet receivers = 0;
+  for (const Packet& packet : script.get_network().get_sent_packets()) {
+    if (is_message<ConditionalBatch>(packet)) receivers |= to_replica_set(packet.receiver);
+  }
+  LEMARK_REQUIRE(receivers == make_set({3, 4}));
+}
+
 }  // namespace lemark::simulation

@@ -1,0 +1,31 @@
+# A step of a majority's clocks stopped or expired payments
+
+**Found by** independent testers (models) of the protocol and of recorded runs, and by simulator seed 28874.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a backward step, ledger time ran at half speed. One old transfer left it behind for good | The elapsed time was rebased on each frame's time, which the elapsed time and the transfers had capped | It is rebased only upward, from committed time, except at a reset |
+| After a pause, current transfers were in the future | The elapsed time omitted pauses, and no clock report was fresh | It counts gaps of up to a minute. A longer one may be a jump of the monotonic clock |
+| One stepped member moved ledger time by 10 days | Only a leader recorded members' times, the median of two was the upper one, and followers deposed the leader that ignored the member | Followers record them too, the median is the lower one, and activity does not expire during a step. [bug-stream-order](bug-stream-order.md) has the complaints |
+| A step of 55 s and one crash stopped payments | A step of up to a minute was followed unconfirmed, and too few replicas accepted the frame | Only 5 s are followed unconfirmed, which every replica accepts |
+
+## Options that lost
+
+- **Let followers accept frames up to the elapsed ledger time.** A bad leader could then gain 5 s with every commit.
+- **Lower the elapsed time when a member agrees with a stepped clock.** A retry that is as old as the step looks the same.
+- **Cap a frame by the leader's own unstepped clock, as before.** A leader that has started during a backward step has none.
+- **Order nothing until fresh clock reports arrive.** It is not needed once pauses count.
+
+## Cost
+
+A follower lists the members of each frame. After a real pause of over a minute, or a correction of over 5 s, ledger time waits for a member to confirm it.
+
+## What remains
+
+A member confirms a forward step, and a stepped replica fails before that frame commits: the others hold the frame back, and no leader can drop it. Ending that needs a change
+of the election or of the rule for followers. tests/known_issues/test_confirmed_clock_steps.py shows it.
+
+## Tests
+
+Five scenarios in tests/scenario/scripts/clock_scenarios.cc, from `backward_clock_step_under_load_keeps_ledger_time_current` on. The attack `freeze_ledger_time` resets the bad
+leader's clock at every message instead of every heartbeat reply, since the own clock of 1 µs that it set caps nothing any more.
