@@ -4,6 +4,7 @@
 
 #include "common/codec.h"
 #include "receipt/frozen_keys.h"
+#include "receipt/shortcut.h"
 #include "receipt/weak_keys.h"
 
 namespace lemark {
@@ -31,21 +32,6 @@ void Governance::check_readiness(const Configuration& next) const {
   }
 }
 
-void Governance::check_freeze(const ConfigurationHistory& history,
-                              const SignedProposal& signed_proposal) const {
-  const MemberRecord* member = find_freezing_member(history.get_latest(), signed_proposal);
-  if (member == nullptr || !member->is_suspended) return;
-  if (conditions_.get_format_version() < guarded_format_version) {
-    throw_error(ErrorCode::invalid_argument,
-                "the key of {} is not frozen: a suspended member can freeze it only once every replica is "
-                "upgraded. Ask the governors to rotate it before they resume the member",
-                member->name);
-  }
-  // Otherwise a stolen key could make every proposal stale, also the one that replaces it.
-  if (is_key_frozen(history, member->public_key))
-    throw_error(ErrorCode::invalid_argument, "the key of {} is already frozen", member->name);
-}
-
 void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback<std::string> callback) {
   const Configuration& next = signed_proposal.proposal.configuration;
   try {
@@ -57,14 +43,12 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
     if (request_ || state->pending || state != ledger_.get_committed_configuration_state()) {
       throw_error(ErrorCode::overloaded, "an earlier configuration change has not committed");
     }
-    if (const Configuration* existing = state->history.find_configuration(next.number);
-        next.number > 0 && existing != nullptr && *existing == next) {
+    if (has_executed(state->history, signed_proposal.proposal)) {
       return callback(std::string(state->history.get_link(next.number)));
     }
     validate_governance(*state, signed_proposal);
     reject_weak_keys(next, state->configuration);
     reject_frozen_keys(state->history, next);
-    check_freeze(state->history, signed_proposal);
     check_readiness(next);
   } catch (const Error& error) {
     return callback(error);
@@ -72,7 +56,7 @@ void Governance::submit_proposal(const SignedProposal& signed_proposal, Callback
   spdlog::info("beginning the change to configuration {}", next.number);
   proposer_.append_control_entry({EntryKind::governance, encode_fields(signed_proposal)});
   runtime_.environment.increment_counter("configuration_change_begun");
-  request_ = {next, std::move(callback)};
+  request_ = {signed_proposal.proposal, std::move(callback)};
 }
 
 void Governance::append_configuration_entry(const PendingChange& pending) {
@@ -89,11 +73,10 @@ void Governance::append_configuration_entry(const PendingChange& pending) {
 
 void Governance::answer_request() {
   const ConfigurationHistory& history = ledger_.get_committed_configuration_state()->history;
-  const uint64_t number = request_->configuration.number;
-  const Configuration* committed = history.find_configuration(number);
-  if (committed != nullptr && *committed == request_->configuration) {
+  const uint64_t number = request_->proposal.configuration.number;
+  if (has_executed(history, request_->proposal)) {
     std::exchange(request_, std::nullopt)->callback(std::string(history.get_link(number)));
-  } else if (committed != nullptr || !consensus_.is_leader()) {
+  } else if (history.find_configuration(number) != nullptr || !consensus_.is_leader()) {
     std::exchange(request_, std::nullopt)
         ->callback(Error(ErrorCode::not_leader, "the leader changed; the proposal may still commit"));
   }

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "common/codec.h"
-#include "receipt/receipt.h"
+#include "common/error.h"
+#include "receipt/shortcut.h"
 
 namespace lemark {
 
@@ -12,16 +12,11 @@ bool is_key_frozen(const ConfigurationHistory& history, const PublicKey& public_
     const Configuration* next = history.find_configuration(base->number + 1);
     if (next == nullptr) return false;
     const auto member = std::ranges::find(next->members, public_key, &MemberRecord::public_key);
-    if (member == next->members.end() || !member->is_suspended ||
-        base->find_member(member->name) == nullptr ||
-        *next != make_freeze_proposal(*base, member->name).configuration) {
-      return false;
-    }
+    if (member == next->members.end() || !member->is_suspended) return false;
+    const MemberRecord* previous = base->find_member(member->name);
     // Governors can sign the same change.
-    const VerifiedReceipt receipt =
-        verify_receipt(ConfigurationHistory(*base), history.get_link(next->number));
-    const auto link = decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(receipt.leaf).body));
-    return find_freezing_member(*base, link) != nullptr;
+    return previous != nullptr && !previous->is_suspended &&
+           find_freezing_member(*base, get_link_proposal(history, next->number)) != nullptr;
   });
 }
 

@@ -88,7 +88,7 @@ Proposal make_freeze_proposal(const Configuration& base, std::string_view member
 const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal) {
   if (signed_proposal.signatures.size() != 1) return nullptr;
   const MemberRecord* member = base.find_member(signed_proposal.signatures.front().name);
-  if (member == nullptr) return nullptr;
+  if (member == nullptr || member->is_suspended) return nullptr;
   const bool is_freeze =
       encode_fields(signed_proposal.proposal) == encode_fields(make_freeze_proposal(base, member->name));
   return is_freeze ? member : nullptr;

@@ -63,7 +63,7 @@ struct SignedProposal {
 
 // A proposal that changes only the number of `base`, for the caller to edit.
 Proposal start_proposal(const Configuration& base);
-// The one proposal that a member can authorise alone: it suspends that member, if governors have not.
+// The one proposal that a member can authorise alone: it suspends that member.
 Proposal make_freeze_proposal(const Configuration& base, std::string_view member_name);
 // Returns the member of `base` whose only signature makes `signed_proposal` a freeze, or nullptr.
 const MemberRecord* find_freezing_member(const Configuration& base, const SignedProposal& signed_proposal);

@@ -45,6 +45,20 @@ Bytes encode_signers(const Configuration& configuration) {
 
 }  // namespace
 
+SignedProposal get_link_proposal(const ConfigurationHistory& history, uint64_t number) {
+  const Bytes content = split_link(history.get_link(number)).content;
+  if (history.find_resume_checkpoint(number - 1) != nullptr) return decode_value<SignedProposal>(content);
+  return decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(content).body));
+}
+
+bool has_executed(const ConfigurationHistory& history, const Proposal& proposal) {
+  const uint64_t number = proposal.configuration.number;
+  const Configuration* existing = history.find_configuration(number);
+  return number > 0 && existing != nullptr && *existing == proposal.configuration &&
+         encode_fields(get_link_proposal(history, number).proposal.recovery) ==
+             encode_fields(proposal.recovery);
+}
+
 bool changes_signers(const ConfigurationHistory& history, uint64_t number) {
   return encode_signers(*history.find_configuration(number)) !=
          encode_signers(*history.find_configuration(number - 1));
@@ -52,8 +66,7 @@ bool changes_signers(const ConfigurationHistory& history, uint64_t number) {
 
 bool requires_predecessor(const ConfigurationHistory& history, uint64_t number) {
   if (history.find_resume_checkpoint(number - 1) != nullptr) return true;
-  const Bytes leaf = split_link(history.get_link(number)).content;
-  const auto signed_proposal = decode_value<SignedProposal>(std::get<ByteView>(parse_leaf(leaf).body));
+  const SignedProposal signed_proposal = get_link_proposal(history, number);
   return history.find_configuration(number - 1)->find_member(signed_proposal.signatures.front().name) !=
          nullptr;
 }

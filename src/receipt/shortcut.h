@@ -7,6 +7,11 @@
 
 namespace lemark {
 
+// The proposal of the link to configuration `number`.
+SignedProposal get_link_proposal(const ConfigurationHistory& history, uint64_t number);
+// Whether `history` has the link of `proposal`. Two resets of ledger time create equal configurations.
+bool has_executed(const ConfigurationHistory& history, const Proposal& proposal);
+
 // Whether configuration `number` has other voters, governors or governor_threshold than its predecessor.
 bool changes_signers(const ConfigurationHistory& history, uint64_t number);
 // True for a recovery and a freeze, which verify only against configuration `number` - 1.

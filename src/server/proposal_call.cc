@@ -4,13 +4,41 @@
 #include "server/proposal_call.h"
 
 #include "common/codec.h"
+#include "receipt/shortcut.h"
 
 namespace lemark {
 namespace {
 
+// For the records other than debit caps, of which there are at most 4,096.
+constexpr size_t max_record_list_bytes = size_t{1} << 20;
+
 using ProposalCall = UnaryCall<v1::SubmitProposalRequest, v1::SubmitProposalResponse>;
 
+// Reads a Value without keeping it, and subtracts the memory that its lists would take from
+// `remaining_bytes`.
+template <typename Value>
+void charge_list_memory(ByteReader& reader, const Value& prototype, size_t& remaining_bytes) {
+  if constexpr (RecordField<Value>) {
+    std::apply([&](const auto&... fields) { (charge_list_memory(reader, fields, remaining_bytes), ...); },
+               Value::tie_fields(prototype));
+  } else if constexpr (requires { prototype.get_allocator(); } && !std::is_same_v<Value, std::string>) {
+    const typename Value::value_type element{};
+    const size_t count = reader.read_value<uint32_t>();
+    if (count * sizeof element > remaining_bytes)
+      throw_error(ErrorCode::invalid_argument, "the proposal has a list of {} records, too many for its size",
+                  count);
+    remaining_bytes -= count * sizeof element;
+    for (size_t index = 0; index < count; ++index) charge_list_memory(reader, element, remaining_bytes);
+  } else {
+    reader.read_value<Value>();
+  }
+}
+
 SignedProposal verify_encoded_proposal(const ConfigurationHistory& history, ByteView encoded) {
+  // An invalid record can take 20 times as much memory as input, and a valid debit cap just over 3 times.
+  size_t remaining_bytes = 4 * encoded.size() + max_record_list_bytes;
+  ByteReader reader(encoded);
+  charge_list_memory(reader, SignedProposal(), remaining_bytes);
   auto signed_proposal = decode_value<SignedProposal>(encoded);
   const Configuration& next = signed_proposal.proposal.configuration;
   const uint64_t latest_number = history.get_latest().number;
@@ -20,10 +48,9 @@ SignedProposal verify_encoded_proposal(const ConfigurationHistory& history, Byte
                 next.number, latest_number);
   }
   // Former governors can still sign for an old configuration. Only a proposal that has executed gets further.
-  const Configuration* existing = history.find_configuration(next.number);
-  const bool has_executed = next.number > 0 && existing != nullptr && *existing == next;
-  const Configuration& base =
-      has_executed ? *history.find_configuration(next.number - 1) : history.get_latest();
+  const Configuration& base = has_executed(history, signed_proposal.proposal)
+                                  ? *history.find_configuration(next.number - 1)
+                                  : history.get_latest();
   validate_proposal_base(base, signed_proposal.proposal);
   verify_proposal_signatures(base, signed_proposal);
   return signed_proposal;

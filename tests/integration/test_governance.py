@@ -1,6 +1,7 @@
 """Changes of members, keys and caps on a running cluster."""
 
 import shutil
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -121,3 +122,11 @@ def test_lagging_replica_does_not_refuse_a_new_member(cluster, tmp_path):
     assert "timed out" in result.stderr
     cluster.start_replica("r0")
     assert cluster.run_json(*arguments)["balance_minor"] == 0
+
+
+def test_second_time_reset_on_one_base_is_stale(cluster):
+    times = (datetime.now(timezone.utc) + timedelta(hours=hours) for hours in (2, 1))
+    first, second = [propose_change(cluster, "--reset-ledger-time", time.isoformat()) for time in times]
+    for _ in range(2):
+        cluster.run_command("governance", "submit", first)
+    assert "another proposal" in cluster.run_command("governance", "submit", second, check=False).stderr

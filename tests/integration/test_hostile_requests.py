@@ -51,6 +51,18 @@ def test_unsigned_proposal_is_refused_before_it_is_validated(shared_cluster):
         assert "0 of the 2 required governor signatures" in error.details()
 
 
+def test_proposal_of_empty_records_is_refused_before_it_is_decoded(start_cluster):
+    cluster = start_cluster(replicas=1)
+    client = RawClient(cluster, "r0", "bank01")
+    initial_bytes = get_peak_memory_bytes(cluster)
+    currency_count = 3 * MEBIBYTE
+    # The base digest, an empty origin, three numbers, and the currencies.
+    proposal = bytes(32 + 1 + 20) + currency_count.to_bytes(4, "little") + bytes(2 * currency_count)
+    error = client.start_call("SubmitProposal", signed_proposal=proposal).exception()
+    assert "too many for its size" in error.details()
+    assert get_peak_memory_bytes(cluster) - initial_bytes < 96 * MEBIBYTE
+
+
 @pytest.mark.parametrize("field", ["unknown", "replaced_batch"])
 def test_waiting_request_keeps_no_uncharged_field(start_cluster, field):
     cluster = start_cluster(settings={"election_timeout_ms": 2000, "heartbeat_interval_ms": 200})

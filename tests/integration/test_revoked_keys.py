@@ -2,13 +2,9 @@
 
 import shutil
 from contextlib import suppress
-from dataclasses import replace
 
 import grpc
-import pytest
 
-from lemark.configuration import encode_configuration
-from lemark.encoding import encode_list, encode_string
 from lemark.v1.ledger_pb2 import GetBalanceRequest, ReadRequest
 from support.governance import apply_change, generate_party_key, propose_change, run_transfer
 from support.raw_client import RawClient
@@ -35,10 +31,7 @@ def test_rotated_key_reads_nothing_from_a_replica_that_missed_the_rotation(clust
         assert next(read_stream).answers[0].HasField("failure")
 
 
-@pytest.mark.parametrize("is_suspended", [False, True])
-def test_frozen_key_never_pays_again(cluster, tmp_path, is_suspended):
-    if is_suspended:
-        apply_change(cluster, "--suspend-member", "bank01")
+def test_frozen_key_never_pays_again(cluster, tmp_path):
     earlier_path = propose_change(cluster, "--resume-member", "bank01", "--debit-cap", "bank01:EUR=500.00")
     number = cluster.run_json("governance", "freeze", "--as", "bank01")["configuration_number"]
     assert cluster.run_command("governance", "submit", earlier_path, check=False).returncode != 0
@@ -50,18 +43,12 @@ def test_frozen_key_never_pays_again(cluster, tmp_path, is_suspended):
     key_path, public_path = generate_party_key(tmp_path, "member", "bank01")
     rotation_path = propose_change(cluster, "--rotate-key", public_path, "--resume-member", "bank01")
     assert cluster.run_json("governance", "freeze", "--as", "bank01")["configuration_number"] == number
-    assert "already frozen" in submit_raw_freeze(cluster).details()
     cluster.run_command("governance", "submit", rotation_path)
     shutil.copy(key_path, cluster.directory / "keys")
     assert "SETTLED" in run_transfer(cluster, "bank01", "bank02").stdout
 
 
-def submit_raw_freeze(cluster):
-    """Returns the leader's refusal of a freeze by the suspended bank01."""
-    history_path = cluster.directory / "history.txt"
-    client = RawClient(cluster, cluster.wait_for_leader(), "bank01", history_path=history_path)
-    base = client.configuration
-    proposal = base.compute_digest() + encode_configuration(replace(base, number=base.number + 1)) + b"\x00"
-    signature = client.key.sign(encode_string("lemark/governance/v1") + proposal)
-    signed_proposal = proposal + encode_list(["bank01"], lambda name: encode_string(name) + signature)
-    return client.start_call("SubmitProposal", signed_proposal=signed_proposal).exception()
+def test_freeze_of_a_suspended_member_reports_that_it_has_no_effect(cluster):
+    apply_change(cluster, "--suspend-member", "bank01")
+    result = cluster.run_command("governance", "freeze", "--as", "bank01", check=False)
+    assert result.returncode != 0 and "NOT frozen" in result.stderr

@@ -86,8 +86,7 @@ def format_genesis(genesis):
         tables.append(
             f'[[members]]\nname = "{member.name}"\nbic = "{member.bic}"\n'
             f'public_key = "{to_base64(member.public_key)}"\n'
-            + ("is_suspended = true\n" if member.is_suspended else "")
-            + f'debit_caps = [{{ currency = "EUR", amount_minor = {member.debit_caps[0][1]} }}]'
+            f'debit_caps = [{{ currency = "EUR", amount_minor = {member.debit_caps[0][1]} }}]'
         )
     return "\n\n".join(tables) + "\n"
 
@@ -294,7 +293,6 @@ def list_history_vectors():
         GENESIS, governors, Checkpoint(20, bytes(32), TERM - 1, 0), 3, replicas=(create_replica(10),)
     )
     stale_tail_history = recovery_history.replace(to_base64(recovery), to_base64(stale_tail_recovery))
-    suspended_genesis = replace(GENESIS, members=frozen_members)
     invalid_histories = {
         "one_governor": format_history(sign_proposal(GENESIS, governors[:1])),
         "governor_repeated": format_history(sign_proposal(GENESIS, governors[:1] * 2)),
@@ -324,13 +322,6 @@ def list_history_vectors():
             old_voters_receipt,
             "settled",
             format_history(sign_proposal(GENESIS, ["bank01"], members=frozen_members)),
-        ),
-        Vector(
-            "freeze_of_suspended_member",
-            old_voters_receipt,
-            "settled",
-            format_history(sign_proposal(suspended_genesis, ["bank01"])),
-            format_genesis(suspended_genesis),
         ),
         Vector(
             "after_recovery",

@@ -44,7 +44,7 @@ def _is_freeze(base: Configuration, proposal: Proposal, signer_names: list[str])
         for member in base.members
     )
     return (
-        any([member.name] == signer_names for member in base.members)
+        members != base.members
         and proposal.resume_checkpoint is None
         and proposal.reset_time is None
         and proposal.configuration == replace(base, number=base.number + 1, members=members)

@@ -5,6 +5,7 @@
 
 #include "client/errors.h"
 #include "common/codec.h"
+#include "receipt/shortcut.h"
 #include "rpc/conversions.h"
 #include "tools/common/call_replica.h"
 
@@ -67,12 +68,12 @@ void GovernanceClient::call_submit(ReplicaId replica, const SignedProposal& step
 bool GovernanceClient::is_applied(const SignedProposal& step) const {
   const Configuration& proposed = step.proposal.configuration;
   const auto history = client_.get_context().get_configurations();
-  const Configuration* existing = history->find_configuration(proposed.number);
-  if (existing != nullptr && *existing != proposed) {
+  if (has_executed(*history, step.proposal)) return true;
+  if (history->find_configuration(proposed.number) != nullptr) {
     throw_error(ErrorCode::invalid_argument,
                 "another proposal has created configuration {}; propose the change again", proposed.number);
   }
-  return existing != nullptr;
+  return false;
 }
 
 void GovernanceClient::submit_proposal(const SignedProposal& step,

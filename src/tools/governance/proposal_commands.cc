@@ -89,7 +89,14 @@ void run_freeze_command(const CommandOptions& options) {
     const ConfigurationHistory history = governance.fetch_configurations();
     SignedProposal freeze{make_freeze_proposal(history.get_latest(), member.name), {}};
     const MemberRecord& record = *history.get_latest().find_member(member.name);
-    if (record.is_suspended && is_key_frozen(history, record.public_key)) {
+    if (record.is_suspended) {
+      if (!is_key_frozen(history, record.public_key)) {
+        throw_error(
+            ErrorCode::permission_denied,
+            "the key of {} is NOT frozen, because governors have suspended the member and can resume it "
+            "with this key; ask them to pass --rotate-key first",
+            member.name);
+      }
       return save_and_report_history(history, get_history_path(options.connection), options.use_json);
     }
     add_signature(freeze, member.name, member.key);

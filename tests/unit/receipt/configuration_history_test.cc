@@ -96,7 +96,7 @@ TEST_F(HistoryTest, AMemberCanOnlyFreezeItself) {
   EXPECT_ERROR(append_signed(sign_test_proposal(extended, {"bank01"})), permission_denied, "not a governor");
   append_signed(sign_test_proposal(freeze, {"bank01"}));
   EXPECT_TRUE(history_.get_latest().members[0].is_suspended);
-  EXPECT_ERROR(append_signed(sign_test_proposal(start_next_proposal(), {"bank02"})), permission_denied,
+  EXPECT_ERROR(append_signed(sign_test_proposal(start_next_proposal(), {"bank01"})), permission_denied,
                "not a governor");
 }
 
@@ -110,6 +110,9 @@ TEST_F(HistoryTest, OnlyTheMembersOwnFreezeBarsItsKey) {
   append_signed(sign_test_proposal(make_freeze_proposal(genesis_, "bank01"), {"governor1", "governor2"}));
   EXPECT_FALSE(is_key_frozen(history_, key));
   reject_frozen_keys(history_, make_resumption());
+  Proposal resumption = start_next_proposal();
+  resumption.configuration = make_resumption();
+  append_signed(sign_test_proposal(resumption, {"governor1", "governor2"}));
 
   append_signed(sign_test_proposal(make_freeze_proposal(history_.get_latest(), "bank01"), {"bank01"}));
   EXPECT_TRUE(is_key_frozen(history_, key));

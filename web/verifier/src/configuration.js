@@ -86,7 +86,7 @@ export function computeConfigurationDigest(configuration) {
 // A member alone may suspend itself, and change nothing else.
 function isFreeze(base, { proposal, signatures }) {
   const member = base.members.find(({ name }) => name === signatures[0]?.name);
-  if (signatures.length !== 1 || !member || proposal.recovery.tag !== 0) return false;
+  if (signatures.length !== 1 || !member || member.isSuspended || proposal.recovery.tag !== 0) return false;
   const members = base.members.map((record) =>
     record === member ? { ...record, isSuspended: true } : record,
   );
