@@ -5,13 +5,15 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | After a backward step, ledger time ran at half speed. One old transfer left it behind for good | The elapsed time was rebased on each frame's time, which the elapsed time and the transfers had capped | It is rebased only upward, from committed time, except at a reset |
-| After a pause, current transfers were in the future | The elapsed time omitted pauses, and no clock report was fresh | It counts gaps of up to a minute. A longer one may be a jump of the monotonic clock |
+| After a pause, current transfers were in the future | The elapsed time omitted pauses, and no clock report was fresh | It counts gaps of up to a minute that the wall clock shows too |
 | One stepped member moved ledger time by 10 days | Only a leader recorded members' times, the median of two was the upper one, and followers deposed the leader that ignored the member | Followers record them too, the median is the lower one, and activity does not expire during a step. [bug-stream-order](bug-stream-order.md) has the complaints |
 | A step of 55 s and one crash stopped payments | A step of up to a minute was followed unconfirmed, and too few replicas accepted the frame | Only 5 s are followed unconfirmed, which every replica accepts |
 
 ## Options that lost
 
-- **Let followers accept frames up to the elapsed ledger time.** A bad leader could then gain 5 s with every commit.
+- **Count every short gap of the monotonic clock.** In disaster seed 2, a jump of 50 s on the leader and then a step of the majority put ledger time ahead. A restarted follower
+  then held back a frame that was 35 ms later than its last, for 50 s. So followers also accept a frame up to the elapsed ledger time.
+- **Give that limit the allowance of 5 s too.** A bad leader could then gain 5 s with every commit.
 - **Lower the elapsed time when a member agrees with a stepped clock.** A retry that is as old as the step looks the same.
 - **Cap a frame by the leader's own unstepped clock, as before.** A leader that has started during a backward step has none.
 - **Order nothing until fresh clock reports arrive.** It is not needed once pauses count.

@@ -8,7 +8,9 @@
 namespace lemark {
 namespace {
 
-// A longer gap between two observations may be a jump of the monotonic clock.
+// A gap between two observations that exceeds the first is a pause or a jump of the monotonic clock. It
+// counts as a pause if it is within the second, and the wall clock shows it too.
+constexpr Duration max_regular_gap = std::chrono::seconds(1);
 constexpr Duration max_counted_pause = std::chrono::minutes(1);
 constexpr Duration member_activity_timeout = std::chrono::seconds(10);
 constexpr uint64_t microseconds_per_second = 1'000'000;
@@ -30,11 +32,15 @@ std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches) 
 
 Duration LedgerClock::get_elapsed_time(Duration now) const {
   const Duration gap = now - last_observation_time_;
-  return gap <= max_counted_pause ? elapsed_time_ + gap : elapsed_time_;
+  return gap <= max_regular_gap ? elapsed_time_ + gap : elapsed_time_;
 }
 
 void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, Duration now) {
-  const Duration previous_time = std::exchange(elapsed_time_, get_elapsed_time(now));
+  const Duration gap = now - last_observation_time_;
+  const Duration wall_gap(wall_time - std::exchange(last_wall_time_, wall_time));
+  const bool is_pause = gap <= max_counted_pause && std::chrono::abs(wall_gap - gap) <= max_regular_gap;
+  const Duration previous_time =
+      std::exchange(elapsed_time_, is_pause ? elapsed_time_ + gap : get_elapsed_time(now));
   last_observation_time_ = now;
   if (committed_time < committed_time_) {
     // Governors have reset ledger time, to a time that the corrected clocks have yet to reach.
@@ -48,6 +54,12 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
     own_clock_ = {wall_time, elapsed_time_};
   if (!is_majority_ahead_ && wall_time <= get_own_time(now) + max_clock_skew.count())
     activity_time_ += elapsed_time_ - previous_time;
+}
+
+// The elapsed ledger time has no allowance, which a bad leader could gain again with every commit.
+Timestamp LedgerClock::get_max_frame_time(Timestamp wall_time, Duration now) const {
+  return std::max<Timestamp>(std::max(wall_time, get_own_time(now)) + max_clock_skew.count(),
+                             ledger_.extrapolate_to(get_elapsed_time(now)));
 }
 
 void LedgerClock::record_member_times(std::span<const MemberTime> member_times) {

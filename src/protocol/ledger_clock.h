@@ -21,13 +21,14 @@ std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 // Each `now` is a time of the monotonic clock.
 class LedgerClock {
  public:
-  LedgerClock(Timestamp wall_time, Duration now) : last_observation_time_(now), own_clock_{wall_time} {}
+  LedgerClock(Timestamp wall_time, Duration now)
+      : last_observation_time_(now), last_wall_time_(wall_time), own_clock_{wall_time} {}
 
   // Call these in every role: the first regularly, and the second for each new frame.
   void observe_times(Timestamp committed_time, Timestamp wall_time, Duration now);
   void record_member_times(std::span<const MemberTime> member_times);
-  // The time of this replica's clock, without the steps that no committed frame has followed.
-  Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
+  // The latest time that a follower accepts in an uncertified frame.
+  Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;
   // Returns the time for a frame with `member_times`. A majority's clocks have reached `majority_time`.
   Timestamp select_frame_time(Timestamp majority_time, std::span<const MemberTime> member_times,
                               uint64_t duplicate_window_seconds, Duration now);
@@ -42,11 +43,14 @@ class LedgerClock {
 
   // Since the start, with short pauses, and without jumps of the monotonic clock.
   Duration get_elapsed_time(Duration now) const;
+  // The time of this replica's clock, without the steps that no committed frame has followed.
+  Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
   Timestamp get_expected_time(uint64_t window_microseconds, Duration now) const;
   // The latest time of a recently active member that is at most half the window after their median, or 0.
   Timestamp get_confirmed_time(uint64_t window_microseconds) const;
 
   Duration last_observation_time_;
+  Timestamp last_wall_time_;
   Duration elapsed_time_{};  // At last_observation_time_.
   // The same, without the periods of a forward step, so that the members who were active before it still
   // count.
