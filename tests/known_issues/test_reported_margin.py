@@ -8,21 +8,13 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from support.cluster import fetch_page
-from support.governance import apply_change, run_transfer
+from support.governance import apply_change, run_transfer, select_leader
 from support.known_issues import is_true_within, require_setup
 from support.programs import BIN_DIRECTORY, PROMTOOL_PATH, SOURCE_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from support.recovery import recover_ledger
 from support.status_page import get_text, open_status_page, wait_for_card
 
 pytestmark = pytest.mark.own_assertion
-
-
-def select_leader(cluster, name):
-    def is_leader():
-        cluster.run_command("replica", "transfer-leadership", "--to", name, "--timeout", 3, check=False)
-        return cluster.wait_for_leader() == name
-
-    wait_until(is_leader, f"{name} leads")
 
 
 def is_stop_approved(cluster, name):

@@ -1,15 +1,13 @@
 """The validator accepts what it has not checked, or charges a correct replica."""
 
 import shutil
-import subprocess
-import tomllib
-from contextlib import contextmanager
+import time
 
 import pytest
 
-from support.governance import apply_change
+from support.governance import apply_change, run_transfer
 from support.known_issues import is_true_within, require_setup
-from support.programs import BIN_DIRECTORY, run_lemark, run_lemark_json, wait_until
+from support.programs import run_lemark, run_lemark_json, wait_until
 from support.traces import (
     declare_trace_loss,
     fetch_status,
@@ -18,25 +16,13 @@ from support.traces import (
     list_segments,
     record_read_events,
     run_load,
+    run_validator,
 )
 
 pytestmark = pytest.mark.own_assertion
 
 # Validator::max_pending_event_count
 MAX_PENDING_EVENT_COUNT = 250_000
-
-
-@contextmanager
-def run_validator_with_pruned_traces(cluster, state_directory):
-    address = tomllib.loads(cluster.get_config_path("validator").read_text())["listen_address"]
-    command = [BIN_DIRECTORY / "lemark", "validator", "run", "--accept-pruned", "--listen", address]
-    command += ["--genesis", cluster.genesis_path, "--key", cluster.directory / "keys/validator.pem"]
-    with subprocess.Popen([*command, "--state-directory", state_directory]) as validator:
-        try:
-            wait_until(lambda: cluster.run_command("validator", "status", check=False).stdout, "it answers")
-            yield
-        finally:
-            validator.terminate()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the verdict ignores events that are not read")
@@ -102,8 +88,38 @@ def test_outdated_validator_checkpoint_charges_nobody(start_cluster, tmp_path):
     run_load(cluster)
     wait_until(lambda: not first_segment.exists(), "the first segment is pruned")
     cluster.stop_replica("validator")
-    with run_validator_with_pruned_traces(cluster, backup_directory):
+    with run_validator(cluster, backup_directory, "--accept-pruned"):
         assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=AssertionError,
+    reason="a pruned process of a silent replica is not declared lost; the order of the streams is by timing",
+)
+def test_restart_during_the_catch_up_of_a_new_validator_charges_nobody(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"election_timeout_ms": 2000, "peer_timeout_ms": 5000})
+    cluster.expect_violation = True
+    leader = cluster.wait_for_leader()
+    restarted_name, reader_name = sorted(set(cluster.get_replica_names()) - {leader})
+    record_read_events(cluster, reader_name, 1)
+    run_load(cluster)
+    cluster.stop_replica("validator")
+    cluster.stop_replica(restarted_name)
+    (pruned_segment,) = list_segments(cluster.directory / "traces" / restarted_name)
+    cluster.start_replica(restarted_name)
+    cluster.wait_until_healthy()
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    pruned_segment.unlink()
+    # The events of the others wait for those of the leader.
+    cluster.pause_replica(leader)
+    with run_validator(cluster, tmp_path / "state", "--accept-pruned", should_wait=False):
+        time.sleep(0.5)
+        cluster.kill_replicas(restarted_name)
+        time.sleep(0.2)
+        cluster.resume_replica(leader)
+        time.sleep(3)
+        assert not is_true_within(5, lambda: fetch_status(cluster)["violations"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy of a running trace counts as complete")

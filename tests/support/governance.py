@@ -2,7 +2,7 @@
 
 from datetime import datetime, timedelta, timezone
 
-from support.programs import run_lemark
+from support.programs import run_lemark, wait_until
 
 
 def generate_party_key(directory, role, name, file_stem=None):
@@ -70,3 +70,11 @@ def reset_ledger_time(cluster):
             return reset_time
         assert "propose a later one" in result.stderr, result.stderr
     raise AssertionError("every proposed time had passed")
+
+
+def select_leader(cluster, name):
+    def is_leader():
+        cluster.run_command("replica", "transfer-leadership", "--to", name, "--timeout", 3, check=False)
+        return cluster.wait_for_leader() == name
+
+    wait_until(is_leader, f"{name} leads")

@@ -4,11 +4,12 @@ import fcntl
 import json
 import os
 import subprocess
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
 from support.cluster import Cluster
-from support.programs import SOURCE_DIRECTORY, run_program
+from support.programs import SOURCE_DIRECTORY, reserve_ports, run_program
 
 # By format version.
 RELEASE_COMMITS = {
@@ -20,6 +21,7 @@ RELEASE_DIRECTORIES = {
     for version, commit in RELEASE_COMMITS.items()
 }
 RELEASE_DIRECTORY = RELEASE_DIRECTORIES[1]
+REPLICA_NAMES = ("r0", "r1", "r2")
 BUILD_SCRIPT = """
 set -euo pipefail
 mkdir -p "$1"
@@ -62,3 +64,28 @@ class PreviousReleaseCluster(Cluster):
 
     def run_json(self, *arguments, **options):
         return json.loads(self.run_command(*arguments, "--json", **options).stdout)
+
+
+def get_release_program(format_version):
+    build_previous_release(format_version)
+    return RELEASE_DIRECTORIES[format_version] / "build/release/bin/lemarkd"
+
+
+@contextmanager
+def start_release_cluster(directory, format_version, *options, settings=None):
+    """Yields the cluster with the commands of this build."""
+    build_previous_release(format_version)
+    cluster = Cluster(directory)
+    with reserve_ports(3 * len(REPLICA_NAMES) + 2) as ports, ExitStack() as stack:
+        stack.callback(cluster.tear_down)
+        layout = ("--replicas", len(REPLICA_NAMES), "--members", 2, "--base-port", ports[0])
+        PreviousReleaseCluster(directory, format_version).start_all(*layout, *options, settings=settings)
+        restart_processes(cluster, "validator")
+        yield cluster
+
+
+def restart_processes(cluster, *names, program=None):
+    for name in names:
+        cluster.stop_replica(name)
+        cluster.start_replica(name, program=program)
+        cluster.wait_until_healthy()

@@ -32,11 +32,14 @@ class RawClient:
         )
         self.channel = grpc.secure_channel(replica.client_address, credentials, CHANNEL_OPTIONS)
 
-    def sign_transfer(self, reference, creditor="bank02", amount_minor=1, payload=b"", origin=None):
-        """Returns a version 1 batch of one payment from the party's settlement account."""
+    def sign_transfer(
+        self, reference, creditor="bank02", amount_minor=1, payload=b"", origin=None, format_version=1
+    ):
+        """Returns a batch of one payment from the party's settlement account."""
         transfer = Transfer(reference, self.party, creditor, amount_minor, "EUR", payload=payload)
         encoded = encode_transfer(self.party, transfer, datetime.now(timezone.utc))
-        return sign_batch(origin or self.configuration.origin, self.party, self.key, [encoded], 1)
+        origin = origin or self.configuration.origin
+        return sign_batch(origin, self.party, self.key, [encoded], format_version)
 
     def send_requests(self, requests):
         """Sends SubmitRequest messages on a new stream, and returns the iterator of responses."""

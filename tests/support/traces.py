@@ -1,9 +1,12 @@
 """The traces of a local cluster, and its live validator."""
 
 import shutil
+import subprocess
+import tomllib
+from contextlib import contextmanager
 
 from lemark.v1 import ledger_pb2
-from support.programs import TIMEOUT_SECONDS
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, wait_until
 from support.raw_client import RawClient
 
 
@@ -47,3 +50,21 @@ def record_read_events(cluster, name, event_count):
             event_count -= sum(
                 answer.HasField("balance") for response in responses for answer in response.answers
             )
+
+
+@contextmanager
+def run_validator(cluster, state_directory, *options, genesis_path=None, should_wait=True):
+    """Runs a validator on the address of the cluster's own, which must be stopped."""
+    address = tomllib.loads(cluster.get_config_path("validator").read_text())["listen_address"]
+    command = [BIN_DIRECTORY / "lemark", "validator", "run", "--listen", address, *options]
+    command += ["--genesis", genesis_path or cluster.genesis_path, "--state-directory", state_directory]
+    with subprocess.Popen([*command, "--key", cluster.directory / "keys/validator.pem"]) as validator:
+        try:
+            if should_wait:
+                wait_until(
+                    lambda: cluster.run_command("validator", "status", check=False).stdout,
+                    "the validator answers",
+                )
+            yield
+        finally:
+            validator.terminate()

@@ -1,41 +1,16 @@
 """An earlier release runs again until a later format is written, and from then on refuses the directories."""
 
-from contextlib import ExitStack, contextmanager
-
 import pytest
 
-from support.cluster import Cluster
 from support.history import submit_history
-from support.previous_release import RELEASE_DIRECTORIES, PreviousReleaseCluster, build_previous_release
-from support.programs import reserve_ports, run_program, wait_until
+from support.previous_release import (
+    REPLICA_NAMES,
+    get_release_program,
+    restart_processes,
+    start_release_cluster,
+)
+from support.programs import run_program, wait_until
 from support.rollback import list_replica_files
-
-REPLICA_NAMES = ("r0", "r1", "r2")
-
-
-def get_release_program(format_version):
-    build_previous_release(format_version)
-    return RELEASE_DIRECTORIES[format_version] / "build/release/bin/lemarkd"
-
-
-@contextmanager
-def start_release_cluster(directory, format_version):
-    """Yields the cluster with the commands of this build."""
-    build_previous_release(format_version)
-    cluster = Cluster(directory)
-    with reserve_ports(3 * len(REPLICA_NAMES) + 2) as ports, ExitStack() as stack:
-        stack.callback(cluster.tear_down)
-        options = ("--replicas", len(REPLICA_NAMES), "--members", 2, "--base-port", ports[0])
-        PreviousReleaseCluster(directory, format_version).start_all(*options)
-        restart_processes(cluster, "validator")
-        yield cluster
-
-
-def restart_processes(cluster, *names, program=None):
-    for name in names:
-        cluster.stop_replica(name)
-        cluster.start_replica(name, program=program)
-        cluster.wait_until_healthy()
 
 
 def pay_through_all(cluster, prefix):

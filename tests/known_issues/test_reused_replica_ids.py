@@ -1,0 +1,76 @@
+"""The live validator takes the events of an ID's earlier holder for those of its present one."""
+
+import shutil
+import subprocess
+import tempfile
+
+import pytest
+
+from support.change_submitter import ChangeSubmitter
+from support.governance import apply_change, generate_replica_key, run_transfer
+from support.known_issues import is_true_within, require_setup
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, find_free_ports
+from support.traces import fetch_status, run_validator
+
+pytestmark = pytest.mark.own_assertion
+
+
+def replace_replica(cluster, name):
+    cluster.stopped_names.add(name)
+    cluster.run_command("cluster", "replace", "--replica", name, "--timeout", TIMEOUT_SECONDS)
+    cluster.stopped_names -= cluster.get_replicas().keys()
+
+
+def create_successor(cluster, name, directory):
+    """Returns the paths of the public file and the config of a new replica with the ID of `name`."""
+    public_path, config_path = directory / "public.toml", directory / "lemarkd.toml"
+    addresses = (f"127.0.0.1:{port}" for port in find_free_ports(2))
+    generate_replica_key(directory / name, public_path, "site4", *addresses)
+    config_path.write_text(
+        f'replica = "{name}"\ngenesis = "{cluster.genesis_path}"\nsigner_directory = "{name}"\n'
+        'data_directory = "data"\ntrace_directory = "traces"\n'
+    )
+    return public_path, config_path
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a removed replica keeps its trace stream")
+def test_new_holder_of_an_id_is_not_charged_while_the_removed_one_runs(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=4)
+    cluster.expect_violation = True
+    cluster.stop_replica("validator")
+    # This validator does not get the new history file in time.
+    (tmp_path / "validator").mkdir()
+    genesis_path = shutil.copy(cluster.genesis_path, tmp_path / "validator")
+    with run_validator(cluster, tmp_path / "validator/state", genesis_path=genesis_path):
+        ChangeSubmitter(cluster).use_replica_ids(range(4, 64))
+        apply_change(cluster, "--remove-replica", "r3", "--allow-site-majority")
+        public_path, config_path = create_successor(cluster, "r3", tmp_path)
+        apply_change(cluster, "--add-learner", public_path, "--allow-site-majority")
+        with subprocess.Popen([BIN_DIRECTORY / "lemarkd", "--config", config_path]) as successor:
+            try:
+                assert not is_true_within(60, lambda: fetch_status(cluster)["violations"])
+            finally:
+                successor.terminate()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no gap is opened for an unread earlier holder")
+def test_validator_reset_charges_nobody_for_a_cosignature_of_an_earlier_holder(cluster, tmp_path):
+    cluster.expect_violation = True
+    # This certificate needs the co-signature of the first r0.
+    cluster.stop_replica("r2")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    cluster.start_all()
+    ChangeSubmitter(cluster).use_replica_ids(range(3, 63))
+    replace_replica(cluster, "r0")
+    # The ID that has been free for longest is chosen.
+    ChangeSubmitter(cluster).use_replica_ids(range(3, 63))
+    replace_replica(cluster, "r63")
+    require_setup("r0" in cluster.get_replicas(), "the ID r0 is not reused")
+    cluster.stop_replica("validator")
+
+    def is_charged_after_reset():
+        """False also if r0 connects so late that it counts as silent."""
+        with run_validator(cluster, tempfile.mkdtemp(dir=tmp_path), "--accept-pruned"):
+            return is_true_within(5, lambda: fetch_status(cluster)["violations"])
+
+    assert not is_true_within(60, is_charged_after_reset)
