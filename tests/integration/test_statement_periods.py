@@ -10,10 +10,9 @@ import pytest
 
 from lemark import Transfer, Verifier, verify_statement
 from support.fake_clock import FakeClock
-from support.governance import run_transfer
+from support.governance import reset_ledger_time, run_transfer
 from support.payments import create_transfers
 from support.programs import TIMEOUT_SECONDS, run_lemark
-from upgrade.test_time_reset import reset_ledger_time
 
 
 def list_export_arguments(path, *options):

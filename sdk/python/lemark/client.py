@@ -1,5 +1,7 @@
 """The connection of one member or auditor to a ledger."""
 
+import os
+import threading
 import time
 import tomllib
 from collections.abc import Iterable, Iterator
@@ -7,6 +9,7 @@ from concurrent.futures import Future
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
 from functools import partial
+from itertools import groupby
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -32,6 +35,8 @@ from .verifier import Verifier
 
 DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
+# The ledger refuses a batch, retryably, while a created_at in it is further ahead than this.
+_MAX_CLOCK_SKEW_SECONDS = 5.0
 
 
 class Client:
@@ -52,7 +57,12 @@ class Client:
         self.name = name
         self._timeout = timeout
         self._connections = Connections(verifier, key, Path(history_path) if history_path else None)
-        self._submitter = Submitter(self._connections, name, key, timeout)
+        self._process_id = os.getpid()
+        self._create_submitter = partial(Submitter, self._connections, name, key, timeout)
+        self._submitter = self._create_submitter()
+        self._postdated_submitter: Submitter | None = None
+        self._postdated_lock = threading.Lock()
+        self._postdated_interval = timedelta(seconds=timeout + _MAX_CLOCK_SKEW_SECONDS)
         self._lookup_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=True))
         self._deliver_first_result = self._finish_first_attempt  # Binding a method allocates.
         # These lookups can wait for an archive, so no new transfer waits for them.
@@ -96,6 +106,10 @@ class Client:
         """Fails the unanswered submissions, which may still commit."""
         self._connections.close_channels()
         self._submitter.join_workers()
+        with self._postdated_lock:
+            postdated_submitter = self._postdated_submitter
+        if postdated_submitter:
+            postdated_submitter.join_workers()
         self._lookup_queue.join_worker()
         self._retry_queue.join_worker()
 
@@ -126,6 +140,7 @@ class Client:
         """
         if transfer.created_at is None:
             raise InvalidArgumentError("submit_transfer_async requires created_at")
+        self._check_process()
         reference = validate_transfer(transfer)
         future = AnswerFuture()
         if self._lookup_queue.unsent_count or reference != transfer.reference:
@@ -135,7 +150,7 @@ class Client:
             submission = self._create_submission(
                 self._deliver_first_result, future, transfer, transfer.created_at, select_check(transfer)
             )
-            self._submitter.add_submissions([submission])
+            self._select_submitter([transfer]).add_submissions([submission])
         return future
 
     def submit_transfers(self, transfers: Iterable[Transfer]) -> list[Answer]:
@@ -144,11 +159,14 @@ class Client:
         If one fails, the others may still be paid: the error's `results` has each one's answer or error.
         After UnavailableError, call it again with the same transfers: none is paid twice.
         """
+        self._check_process()
         transfers = list(transfers)
         is_normalized = list(map(validate_transfer, transfers)) == [item.reference for item in transfers]
-        start_lookups = partial(self._start_with_lookups, call_time=datetime.now(timezone.utc))
-        start_first_attempts: StartFunction = partial(start_lookups, is_first_attempt=True)
-        start_list: StartFunction = self._start_directly if is_normalized else start_first_attempts
+        submitter = self._select_submitter(transfers)
+        start_lookups = partial(self._start_with_lookups, submitter, call_time=datetime.now(timezone.utc))
+        start_list: StartFunction = partial(self._start_directly, submitter)
+        if not is_normalized:
+            start_list = partial(start_lookups, is_first_attempt=True)
         return submit_list(self._connections, transfers, start_list, start_lookups, self._timeout)
 
     def get_balance(self, account: str, currency: str) -> Balance:
@@ -201,6 +219,8 @@ class Client:
         None. With `wait`, an empty page returns only after a second. Raises RevokedCursorError if a disaster
         recovery discarded entries at or before `cursor`.
         """
+        if cursor is not None and not 0 <= cursor < 1 << 64:
+            raise InvalidArgumentError(f"cursor is {cursor}, expected an unsigned 64-bit integer")
         request = ledger_pb2.WatchRequest(
             member=member or self.name,
             cursor=cursor,
@@ -213,7 +233,12 @@ class Client:
         self, cursor: int | None = 0, member: str | None = None, incoming_only: bool = False
     ) -> Iterator[Receipt]:
         """Yields the entries of read_transfers without end, gap or repeat. `receipt.cursor` resumes it."""
-        member = member or self.name
+        # A generator would not fix the start before its first next().
+        if cursor is None:
+            cursor = self.read_transfers(None, member).next_cursor
+        return self._follow_feed(cursor, member or self.name, incoming_only)
+
+    def _follow_feed(self, cursor: int, member: str, incoming_only: bool) -> Iterator[Receipt]:
         checker = SequenceChecker(member)
         while True:
             page = self.read_transfers(cursor, member, wait=True)
@@ -226,18 +251,39 @@ class Client:
     def _get_deadline(self) -> float:
         return time.monotonic() + self._timeout
 
+    def _check_process(self) -> None:
+        if os.getpid() != self._process_id:
+            raise InvalidArgumentError(
+                f"process {self._process_id} created this Client, and its threads do not survive fork(); "
+                "nothing was sent. Create a Client in each process"
+            )
+
+    def _select_submitter(self, transfers: list[Transfer]) -> Submitter:
+        """A submitter sends nothing past a refused batch, so postdated transfers have their own."""
+        limit = datetime.now(timezone.utc) + self._postdated_interval
+        if not any(item.created_at and item.created_at > limit for item in transfers):
+            return self._submitter
+        with self._postdated_lock:
+            self._postdated_submitter = self._postdated_submitter or self._create_submitter()
+            return self._postdated_submitter
+
     def _start_directly(
-        self, transfers: list[Transfer], deliver_result: ResultCallback, keys: Iterable[object]
+        self,
+        submitter: Submitter,
+        transfers: list[Transfer],
+        deliver_result: ResultCallback,
+        keys: Iterable[object],
     ) -> None:
         now, create_submission = datetime.now(timezone.utc), self._create_submission
         submissions = [
             create_submission(deliver_result, key, item, item.created_at or now, select_check(item))
             for item, key in zip(transfers, keys)
         ]
-        self._submitter.add_submissions(submissions)
+        submitter.add_submissions(submissions)
 
     def _start_with_lookups(
         self,
+        submitter: Submitter,
         transfers: list[Transfer],
         deliver_result: ResultCallback,
         keys: Iterable[object],
@@ -253,13 +299,22 @@ class Client:
                 submissions.append(self._create_submission(deliver_result, key, *resolution))
             else:
                 results.append((key, resolution))
-        self._submitter.add_submissions(submissions)
+        submitter.add_submissions(submissions)
         for key, result in results:
             deliver_result(key, result)
 
     def _send_async_calls(self, calls: list[AsyncCall], is_first_attempt: bool) -> None:
-        transfers, now = [call.transfer for call in calls], datetime.now(timezone.utc)
-        self._start_with_lookups(transfers, self._finish_async_call, calls, now, is_first_attempt)
+        now = datetime.now(timezone.utc)
+        for submitter, adjacent_calls in groupby(calls, lambda call: self._select_submitter([call.transfer])):
+            group = list(adjacent_calls)
+            transfers = [call.transfer for call in group]
+            try:
+                self._start_with_lookups(
+                    submitter, transfers, self._finish_async_call, group, now, is_first_attempt
+                )
+            except LemarkError as error:  # It must not reach the futures of a group that was sent.
+                for call in group:
+                    call.future.set_exception(error)
 
     def _finish_first_attempt(self, future: AnswerFuture, result: Answer | Exception) -> None:
         if not isinstance(result, UnsentTransfer):

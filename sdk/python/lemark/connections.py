@@ -5,7 +5,7 @@ import os
 import random
 import threading
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
@@ -57,7 +57,8 @@ _PERMANENT_ERRORS = {
     grpc.StatusCode.UNAUTHENTICATED: PermissionDeniedError,
 }
 _INITIAL_ATTEMPT_SECONDS = 1.0
-_STATUS_TIMEOUT_SECONDS = 0.25
+_MIN_STATUS_TIMEOUT_SECONDS = 0.25
+_MAX_STATUS_TIMEOUT_SECONDS = 2.0
 _MIN_BACKOFF_SECONDS = 0.002
 _MAX_BACKOFF_SECONDS = 0.1
 _MAX_CACHED_CERTIFICATE_COUNT = 256
@@ -115,6 +116,7 @@ class Connections:
         self._certificates: dict[Checkpoint, Certificate] = {}
         self._history_path = history_path
         self._history_file_version = (0, 0)
+        self._status_timeout = _MIN_STATUS_TIMEOUT_SECONDS
 
     def close_channels(self) -> None:
         self.is_closed.set()
@@ -172,13 +174,30 @@ class Connections:
                 response_type.FromString,
             )
 
+    def start_call(self, method: Callable[..., Any], *arguments: object, **options: object) -> Any:
+        """Calls a result of get_method, whose channel another thread may have closed since."""
+        try:
+            return method(*arguments, **options)
+        except ValueError:
+            if self.is_closed.is_set():
+                raise UnavailableError("the client is closed") from None
+            raise
+
     def call_replica(
-        self, replica: Replica, method: str, request: object, response_type: type[Response], timeout: float
+        self,
+        replica: Replica,
+        method: str,
+        request: object,
+        response_type: type[Response],
+        timeout: float,
+        response_bytes: int = 0,
     ) -> Response:
+        """`response_bytes` is the size to allow for, if the response can be large."""
         # Unlike a blocking unary call, this one can be cancelled.
-        start_call = self.get_method(replica, "unary_stream", method, response_type)
-        call = start_call(request, timeout, self.get_metadata())
-        with self.tracker.track_call(replica, call, getattr(request, "wait_ms", 0) / 1000):
+        stream_method = self.get_method(replica, "unary_stream", method, response_type)
+        timeout += self.tracker.estimate_transfer_seconds(response_bytes)
+        call = self.start_call(stream_method, request, timeout, self.get_metadata())
+        with self.tracker.track_call(replica, call, getattr(request, "wait_ms", 0) / 1000, response_bytes):
             responses: list[Response] = list(itertools.islice(call, 2))
         if len(responses) != 1:
             raise UnavailableError(f"{method} did not return exactly one response")
@@ -212,7 +231,10 @@ class Connections:
             )
             start_time = time.monotonic()
             # gRPC reconnects a failed channel promptly only while a call waits on it.
-            call = method.future(ledger_pb2.GetReplicaStatusRequest(), timeout, wait_for_ready=True)
+            request = ledger_pb2.GetReplicaStatusRequest()
+            # The poll waits behind a large call. If it expires unsent, the whole connection can fail.
+            call_timeout = timeout + self.tracker.get_busy_seconds(replica)
+            call = self.start_call(method.future, request, call_timeout, wait_for_ready=True)
             call.add_done_callback(
                 lambda finished: finished_calls.put((replica, finished, time.monotonic() - start_time))
             )
@@ -225,17 +247,24 @@ class Connections:
                 self._update_history(replica, call.result().configuration_number)
             yield replica, call, seconds
 
-    def find_writable_replica(self) -> Replica | None:
+    def find_writable_replica(self, deadline: float) -> Replica | None:
         """Returns the first healthy replica to answer. At format version 1 it must claim to lead."""
         configuration = self.verifier.configuration
         denials = []
-        for replica, call, _ in self._poll_replicas(_STATUS_TIMEOUT_SECONDS):
+        timeout, answer_count = self._status_timeout, 0
+        for replica, call, seconds in self._poll_replicas(min(timeout, max(deadline - time.monotonic(), 0))):
             status = call.result() if call.code() == grpc.StatusCode.OK else None
+            if status or _is_denial(call):
+                answer_count += 1
+                if answer_count == len(configuration.replicas) // 2 + 1:
+                    self._status_timeout = max(_MIN_STATUS_TIMEOUT_SECONDS, 2 * seconds)
             if status and (status.role == "leader" or (status.format_version > 1 and status.is_healthy)):
                 self.format_version = status.format_version
                 return replica
             if _is_denial(call):
                 denials.append(call.details())
+        if 2 * answer_count <= len(configuration.replicas):  # The round trip may exceed the timeout.
+            self._status_timeout = min(2 * timeout, _MAX_STATUS_TIMEOUT_SECONDS)
         if 2 * len(denials) > len(configuration.replicas) and configuration is self.verifier.configuration:
             raise PermissionDeniedError(denials[0])
         return None

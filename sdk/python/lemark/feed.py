@@ -12,6 +12,8 @@ from .receipt import Receipt
 from .transfer import Operation
 from .v1 import ledger_pb2
 
+_FULL_PAGE_BYTES = 512 << 10  # Approximately.
+
 
 @dataclass(frozen=True)
 class TransferPage:
@@ -45,8 +47,9 @@ def read_page(connections: Connections, request: ledger_pb2.WatchRequest, deadli
         if replica not in connections.verifier.configuration.replicas:
             raise UnavailableError("the replica has left the configuration")
         request.min_commit_index = connections.commit_index
+        timeout += request.wait_ms / 1000
         response = connections.call_replica(
-            replica, "Watch", request, ledger_pb2.WatchResponse, timeout + request.wait_ms / 1000
+            replica, "Watch", request, ledger_pb2.WatchResponse, timeout, _FULL_PAGE_BYTES
         )
         receipts = [
             receipt for message in response.receipts for receipt in connections.verify_range(replica, message)

@@ -39,7 +39,7 @@ def read_with_retries(
         failed_replicas.add(replica)
         if attempt_count % len(connections.verifier.configuration.replicas) == 0:
             failed_replicas.clear()
-            connections.find_writable_replica()  # Reconnects the channels, and learns of new replicas.
+            connections.find_writable_replica(deadline)  # Reconnects, and learns of new replicas.
     raise AssertionError("RetrySchedule ends only by raising")
 
 
@@ -108,7 +108,7 @@ def read_references(
             query.include_receipt = query.any_spelling = True
             query.min_commit_index = connections.commit_index
         read = connections.get_method(replica, "stream_stream", "Read", ledger_pb2.ReadResponse)
-        responses = read(iter([request]), timeout, connections.get_metadata())
+        responses = connections.start_call(read, iter([request]), timeout, connections.get_metadata())
         with connections.tracker.track_call(replica, responses):
             messages = {message.query_id: message for response in responses for message in response.answers}
         answers = []

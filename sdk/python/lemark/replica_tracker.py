@@ -10,6 +10,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from typing import Any
 
 from .configuration import Replica
@@ -32,6 +33,21 @@ _PROGRESS_POLL_COUNT = 3
 # The round trip is the least sample, since queueing only adds to one. It can double in this time.
 _ROUND_TRIP_GROWTH_SECONDS = 60.0
 _ROUND_TRIP_MARGIN_SECONDS = 0.001
+# On a slow link, a poll waits behind the bytes of a large call, so a healthy replica appears to fail. The
+# estimate of the link's rate starts at the maximum, and falls with each large call that is cancelled.
+_MAX_BYTES_PER_SECOND = 12.5e6
+_MIN_BYTES_PER_SECOND = 25e3
+_RATE_DIVISOR = 4
+_MIN_LARGE_CALL_BYTES = 16 << 10
+
+
+@dataclass(slots=True)
+class _TrackedCall:
+    replica: Replica
+    due_time: float  # From when an answer is due, on a link without a limit.
+    byte_count: int
+    transfer_end_time: float  # An estimate, which includes the bytes that were in flight at its start.
+    is_cancelled: bool = False
 
 
 class ReplicaTracker:
@@ -45,7 +61,8 @@ class ReplicaTracker:
         self._activity_time = self._poll_time = self._smoothed_latency = 0.0
         self._poll_count = self._progress_count = self._commit_index = 0
         self._poll_timeout = _MAX_SUSPICION_SECONDS
-        self._calls: dict[Any, tuple[Replica, float]] = {}  # With the time from which an answer is due.
+        self._calls: dict[Any, _TrackedCall] = {}
+        self._bytes_per_second = _MAX_BYTES_PER_SECOND
         self._round_trips: dict[str, float] = {}  # By site.
         self._healthy_replicas: set[Replica] = set()
         self._failure_deadlines: dict[Replica, float] = {}
@@ -75,19 +92,43 @@ class ReplicaTracker:
             deadline = time.monotonic() + seconds
             self._failure_deadlines[replica] = max(deadline, self._failure_deadlines.get(replica, 0))
 
+    def estimate_transfer_seconds(self, byte_count: int) -> float:
+        """The time in which the link carries the calls in flight, and `byte_count` more bytes."""
+        with self._lock:
+            byte_count += sum(item.byte_count for item in self._calls.values())
+            return byte_count / self._bytes_per_second
+
+    def get_busy_seconds(self, replica: Replica) -> float:
+        """For how long the large calls to `replica` may still occupy its connection."""
+        with self._lock:
+            end_times = [
+                item.transfer_end_time
+                for item in self._calls.values()
+                if item.replica == replica and item.byte_count >= _MIN_LARGE_CALL_BYTES
+            ]
+        return max(max(end_times, default=0) - time.monotonic(), 0)
+
     @contextmanager
-    def track_call(self, replica: Replica, call: Any, wait_seconds: float = 0) -> Iterator[None]:
-        """`wait_seconds` is how long a healthy replica may hold the call."""
+    def track_call(
+        self, replica: Replica, call: Any, wait_seconds: float = 0, byte_count: int = 0
+    ) -> Iterator[None]:
+        """`wait_seconds` is how long a healthy replica may hold the call, and `byte_count` is its size."""
         start_time = time.monotonic()
         with self._lock:
-            self._calls[call] = (replica, start_time + wait_seconds)
+            end_time = start_time + self.estimate_transfer_seconds(byte_count)
+            self._calls[call] = _TrackedCall(replica, start_time + wait_seconds, byte_count, end_time)
             if not self._is_polling:
                 self._is_polling = True
                 threading.Thread(target=self._run_polls, name="lemark-tracker", daemon=True).start()
         try:
             yield
+            seconds = time.monotonic() - start_time
             if not wait_seconds:
-                self._smoothed_latency += (time.monotonic() - start_time - self._smoothed_latency) / 4
+                self._smoothed_latency += (seconds - self._smoothed_latency) / 4
+            elif seconds > wait_seconds:
+                seconds -= wait_seconds
+            proven_rate = byte_count / (2 * seconds + _ROUND_TRIP_MARGIN_SECONDS)
+            self._bytes_per_second = min(max(self._bytes_per_second, proven_rate), _MAX_BYTES_PER_SECOND)
         finally:
             with self._lock:
                 del self._calls[call]
@@ -102,7 +143,7 @@ class ReplicaTracker:
                     if not self._calls and now > self._activity_time + _IDLE_SECONDS:
                         self._is_polling = False
                         return
-                    delay = max((now - due_time for _, due_time in self._calls.values()), default=0)
+                    delay = max((now - item.due_time for item in self._calls.values()), default=0)
                 timeout = max(_MIN_TIMEOUT_SECONDS, 3 * self._smoothed_latency)
                 if delay < min(timeout / 2, _MAX_SUSPICION_SECONDS):
                     self._progress_count = 0
@@ -141,11 +182,19 @@ class ReplicaTracker:
     def _cancel_calls(self, overdue_time: float) -> None:
         now = time.monotonic()
         with self._lock:
-            for call, (replica, due_time) in self._calls.items():
-                is_slow = due_time < overdue_time and self._progress_count >= _PROGRESS_POLL_COUNT
+            large_calls = [item for item in self._calls.values() if item.byte_count >= _MIN_LARGE_CALL_BYTES]
+            busy_replicas = set(filter(self.get_busy_seconds, {item.replica for item in large_calls}))
+            cancelled_count = sum(item.is_cancelled for item in large_calls)
+            for call, item in self._calls.items():
+                if (replica := item.replica) in busy_replicas:
+                    continue
+                is_slow = item.due_time < overdue_time and self._progress_count >= _PROGRESS_POLL_COUNT
                 # If a second replica is as slow, the cause is elsewhere.
                 if is_slow and now >= self._suspension_deadline:
                     self._failure_deadlines[replica] = self._suspension_deadline = now + _SUSPENSION_SECONDS
                 has_failed = now < self._failure_deadlines.get(replica, 0)
                 if (has_failed or replica not in self._healthy_replicas) and self.find_nearest_replica():
                     call.cancel()
+                    item.is_cancelled = True
+            if sum(item.is_cancelled for item in large_calls) > cancelled_count:
+                self._bytes_per_second = max(self._bytes_per_second / _RATE_DIVISOR, _MIN_BYTES_PER_SECOND)

@@ -44,7 +44,8 @@ class SubmitStream:
         self._lock = threading.Lock()
         self._join_deadline = time.monotonic() + timeout / 4
         submit = connections.get_method(replica, "stream_stream", "Submit", SubmitResponse)
-        self._call = submit(iter(self._requests.get, None), timeout, connections.get_metadata())
+        requests = iter(self._requests.get, None)
+        self._call = connections.start_call(submit, requests, timeout, connections.get_metadata())
         self.first_exchange = self._add_request(request)
         threading.Thread(target=self._read_responses, name="lemark-stream", daemon=True).start()
 

@@ -216,14 +216,15 @@ class Submitter:
             finally:
                 turn.end_turn()
 
-    def _select_origin(self, excluded: Replica | None) -> tuple[Replica | None, bool]:
+    def _select_origin(self, excluded: Replica | None, deadline: float) -> tuple[Replica | None, bool]:
         """Also returns whether to set `forward`. At format version 1, only the leader is fast."""
         connections = self._connections
         if excluded is None and time.monotonic() < self._bypass_deadline:
             excluded = self._bypassed_replica
         origin = connections.tracker.find_nearest_replica() if connections.format_version > 1 else None
         if origin not in connections.verifier.configuration.replicas:
-            origin = self._writable_replica = self._writable_replica or connections.find_writable_replica()
+            origin = self._writable_replica or connections.find_writable_replica(deadline)
+            self._writable_replica = origin
         if origin is not None and origin == excluded:
             return connections.select_replica((), excluded), True
         return origin, connections.format_version > 1
@@ -241,7 +242,7 @@ class Submitter:
         refusing_replica = None
         for timeout in schedule:
             self._connections.reload_history_file()
-            target, should_forward = self._select_origin(refusing_replica)
+            target, should_forward = self._select_origin(refusing_replica, deadline)
             if target is None:
                 schedule.last_failure = "no reachable replica is the leader, or follows one"
                 start_time = time.monotonic()
@@ -253,6 +254,8 @@ class Submitter:
             is_unchanged = first_encoding and (version, len(batch)) == (first_version, transfer_count)
             encoded = first_encoding if is_unchanged else self._sign_batch(batch, version, commitments)
             attempts.add_attempt(commitments[0 if is_unchanged else -1])
+            timeout += self._connections.tracker.estimate_transfer_seconds(len(encoded))
+            timeout = min(timeout, max(deadline - time.monotonic(), 0))
             try:
                 response = self._send_batch(target, batch, encoded, timeout, turn, should_forward)
                 self._deliver_answers(target, batch, response, deadline, attempts)
@@ -303,6 +306,7 @@ class Submitter:
         should_forward: bool,
     ) -> ledger_pb2.SubmitResponse:
         """Returns the final response."""
+        tracker = self._connections.tracker
         request = ledger_pb2.SubmitRequest(
             forward=should_forward,
             timeout_ms=int(1000 * timeout) + 1,
@@ -321,7 +325,7 @@ class Submitter:
             stream = self._stream = SubmitStream(self._connections, replica, request, timeout)
             exchange = stream.first_exchange
         # Without `forward`, no other replica would take the batch.
-        with self._connections.tracker.track_call(replica, exchange) if should_forward else nullcontext():
+        with tracker.track_call(replica, exchange, 0, len(encoded)) if should_forward else nullcontext():
             for response in exchange:
                 self._connections.format_version = response.format_version
                 if not response.HasField("error"):
