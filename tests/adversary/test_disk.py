@@ -1,6 +1,7 @@
 """The host edits a stopped replica's data and traces, and repairs the checksums."""
 
 import json
+import re
 import shutil
 import subprocess
 
@@ -39,14 +40,14 @@ EXPECTED_PROBLEMS = {
     "truncate_log": "",  # A snapshot, the receipt or the other replica shows it, depending on its position.
 }
 # The same for a replica. The other edits end its log early, with a message that depends on their position.
-EXPECTED_LOG_TEXTS = {
+EXPECTED_LOG_PATTERNS = {
     "edit_outcome": "execution gives other results",
     "edit_proposal": "does not verify",
     "edit_sealed_leaves": "do not match their digest",
     "edit_snapshot_piece": "does not match its digest",
     "edit_time": "execution gives another root",
     "forge_snapshot": "Merkle proof yields root",
-    "swap_sealed_segments": "is bad",
+    "swap_sealed_segments": "is bad|is damaged, and is rebuilt",  # By a scrub, or by the check at a start.
     "swap_snapshot_pieces": "does not match its digest",
 }
 SETTINGS = {
@@ -134,8 +135,8 @@ def test_a_replica_never_serves_or_cosigns_edited_data(start_cluster, attack):
         assert wait_until(find_answer, "r1 has repaired its data").receipt.leaves == [receipt.leaf_bytes]
     balance = client.start_call("GetBalance", account="bank01", currency="EUR").result()
     assert balance.balance_minor == -len(load.receipts)
-    if text := EXPECTED_LOG_TEXTS.get(attack):
-        wait_until(lambda: text in cluster.read_log("r1"), f"r1 logs {text!r}")
+    if pattern := EXPECTED_LOG_PATTERNS.get(attack):
+        wait_until(lambda: re.search(pattern, cluster.read_log("r1")), f"r1 logs {pattern!r}")
     # Without r0, this receipt needs the co-signature of r1, which verifies only over the genuine root.
     cluster.stop_replica("r0")
     cluster.run_command(

@@ -1,7 +1,10 @@
 """A backfill from a replica whose host has edited an old frame."""
 
+import re
 import shutil
 from datetime import datetime, timedelta, timezone
+
+import pytest
 
 from lemark import Transfer
 from lemark.transfer import encode_transfer, sign_batch
@@ -9,6 +12,9 @@ from support.audit import run_audit
 from support.history import SMALL_HISTORY, submit_history
 from support.programs import run_program, wait_until
 from support.raw_client import RawClient
+
+BACKFILL_PATTERN = re.compile(r"rebuilt entries 1 to \d+ of history from r0|cannot rebuild history from r0")
+MAX_WIPE_COUNT = 10
 
 
 def submit_skipped_transfer(cluster):
@@ -42,10 +48,25 @@ def audit_backfill_after_edit(start_cluster, attack):
     cluster.start_replica("r0")
     wait_until(lambda: "rebuilt entries 1 to" in cluster.read_log("r0"), "r0 has rebuilt its history")
     cluster.wait_until_healthy()
+    return audit_backfill_from_r0(cluster)
 
+
+def audit_backfill_from_r0(cluster):
+    """Wipes r1 until it has requested the first segment from r0. Returns the problems of all its audits.
+
+    A wiped replica can receive the first segment by replication before it installs a snapshot, and it asks
+    the next peer after a request timeout. Neither exposes its backfill to the edit.
+    """
+    data_directory = cluster.directory / "data/r1"
+    problems = []
     cluster.stop_replica("r1")
-    shutil.rmtree(cluster.directory / "data/r1")
-    cluster.start_replica("r1")
-    wait_until(lambda: "rebuilt entries 1 to" in cluster.read_log("r1"), "r1 has backfilled")
-    cluster.stop_all()
-    return run_audit(cluster, cluster.directory / "data/r1")["problems"]
+    for _ in range(MAX_WIPE_COUNT):
+        shutil.rmtree(data_directory)
+        log_offset = len(cluster.read_log("r1"))
+        cluster.start_replica("r1")
+        cluster.wait_until_healthy("r1")
+        cluster.stop_replica("r1")
+        problems += run_audit(cluster, data_directory)["problems"]
+        if BACKFILL_PATTERN.search(cluster.read_log("r1"), log_offset):
+            return problems
+    pytest.fail(f"r1 did not backfill the first segment from r0 after any of {MAX_WIPE_COUNT} wipes")
