@@ -7,16 +7,38 @@ import pytest
 
 from support.governance import apply_change
 from support.known_issues import is_true_within, require_setup
-from support.power_loss import drop_unsynced_trace, reset_anchor_slots
-from support.programs import BIN_DIRECTORY, run_program, wait_until
+from support.power_loss import drop_unsynced_trace, read_synced_position, reset_anchor_slots
+from support.programs import BIN_DIRECTORY, TIMEOUT_SECONDS, run_program, wait_until
 from support.recovery import create_replica
-from support.traces import fetch_status, record_read_events
+from support.traces import fetch_status, list_charges, record_read_events
 
 pytestmark = pytest.mark.own_assertion
+
+PAGE_BYTES = 4096
 
 
 def add_learner(cluster, name):
     apply_change(cluster, "--add-learner", create_replica(cluster, name, "site4"))
+
+
+def start_with_sync_faults(cluster, name):
+    directory = (cluster.directory / "traces" / name).resolve()
+    environment = os.environ | {
+        "LD_PRELOAD": str(BIN_DIRECTORY / "libsync_failure.so"),
+        "LEMARK_FAILING_DIRECTORY": str(directory),
+    }
+    cluster.run_command("cluster", "start", "--replica", name, "--timeout", TIMEOUT_SECONDS, env=environment)
+    cluster.wait_until_healthy(name)
+
+
+def restart_with_hung_trace_sync(cluster, name):
+    """No further seal is written while the returned path exists."""
+    cluster.stop_replica(name)
+    start_with_sync_faults(cluster, name)
+    hang_path = cluster.directory / "traces" / f"{name}.hang_msync"
+    hang_path.touch()
+    wait_until(lambda: record_read_events(cluster, name, 1) or hang_path.read_text(), "a sync hangs")
+    return hang_path
 
 
 def kill_start_before_anchor(cluster, name):
@@ -57,20 +79,10 @@ def test_power_loss_before_the_first_catch_up_keeps_the_verdict(cluster):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the records beyond a cut stay in the segment")
 def test_kill_during_the_start_after_a_power_loss_charges_nobody(cluster):
     cluster.expect_violation = True
-    hang_path = cluster.directory / "r1.hang_msync"
-    environment = os.environ | {
-        "LD_PRELOAD": str(BIN_DIRECTORY / "libsync_failure.so"),
-        "LEMARK_FAILING_DIRECTORY": str(hang_path.with_suffix("")),
-    }
 
     def is_charged_after_crashes():
         """False also if a save of the signer state has backed the records up."""
-        cluster.stop_replica("r1")
-        cluster.run_command("cluster", "start", "--replica", "r1", env=environment)
-        cluster.wait_until_healthy("r1")
-        # While a sync of the trace hangs, no further seal is written.
-        hang_path.touch()
-        wait_until(lambda: record_read_events(cluster, "r1", 1) or hang_path.read_text(), "a sync hangs")
+        hang_path = restart_with_hung_trace_sync(cluster, "r1")
         record_read_events(cluster, "r1", 50)
         fetch_status(cluster)
         cluster.stop_replica("validator")
@@ -84,3 +96,37 @@ def test_kill_during_the_start_after_a_power_loss_charges_nobody(cluster):
         return is_true_within(3, lambda: fetch_status(cluster)["violations"])
 
     assert not is_true_within(60, is_charged_after_crashes)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start trusts a failed writeback")
+def test_failed_trace_sync_charges_nobody_once_the_page_cache_is_dropped(cluster):
+    """Linux marks those pages clean, so only a page that the next process writes again reaches the disk."""
+    cluster.expect_violation = True
+    hang_path = restart_with_hung_trace_sync(cluster, "r1")
+    record_read_events(cluster, "r1", 2000)
+    hang_path.with_suffix(".fail_msync").touch()
+    hang_path.unlink()
+
+    def has_exited():
+        options = ("--account=bank01", "--currency=EUR", "--replica=r1", "--timeout=1")
+        cluster.run_command("balance", *options, check=False)
+        return cluster.get_pid("r1") is None
+
+    wait_until(has_exited, "r1 exits")
+    segment_number, synced_offset = read_synced_position(cluster, "r1")
+    segment_path = cluster.directory / f"traces/r1/{segment_number:020}.trace"
+    writes_path = hang_path.with_suffix(".writes")
+    writes_path.touch()
+    start_with_sync_faults(cluster, "r1")
+    cluster.stop_all()
+    writes = [line.split() for line in writes_path.read_text().splitlines()]
+    writes_path.unlink()
+    page_offset = (synced_offset // PAGE_BYTES + 2) * PAGE_BYTES
+    is_rewritten = any(
+        name == segment_path.name and int(offset) <= page_offset < int(offset) + int(size)
+        for name, offset, size in writes
+    )
+    if not is_rewritten and page_offset < segment_path.stat().st_size:
+        with segment_path.open("r+b") as segment:
+            os.pwrite(segment.fileno(), bytes(PAGE_BYTES), page_offset)
+    assert list_charges(cluster.validate_traces()) == []

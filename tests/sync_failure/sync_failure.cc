@@ -2,6 +2,7 @@
 // $LEMARK_FAILING_DIRECTORY fails with EIO. If the file $LEMARK_FAILING_DIRECTORY.fail_msync exists, one
 // msync removes it and fails with EIO. While $LEMARK_FAILING_DIRECTORY.hang exists, that fdatasync blocks.
 // While $LEMARK_FAILING_DIRECTORY.hang_msync exists, msync blocks, and makes that file non-empty.
+// While $LEMARK_FAILING_DIRECTORY.writes exists, each pwrite below the directory appends a line to it.
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -9,6 +10,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
 #include <thread>
 
@@ -41,4 +43,15 @@ extern "C" int msync(void* address, size_t size, int flags) {
     return static_cast<int>(syscall(SYS_msync, address, size, flags));
   errno = EIO;
   return -1;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
+  if (is_marked(descriptor, ".writes")) {
+    const std::string directory = std::getenv("LEMARK_FAILING_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+    std::ofstream(directory + ".writes", std::ios::app)
+        << std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor)).filename().string()
+        << ' ' << offset << ' ' << size << '\n';
+  }
+  return syscall(SYS_pwrite64, descriptor, data, size, offset);
 }
