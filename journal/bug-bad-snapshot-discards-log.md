@@ -12,7 +12,15 @@ and fetches a snapshot that those files continue; with the same snapshot, that i
 It gives up, and replays from genesis, only after a leader or a candidate that claims its mark has been present for 20 election timeouts without
 such a snapshot. Waiting forever was no option: on an idle ledger, no peer need ever certify a later snapshot.
 
-**Cost.** The deferred replay runs on the replica thread, so that replica answers nothing meanwhile.
+**Two gaps in that fix,** found by a second independent tester (a model).
+
+- One pre-vote counted as a present peer forever, so the wait ended after that peer had crashed. A claim expires after four election timeouts, and four more without a source restart the wait.
+  The scenario `crashed_peer_does_not_end_the_wait_for_a_snapshot` shows it.
+- Runs are read on demand, and a stored retry that needed a damaged one ended the log. The replay aborts instead, removes the piece and reloads the process, whose start then finds an unusable snapshot.
+  Verifying every run at each start would read the whole duplicate window. `test_damaged_run_that_a_stored_retry_needs_does_not_cost_the_log` shows it.
+  The scenario `edited_run_that_the_replay_needs_is_repaired` required the cut; it requires one stop and an empty `damaged/` instead, and keeps its other checks.
+
+**Cost.** The deferred replay runs on the replica thread, so that replica answers nothing meanwhile. If the log reaches back to genesis, a bad piece costs a replay of all of it.
 
 **Remains.** If every replica has a bad piece, none offers a snapshot. All logs stay, and an operator copies the pieces between them.
 

@@ -13,8 +13,10 @@ The released builds cannot change, so it uses checks that they already make (doc
 - The build of version 2 refuses an `identity` with an unexpected config key, and prints that key. The key carries the version, which today's build parses.
 - 1.0.0 reads no `identity`. Its first write is `trace-anchor.tmp`, which from version 3 on is a directory.
 - While version 2 is active, 1.0.0 must refuse and the build of version 2 must start, but both make the same checks of the key, the saved history, the trace and the anchor.
-  Their one difference is that the second first rewrites an `identity` that lacks its key, through `identity.tmp`. So `halted` is a link to a notice with that name,
-  which that rewrite takes away.
+  Their one difference is that the second first rewrites an unreadable `identity`. So the signer's `identity` is a dangling link, and `trace-anchor.tmp` a link to that.
+  1.0.0 cannot create a file through them. After the rewrite the second link resolves, so the build of version 2 removes it as a stale file, and nothing of the guard remains.
+- `audit` and `recovery prepare` of both releases read no `identity`. A second independent tester (a model) showed that they took frames of version 3 for a torn write, and dropped receipts with status 0.
+  They do refuse another version in a log file's header, so the header is rewritten in place before the file's first such frame. Its layout is unchanged.
 
 A follower also converted its signer state when its own, possibly stale, view of its peers showed version 2, so a rollback before the
 activation could lose that state. It converts once its log holds such a frame.
@@ -23,11 +25,12 @@ A `certified` of the next version, or a manifest of a later one, counted as dama
 values still count as damage: refusing them would let one flipped bit cause endless restarts, and `identity` stops a later build's directory anyway.
 
 **Attempts that failed.** A version in the signer state or in the log's header stops 1.0.0 only after it has written to the trace, and the build of version 2 refuses those too.
+The first guard for version 2 was a link named `halted`. The second tester showed that no build could then record a halt, so a replica restarted after an illegal step, also after a rollback to the build of version 2.
 
-**Cost.** About six syncs, once, at the activation.
+**Cost.** About six syncs, once, at the activation, and one more page write per log file. While version 2 is active, only the other two directories' `identity` shows whose ledger a replica belongs to.
 
 **Remains.** 1.0.0 still starts on a ledger of version 2 that today's build has not opened last, and on a data directory alone, beside a signer directory of its own.
-While version 2 is active, the 1.0.0 command `lemark trace acknowledge`, against which the notice warns, removes the link.
+Log files that hold only frames of version 2 still look torn to the tools of 1.0.0.
 
 **Tests.** `tests/upgrade/test_rollback_to_release.py`, `test_later_formats_are_refused_unchanged` and `DirectoryIdentityTest`.
 The tester's script waits for `format_version` 2, which an upgrade skips since version 3; the upgrade test checks its promise directly.

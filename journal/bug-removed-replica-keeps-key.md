@@ -11,6 +11,9 @@ was started with a history that removed it exited, and kept the key too.
 link that it can lack. Notices to one replica back off to one in about 80 s, so a copy of the key causes little work, and nothing is received from it.
 A removed replica stops connecting. `lemarkd` erases a key that its history shows to be removed, and exits; `lemarkd check` changes nothing.
 
+**A regression of that fix,** suspected by a second independent tester (a model). The history of a signed recovery also erased the old replicas' keys at their next start, so the recovery could not be abandoned
+if they returned. Such a start is refused and keeps the key. `test_abandoned_recovery_erases_no_key` shows it.
+
 **Remains.** A replica that can reach none of the replicas it knows learns of its removal only from a history file, at its next start.
 
 **Test.** `test_replica_that_missed_its_removal_erases_its_key` in `tests/integration/test_replica_replacement.py`.

@@ -11,6 +11,10 @@ other three. The receipted transfer became `UNKNOWN`, and its ID was used again.
 state lacks a recorded term, vote or co-signature treats it as lost, durably, and recovers through a nonce. The comparison uses the promises and
 no counter: an earlier build restarts the counter, so a rollback of the program would have lost every state.
 
+The record was first named after the directory's path. A second independent tester (a model) mounted a volume's snapshot at another path, got an empty record, and lost receipts.
+The name derives from the key, the user and the directory's inode and creation time, which a snapshot keeps. The key alone would couple copies of one directory that run on one host, whose state is lost anyway.
+A rollback that also changes the user is not detected.
+
 **Cost.** One hash and one write to memory per save. A cluster whose volumes are all reverted within one boot needs a disaster recovery, as after a restore from copies.
 
 **Tests.** `test_rolled_back_replica_loses_no_receipted_transfer` and `SignerTest.StateThatLacksARecordedPromiseIsLost`.

@@ -7,7 +7,7 @@ exited at every start. On a full Btrfs volume, `lemarkd` died of SIGBUS without 
 
 **Cause.** Every repair started from wrong bytes, and a failed read was fatal. The trace is written through a mapping, where a failed write is a signal.
 
-**Fix.** The readers of the log, the snapshot, `identity` and the signer's ring read such a range again block by block, and take a block that fails three times as bytes of 0xff.
+**Fix.** The readers of the log, the snapshot, `identity` and the signer's ring read such a range again block by block, and take a block that keeps failing as bytes of 0xff.
 The existing checks and repairs do the rest. Zeros would have looked like the clean end of a log. The signer accepts only one such block, since two could be both copies of its newest record.
 A disk that is gone altogether also fails the writes of the repair, so the replica still exits before it changes anything. SIGBUS prints its likely cause and exits with 1.
 
@@ -16,8 +16,13 @@ if the trace's file in `/dev/shm` was gone. Pieces of accounts and links were re
 Pieces of abandoned downloads were removed only with the next certified snapshot, so once they had filled the disk to its reserve, none was ever fetched. They go when a download
 has its manifest, or when a lagging replica runs out of space.
 
-**Cost.** One piece is read per scrub interval.
+**A regression of that fix.** A second independent tester (a model) made one block fail for 200 ms. The three attempts took microseconds, the start copied 0xff to `damaged/`
+and cut the original, and so destroyed the only copy of receipted transfers. A failed block is retried for 5 s. If it still fails, the original file is renamed, never cut or removed,
+and the log continues in a copy of its readable records. A reader passes a bad block many times, so after one timeout no read waits for 30 s.
+`test_transient_read_error_does_not_cost_the_log` and `test_unreadable_block_is_repaired` show the two parts.
 
-**Remains.** An unreadable block in the history's catalog or in the trace still stops a start.
+**Cost.** One piece is read per scrub interval. A bad block delays a start or a read by 5 s.
+
+**Remains.** An unreadable block in the history's catalog or in the trace still stops a start. A file that becomes readable after the timeout returns only by hand, or through a recovery.
 
 **Tests.** `tests/integration/test_disk_faults.py`, and the scenario `abandoned_pieces_do_not_block_the_next_download`.

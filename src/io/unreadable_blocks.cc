@@ -3,23 +3,37 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <thread>
 
 namespace lemark {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr size_t block_bytes = 4096;
-constexpr int max_attempt_count = 3;
+constexpr auto retry_interval = std::chrono::milliseconds(100);
+constexpr auto retry_timeout = std::chrono::seconds(5);
+// Readers pass a bad block many times, so a timeout suspends the waiting for this long.
+constexpr auto retry_suspension = std::chrono::seconds(30);
 
 bool try_read_block(const File& file, uint64_t offset, std::span<uint8_t> output) {
-  for (int attempt = 0; attempt < max_attempt_count; ++attempt) {
+  static std::atomic<Clock::time_point> suspension_end{Clock::time_point::min()};
+  const Clock::time_point deadline = Clock::now() + retry_timeout;
+  while (true) {
     try {
       file.read_at(offset, output);
       return true;
     } catch (const UnreadableBlock&) {
-      continue;
+      if (Clock::now() < suspension_end.load()) return false;
     }
+    if (Clock::now() >= deadline) {
+      suspension_end = Clock::now() + retry_suspension;
+      return false;
+    }
+    std::this_thread::sleep_for(retry_interval);
   }
-  return false;
 }
 
 // Reads block by block, after `error` from a read of the whole range.

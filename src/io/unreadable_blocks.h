@@ -14,8 +14,8 @@ class UnreadableBlock : public Error {
   explicit UnreadableBlock(const std::string& message) : Error(ErrorCode::io_failure, message) {}
 };
 
-// File::read_at, but a block that fails repeatedly reads as bytes of 0xff, which no reader takes for
-// unwritten space. Returns the number of such blocks.
+// File::read_at, but a block that keeps failing for 5 s reads as bytes of 0xff, which no reader takes for
+// unwritten space. Returns the number of such blocks. They may become readable again, so keep their file.
 size_t read_around_damage(const File& file, uint64_t offset, std::span<uint8_t> output);
 // The same for read_file_range and read_file.
 Bytes read_range_around_damage(const File& file, uint64_t offset, size_t size);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "runtime/reload_required.h"
+
 namespace lemark {
 namespace {
 
@@ -9,6 +11,7 @@ namespace {
 constexpr uint64_t entries_per_commit = 20'000;
 // In election timeouts.
 constexpr int snapshot_wait_timeout = 20;
+constexpr int source_absence_timeout = 4;
 
 }  // namespace
 
@@ -50,27 +53,15 @@ void LogReplay::finish_replay() {
   }
 }
 
-// A frame that needs a damaged run ends the log, as a damaged frame does. The peers then supply both.
-bool LogReplay::look_up_frame(const Frame& frame, FramePreparation& preparation) {
-  try {
-    preparation.lookup =
-        replay_check_.look_up_frame(frame, preparation.batches, std::move(preparation.lookup.value()));
-    return true;
-  } catch (const Error& error) {
-    const bool has_peer = ledger_.get_configuration()->replicas.size() > 1;
-    if (error.get_code() != ErrorCode::corrupt_data || !has_peer) throw;
-    spdlog::error("the stored frame at index {} cannot be replayed, so the log ends before it: {}",
-                  frame.header.first_index, error.what());
-    runtime_.environment.increment_counter("replay_ended_by_damaged_run");
-    return false;
-  }
-}
-
 bool LogReplay::accept_frame(const SharedFrame& frame) {
   Result<FramePreparation> result = std::move(preparations_.at(0));
   preparations_.pop_front();
   auto* preparation = std::get_if<FramePreparation>(&result);
-  if (preparation != nullptr && !look_up_frame(*frame, *preparation)) return false;
+  if (preparation != nullptr) {
+    // An Error from a damaged run aborts the replay, which leaves the log as it is.
+    preparation->lookup =
+        replay_check_.look_up_frame(*frame, preparation->batches, std::move(preparation->lookup.value()));
+  }
   try {
     if (preparation == nullptr) throw Error(std::get<Error>(result));
     if (frame->header.get_previous_id() != consensus_.get_last_id()) {
@@ -130,6 +121,10 @@ void LogReplay::handle_tick() {
   const bool has_source = leader_monitor_.get_leader() != no_replica ||
                           (!consensus_.is_signer_lost() && peer_checkpoint.index > 0 &&
                            peer_checkpoint >= consensus_.get_signer_state().mark);
+  if (has_source) last_source_time_ = runtime_.get_time();
+  // Shorter gaps, as between two leaders, only suspend the timeout.
+  if (runtime_.get_time() - last_source_time_ > runtime_.options.election_timeout * source_absence_timeout)
+    wait_duration_ = {};
   if (!has_source || snapshot_fetcher_.is_downloading()) return;
   wait_duration_ += elapsed_time;
   if (wait_duration_ < runtime_.options.election_timeout * snapshot_wait_timeout) return;
@@ -155,9 +150,9 @@ void LogReplay::replay_log() {
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::corrupt_data || !snapshotter_.is_repairing()) throw;
     snapshotter_.get_store().get_pieces().remove_damaged_pieces();
-    throw_error(ErrorCode::corrupt_data,
-                "{}; it was removed from {}, and the next start rebuilds the snapshot", error.what(),
-                (runtime_.options.data_directory / "snapshots").string());
+    runtime_.environment.increment_counter("replay_aborted_by_damaged_run");
+    throw ReloadRequired(fmt::format("{}; it was removed from {}, and the next start rebuilds the snapshot",
+                                     error.what(), (runtime_.options.data_directory / "snapshots").string()));
   }
   if (const auto& certified = snapshotter_.get_certified()) {
     // A crash may have interrupted the snapshot's installation, and left a divergent tail below it.

@@ -53,7 +53,6 @@ class LogReplay : public Component {
   void prepare_frames(std::span<const SharedFrame> frames);
   bool accept_record(const LogRecord& record);
   void finish_replay();
-  bool look_up_frame(const Frame& frame, FramePreparation& preparation);
   bool accept_frame(const SharedFrame& frame);
   void remember_certificate(const CommitCertificate& certificate);
   void apply_certificate();
@@ -72,6 +71,7 @@ class LogReplay : public Component {
   const SnapshotFetcher& snapshot_fetcher_;
 
   Duration last_tick_time_{};
+  Duration last_source_time_{};
   Duration wait_duration_{};  // With a peer that can replace the log, and without a download.
   std::deque<Result<FramePreparation>> preparations_;  // Of the next frames.
   std::optional<CommitCertificate> certificate_;       // The highest so far, not yet verified.

@@ -34,8 +34,13 @@ bool erase_removed_key(FileSystem& file_system, const ReplicaOptions& options) {
     return std::ranges::count(configuration->replicas, public_key, &ReplicaRecord::public_key) > 0;
   };
   const ConfigurationHistory& history = options.configuration_history.value();
-  if (has_key(&history.get_latest()) || std::ranges::none_of(history.list_configurations(), has_key))
-    return false;
+  if (has_key(&history.get_latest())) return false;
+  std::optional<uint64_t> last_number;
+  for (const Configuration* configuration : history.list_configurations()) {
+    if (has_key(configuration)) last_number = configuration->number;
+  }
+  // No replica commits a recovery, so it can still be abandoned if the old replicas return.
+  if (!last_number || history.find_resume_checkpoint(*last_number) != nullptr) return false;
   Signer::erase_key(file_system, options.signer_directory);
   return true;
 }

@@ -12,7 +12,7 @@ const ReplicaRecord& get_current_replica(const ConfigurationHistory& history, Re
 // options.configuration_history, extended by the valid links of the saved history.
 ConfigurationHistory load_known_configurations(FileSystem& file_system, const ReplicaOptions& options);
 // Erases the key in options.signer_directory if options.configuration_history shows that governors have
-// removed it. Returns whether it did.
+// removed it, other than by a disaster recovery. Returns whether it did.
 bool erase_removed_key(FileSystem& file_system, const ReplicaOptions& options);
 // Appends the links after `saved_number` to the file, which ends with that link, or replaces it if that is 0.
 void save_configurations(FileSystem& file_system, const std::filesystem::path& signer_directory,

@@ -9,20 +9,16 @@ namespace {
 
 constexpr size_t max_halt_reason_bytes = size_t{1} << 20;
 
+std::filesystem::path get_halt_path(const std::filesystem::path& directory) { return directory / "halted"; }
+
 const TraceRecorderOptions& check_not_halted(const TraceRecorderOptions& options) {
-  if (!is_halted(options.directory)) return options;
+  if (!exists(get_halt_path(options.directory))) return options;
   throw_error(
       ErrorCode::corrupt_data, "{}\nThe replica stays halted until you run: lemark trace acknowledge {}",
       read_text_file(get_halt_path(options.directory), max_halt_reason_bytes), options.directory.string());
 }
 
 }  // namespace
-
-bool is_halted(const std::filesystem::path& trace_directory) {
-  const std::filesystem::path path = get_halt_path(trace_directory);
-  return exists(path) && !is_symlink(path) &&
-         read_text_file(path, max_halt_reason_bytes) != format_notice_text;
-}
 
 CheckedTraceSink::CheckedTraceSink(ReplicaId replica, TraceSink& next_sink)
     : replica_(replica), next_sink_(next_sink), checker_(replica) {}
@@ -67,9 +63,8 @@ void TraceRecorder::write_and_check_event(const TraceEvent& event) {
 
 std::string acknowledge_halt(const std::filesystem::path& trace_directory) {
   const std::filesystem::path path = get_halt_path(trace_directory);
-  if (!is_halted(trace_directory))
-    throw_error(ErrorCode::not_found, "the replica has not halted: {} records no illegal step",
-                path.string());
+  if (!exists(path))
+    throw_error(ErrorCode::not_found, "the replica has not halted: {} does not exist", path.string());
   std::string reason = read_text_file(path, max_halt_reason_bytes);
   get_posix_file_system().remove_file(path);
   get_posix_file_system().sync_directory(trace_directory);

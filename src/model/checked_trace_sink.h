@@ -67,15 +67,6 @@ class TraceRecorder : public TraceSink {
   CheckedTraceSink checked_sink_;
 };
 
-inline std::filesystem::path get_halt_path(const std::filesystem::path& trace_directory) {
-  return trace_directory / "halted";
-}
-// What FormatGuard puts at that path, for release 1.0.0 to print. It is no halt.
-constexpr std::string_view format_notice_text =
-    "This ledger has format version 2, which lemarkd 1.0.0 cannot read. Install a later lemarkd.\n"
-    "DO NOT run the command in the next line: 1.0.0 would then destroy the log and the signer state.";
-bool is_halted(const std::filesystem::path& trace_directory);
-
 // Lets the replica of `trace_directory` start again, and returns why it had halted.
 // Throws Error(not_found) if it has not halted.
 std::string acknowledge_halt(const std::filesystem::path& trace_directory);

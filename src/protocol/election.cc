@@ -5,6 +5,8 @@
 namespace lemark {
 namespace {
 
+// In election timeouts.
+constexpr int candidate_claim_lifetime = 4;
 // Correct replicas are rarely further apart. Each larger step doubles the delay before the peer's next one.
 constexpr unsigned max_usual_term_step = 16;
 constexpr int max_large_step_count = 6;
@@ -134,8 +136,16 @@ void Election::send_requests() {
   }
 }
 
+EntryId Election::get_candidate_checkpoint() const {
+  return runtime_.get_time() < candidate_expiry_time_ ? candidate_checkpoint_ : EntryId{};
+}
+
 void Election::handle_message(const Cause& cause, const PreVoteRequest& message) {
-  candidate_checkpoint_ = std::max(candidate_checkpoint_, message.checkpoint);
+  if (message.checkpoint >= get_candidate_checkpoint()) {
+    candidate_checkpoint_ = message.checkpoint;
+    candidate_expiry_time_ =
+        runtime_.get_time() + runtime_.options.election_timeout * candidate_claim_lifetime;
+  }
   const bool is_open = is_open_to_candidate(cause.sender);
   if (is_open) yield_learner_log(message.checkpoint);
   const EntryId own_checkpoint = consensus_.get_last_checkpoint().id;

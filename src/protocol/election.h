@@ -64,8 +64,8 @@ class Election : public Component {
   // Handles the vote request of `successor`, if it overtook the leader's announcement of the handover.
   void handle_early_request(ReplicaId successor);
 
-  // The highest checkpoint that a pre-vote request has claimed for its sender.
-  EntryId get_candidate_checkpoint() const { return candidate_checkpoint_; }
+  // The highest checkpoint that a recent pre-vote request has claimed for its sender.
+  EntryId get_candidate_checkpoint() const;
 
   void handle_tick() override;
   void make_progress() override;
@@ -116,6 +116,7 @@ class Election : public Component {
   std::optional<Ballot> unsent_ballot_;  // Waits for the vote to become durable.
   Checkpoint checkpoint_at_request_;
   EntryId candidate_checkpoint_;
+  Duration candidate_expiry_time_{};
   std::optional<std::pair<Cause, VoteRequest>>
       early_request_;                                        // The latest that arrived under a live leader.
   std::array<int, max_replica_count> unused_vote_counts_{};  // Votes given since the last leader.

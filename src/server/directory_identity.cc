@@ -12,7 +12,6 @@
 namespace lemark {
 namespace {
 
-constexpr std::string_view identity_file_name = "identity";
 // A build of format version 2 refuses a directory with an unexpected config key, and prints that key.
 constexpr std::string_view format_version_separator = " of format version ";
 constexpr size_t max_inspected_record_count = 1024;
@@ -32,7 +31,7 @@ struct DirectoryIdentity {
   std::string description;  // Such as "trace_directory" or "data_directory of format version 3".
   Digest genesis_digest{};
   std::string origin;
-  PublicKey public_key{};  // Of the replica that used the directory last, or zeros (see FormatGuard).
+  PublicKey public_key{};  // Of the replica that used the directory last.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.version, self.description, self.genesis_digest, self.origin, self.public_key);
@@ -192,7 +191,10 @@ void write_directory_identities(const ServerConfig& config, const PublicKey& pub
                                               std::pair("data_directory", options.data_directory),
                                               std::pair("trace_directory", config.trace_directory)}) {
     const auto stored = read_identity(directory);
-    if (stored && (stored->public_key == public_key || stored->public_key == PublicKey{})) continue;
+    if (stored && stored->public_key == public_key) continue;
+    // That link is FormatGuard's.
+    if (!stored && directory == options.signer_directory && is_symlink(directory / identity_file_name))
+      continue;
     write_identity(directory, {.description = stored ? stored->description : config_key,
                                .genesis_digest = compute_configuration_digest(options.genesis),
                                .origin = options.genesis.origin,
@@ -208,19 +210,15 @@ FormatVersion read_directory_format_version(const ServerConfig& config) {
 }
 
 void write_directory_format_version(const ServerConfig& config, FormatVersion version) {
-  for (const auto& directory : {config.replica.signer_directory, config.replica.data_directory}) {
-    DirectoryIdentity identity = require_identity(directory);
-    if (identity.get_format_version() >= version) continue;
-    identity.description =
-        fmt::format("{}{}{}", identity.get_config_key(), format_version_separator, version);
+  const ReplicaOptions& options = config.replica;
+  // The signer directory's own may be a link of FormatGuard.
+  DirectoryIdentity identity = require_identity(options.data_directory);
+  for (const auto& [config_key, directory] : {std::pair("signer_directory", options.signer_directory),
+                                              std::pair("data_directory", options.data_directory)}) {
+    if (read_identity(directory).value_or(DirectoryIdentity{}).get_format_version() >= version) continue;
+    identity.description = fmt::format("{}{}{}", config_key, format_version_separator, version);
     write_identity(directory, identity);
   }
-}
-
-void clear_trace_identity_key(const ServerConfig& config) {
-  DirectoryIdentity identity = require_identity(config.trace_directory);
-  identity.public_key = {};
-  write_identity(config.trace_directory, identity);
 }
 
 }  // namespace lemark

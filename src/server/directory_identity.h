@@ -6,6 +6,8 @@
 
 namespace lemark {
 
+constexpr std::string_view identity_file_name = "identity";
+
 // Throws Error(invalid_argument) if the data, signer or trace directory belongs to another ledger or has
 // another purpose, or if the trace is not that of `public_key`. An empty directory passes, as does a copy of
 // a peer's data. Also throws if a later build has written a format that this one cannot read. Changes no
@@ -19,8 +21,7 @@ void write_directory_identities(const ServerConfig& config, const PublicKey& pub
 // The highest version in the identities of the signer and data directories. They state only versions from
 // guarded_format_version on, so the result is otherwise initial_format_version.
 FormatVersion read_directory_format_version(const ServerConfig& config);
-// These require write_directory_identities.
+// Requires write_directory_identities.
 void write_directory_format_version(const ServerConfig& config, FormatVersion version);
-void clear_trace_identity_key(const ServerConfig& config);
 
 }  // namespace lemark

@@ -1,6 +1,5 @@
 #include "server/format_guard.h"
 
-#include "model/checked_trace_sink.h"
 #include "server/directory_identity.h"
 #include "trace/trace_anchor.h"
 
@@ -9,16 +8,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The temporary file through which every build replaces the file `identity`.
-constexpr std::string_view notice_file_name = "identity.tmp";
-
-void remove_if_present(const fs::path& path) {
-  if (fs::exists(fs::symlink_status(path))) get_posix_file_system().remove_file(path);
+// Every start of the builds of versions 1 and 2 removes this file if it exists, and creates it. That is the
+// first write of the former.
+fs::path get_temporary_anchor_path(const ServerConfig& config) {
+  return get_anchor_path(config.replica.signer_directory).string() + ".tmp";
 }
 
-void remove_format_notice(const fs::path& trace_directory) {
-  if (!is_halted(trace_directory)) remove_if_present(get_halt_path(trace_directory));
-  remove_if_present(trace_directory / notice_file_name);
+void replace_with_symlink(const fs::path& path, const fs::path& target) {
+  if (fs::is_symlink(path) && fs::read_symlink(path) == target) return;
+  const fs::path temporary_path = path.string() + ".link";
+  fs::remove(temporary_path);
+  fs::create_symlink(target, temporary_path);
+  publish_file(get_posix_file_system(), temporary_path, path);
 }
 
 }  // namespace
@@ -39,29 +40,21 @@ void FormatGuard::record_version(FormatVersion version) {
   recorded_version_ = version;
 }
 
-// The builds of versions 1 and 2 both refuse to start if `halted` exists, and the second must still start.
-// Only it first rewrites an identity that lacks its key, which renames the target of this link.
+// Neither build can create a file through these two links, but that of version 2 must still start. Only it
+// first replaces the unreadable `identity`. The other link then resolves, so it removes that too.
 void FormatGuard::refuse_version_1_builds() const {
-  const fs::path& directory = config_.trace_directory;
-  const fs::path halt_path = get_halt_path(directory);
-  if (is_halted(directory) || (fs::is_symlink(halt_path) && fs::exists(halt_path))) return;
-  remove_format_notice(directory);
-  clear_trace_identity_key(config_);
-  FileSystem& file_system = get_posix_file_system();
-  const auto notice = file_system.open_file(directory / notice_file_name, OpenMode::create_or_truncate);
-  notice->write_content(to_byte_view(format_notice_text));
-  notice->sync_data();
-  fs::create_symlink(notice_file_name, halt_path);
-  file_system.sync_directory(directory);
+  const fs::path anchor_path = get_temporary_anchor_path(config_);
+  if (fs::is_directory(anchor_path)) return;
+  replace_with_symlink(config_.replica.signer_directory / identity_file_name, "lemarkd-1.0.0/must-not-start");
+  replace_with_symlink(anchor_path, identity_file_name);
 }
 
-// A build of version 1 reads no identity. Its first write is this temporary file, which it then cannot
-// create.
+// A build of version 1 reads no identity, but cannot remove a directory.
 void FormatGuard::refuse_builds_below(FormatVersion version) const {
   FileSystem& file_system = get_posix_file_system();
-  const fs::path directory = get_anchor_path(config_.replica.signer_directory).string() + ".tmp";
-  if (!file_system.has_path(directory / "README")) {
-    if (fs::is_regular_file(directory)) file_system.remove_file(directory);
+  const fs::path directory = get_temporary_anchor_path(config_);
+  if (!fs::is_directory(directory) || !file_system.has_path(directory / "README")) {
+    if (!fs::is_directory(directory)) fs::remove(directory);
     file_system.create_directories(directory);
     replace_file(
         file_system, directory / "README",
@@ -69,7 +62,6 @@ void FormatGuard::refuse_builds_below(FormatVersion version) const {
                      "signer state of this ledger.\n"));
   }
   write_directory_format_version(config_, version);
-  remove_format_notice(config_.trace_directory);
 }
 
 }  // namespace lemark

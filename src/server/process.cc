@@ -12,6 +12,7 @@
 
 #include "common/error.h"
 #include "common/memory_corruption.h"
+#include "runtime/reload_required.h"
 #include "server/log_sink.h"
 #include "server/process_reload.h"
 
@@ -76,7 +77,10 @@ void run_or_exit(const std::function<void()>& function) {
     function();
   } catch (const MemoryCorruption& error) {
     spdlog::critical("reloading from the disk, because memory is corrupt: {}", error.what());
-    reload_process();
+    reload_process(ReloadCause::memory_corruption);
+  } catch (const ReloadRequired& error) {
+    spdlog::error("reloading from the disk: {}", error.what());
+    reload_process(ReloadCause::damaged_file);
   } catch (const std::exception& error) {
     spdlog::critical("stopping: {}", error.what());
     exit_process(1);

@@ -15,7 +15,7 @@ void configure_logging(const ServerConfig& config);
 // Flushes the log and ends the process without unwinding, which to the disks equals a kill.
 [[noreturn]] void exit_process(int exit_status);
 // Runs `function`. An exception, such as a failed sync, is logged and ends the process with status 1.
-// MemoryCorruption reloads the process instead.
+// MemoryCorruption and ReloadRequired reload the process instead.
 void run_or_exit(const std::function<void()>& function);
 
 // Locks `directory` until the process ends. Throws Error(unavailable) if another process has locked it.

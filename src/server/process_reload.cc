@@ -17,7 +17,7 @@ constexpr const char* reload_count_variable = "LEMARK_RELOAD_COUNT";
 // Limits the rate of reloads if their cause persists.
 constexpr auto min_run_duration = std::chrono::seconds(1);
 
-enum class ReloadState : uint8_t { disabled, enabled, requested };
+enum class ReloadState : uint8_t { disabled, enabled, requested, requested_uncounted };
 
 std::atomic<ReloadState>& get_reload_state() {
   static std::atomic<ReloadState> state = ReloadState::disabled;
@@ -49,14 +49,14 @@ class Invocation {
   Invocation() {
     std::erase_if(environment_,
                   [](const std::string& entry) { return entry.starts_with(reload_count_variable); });
-    environment_.push_back(fmt::format("{}={}", reload_count_variable, get_reload_count() + 1));
     for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
       const int descriptor = std::stoi(entry.path().filename());
       if (fcntl(descriptor, F_GETFD) == 0) inherited_descriptors_.push_back(descriptor);
     }
   }
 
-  [[noreturn]] void execute_program() {
+  [[noreturn]] void execute_program(unsigned reload_count) {
+    environment_.push_back(fmt::format("{}={}", reload_count_variable, reload_count));
     // Libraries open sockets without FD_CLOEXEC, which would keep the ports in use.
     close_range(0, ~0U, CLOSE_RANGE_CLOEXEC);
     for (const int descriptor : inherited_descriptors_) fcntl(descriptor, F_SETFD, 0);
@@ -82,14 +82,15 @@ void enable_process_reload() {
     pthread_setname_np(pthread_self(), "reload");
     std::this_thread::sleep_for(min_run_duration);
     get_reload_state().wait(ReloadState::enabled);
-    invocation.execute_program();
+    invocation.execute_program(get_reload_count() + (get_reload_state() == ReloadState::requested ? 1 : 0));
   }).detach();
 }
 
-void reload_process() {
+void reload_process(ReloadCause cause) {
   if (get_reload_state() == ReloadState::disabled) exit_process(1);
   spdlog::default_logger()->flush();
-  get_reload_state() = ReloadState::requested;
+  get_reload_state() =
+      cause == ReloadCause::memory_corruption ? ReloadState::requested : ReloadState::requested_uncounted;
   get_reload_state().notify_all();
   while (true) pause();
 }

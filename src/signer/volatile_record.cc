@@ -1,5 +1,6 @@
 #include "signer/volatile_record.h"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "common/codec.h"
@@ -31,10 +32,15 @@ void VolatileRecord::store_state(const SignerState& state) {
 
 std::shared_ptr<File> open_volatile_record_file(const std::filesystem::path& directory,
                                                 const PublicKey& public_key) {
-  // The file outlasts a clean stop, so that of another user must not be in the way.
-  const Digest digest = compute_sha256({encode_fields(public_key, geteuid(), canonical(directory).string())});
-  const std::filesystem::path path = "/dev/shm/lemark-signer-" + to_hex(ByteView(digest).first(16));
   FileSystem& file_system = get_posix_file_system();
+  // A snapshot of the volume keeps the directory's identity at any mount point. A copy, whose state is lost
+  // anyway, does not. The file outlasts a clean stop, so that of another user must not be in the way.
+  const Bytes identity = file_system.open_file(directory, OpenMode::read_only)->get_identity();
+  const Digest digest = compute_sha256({encode_fields(public_key, geteuid(), identity)});
+  struct stat status {};
+  stat(directory.c_str(), &status);
+  const std::filesystem::path path =
+      fmt::format("/dev/shm/lemark-signer-{}-{}", status.st_ino, to_hex(ByteView(digest).first(16)));
   return file_system.open_file(
       path, file_system.has_path(path) ? OpenMode::read_write : OpenMode::create_or_truncate);
 }

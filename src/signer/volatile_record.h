@@ -24,7 +24,8 @@ class VolatileRecord {
   Digest tag_key_;
 };
 
-// Opens or creates the file of the signer in `directory`, in /dev/shm.
+// Opens or creates the file of the signer in `directory`, in /dev/shm. Its name starts with
+// "lemark-signer-" and the inode number of `directory`.
 std::shared_ptr<File> open_volatile_record_file(const std::filesystem::path& directory,
                                                 const PublicKey& public_key);
 

@@ -120,7 +120,12 @@ std::vector<PieceId> PieceStore::list_missing_pieces(const std::set<PieceId>& pi
 Bytes PieceStore::read_piece(const PieceId& id) const {
   const auto file = state_->file_system.open_file(get_path(id), OpenMode::read_only);
   if (file->get_size() == id.size) {
-    Bytes content = read_range_around_damage(*file, 0, id.size);
+    Bytes content(id.size);
+    if (read_around_damage(*file, 0, content) > 0) {
+      const std::string target = get_path(id).string() + ".unreadable";
+      publish_file(state_->file_system, get_path(id), target);
+      throw_error(ErrorCode::corrupt_data, "a snapshot piece is unreadable, and was moved to {}", target);
+    }
     if (compute_piece_id(content) == id) return content;
   }
   state_->file_system.remove_file(get_path(id));

@@ -10,7 +10,6 @@ namespace lemark {
 namespace {
 
 constexpr std::string_view file_magic = "lemark/log";
-constexpr uint8_t format_version = 1;
 constexpr size_t record_header_bytes = 25;
 constexpr uint64_t offset_table_stride_bytes = uint64_t{32} << 10;
 
@@ -67,8 +66,8 @@ std::vector<LogIndex> list_log_files(const FileSystem& file_system, const std::f
   return first_indexes;
 }
 
-void encode_log_file_header(LogIndex file_index, Bytes& output) {
-  encode_record({}, encode_fields(file_magic, format_version), file_index, 0, output);
+void encode_log_file_header(LogIndex file_index, Bytes& output, LogFileVersion version) {
+  encode_record({}, encode_fields(file_magic, version), file_index, 0, output);
 }
 
 void encode_log_record(const LogRecord& record, LogIndex file_index, uint64_t output_offset, Bytes& output) {
@@ -114,9 +113,10 @@ LogFileReader::LogFileReader(std::shared_ptr<const File> file, LogIndex file_ind
   const auto header = offset == 0 ? read_header() : std::nullopt;
   const auto payload = header ? read_payload(*header) : std::nullopt;
   if (!payload) return;
-  if (*payload != encode_fields(file_magic, format_version)) {
-    throw_error(ErrorCode::corrupt_data, "log segment {} does not have format version {}",
-                format_log_file_name(file_index_), format_version);
+  if (*payload != encode_fields(file_magic, LogFileVersion::initial) &&
+      *payload != encode_fields(file_magic, LogFileVersion::guarded)) {
+    throw_error(ErrorCode::corrupt_data, "log segment {} does not have format version 1 or 2",
+                format_log_file_name(file_index_));
   }
   offset_ = record_header_bytes + payload->size();
 }

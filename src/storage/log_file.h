@@ -18,8 +18,13 @@ std::optional<std::string> scan_log_file(FileSystem& file_system, const std::fil
                                          LogIndex file_index,
                                          const std::function<void(const LogRecord&)>& visit_record);
 
+// The layouts are equal. A guarded file may hold frames of guarded_format_version, which earlier builds would
+// take for a torn write.
+enum class LogFileVersion : uint8_t { initial = 1, guarded = 2 };
+
 // Both append one record to `output`, whose first byte belongs at `output_offset` in the file.
-void encode_log_file_header(LogIndex file_index, Bytes& output);
+void encode_log_file_header(LogIndex file_index, Bytes& output,
+                            LogFileVersion version = LogFileVersion::initial);
 void encode_log_record(const LogRecord& record, LogIndex file_index, uint64_t output_offset, Bytes& output);
 
 // The file offsets of some frames of a file, so that a read skips only a few records.

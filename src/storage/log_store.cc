@@ -79,8 +79,17 @@ struct LogStore::State {
     log_files.insert(log_file);
     active_log_file = log_file;
     active_file = std::move(file);
+    is_active_file_guarded = false;
     synced_offset = written_offset = offset + buffer.size();
     buffer.clear();
+  }
+
+  // The header lies within one sector, so a crash leaves the old or the new one.
+  void guard_active_file() {
+    if (std::exchange(is_active_file_guarded, true)) return;
+    Bytes header;
+    encode_log_file_header(active_log_file, header, LogFileVersion::guarded);
+    active_file->write_at(0, header);
   }
 
   void start_file(LogIndex log_file) {
@@ -123,13 +132,33 @@ struct LogStore::State {
     }
   }
 
-  void quarantine_tail(LogIndex log_file, File& file, uint64_t offset, uint64_t data_end) {
-    const Bytes tail = read_range_around_damage(file, offset, data_end - offset);
-    file.truncate_to(data_end);  // Frees the preallocated space for the copy.
+  // Returns the file that continues the log.
+  std::shared_ptr<File> quarantine_tail(LogIndex log_file, std::shared_ptr<File> file, uint64_t offset,
+                                        uint64_t data_end) {
+    Bytes tail(data_end - offset);
+    const bool is_readable = read_around_damage(*file, offset, tail) == 0;
+    file->truncate_to(data_end);  // Frees the preallocated space for the copy.
+    if (!is_readable) return quarantine_unreadable_file(log_file, *file, offset);
     const auto target = make_damaged_path(log_file, offset);
     spdlog::warn("{} has a torn, damaged or rejected record at offset {}; moving {} bytes to {}",
                  get_file_path(log_file).string(), offset, data_end - offset, target.string());
     replace_file(file_system, target, tail);
+    return file;
+  }
+
+  // A copy would lack the unreadable blocks, so the original moves, and its records below `offset` are
+  // copied.
+  std::shared_ptr<File> quarantine_unreadable_file(LogIndex log_file, const File& file, uint64_t offset) {
+    const std::filesystem::path path = get_file_path(log_file);
+    const std::filesystem::path temporary_path = path.string() + ".tmp";
+    const auto copy = file_system.open_file(temporary_path, OpenMode::create_or_truncate);
+    copy->write_at(0, read_file_range(file, 0, offset));
+    copy->sync_data();
+    const auto target = make_damaged_path(log_file, 0);
+    spdlog::warn("{} is unreadable after offset {}; moving it to {}", path.string(), offset, target.string());
+    publish_file(file_system, path, target);
+    publish_file(file_system, temporary_path, path);
+    return file_system.open_file(path, OpenMode::read_write);
   }
 
   bool replay_record(const LogRecord& record, LogIndex first_index, const RecordFilter& accept_record) {
@@ -194,7 +223,7 @@ struct LogStore::State {
     const auto successor = log_files.upper_bound(log_file);
     if (data_end == offset && successor != log_files.end() && *successor == next_index) return true;
     drop_log_files_from(log_file + 1, true);
-    if (data_end > offset) quarantine_tail(log_file, *file, offset, data_end);
+    if (data_end > offset) file = quarantine_tail(log_file, file, offset, data_end);
     activate_log_file(log_file, std::move(file), offset);
     return false;
   }
@@ -301,6 +330,7 @@ struct LogStore::State {
 
   // Only the writer uses these.
   bool has_failed = false;
+  bool is_active_file_guarded = false;
   LogIndex next_index = 0;
   LogIndex synced_end_index = 0;  // The entries below it are durable.
   uint64_t written_offset = 0;
@@ -362,6 +392,7 @@ void LogStore::append_record(const LogRecord& record) {
       if (end_offset > state.options.segment_bytes && state.next_index != state.active_log_file) {
         state.start_file(header.first_index);
       }
+      if ((*frame)->get_version() >= guarded_format_version) state.guard_active_file();
       state.next_index += header.entry_count;
       const std::lock_guard lock(state.mutex);
       state.active_table.add_frame(header.first_index, state.written_offset + state.buffer.size());

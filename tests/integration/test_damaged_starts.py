@@ -1,5 +1,6 @@
 """A start makes the files that it finds durable, notices missing frames, and keeps an intact log."""
 
+import dataclasses
 import os
 import shutil
 
@@ -121,6 +122,31 @@ def test_unusable_snapshot_does_not_cost_the_log(start_cluster, archives, fault)
     cluster.wait_until_healthy("r0", "r2")
     assert client.get_balance("bank01", "EUR").balance_minor == -len(history)
     assert not list(data_directory.glob("log/damaged/*.from-0.*"))
+
+
+def test_damaged_run_that_a_stored_retry_needs_does_not_cost_the_log(start_cluster):
+    """Only r0 and r1 hold the retry and the transfers after it, and r1 stays down."""
+    cluster = start_cluster(settings={"snapshot_interval_entry_count": 2000})
+    client = cluster.connect_client("bank01")
+    history = submit_history(client, "old", batch_count=55)
+    wait_until(lambda: get_event_count(cluster, "r0", "snapshot_certified") >= 1, "r0 has a snapshot")
+    data_directory = cluster.directory / "data/r0"
+    wait_until((data_directory / "snapshots/certified").exists, "r0 has saved its snapshot")
+    cluster.kill_replicas("r2")
+    retry = history[0][0]
+    client.submit_transfers([dataclasses.replace(retry, reference="with retry"), retry])
+    history += submit_history(client, "new", batch_count=1)
+    cluster.kill_replicas("r0", "r1")
+    run_path = max(data_directory.glob("snapshots/pieces/" + "?" * 64), key=lambda path: path.stat().st_size)
+    run_path.write_bytes(bytes(run_path.stat().st_size))
+
+    for name in ("r2", "r0"):
+        cluster.start_replica(name)
+    assert not list(data_directory.glob("log/damaged/*"))
+    cluster.wait_until_healthy("r0", "r2")
+    assert "reloading from the disk" in cluster.read_log("r0")
+    assert cluster.get_metric("r0", "lemark_memory_reloads_total") == 0
+    assert client.get_balance("bank01", "EUR").balance_minor == -len(history) - 1
 
 
 def test_later_formats_are_refused_unchanged(start_cluster):

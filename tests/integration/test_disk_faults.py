@@ -1,6 +1,7 @@
 """A replica repairs unreadable or damaged blocks, ignores stray files, and explains a failed write."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -15,6 +16,18 @@ def submit_until_certified(cluster):
     return history
 
 
+def make_block_unreadable(directory, path, offset):
+    """Returns the environment in which the block fails, until `directory`/marker is removed."""
+    # The link keeps the inode number from being reused.
+    (directory / "link").hardlink_to(path)
+    (directory / "marker").write_text(f"{path.stat().st_ino} {offset}")
+    return {
+        **os.environ,
+        "LD_PRELOAD": str(BIN_DIRECTORY / "libunreadable_block.so"),
+        "LEMARK_UNREADABLE_BLOCK": str(directory / "marker"),
+    }
+
+
 @pytest.mark.parametrize("pattern", ["data/r2/log/*.log", "data/r2/snapshots/pieces/*", "signers/r2/state"])
 def test_unreadable_block_is_repaired(start_cluster, tmp_path, pattern):
     has_snapshots = "snapshots" in pattern
@@ -27,20 +40,35 @@ def test_unreadable_block_is_repaired(start_cluster, tmp_path, pattern):
     if has_snapshots:
         proof = (cluster.directory / "data/r2/snapshots/certified").read_bytes()
         paths = [path for path in paths if not path.suffix and bytes.fromhex(path.name) in proof]
-    # The link keeps the inode number from being reused.
-    (tmp_path / "link").hardlink_to(paths[0])
-    (tmp_path / "marker").write_text(f"{paths[0].stat().st_ino} {0 if has_snapshots else 4096}")
-    environment = {
-        **os.environ,
-        "LD_PRELOAD": str(BIN_DIRECTORY / "libunreadable_block.so"),
-        "LEMARK_UNREADABLE_BLOCK": str(tmp_path / "marker"),
-    }
+    environment = make_block_unreadable(tmp_path, paths[0], 0 if has_snapshots else 4096)
     cluster.run_command("cluster", "start", "--replica", "r2", "--timeout", 60, env=environment)
     cluster.stopped_names.clear()
     cluster.wait_until_healthy()
     check_receipts(cluster, "r2", history)
     wait_until(lambda: "1 blocks count as damaged" in cluster.read_log("r2"), "r2 logs the damage")
     assert "signer state is lost" not in cluster.read_log("r2")
+    if pattern.startswith("data/"):
+        # The block may become readable again, so its file must remain.
+        kept_pattern = "data/r2/snapshots/pieces/*.unreadable" if has_snapshots else "data/r2/log/damaged/*"
+        assert any(path.samefile(tmp_path / "link") for path in cluster.directory.glob(kept_pattern))
+
+
+def test_transient_read_error_does_not_cost_the_log(start_cluster, tmp_path):
+    cluster = start_cluster(replicas=1)
+    history = submit_history(cluster.connect_client("bank01"), "old")
+    cluster.stop_replica("r0")
+    environment = make_block_unreadable(tmp_path, min(cluster.directory.glob("data/r0/log/*.log")), 4096)
+    marker_path = tmp_path / "marker"
+    with ThreadPoolExecutor() as executor:
+        options = ("--replica", "r0", "--timeout", 60)
+        start = executor.submit(cluster.run_command, "cluster", "start", *options, env=environment)
+        wait_until(lambda: marker_path.read_text().count("failed") >= 5, "five reads have failed")
+        marker_path.unlink()
+        start.result()
+    cluster.stopped_names.clear()
+    assert not list(cluster.directory.glob("data/r0/log/damaged/*"))
+    cluster.wait_until_healthy()
+    check_receipts(cluster, "r0", history)
 
 
 def test_scrub_repairs_a_piece_that_only_a_start_reads(start_cluster):

@@ -122,7 +122,8 @@ def test_backfill_and_repair_from_peers(start_cluster):
     cluster.start_replica("r2")
     check_receipts(cluster, "r2", history, stride=40)
     cluster.wait_until_healthy("r2")
-    assert "has no good copy" in cluster.read_log("r2")
+    # The check of a start and the scrub race to find the damage.
+    assert any(text in cluster.read_log("r2") for text in ("has no good copy", "is damaged, and is rebuilt"))
 
 
 @pytest.mark.parametrize("new_name", ["r2", "r3"], ids=["wiped", "replaced"])

@@ -13,10 +13,12 @@ from support.governance import (
     generate_replica_key,
     propose_change,
     run_transfer,
+    sign_proposal,
     start_without_history,
     verify_receipt_file,
 )
 from support.programs import TIMEOUT_SECONDS, run_program, wait_until
+from support.recovery import finish_recovery, prepare_recovery
 
 
 def replace_replica(cluster, name):
@@ -123,6 +125,22 @@ def test_replica_that_missed_its_removal_erases_its_key(cluster):
     key_path.write_text(key_text)
     start_without_history(cluster, "r0")
     wait_until(lambda: not key_path.exists(), "r0 learns of its removal from a peer")
+
+
+def test_abandoned_recovery_erases_no_key(cluster):
+    """The old replicas are started once with the recovery's history, and then resume without it."""
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    cluster.stop_all()
+    prepare_recovery(cluster, [cluster.directory / "data/r0"], ["r3", "r4", "r5"])
+    sign_proposal(cluster, cluster.directory / "recovery-r3.toml", ["governor1", "governor2"])
+    assert finish_recovery(cluster, "r3").returncode == 0
+    for name in ("r0", "r1", "r2"):
+        result = run_program("lemarkd", "--config", cluster.get_config_path(name), check=False, timeout=30)
+        assert result.returncode != 0 and (cluster.directory / "signers" / name / "key.pem").exists()
+    (cluster.directory / "history.txt").unlink()
+    for name in ("r0", "r1", "r2"):
+        cluster.start_replica(name)
+    run_transfer(cluster, "bank01", "bank02", check=True)
 
 
 def test_replica_that_missed_a_replacement_rejoins(start_cluster):

@@ -1,6 +1,8 @@
 """A cluster of real processes, driven through `lemark cluster`. Replicas are named "r0", "r1" and so on."""
 
+import contextlib
 import fcntl
+import glob
 import json
 import os
 import re
@@ -178,6 +180,10 @@ class Cluster:
             return
         exited_names = [name for name in names if name not in self.stopped_names and not self.get_pid(name)]
         self.stop_all()
+        for directory in self.directory.glob("signers/*"):
+            for path in glob.glob(f"/dev/shm/lemark-signer-{directory.lstat().st_ino}-*"):
+                with contextlib.suppress(OSError):
+                    os.unlink(path)
         for name in names:
             log = self.read_log(name)
             assert name not in exited_names and not CRASH_PATTERN.search(

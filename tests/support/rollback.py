@@ -15,7 +15,7 @@ def find_volatile_record(cluster, name):
     return [target for target in targets if target.name.startswith("lemark-signer-")]
 
 
-def roll_back_after_transfers(cluster, should_reboot):
+def roll_back_after_transfers(cluster, should_reboot, should_move=False):
     """r0 and r1 commit transfers without r2. Then r0 is rolled back, and runs with r2 alone.
 
     Returns the history of those transfers."""
@@ -39,6 +39,9 @@ def roll_back_after_transfers(cluster, should_reboot):
     if should_reboot:
         for path in volatile_paths:
             path.unlink()
+    if should_move:
+        signer_directory = cluster.directory / "signers/r0"
+        signer_directory.symlink_to(signer_directory.rename(cluster.directory.absolute() / "signers/moved"))
     for name in ("r0", "r2"):
         cluster.start_replica(name)
     return history

@@ -1,5 +1,6 @@
 // A library for LD_PRELOAD. The file $LEMARK_UNREADABLE_BLOCK holds an inode number and a file offset. A
-// pread that covers that offset fails with EIO, until the file is removed or truncated before it.
+// pread that covers that offset fails with EIO, until the file is removed or truncated before it. Each
+// failure appends a line to the file.
 
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -35,6 +36,7 @@ extern "C" ssize_t pread(int descriptor, void* output, size_t size, off_t offset
   if (!unreadable_offset || *unreadable_offset < offset ||
       *unreadable_offset - offset >= static_cast<off_t>(size))
     return syscall(SYS_pread64, descriptor, output, size, offset);
+  std::fstream(get_marker_path(), std::ios::in | std::ios::out | std::ios::ate) << "\nfailed";
   errno = EIO;
   return -1;
 }

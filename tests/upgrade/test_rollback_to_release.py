@@ -1,5 +1,7 @@
 """An earlier release runs again until a later format is written, and from then on refuses the directories."""
 
+import os
+
 import pytest
 
 from support.history import submit_history
@@ -41,7 +43,9 @@ def test_releases_refuse_the_directories_only_after_the_activation(tmp_path, for
 
         restart_processes(cluster, "r0", "r2")
         wait_until(
-            lambda: all(cluster.get_metric(name, "lemark_format_version") > 2 for name in REPLICA_NAMES),
+            lambda: all(
+                cluster.get_metric(name, "lemark_format_version") > format_version for name in REPLICA_NAMES
+            ),
             "the upgrade is complete",
         )
         assert pay_through_all(cluster, "upgraded") == 120
@@ -49,6 +53,11 @@ def test_releases_refuse_the_directories_only_after_the_activation(tmp_path, for
         for name in REPLICA_NAMES:
             check_refusal(cluster, name, 1, "trace-anchor.tmp")
             check_refusal(cluster, name, 2, "of format version")
+        for version in (1, 2):
+            program = get_release_program(version).with_name("lemark")
+            options = ("--genesis", cluster.genesis_path, cluster.directory / "data/r0")
+            result = run_program(program, "audit", *options, check=False)
+            assert result.returncode != 0 and "does not have format version 1" in result.stdout
         cluster.start_all()
         assert pay_through_all(cluster, "resumed") == 160
 
@@ -59,6 +68,10 @@ def test_first_release_refuses_a_ledger_of_version_2_that_can_still_be_rolled_ba
         for program in (get_release_program(2), None):
             restart_processes(cluster, "r0")
             cluster.stop_replica("r0")
-            check_refusal(cluster, "r0", 1, "This ledger has format version 2")
+            check_refusal(cluster, "r0", 1, "trace-anchor.tmp")
             cluster.start_replica("r0", program=program)
+            # Every build would fail to record a halt in place of a link.
+            assert not os.path.lexists(cluster.directory / "traces/r0/halted")
+            if program:
+                assert not any(path.is_symlink() for path in (cluster.directory / "signers/r0").iterdir())
         assert pay_through_all(cluster, "new") == 80

@@ -1,5 +1,4 @@
 #include "common/file.h"
-#include "model/checked_trace_sink.h"
 #include "receipt/configuration_history.h"
 #include "server/server_config.h"
 #include "tools/cluster/cluster_directory.h"
@@ -41,7 +40,7 @@ class IncidentBundle {
     // First, because a trace that ends before its anchor's position is a violation.
     add_file(get_anchor_path(signer_directory), get_anchor_path(fs::path("signers") / name));
     add_directory(trace_directory, fs::path("traces") / name);
-    if (is_halted(trace_directory)) halted_names_.push_back(name);
+    if (fs::exists(trace_directory / "halted")) halted_names_.push_back(name);
   }
 
   void add_directory(const fs::path& source, const fs::path& target) {

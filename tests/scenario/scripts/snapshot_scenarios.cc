@@ -329,6 +329,16 @@ LEMARK_SCENARIO(edited_filter_is_repaired_after_restart, 3) {
   LEMARK_REQUIRE(script.read_status(2, get_reference_key(batch)) == TransferStatus::committed);
 }
 
+// Returns the remaining log files.
+std::vector<LogIndex> remove_snapshot_and_first_log_file(SimulatedHost& host) {
+  const std::filesystem::path directory = host.get_options().data_directory;
+  host.mark_data_corrupted();
+  host.get_disk().remove_file(directory / "snapshots/certified");
+  if (const auto path = directory / "log" / format_log_file_name(1); host.get_disk().has_path(path))
+    host.get_disk().remove_file(path);
+  return list_log_files(host.get_disk(), directory / "log");
+}
+
 // With seed 1 a peer sends its snapshot. With seed 2 none does, but the leader can replace the log.
 LEMARK_SCENARIO(replay_waits_for_a_snapshot_only_while_the_log_is_needed, 2) {
   start_cluster(script);
@@ -337,11 +347,7 @@ LEMARK_SCENARIO(replay_waits_for_a_snapshot_only_while_the_log_is_needed, 2) {
   script.crash_replicas(all_replicas);
   SimulatedHost& host = script.get_host(2);
   const std::filesystem::path directory = host.get_options().data_directory;
-  host.mark_data_corrupted();
-  host.get_disk().remove_file(directory / "snapshots/certified");
-  if (const auto path = directory / "log" / format_log_file_name(1); host.get_disk().has_path(path))
-    host.get_disk().remove_file(path);
-  const std::vector<LogIndex> log_files = list_log_files(host.get_disk(), directory / "log");
+  const std::vector<LogIndex> log_files = remove_snapshot_and_first_log_file(host);
   script.start_processes(make_set({2}));
   script.run_for(20s);
   LEMARK_REQUIRE(list_log_files(host.get_disk(), directory / "log") == log_files);
@@ -353,6 +359,24 @@ LEMARK_SCENARIO(replay_waits_for_a_snapshot_only_while_the_log_is_needed, 2) {
   LEMARK_REQUIRE(script.get_counter("snapshot_installed") == (has_snapshot_source ? 1 : 0));
   if (has_snapshot_source)
     LEMARK_REQUIRE(list_log_files(host.get_disk(), directory / "log").back() >= log_files.back());
+}
+
+// r0 cannot win an election, and its pre-vote requests claim all that r2 has co-signed.
+LEMARK_SCENARIO(crashed_peer_does_not_end_the_wait_for_a_snapshot, 1) {
+  start_cluster(script);
+  grow_ledger(script);
+  script.wait_until_converged();
+  script.crash_replicas(all_replicas);
+  const std::vector<LogIndex> log_files = remove_snapshot_and_first_log_file(script.get_host(2));
+  script.drop_messages<SnapshotAnnouncement>(all_replicas);
+  script.start_processes(make_set({0, 2}));
+  script.run_for(script.get_host(2).get_options().election_timeout * 5);
+  script.crash_replicas(make_set({0}));
+  script.run_for(script.get_host(2).get_options().election_timeout * 40);
+  LEMARK_REQUIRE(list_log_files(script.get_host(2).get_disk(),
+                                script.get_host(2).get_options().data_directory / "log") == log_files);
+  script.start_processes(make_set({0, 1}));
+  script.wait_until_converged();
 }
 
 // Until the first snapshot is certified, no peer announces one.
@@ -382,9 +406,12 @@ LEMARK_SCENARIO(edited_run_that_the_replay_needs_is_repaired, 3) {
   script.get_host(2).mark_damaged();
   corrupt_runs(script, 2, &RunDescriptor::records);
   script.start_processes(make_set({2}));
-  LEMARK_REQUIRE(script.get_counter("replay_ended_by_damaged_run") == 1);
+  LEMARK_REQUIRE(script.get_counter("replay_aborted_by_damaged_run") == 1);
+  script.start_processes(make_set({2}));  // lemarkd reloads itself.
   script.wait_until_converged();
-  LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 0);
+  LEMARK_REQUIRE(script.get_counter("fault.stop_on_disk_failure") == 1);
+  LEMARK_REQUIRE(!script.get_host(2).get_disk().has_path(script.get_host(2).get_options().data_directory /
+                                                         "log/damaged"));
   script.crash_replicas(make_set({1}));
   LEMARK_REQUIRE(get_first_leaf(script.commit_batch(make_test_batch("bank01", {original}))).id == id);
   script.commit_batch(batch);
