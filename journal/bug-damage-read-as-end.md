@@ -24,12 +24,15 @@ The reader also skips frames that overlapping log files repeat, as after a resto
 **An attempt that failed.** The name of the last log file first counted as proof of the entries before it. A name has no term, so a disk on a branch that an
 earlier recovery had discarded stopped the next recovery. It now counts only if that file has no frame.
 
+**A regression**, found by an independent tester (a model) of the fix. The audit called an archive `INVALID` while replicas uploaded to it: the reader took the known entries from a new listing,
+and their copies from an older one. It lists the copies again, and reports a loss only if that yields no frame. `GrowingArchiveTest` shows it.
+
 ## Cost
 
 - A power loss can leave a hole in unsynced records that intact ones follow. That looks like damage, so it fails the audit and needs `--allow-damage`.
 - A flipped bit in the last record is only a warning if that record ends in a zero byte, or if it enlarges the record's size.
 - An archive whose last segment lacks its frames gets only a warning, since an interrupted upload leaves the same files.
-- A replica can upload a segment before its predecessor is in any archive. If every disk is lost in that moment, the gap is real, and `prepare` stops at it.
+- A replica can upload a segment before its predecessor is in any archive, if that one's upload fails or it is still being backfilled. If every disk is lost in that moment, the gap is real, and `prepare` stops at it.
   The tester's script for two damaged archives assumes no such gap, and so failed in 2 of 14 runs on a loaded host; in the run whose objects were listed, both archives lacked the range.
 - A proposal file with losses has version 2, which older builds refuse. Signatures do not cover the list: that would change the format of the ledger and of every verifier.
 - `prepare` verifies each embedded certificate that it copies, on one thread.

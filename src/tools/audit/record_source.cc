@@ -88,15 +88,7 @@ class RecordMerger {
   void visit_remaining_frames() {
     const bool has_branches = log_index_ > 0 || !recoveries_.empty();
     fill_gap({.has_branches = has_branches});
-    if (const LogIndex known_index = find_known_entries(source_, last_id_).last_index;
-        known_index > last_id_.index) {
-      fill_gap({known_index + 1, has_branches});
-      if (last_id_.index < known_index) {
-        report_.unread_range = {last_id_.index + 1, known_index};
-        return;
-      }
-      fill_gap({.has_branches = has_branches});
-    }
+    if (!visit_known_frames(has_branches)) return;
     while (followed_count_ > 0 && last_id_.index < recoveries_[followed_count_ - 1].resume_id.index) {
       --followed_count_;
       fill_gap({.has_branches = has_branches});
@@ -112,6 +104,26 @@ class RecordMerger {
     bool has_branches = false;
     std::optional<Term> max_term;
   };
+
+  // Returns false if an entry that the directory's files show has no copy. An archive grows while it is read,
+  // so that takes a listing of the copies which is later than that of the known entries, and yields no frame.
+  bool visit_known_frames(bool has_branches) {
+    while (true) {
+      const EntryId initial_id = last_id_;
+      const LogIndex known_index = find_known_entries(source_, last_id_).last_index;
+      if (known_index <= last_id_.index) return true;
+      copies_ = FrameCopies(source_);
+      fill_gap({known_index + 1, has_branches});
+      if (last_id_.index >= known_index) {
+        fill_gap({.has_branches = has_branches});
+        return true;
+      }
+      if (last_id_ == initial_id) {
+        report_.unread_range = {last_id_.index + 1, known_index};
+        return false;
+      }
+    }
+  }
 
   void pass_record(const LogRecord& record) const {
     if (!visit_record_(record)) throw ReadingStop();
