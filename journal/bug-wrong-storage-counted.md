@@ -22,4 +22,4 @@ which would stop archiving at every reboot. An empty bucket without an expiratio
 **Cost.** One `adopt-archive` per replica after an archive is restored or copied in place, and one for a new prefix in a shared bucket. The file `archives` gets lines that earlier releases ignore.
 
 **Tests.** `VolumeArchiveTest.VolumeThatIsMountedBetweenTwoChecksIsNeitherWrittenNorReadBack`, `test_recent_copy_of_an_archive_counts_only_after_its_adoption`, `test_copy_of_a_bucket_needs_adoption`,
-`test_bucket_with_unrelated_objects_needs_adoption` and `test_bucket_whose_objects_expire_is_no_copy`. `tests/known_issues/test_clone_of_an_archive.py` shows what remains.
+`test_bucket_with_unrelated_objects_needs_adoption` and `test_bucket_whose_objects_expire_is_no_copy`. In `tests/known_issues/`, `test_clone_of_an_archive.py` and `test_mistyped_empty_bucket.py` show what remains.

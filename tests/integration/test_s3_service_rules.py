@@ -1,16 +1,7 @@
 """Archives on a mock of S3 that applies rules of Amazon's service which the real test server lacks."""
 
-import base64
-import hashlib
-import itertools
 import json
-import re
-import threading
-import urllib.parse
 from datetime import datetime, timezone
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-
-import pytest
 
 from lemark import Transfer
 from support.governance import apply_change, generate_party_key, run_transfer
@@ -23,90 +14,7 @@ from support.history import (
     wait_until_evicted,
 )
 from support.programs import run_program, wait_until
-
-
-class RequestHandler(BaseHTTPRequestHandler):
-    """Has Object Lock, requires the current session token, and throttles. All buckets are one."""
-
-    def log_message(self, *arguments):
-        pass
-
-    def build_response(self, body):
-        url = urllib.parse.urlsplit(self.path)
-        key, objects = url.path[1:].partition("/")[2], self.server.objects
-        signed_headers = re.search(
-            r"SignedHeaders=([^,]+)", self.headers["Authorization"]
-        )[1]
-        if (
-            self.headers["x-amz-security-token"] != self.server.token
-            or "security-token" not in signed_headers
-        ):
-            return 400, "ExpiredToken"
-        if (
-            next(
-                self.server.counters.setdefault(
-                    (self.command, self.path), itertools.count()
-                )
-            )
-            % 8
-            < 2
-        ):
-            return self.server.throttling_response
-        if self.command == "PUT":
-            if (
-                self.headers["Content-MD5"]
-                != base64.b64encode(hashlib.md5(body).digest()).decode()
-            ):
-                return 400, "InvalidRequest"
-            objects[key] = body
-            return 200, b""
-        if url.query:
-            return 200, self.build_listing(dict(urllib.parse.parse_qsl(url.query)))
-        self.server.read_keys.append(key)
-        first, last = map(int, self.headers["Range"].removeprefix("bytes=").split("-"))
-        return (
-            (206, objects[key][first : last + 1])
-            if key in objects
-            else (404, "NoSuchKey")
-        )
-
-    def build_listing(self, query):
-        if self.server.has_empty_first_page and "continuation-token" not in query:
-            content = "<IsTruncated>true</IsTruncated><NextContinuationToken>a+b=</NextContinuationToken>"
-        else:
-            assert query.get("continuation-token", "a+b=") == "a+b="
-            keys = sorted(key for key in list(self.server.objects) if key.startswith(query.get("prefix", "")))
-            content = "".join(f"<Contents><Key>{key}</Key></Contents>" for key in keys)
-        return f"<ListBucketResult>{content}</ListBucketResult>".encode()
-
-    def do_GET(self):
-        status, body = self.build_response(
-            self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        )
-        if status >= 400:
-            body = f"<Error><Code>{body}</Code></Error>".encode()
-        self.send_response(status)
-        self.send_header("Content-Length", len(body))
-        for name, value in list(self.server.extra_headers.items()):
-            self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(body)
-
-    do_PUT = do_GET
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-
-
-@pytest.fixture
-def s3_mock():
-    with ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as server:
-        server.objects, server.counters, server.token = {}, {}, "first-token"
-        server.read_keys, server.extra_headers, server.has_empty_first_page = [], {}, False
-        server.throttling_response = 503, "SlowDown"
-        server.url = f"http://127.0.0.1:{server.server_port}"
-        threading.Thread(target=server.serve_forever).start()
-        yield server
-        server.shutdown()
+from support.s3_mock import start_s3_cluster
 
 
 def test_temporary_credentials_are_reloaded_on_a_locked_and_throttled_bucket(
@@ -182,14 +90,6 @@ def test_one_bucket_under_two_names_counts_once(s3_mock, start_cluster, monkeypa
     )
     assert any(key.endswith(".frames") for key in list(s3_mock.objects))
     assert get_history_metric(cluster, "r0", "evicted_segments") == 0
-
-
-def start_s3_cluster(s3_mock, start_cluster, monkeypatch, **options):
-    credentials = {"ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "s", "SESSION_TOKEN": s3_mock.token}
-    for name, value in credentials.items():
-        monkeypatch.setenv(f"AWS_{name}", value)
-    archives = [{"url": f"{s3_mock.url}/{path}"} for path in options.pop("paths", ("bucket/a", "bucket/b"))]
-    return start_cluster(format_archives_option(*archives), **options)
 
 
 def test_mistyped_empty_bucket_is_no_copy(s3_mock, start_cluster, monkeypatch):
