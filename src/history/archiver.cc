@@ -236,11 +236,23 @@ std::optional<SegmentRecord> Archiver::select_upload() const {
   return first_record;
 }
 
+size_t Archiver::count_available_archives() const {
+  return std::ranges::count_if(store_.get_archives(), [&](const auto& archive) {
+    return describe_failure([&] { verify_archive_(*archive); }).empty();
+  });
+}
+
 ArchiverStep Archiver::upload_segment(bool should_evict) {
-  const auto record = select_upload();
+  auto record = find_undamaged_record(0, SegmentState::local);
+  if (!record) return {};
+  // The uploads that an outage has skipped come first after it, or the archive would keep a gap.
+  const size_t available_count = count_available_archives();
+  if (available_count > std::exchange(available_archive_count_, available_count)) is_oldest_first_ = true;
+  if (!is_oldest_first_) record = select_upload();
   if (!record) return {};
   upload_index_ = record->range.last_index + 1;
   auto [step, verified_archive_count] = process_segment(*record, should_evict);
+  if (!step.has_progressed && available_count > 0) is_oldest_first_ = false;
   if (step.has_progressed) {
     single_copy_indexes_.erase(record->range.first_index);
   } else if (verified_archive_count > 0) {
@@ -269,7 +281,10 @@ ArchiverStep Archiver::scrub_segment() {
   const uint64_t segment_count = get_segment_count();
   if (segment_count == 0) return {};
   const auto record = store_.get_catalog().find_record_at(scrub_cursor_.take_position(segment_count));
-  return record ? process_segment(*record, false).step : ArchiverStep{};
+  if (!record) return {};
+  // Its check would upload it ahead of older segments, and its own upload checks it anyway.
+  if (record->state == SegmentState::local && count_available_archives() > 0) return upload_segment(false);
+  return process_segment(*record, false).step;
 }
 
 ArchiverStep Archiver::refill_segment(uint64_t position) {

@@ -44,7 +44,7 @@ class Archiver {
   // Both throw an Error if the catalog is unreadable or unwritable.
   // Checks a suspect segment, or evicts or uploads one, as far as any is due.
   ArchiverStep run_step(bool is_disk_low);
-  // Checks and repairs all copies of the next segment.
+  // Checks and repairs all copies of the next segment. If that awaits its upload, it runs the next upload.
   ArchiverStep scrub_segment();
   // Copies the segment at `position` to the archives that lack one of its objects. It reads no others.
   ArchiverStep refill_segment(uint64_t position);
@@ -65,6 +65,7 @@ class Archiver {
   // Continues at the oldest record after the newest.
   std::optional<SegmentRecord> find_next_record(LogIndex index, SegmentState state) const;
   std::optional<SegmentRecord> select_upload() const;
+  size_t count_available_archives() const;
   ArchiverStep evict_segment();
   ArchiverStep upload_segment(bool should_evict);
   CheckResult process_segment(const SegmentRecord& record, bool should_evict);
@@ -73,6 +74,8 @@ class Archiver {
   ArchiveVerifier verify_archive_;
   const uint64_t local_retention_bytes_;
   ScrubCursor scrub_cursor_;
+  bool is_oldest_first_ = true;         // False from a failed upload until another archive is available.
+  size_t available_archive_count_ = 0;  // Before the latest upload.
   LogIndex upload_index_ = 0;
   LogIndex eviction_index_ = 0;  // Nonzero while older segments cannot be evicted.
   // The first indexes of the unarchived segments that one archive has.

@@ -143,6 +143,22 @@ TEST_F(ArchiverTest, HealthyArchiveGetsEverySegmentWhileEvictionFails) {
   EXPECT_EQ(replica.get_totals().evicted_count, 0);
 }
 
+TEST_F(ArchiverTest, UploadsResumeAtTheOldestSegmentAfterAnOutage) {
+  Archiver archiver(replica_.history->get_store(), replica_.bind_verifier(), UINT64_MAX, 0);
+  file_system_.remove_directory("/archive1");
+  for (int step = 0; step < 2; ++step) archiver.run_step(false);
+  file_system_.create_directories("/archive1");
+  for (int step = 0; step < 2; ++step) archiver.run_step(false);
+  EXPECT_THAT(replica_.list_files("/archive0", ".frames"), testing::SizeIs(2));
+  EXPECT_EQ(replica_.get_totals().segment_count - replica_.get_totals().unarchived_count, 2);
+}
+
+TEST_F(ArchiverTest, ScrubUploadsNoSegmentAheadOfAnOlderOne) {
+  Archiver(replica_.history->get_store(), replica_.bind_verifier(), UINT64_MAX, 2).scrub_segment();
+  EXPECT_EQ(replica_.history->get_store().get_catalog().find_record_from(1)->state, SegmentState::archived);
+  EXPECT_THAT(replica_.list_files("/archive0", ".frames"), testing::SizeIs(1));
+}
+
 TEST_F(ArchiverTest, SegmentThatAnArchiveRefusesBlocksNoOtherEviction) {
   struct RefusingArchive final : ForwardingArchive {
     using ForwardingArchive::ForwardingArchive;
@@ -235,7 +251,8 @@ TEST(RefillTest, FillsAReplacedArchiveAcrossARestartAndCountsWhatRemains) {
   replica.expect_complete_history(7);
 }
 
-TEST(SharedArchiveTest, LastReplicaRepairsBothArchivesBeforeItEvicts) {
+// `damage_archive` gets the root of each archive, after the first of two replicas has evicted its segments.
+void expect_repair_before_eviction(const std::function<void(TestReplica&, const char*)>& damage_archive) {
   const TestChain chain(12, 1000);
   SimulatedFileSystem file_system(1);
   TestReplica first(file_system, chain, 4096, 2, "/first");
@@ -246,13 +263,31 @@ TEST(SharedArchiveTest, LastReplicaRepairsBothArchivesBeforeItEvicts) {
     replica->archive_segments(UINT64_MAX);
   }
   first.archive_segments(0);
+  std::map<std::filesystem::path, Bytes> expected_objects;
   for (const char* root : {"/archive0", "/archive1"}) {
-    for (const auto& path : last.list_files(root, ".frames")) file_system.corrupt_byte(path, 100);
+    for (const auto& path : last.list_files(root, "")) expected_objects[path] = read_file(file_system, path);
   }
+  for (const char* root : {"/archive0", "/archive1"}) damage_archive(last, root);
   EXPECT_EQ(last.archive_segments(0), "");
   EXPECT_EQ(last.get_totals().resident_bytes, 0);
+  for (const auto& [path, content] : expected_objects)
+    EXPECT_EQ(read_file(file_system, path), content) << path;
   file_system.remove_directory("/archive0");
   first.expect_complete_history(97);
+}
+
+TEST(SharedArchiveTest, LastReplicaRepairsBothArchivesBeforeItEvicts) {
+  expect_repair_before_eviction([](TestReplica& replica, const char* root) {
+    for (const auto& path : replica.list_files(root, ".frames")) replica.file_system.corrupt_byte(path, 100);
+  });
+}
+
+TEST(SharedArchiveTest, LastReplicaRepairsMissingIndexesAndTruncatedFramesBeforeItEvicts) {
+  expect_repair_before_eviction([](TestReplica& replica, const char* root) {
+    for (const auto& path : replica.list_files(root, ".index")) replica.file_system.remove_file(path);
+    for (const auto& path : replica.list_files(root, ".frames"))
+      replica.file_system.open_file(path, OpenMode::read_write)->truncate_to(9);
+  });
 }
 
 // Seal, upload, read back, delete and repair, with a fault at any call.
