@@ -25,3 +25,9 @@ A backfilling replica is no origin for the libraries, so after a disaster recove
 The file has version 2, which earlier releases ignore.
 
 **Tests.** `tests/integration/test_spellings.py`, and `SpellingIndex` in `tests/unit/history/reference_filter_test.cc`.
+
+## A lagging origin
+
+An independent tester (a model) of this fix paused a follower across two snapshots. Its `lookup_index` then preceded the variants that the leader still had in memory, the leader found none, and the retry paid
+again. Such an index is stale. The origin refuses the batch at its next resend if the index precedes its own snapshot, since a restarted leader has fewer variants than it has.
+`retry_from_lagging_origin_is_refused_after_variant_left_memory` shows it.

@@ -243,7 +243,7 @@ bool Ledger::is_lookup_stale(const SignedBatch& batch, LogIndex lookup_index,
   };
   if (state_->variants.has_member(batch.member) && std::ranges::any_of(batch.items, has_later_variant))
     return true;
-  if (!is_full_lookup(lookup_index)) return false;
+  if (!is_full_lookup(lookup_index)) return (lookup_index & ~variants_only_flag) < get_variant_base_index();
   if (lookup_index < get_stored_index()) return true;
   const BatchLookup empty_lookup;
   for (size_t offset = 0; offset < batch.items.size(); ++offset) {

@@ -42,15 +42,15 @@ void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
 Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
   const Duration now = runtime_.environment.get_monotonic_time();
   ledger_clock_.observe_times(ledger_.get_committed_time(), runtime_.environment.get_wall_time(), now);
-  const Timestamp majority_time = get_supported_time();
+  const auto [majority_time, earliest_time] = get_supported_times();
   const Timestamp time = ledger_clock_.select_frame_time(
-      majority_time, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
+      majority_time, earliest_time, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
   if (time + max_clock_skew.count() < majority_time)
     runtime_.environment.increment_counter("clock_step_ignored");
   return time;
 }
 
-Timestamp Leadership::get_supported_time() const {
+std::pair<Timestamp, Timestamp> Leadership::get_supported_times() const {
   std::vector<std::pair<Timestamp, ReplicaId>> clocks = {
       {runtime_.environment.get_wall_time(), runtime_.get_self()}};
   const Duration now = runtime_.environment.get_monotonic_time();
@@ -64,11 +64,14 @@ Timestamp Leadership::get_supported_time() const {
   }
   std::ranges::sort(clocks, std::greater());
   ReplicaSet supporters = 0;
+  Timestamp majority_time = 0;
+  Timestamp earliest_time = 0;
   for (const auto& [time, replica] : clocks) {
     supporters |= to_replica_set(replica);
-    if (consensus_.has_quorum(supporters)) return time;
+    if (majority_time == 0 && consensus_.has_quorum(supporters)) majority_time = time;
+    if (consensus_.is_voter(replica)) earliest_time = time;
   }
-  return 0;
+  return {majority_time, earliest_time};
 }
 
 void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message) {

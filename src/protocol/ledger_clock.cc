@@ -39,8 +39,7 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
   const Duration gap = now - last_observation_time_;
   const Duration wall_gap(wall_time - std::exchange(last_wall_time_, wall_time));
   const bool is_pause = gap <= max_counted_pause && std::chrono::abs(wall_gap - gap) <= max_regular_gap;
-  const Duration previous_time =
-      std::exchange(elapsed_time_, is_pause ? elapsed_time_ + gap : get_elapsed_time(now));
+  elapsed_time_ = is_pause ? elapsed_time_ + gap : get_elapsed_time(now);
   last_observation_time_ = now;
   if (committed_time < committed_time_) {
     // Governors have reset ledger time, to a time that the corrected clocks have yet to reach.
@@ -52,8 +51,6 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
   committed_time_ = committed_time;
   if (std::chrono::abs(Duration(wall_time - ledger_.extrapolate_to(elapsed_time_))) <= max_clock_skew)
     own_clock_ = {wall_time, elapsed_time_};
-  if (!is_majority_ahead_ && wall_time <= get_own_time(now) + max_clock_skew.count())
-    activity_time_ += elapsed_time_ - previous_time;
 }
 
 // The elapsed ledger time has no allowance, which a bad leader could gain again with every commit.
@@ -63,7 +60,7 @@ Timestamp LedgerClock::get_max_frame_time(Timestamp wall_time, Duration now) con
 }
 
 void LedgerClock::record_member_times(std::span<const MemberTime> member_times) {
-  for (const auto& [member, time] : member_times) members_[member] = {time, activity_time_};
+  for (const auto& [member, time] : member_times) members_[member] = {time, elapsed_time_};
 }
 
 // After an outage of less than half the window, even a clock that was wrong at the start expires no new
@@ -75,17 +72,27 @@ Timestamp LedgerClock::get_expected_time(uint64_t window_microseconds, Duration 
 }
 
 // Half of the members, whose clocks have made the same step, must not expire the others' transfers.
-Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds) const {
+Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds, Timestamp expected_time,
+                                          bool includes_inactive) const {
+  const auto is_active = [this](const Observation& member) {
+    return elapsed_time_ - member.elapsed_time <= member_activity_timeout;
+  };
   std::vector<Timestamp> times;
   for (const auto& [name, member] : members_) {
-    if (activity_time_ - member.elapsed_time <= member_activity_timeout) times.push_back(member.time);
+    if (includes_inactive || is_active(member)) times.push_back(member.time);
   }
-  std::ranges::sort(times);
   if (times.empty()) return 0;
-  return *std::prev(std::ranges::upper_bound(times, times[(times.size() - 1) / 2] + window_microseconds / 2));
+  std::ranges::sort(times);
+  const Timestamp max_time = std::max(expected_time, times[(times.size() - 1) / 2]) + window_microseconds / 2;
+  Timestamp confirmed_time = 0;
+  for (const auto& [name, member] : members_) {
+    if (is_active(member) && member.time <= max_time) confirmed_time = std::max(confirmed_time, member.time);
+  }
+  return confirmed_time;
 }
 
-Timestamp LedgerClock::select_frame_time(Timestamp majority_time, std::span<const MemberTime> member_times,
+Timestamp LedgerClock::select_frame_time(Timestamp majority_time, Timestamp earliest_time,
+                                         std::span<const MemberTime> member_times,
                                          uint64_t duplicate_window_seconds, Duration now) {
   record_member_times(member_times);
   if (committed_time_ == 0) return majority_time;
@@ -93,9 +100,12 @@ Timestamp LedgerClock::select_frame_time(Timestamp majority_time, std::span<cons
       std::min(duplicate_window_seconds, max_timestamp / microseconds_per_second) * microseconds_per_second;
   const Timestamp expected_time = get_expected_time(window, now);
   // Replicas whose clocks have not stepped would hold back a later frame.
-  const bool is_ahead = majority_time > expected_time + max_clock_skew.count();
-  is_majority_ahead_ = is_ahead && majority_time > get_own_time(now) + max_clock_skew.count();
-  if (is_ahead) return std::min(majority_time, std::max(expected_time, get_confirmed_time(window)));
+  if (majority_time > expected_time + max_clock_skew.count()) {
+    // An outage advances every clock, so one that lags shows a step, however long the other members are idle.
+    const bool is_step = earliest_time <= expected_time + window / 2;
+    return std::min(majority_time,
+                    std::max(expected_time, get_confirmed_time(window, expected_time, is_step)));
+  }
 
   Timestamp latest_created_at = 0;
   for (const MemberTime& member_time : member_times)

@@ -29,9 +29,11 @@ class LedgerClock {
   void record_member_times(std::span<const MemberTime> member_times);
   // The latest time that a follower accepts in an uncertified frame.
   Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;
-  // Returns the time for a frame with `member_times`. A majority's clocks have reached `majority_time`.
-  Timestamp select_frame_time(Timestamp majority_time, std::span<const MemberTime> member_times,
-                              uint64_t duplicate_window_seconds, Duration now);
+  // Returns the time for a frame with `member_times`. A majority's clocks have reached `majority_time`, and
+  // `earliest_time` is that of the slowest voter.
+  Timestamp select_frame_time(Timestamp majority_time, Timestamp earliest_time,
+                              std::span<const MemberTime> member_times, uint64_t duplicate_window_seconds,
+                              Duration now);
 
  private:
   struct Observation {
@@ -46,21 +48,18 @@ class LedgerClock {
   // The time of this replica's clock, without the steps that no committed frame has followed.
   Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
   Timestamp get_expected_time(uint64_t window_microseconds, Duration now) const;
-  // The latest time of a recently active member that is at most half the window after their median, or 0.
-  Timestamp get_confirmed_time(uint64_t window_microseconds) const;
+  // The latest time of a recently active member that is at most half the window after `expected_time` or the
+  // members' median, or 0. Unless `includes_inactive`, the median is of the active ones too.
+  Timestamp get_confirmed_time(uint64_t window_microseconds, Timestamp expected_time,
+                               bool includes_inactive) const;
 
   Duration last_observation_time_;
   Timestamp last_wall_time_;
   Duration elapsed_time_{};  // At last_observation_time_.
-  // The same, without the periods of a forward step, so that the members who were active before it still
-  // count.
-  Duration activity_time_{};
-  bool is_majority_ahead_ = false;  // At the last select_frame_time.
   Timestamp committed_time_ = 0;
   Observation own_clock_;
   Observation ledger_;  // The committed time that extrapolates to the latest time.
-  std::unordered_map<std::string, Observation>
-      members_;  // The last MemberTime of each, at an activity_time_.
+  std::unordered_map<std::string, Observation> members_;  // The last MemberTime of each.
 };
 
 }  // namespace lemark

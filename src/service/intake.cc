@@ -22,6 +22,13 @@ constexpr int busy_timeout_factor = 4;
 
 SubmitUpdate create_refusal(Error error) { return {.error = std::move(error), .is_final = true}; }
 
+SubmitUpdate create_stale_lookup_refusal() {
+  SubmitUpdate refusal = create_refusal(
+      {ErrorCode::unavailable, "a reference of the batch may have been used after lookup_index"});
+  refusal.is_lookup_stale = true;
+  return refusal;
+}
+
 Error create_full_disk_error() {
   return {ErrorCode::unavailable, "writes are refused because the replicas' disks are nearly full"};
 }
@@ -234,11 +241,8 @@ void Intake::refuse_unorderable_batches() {
     if (auto error = find_member_error(configuration, *batch)) {
       open_batches_.refuse_batch(*open, create_refusal(std::move(*error)));
     } else if (lookup_index && ledger_.is_lookup_stale(*batch, *lookup_index)) {
-      SubmitUpdate refusal = create_refusal(
-          {ErrorCode::unavailable, "a reference of the batch may have been used after lookup_index"});
-      refusal.is_lookup_stale = true;
       open_batches_.charge_wasted_bytes(*open, batch->encoded.size());
-      open_batches_.refuse_batch(*open, refusal);
+      open_batches_.refuse_batch(*open, create_stale_lookup_refusal());
     }
   }
 }
@@ -279,6 +283,11 @@ void Intake::refuse_unrepeatable_batches() {
         (is_full_lookup(open.queued.lookup_index) && open.delivery->term != current.term);
     if (open.delivery->leader != current.leader && is_abandoned(open)) {
       drop_abandoned_batch(open);
+    } else if (const auto index = open.queued.lookup_index;
+               index && (*index & ~variants_only_flag) < ledger_.get_stored_index()) {
+      // A leader that has started from that snapshot lacks the variants before it, although this replica has
+      // them.
+      open_batches_.refuse_batch(open, create_stale_lookup_refusal());
     } else if (has_state_changed && executed_members.contains(&open.usage)) {
       runtime_.environment.increment_counter("overtaken_batch_refused");
       open_batches_.refuse_batch(

@@ -9,7 +9,10 @@ namespace {
 constexpr int complaint_timeout = 64;
 constexpr int max_refusal_interval = 16;
 
-bool refuses_transfer_through(const Frame& frame, std::span<const SharedBatch> batches, Timestamp time) {
+bool refuses_transfer_through(const Frame& frame, std::span<const SharedBatch> batches,
+                              Timestamp frame_time) {
+  // The other half of the allowance covers the difference between two correct replicas.
+  const Timestamp time = frame_time + max_clock_skew.count() / 2;
   const std::vector<TransferResult> results = decode_results(frame.results.get_view());
   auto result = results.begin();
   for (const SharedBatch& batch : batches) {
@@ -36,12 +39,17 @@ void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedB
   const std::vector<MemberTime> member_times = list_member_times(batches);
   ledger_clock_.record_member_times(member_times);
   const Timestamp wall_time = runtime_.environment.get_wall_time();
-  if (frame.header.ledger_time + max_clock_skew.count() >= wall_time) return period_.reset();
+  const Duration monotonic_time = runtime_.environment.get_monotonic_time();
+  // After a backward step, only the elapsed time shows that the frame lags.
+  if (frame.header.ledger_time + 2 * max_clock_skew.count() >=
+      ledger_clock_.get_max_frame_time(wall_time, monotonic_time))
+    return period_.reset();
   if (!period_ || period_->leader != leader) period_ = {leader};
   const Duration now = runtime_.get_time();
-  const Timestamp own_frame_time = ledger_clock_.select_frame_time(
-      wall_time, member_times, ledger_.get_configuration()->duplicate_window_seconds,
-      runtime_.environment.get_monotonic_time());
+  // A follower does not know the other clocks, so it assumes a slow one, which makes the time earliest.
+  const Timestamp own_frame_time =
+      ledger_clock_.select_frame_time(wall_time, /*earliest_time=*/0, member_times,
+                                      ledger_.get_configuration()->duplicate_window_seconds, monotonic_time);
   if (!refuses_transfer_through(frame, batches, own_frame_time)) return;
   if (!period_->first_refusal_time) period_->first_refusal_time = now;
   period_->last_refusal_time = now;

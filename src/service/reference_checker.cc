@@ -115,7 +115,9 @@ std::optional<SubmitUpdate> ReferenceChecker::check_recent_variants(Submission& 
                                                                     LogIndex known_index) const {
   const ReferenceCheck check = get_strictest_check(submission);
   if (check == ReferenceCheck::none) return std::nullopt;
-  if (ledger_.is_lookup_stale(*submission.batch, known_index | variants_only_flag)) {
+  // should_redirect and find_used_references deal with the variants before the base index.
+  const LogIndex checked_index = std::max(known_index, ledger_.get_variant_base_index());
+  if (ledger_.is_lookup_stale(*submission.batch, checked_index | variants_only_flag)) {
     return SubmitUpdate{
         .error = Error(ErrorCode::unavailable, "a reference of the batch was just sent in another spelling"),
         .is_final = true,

@@ -155,6 +155,61 @@ LEMARK_SCENARIO(new_leader_does_not_follow_one_member_during_clock_step, 3) {
   set_clock_offsets(script, all_replicas, {});
 }
 
+// The new leader's clock is right, and no member has paid for longer than the activity timeout.
+LEMARK_SCENARIO(idle_members_still_outvote_one_member_during_clock_step, 2) {
+  script.start_cluster(5);
+  require_settlement_at(script, {});
+  set_clock_offsets(script, make_set({1, 2, 3}), month);
+  script.run_for(15s);
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(4);
+  script.run_for(1s);
+  const auto record = script.submit_batch(4, make_member_batch(script, "bank03", month));
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(!record->has_receipts());
+  require_settlement_at(script, {});
+  set_clock_offsets(script, all_replicas, {});
+}
+
+// With seed 1, the idle member's last transfer is three days old. With seed 2, the hosts are suspended for a
+// month.
+LEMARK_SCENARIO(idle_member_does_not_block_time_after_long_pause, 2) {
+  const bool is_suspended = script.get_options().seed == 2;
+  script.start_replicas(3);
+  script.crash_replicas(all_replicas);
+  const Duration offset = is_suspended ? -month : Duration::zero();
+  set_clock_offsets(script, all_replicas, offset);
+  script.start_processes(all_replicas);
+  script.commit_batch(make_member_batch(script, "bank02", is_suspended ? offset : -std::chrono::days(3)));
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_paused(true);
+  script.run_for(65s);
+  set_clock_offsets(script, all_replicas, {});
+  for (const ReplicaId replica : {0, 1, 2}) script.get_host(replica).set_paused(false);
+  script.run_for(is_suspended ? 11s : 1s);
+  const auto record = script.submit_batch(1, make_member_batch(script, "bank01", {}), /*may_forward=*/true);
+  script.wait_until([&] { return record->final_update.has_value(); });
+  LEMARK_REQUIRE(record->has_receipts());
+}
+
+// r1 does not know for how long the ledger was idle before its start.
+LEMARK_SCENARIO(leader_that_started_during_backward_clock_step_is_replaced, 2) {
+  script.start_cluster(5);
+  set_clock_offsets(script, make_set({1, 2, 3}), -month);
+  script.run_for(60s);
+  script.crash_replicas(make_set({1}));
+  script.start_processes(make_set({1}));
+  script.run_for(1s);
+  script.crash_replicas(make_set({0}));
+  script.elect_leader(1);
+  std::shared_ptr<const SubmitRecord> record;
+  for (int round = 0; round < 25; ++round) {
+    record = script.submit_batch(2, make_member_batch(script, "bank01", {}), /*may_forward=*/true);
+    script.run_for(1s);
+  }
+  LEMARK_REQUIRE(record->has_receipts());
+  set_clock_offsets(script, all_replicas, {});
+}
+
 // The leader still counts the clock of r2, which could have co-signed a frame with the later time.
 LEMARK_SCENARIO(short_clock_step_and_crash_stop_no_transfer, 3) {
   script.start_cluster(5);

@@ -1,5 +1,6 @@
 // Retries, conflicting references, the duplicate window and ledger time.
 
+#include "ledger/ledger.h"
 #include "scenario/scripts/script.h"
 
 namespace lemark::simulation {
@@ -72,6 +73,24 @@ void check_late_attempt(Script& script, const std::function<void()>& advance_led
 }
 
 }  // namespace
+
+// The origin has checked the spellings before the original, which two snapshots have removed from the
+// leader's memory.
+LEMARK_SCENARIO(retry_from_lagging_origin_is_refused_after_variant_left_memory, 2) {
+  script.get_options().replica.snapshots.interval_entry_count = 200;
+  start_cluster(script);
+  const LogIndex lookup_index = script.get_status(0).commit_index | variants_only_flag;
+  const SharedBatch retry = make_batch(script, "invoice");
+  script.commit_batch(make_batch(script, "invoice "));
+  for (int count = 0; count < 10; ++count) {
+    script.commit_batch(script.make_batch(100));
+    script.run_for(100ms);
+  }
+  for (const ReplicaId replica : {0, 1}) {
+    const SubmitUpdate update = submit_after_lookup(script, replica, retry, lookup_index);
+    LEMARK_REQUIRE(update.is_lookup_stale && update.receipts.empty());
+  }
+}
 
 LEMARK_SCENARIO(late_attempt_with_stale_lookup_is_refused, 3) {
   check_late_attempt(script, [] {});
