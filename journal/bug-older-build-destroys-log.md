@@ -30,7 +30,7 @@ The first guard for version 2 was a link named `halted`. The second tester showe
 **Cost.** About six syncs, once, at the activation, and one more page write per log file. While version 2 is active, only the other two directories' `identity` shows whose ledger a replica belongs to.
 
 **Remains.** 1.0.0 still starts on a ledger of version 2 that today's build has not opened last, and on a data directory alone, beside a signer directory of its own.
-Log files that hold only frames of version 2 still look torn to the tools of 1.0.0.
+Log files that hold only frames of version 2 still look torn to the tools of 1.0.0 (`tests/known_issues/test_first_release_audit.py`).
 
 **Tests.** `tests/upgrade/test_rollback_to_release.py`, `test_later_formats_are_refused_unchanged` and `DirectoryIdentityTest`.
 The tester's script waits for `format_version` 2, which an upgrade skips since version 3; the upgrade test checks its promise directly.

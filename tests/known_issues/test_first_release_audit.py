@@ -1,0 +1,26 @@
+"""The build of format version 2 refuses every log header that release 1.0.0 refuses."""
+
+import pytest
+
+from support.history import submit_history
+from support.previous_release import (
+    REPLICA_NAMES,
+    get_release_program,
+    restart_processes,
+    start_release_cluster,
+)
+from support.programs import run_program
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="1.0.0 takes frames of version 2 for a torn write"
+)
+def test_first_release_does_not_call_an_unread_log_of_version_2_valid(tmp_path):
+    program = get_release_program(1).with_name("lemark")
+    with start_release_cluster(tmp_path / "cluster", 2) as cluster:
+        submit_history(cluster.connect_client("bank01"), "old", batch_count=1)
+        restart_processes(cluster, REPLICA_NAMES[0])
+        cluster.stop_all()
+        options = ("--genesis", cluster.genesis_path, cluster.directory / "data" / REPLICA_NAMES[0])
+        result = run_program(program, "audit", *options, check=False)
+    assert result.returncode != 0, result.stdout
