@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(lemark VERSION 1.1.0 LANGUAGES C CXX)
+project(lemark VERSION 1.2.0 LANGUAGES C CXX)
 
 option(LEMARK_BUILD_TESTS "Build the tests, test programs and benchmarks" ON)
 set(LEMARK_SANITIZERS "" CACHE STRING "Value of -fsanitize, or empty for none")

@@ -107,3 +107,8 @@ time. [docs/](../docs/architecture.md) describes the current product.
 | [lost-trace-verdict](lost-trace-verdict.md) | The verdict after a lost tail |
 | [bounded-tails](bounded-tails.md) | A power loss that keeps the verdict |
 | [violation-attribution](violation-attribution.md) | Which replica a violation is charged to |
+
+## Bugs of release 1.1.0
+
+Each file named `bug-*.md` records one bug: who found it, how it showed, its cause, the fix with the attempts that failed, its cost, and its test.
+[cost-of-version-3](cost-of-version-3.md) times the fixes together.

@@ -1,0 +1,16 @@
+# What the fixes of format version 3 cost a transfer
+
+Release 1.1.0 (449eaa9) and b9e96d1 ran alternately, three times each, on one otherwise idle host with 32 cores: seven replicas and the validator, without archives. Each run was three calls of
+`lemark bench --duration 12`. Figures are medians, with the worst run in brackets. No transfer was missed, and every verdict was `valid`.
+
+| Load | Figure | 1.1.0 | b9e96d1 |
+|---|---|---|---|
+| `--rate 25000 --transfers-per-signature 1 --independent-members` | p99, ms | 14.3 (14.5) | 14.1 (14.7) |
+| `--rate 25000 --uuid-references` | p99, ms | 15.6 (16.8) | 15.7 (16.3) |
+| `--rate 150000` | p99, ms | 43.3 (63.2) | 31.5 (32.8) |
+| All three | CPU seconds of the replicas | 546 (552) | 557 (558) |
+
+So the replicas use 2% more processor time, and latency is unchanged within the noise. The fixes were timed only together. Those on the path are a `lookup_index` on every batch of the libraries, the volatile record of each
+signer save, the members' times on followers, the ages of open batches, and the second check of a read's caller.
+
+Not timed this way: archives, the gateway and the Python client. [bug-resend-identity](bug-resend-identity.md) has single runs of ISO 20022 files.
