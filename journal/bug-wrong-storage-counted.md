@@ -16,6 +16,10 @@ A new ledger evicted to scratch buckets that all replicas had mistyped alike, an
 
 The reproduction of the scratch buckets waits for an eviction, which no longer happens, so it ends as a setup error. The tests check the refusal directly.
 
+**A regression**, found by an independent tester (a model) of the fix. A gateway answered a marker's PUT with 504 and applied it after the retry. That changed `Last-Modified`, so the replica took its bucket for a copy until an adoption.
+A marker's PUT is repeated only after a definite rejection, and uses a new connection; after any other failure the next check writes another name. `test_marker_whose_write_may_have_been_applied_is_not_written_again` shows it.
+The same tester saw `chown -R` have that effect on a file system without creation times. That stays: the replica keeps its local copies, and names the command that ends it.
+
 **What remains.** A block-level clone, or a replicated bucket behind the same URL, equals the original in everything that a replica can read. Only a confirmation after every mount or reconnection would exclude it,
 which would stop archiving at every reboot. An empty bucket without an expiration rule equals the one that the operator has just created, and keeps the objects until someone deletes them.
 

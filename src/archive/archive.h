@@ -48,6 +48,10 @@ class Archive {
   virtual std::string find_foreign_object() { return ""; }
 };
 
+// The identity of an object in these directories is recorded, so its write must take effect at most once.
+constexpr const char* archive_marker_directory = "identity";
+constexpr const char* archive_generation_directory = "generations";
+
 // Throws an Error if `archive` cannot be reached.
 bool has_object(Archive& archive, const std::string& name);
 

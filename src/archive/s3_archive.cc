@@ -36,6 +36,7 @@ struct HttpRequest {
   std::string range;  // "first-last", or empty.
   ByteView content;   // The request is a PUT unless this is empty.
   size_t max_response_bytes = 0;
+  bool is_idempotent = true;
 };
 
 struct HttpResponse {
@@ -68,8 +69,14 @@ std::string parse_error_code(const HttpResponse& response) {
   return document.child("Error").child_value("Code");
 }
 
-// Every request is idempotent. The client's timeout or a refused connection is left to the caller, which has
-// another copy.
+// True for a transient failure after which the server cannot apply the request.
+bool is_transient_rejection(const HttpResponse& response) {
+  const std::string code = response.status >= 400 ? parse_error_code(response) : "";
+  return response.curl_code == CURLE_SSL_CONNECT_ERROR || response.status == 409 || response.status == 429 ||
+         code == "SlowDown" || code == "RequestTimeout";
+}
+
+// The client's timeout or a refused connection is left to the caller, which has another copy.
 bool is_transient_failure(const HttpResponse& response) {
   constexpr std::array transient_codes{CURLE_SEND_ERROR,   CURLE_RECV_ERROR,       CURLE_GOT_NOTHING,
                                        CURLE_PARTIAL_FILE, CURLE_SEND_FAIL_REWIND, CURLE_SSL_CONNECT_ERROR};
@@ -134,7 +141,10 @@ class S3Archive final : public Archive {
 
   void write_object(const std::string& name, ByteView content) override {
     LEMARK_CHECK(!content.empty(), "object {} is empty", name);
-    const HttpRequest request{.url = get_location() + name, .content = content};
+    // A gateway can apply a failed attempt after its retry, which would change Last-Modified.
+    const bool is_marker =
+        name.starts_with(archive_marker_directory) || name.starts_with(archive_generation_directory);
+    const HttpRequest request{.url = get_location() + name, .content = content, .is_idempotent = !is_marker};
     require_success(request, send_request(request));
   }
 
@@ -261,7 +271,8 @@ class S3Archive final : public Archive {
 
   HttpResponse send_request(const HttpRequest& request) {
     HttpResponse response = send_attempt(request);
-    for (unsigned retry = 0; retry + 1 < max_attempt_count && is_transient_failure(response); ++retry) {
+    const auto should_retry = request.is_idempotent ? is_transient_failure : is_transient_rejection;
+    for (unsigned retry = 0; retry + 1 < max_attempt_count && should_retry(response); ++retry) {
       std::this_thread::sleep_for(Duration(std::random_device()() % (base_retry_delay.count() << retry)));
       response = send_attempt(request);
     }
@@ -284,6 +295,8 @@ class S3Archive final : public Archive {
     curl_easy_setopt(handle.get(), CURLOPT_URL, request.url.c_str());
     curl_easy_setopt(handle.get(), CURLOPT_HTTPHEADER, headers.get());
     curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &response);
+    // libcurl itself repeats a request whose reused connection breaks.
+    if (!request.is_idempotent) curl_easy_setopt(handle.get(), CURLOPT_FRESH_CONNECT, 1L);
     if (!request.range.empty()) curl_easy_setopt(handle.get(), CURLOPT_RANGE, request.range.c_str());
     if (!request.content.empty()) {
       curl_easy_setopt(handle.get(), CURLOPT_UPLOAD, 1L);

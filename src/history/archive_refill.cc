@@ -1,5 +1,7 @@
 #include "history/archive_refill.h"
 
+#include <fmt/ranges.h>
+
 #include <sstream>
 
 namespace lemark {
@@ -11,25 +13,35 @@ constexpr const char* progress_file_name = "refill-progress";
 constexpr size_t max_step_segment_count = 4;
 constexpr uint64_t segments_per_save = 64;
 
+// The request's first line is its ID, and each further line is a target's location.
+RefillProgress read_progress(FileSystem& file_system, const std::filesystem::path& signer_directory) {
+  const std::vector<std::string> request = read_file_lines(file_system, signer_directory / request_file_name);
+  if (request.empty()) return {};
+  RefillProgress progress{request.front(), {request.begin() + 1, request.end()}};
+  const std::vector<std::string> lines = read_file_lines(file_system, signer_directory / progress_file_name);
+  std::istringstream fields(lines.empty() ? "" : lines.front());
+  RefillProgress saved;
+  fields >> saved.request_id >> saved.positions[0] >> saved.positions[1];
+  if (fields && saved.request_id == progress.request_id) progress.positions = saved.positions;
+  return progress;
+}
+
 }  // namespace
 
+std::vector<std::string> read_file_lines(FileSystem& file_system, const std::filesystem::path& path) {
+  std::vector<std::string> lines;
+  if (!file_system.has_path(path)) return lines;
+  std::istringstream text{std::string(to_string_view(read_file(file_system, path)))};
+  for (std::string line; std::getline(text, line);) lines.push_back(line);
+  return lines;
+}
+
 void request_archive_refill(FileSystem& file_system, const std::filesystem::path& signer_directory,
-                            const std::string& request_id) {
-  replace_file(file_system, signer_directory / request_file_name, to_byte_view(request_id));
-}
-
-std::string ArchiveRefill::read_file_text(const char* name) const {
-  const std::filesystem::path path = signer_directory_ / name;
-  return file_system_.has_path(path) ? std::string(to_string_view(read_file(file_system_, path))) : "";
-}
-
-void ArchiveRefill::load_progress() {
-  const std::string request_id = read_file_text(request_file_name);
-  if (request_id == progress_.request_id) return;
-  Progress saved;
-  std::istringstream fields(read_file_text(progress_file_name));
-  fields >> saved.request_id >> saved.positions[0] >> saved.positions[1];
-  progress_ = fields && saved.request_id == request_id ? saved : Progress{request_id};
+                            const std::string& request_id, std::set<std::string> target_locations) {
+  RefillProgress previous = read_progress(file_system, signer_directory);
+  if (previous.positions[1] != UINT64_MAX) target_locations.merge(previous.target_locations);
+  replace_file(file_system, signer_directory / request_file_name,
+               to_byte_view(fmt::format("{}\n{}\n", request_id, fmt::join(target_locations, "\n"))));
 }
 
 void ArchiveRefill::save_progress() {
@@ -48,7 +60,8 @@ void ArchiveRefill::update_remaining_count() {
 }
 
 ArchiverStep ArchiveRefill::run_step(bool is_history_complete) {
-  load_progress();
+  if (auto saved = read_progress(file_system_, signer_directory_); saved.request_id != progress_.request_id)
+    progress_ = std::move(saved);
   if (progress_.request_id.empty()) return {};
   update_remaining_count();
   // The history of a wiped replica is empty until it has a snapshot.
@@ -58,8 +71,9 @@ ArchiverStep ArchiveRefill::run_step(bool is_history_complete) {
     const size_t index = progress_.positions[0] == UINT64_MAX ? 1 : 0;
     uint64_t& position = progress_.positions[index];
     const bool is_at_end = position >= archivers_[index]->get_segment_count();
-    const ArchiverStep step =
-        is_at_end ? ArchiverStep{.has_progressed = true} : archivers_[index]->refill_segment(position);
+    const ArchiverStep step = is_at_end
+                                  ? ArchiverStep{.has_progressed = true}
+                                  : archivers_[index]->refill_segment(position, progress_.target_locations);
     total.add_step(step);
     if (!step.has_progressed) break;
     position = is_at_end ? UINT64_MAX : position + 1;

@@ -6,10 +6,19 @@
 
 namespace lemark {
 
-// Durably asks the replica of `signer_directory` for a new pass. `request_id` is unique, and has no white
-// space. Another process may call it.
+// Returns no lines if the file does not exist.
+std::vector<std::string> read_file_lines(FileSystem& file_system, const std::filesystem::path& path);
+
+// Durably asks the replica of `signer_directory` for a new pass, which fills `target_locations` and the
+// targets of an unfinished pass. `request_id` is unique, and has no white space. Another process may call it.
 void request_archive_refill(FileSystem& file_system, const std::filesystem::path& signer_directory,
-                            const std::string& request_id);
+                            const std::string& request_id, std::set<std::string> target_locations);
+
+struct RefillProgress {
+  std::string request_id;
+  std::set<std::string> target_locations;
+  std::array<uint64_t, 2> positions{};  // UINT64_MAX at the end of the pass.
+};
 
 // After an archive was added or replaced, one pass over all segments and tables copies what it lacks. The
 // pass continues after a restart. One thread at a time calls run_step.
@@ -26,20 +35,13 @@ class ArchiveRefill {
   uint64_t get_remaining_count() const { return remaining_count_; }
 
  private:
-  struct Progress {
-    std::string request_id;
-    std::array<uint64_t, 2> positions{};  // UINT64_MAX at the end of the pass.
-  };
-
-  std::string read_file_text(const char* name) const;
-  void load_progress();
   void save_progress();
   void update_remaining_count();
 
   FileSystem& file_system_;
   const std::filesystem::path signer_directory_;
   const std::array<Archiver*, 2> archivers_;
-  Progress progress_;
+  RefillProgress progress_;
   std::atomic<uint64_t> remaining_count_ = 0;
 };
 

@@ -1,8 +1,8 @@
 #include "history/archive_registry.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include <sstream>
 #include <thread>
 
 #include "common/text.h"
@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view file_header = "lemark/archives/v1";
 constexpr size_t max_inspected_manifest_count = 64;
-constexpr std::string_view generation_directory = "generations/";
+constexpr const char* locations_file_name = "archives-configured";
 constexpr uint64_t segments_per_generation = 4;
 constexpr uint64_t generations_per_directory = 1024;
 constexpr auto lock_retry_interval = std::chrono::milliseconds(10);
@@ -69,10 +69,8 @@ ArchiveRegistry::ArchiveRegistry(FileSystem& file_system, const std::filesystem:
 // the preceding marker. Readers that know no identities ignore a line without a space.
 ArchiveRegistry::MarkerNames ArchiveRegistry::read_marker_names() const {
   MarkerNames names;
-  if (!file_system_.has_path(path_)) return names;
-  std::istringstream lines{std::string(to_string_view(read_file(file_system_, path_)))};
   Marker* marker = nullptr;
-  for (std::string line; std::getline(lines, line);) {
+  for (const std::string& line : read_file_lines(file_system_, path_)) {
     if (const size_t separator = line.find(' '); separator != std::string::npos) {
       marker = &names[line.substr(separator + 1)];
       marker->name = line.substr(0, separator);
@@ -183,7 +181,8 @@ ArchiveRegistry::Marker ArchiveRegistry::write_marker(Archive& archive, std::str
 
 void ArchiveRegistry::record_marker(const Archive& archive, Marker marker, bool needs_refill) {
   const auto lock = lock_files();
-  if (needs_refill) request_archive_refill(file_system_, get_signer_directory(), marker.name);
+  if (needs_refill)
+    request_archive_refill(file_system_, get_signer_directory(), marker.name, {archive.get_location()});
   MarkerNames names = read_marker_names();
   names[archive.get_location()] = std::move(marker);
   write_marker_names(names);
@@ -198,9 +197,10 @@ void ArchiveRegistry::register_archive(Archive& archive, bool needs_refill) {
 void ArchiveRegistry::renew_marker(Archive& archive, uint64_t segment_count) {
   const Marker current = read_marker_names()[archive.get_location()];
   const uint64_t generation = segment_count / segments_per_generation;
-  const std::string prefix = fmt::format("{}{:08}/{:011}-", generation_directory,
+  const std::string prefix = fmt::format("{}/{:08}/{:011}-", archive_generation_directory,
                                          generation / generations_per_directory, generation);
-  if (generation == 0 || (current.name.starts_with(generation_directory) && current.name >= prefix)) return;
+  if (generation == 0 || (current.name.starts_with(archive_generation_directory) && current.name >= prefix))
+    return;
   Marker marker = write_marker(archive, prefix);
   // The location may have come to name other storage before the write.
   verify_marker(archive, current);
@@ -213,6 +213,29 @@ void ArchiveRegistry::adopt_archive(Archive& archive) {
   holds_own_ledger(archive, 0);
   if (read_marker_names().empty()) record_all_as_used();
   register_archive(archive, true);
+}
+
+void ArchiveRegistry::record_configured_locations() {
+  if (has_recorded_locations_ || archives_.empty()) return;
+  std::set<std::string> locations;
+  for (const auto& archive : archives_) locations.insert(archive->get_location());
+  const std::filesystem::path path = get_signer_directory() / locations_file_name;
+  const std::vector<std::string> lines = read_file_lines(file_system_, path);
+  const std::set<std::string> previous_locations(lines.begin(), lines.end());
+  if (locations != previous_locations) {
+    std::set<std::string> target_locations = locations;
+    // A removed archive may have held the second copy of any segment.
+    if (std::ranges::includes(locations, previous_locations))
+      std::erase_if(target_locations,
+                    [&](const auto& location) { return previous_locations.contains(location); });
+    const auto lock = lock_files();
+    if (!previous_locations.empty()) {
+      request_archive_refill(file_system_, get_signer_directory(),
+                             fmt::format("{:016x}", next_marker_number_++), std::move(target_locations));
+    }
+    replace_file(file_system_, path, to_byte_view(fmt::format("{}\n", fmt::join(locations, "\n"))));
+  }
+  has_recorded_locations_ = true;
 }
 
 void ArchiveRegistry::record_all_as_used() {

@@ -6,7 +6,6 @@
 
 namespace lemark {
 
-constexpr const char* archive_marker_directory = "identity";
 constexpr const char* archive_claim_directory = "claims";
 
 // Throws Error(unavailable) with `cause` and the command that overrides it.
@@ -37,6 +36,9 @@ class ArchiveRegistry {
   // Registers `archive` instead of the one that was at its location. It may be empty, but must not belong to
   // another ledger. A replica that runs in another process notices this at its next verify_archive.
   void adopt_archive(Archive& archive);
+  // Requests a refill if the locations differ from those that the previous process has recorded. An archive
+  // that returns to the configuration still has its marker, but lacks the segments since its removal.
+  void record_configured_locations();
 
   FileSystem& get_file_system() const { return file_system_; }
   std::filesystem::path get_signer_directory() const { return path_.parent_path(); }
@@ -82,6 +84,7 @@ class ArchiveRegistry {
   std::string ledger_id_;  // The names of markers and claims start with it.
   uint64_t next_marker_number_;
   bool is_awaiting_claims_ = false;
+  bool has_recorded_locations_ = false;
 };
 
 }  // namespace lemark

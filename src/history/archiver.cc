@@ -45,6 +45,7 @@ class SegmentCheck {
 
   // The number of archives in which every object was verified in this pass.
   size_t get_verified_archive_count() const { return verified_archives_.size(); }
+  const std::vector<Archive*>& get_verified_archives() const { return verified_archives_; }
 
  private:
   // Drops each archive for which `visit_archive` throws.
@@ -92,6 +93,19 @@ class SegmentCheck {
     ++bad_copy_count_;
   }
 
+  // The digest proves the content, so an archive that is full, read-only or only a copy can supply it.
+  std::optional<SharedBytes> read_unverified_copy(ObjectKind kind, const Extent& extent,
+                                                  const std::string& name) const {
+    std::optional<SharedBytes> content;
+    for (const auto& archive : store_.get_archives()) {
+      if (content || archive->is_stalled() || std::ranges::count(verified_archives_, archive.get()) > 0)
+        continue;
+      describe_failure(
+          [&] { content = verify_object(kind, extent, archive->read_range(name, 0, extent.size + 1)); });
+    }
+    return content;
+  }
+
   std::optional<SharedBytes> synchronize_object(ObjectKind kind, const Extent& extent) {
     const std::string name = format_object_name(record_.range, kind, extent.digest);
     std::optional<SharedBytes> content;
@@ -132,6 +146,8 @@ class SegmentCheck {
         incomplete_archives.push_back(archive);
       }
     }
+    if (!content && (needs_local_copy || !verified_archives_.empty()))
+      content = read_unverified_copy(kind, extent, name);
     if (!content) {
       for (const auto& [archive, error] : unavailable_copies) drop_archive(archive, error);
       return std::nullopt;
@@ -251,11 +267,11 @@ ArchiverStep Archiver::upload_segment(bool should_evict) {
   if (!is_oldest_first_) record = select_upload();
   if (!record) return {};
   upload_index_ = record->range.last_index + 1;
-  auto [step, verified_archive_count] = process_segment(*record, should_evict);
+  auto [step, verified_archives] = process_segment(*record, should_evict);
   if (!step.has_progressed && available_count > 0) is_oldest_first_ = false;
   if (step.has_progressed) {
     single_copy_indexes_.erase(record->range.first_index);
-  } else if (verified_archive_count > 0) {
+  } else if (!verified_archives.empty()) {
     step.has_progressed = single_copy_indexes_.insert(record->range.first_index).second;
   }
   return step;
@@ -287,13 +303,21 @@ ArchiverStep Archiver::scrub_segment() {
   return process_segment(*record, false).step;
 }
 
-ArchiverStep Archiver::refill_segment(uint64_t position) {
+ArchiverStep Archiver::refill_segment(uint64_t position, const std::set<std::string>& target_locations) {
   const auto record = store_.get_catalog().find_record_at(position);
   if (!record || record->state == SegmentState::local ||
       count_present_copies(store_, verify_archive_, *record) == store_.get_archives().size()) {
     return {.has_progressed = true};
   }
-  return process_segment(*record, false).step;
+  auto [step, verified_archives] = process_segment(*record, false);
+  if (verified_archives.empty())
+    return step;  // It has progressed if the segment is rebuilt and uploaded again.
+  for (const auto& archive : store_.get_archives()) {
+    if (target_locations.contains(archive->get_location()) &&
+        std::ranges::count(verified_archives, archive.get()) == 0)
+      step.has_progressed = false;
+  }
+  return step;
 }
 
 LogIndex Archiver::get_first_resident_index() const {
@@ -329,8 +353,8 @@ Archiver::CheckResult Archiver::process_segment(const SegmentRecord& record, boo
       step.has_progressed = true;
       return result;
     }
-    result.verified_archive_count = check.get_verified_archive_count();
-    if (result.verified_archive_count < std::min(archive_count, min_verified_archive_count)) return result;
+    result.verified_archives = check.get_verified_archives();
+    if (result.verified_archives.size() < std::min(archive_count, min_verified_archive_count)) return result;
     if (record.state != SegmentState::evicted && archive_count > 0) {
       store_.set_state(record, should_evict ? SegmentState::evicted : SegmentState::archived);
     }

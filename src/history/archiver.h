@@ -47,7 +47,8 @@ class Archiver {
   // Checks and repairs all copies of the next segment. If that awaits its upload, it runs the next upload.
   ArchiverStep scrub_segment();
   // Copies the segment at `position` to the archives that lack one of its objects. It reads no others.
-  ArchiverStep refill_segment(uint64_t position);
+  // The step has progressed only if each configured archive of `target_locations` holds the segment.
+  ArchiverStep refill_segment(uint64_t position, const std::set<std::string>& target_locations);
   // Verifies the oldest evicted segment whose frames are in `log`, unless this object has evicted it. An
   // adoption or a restart leaves such segments.
   ArchiverStep verify_logged_segment(const LogStore& log);
@@ -58,7 +59,7 @@ class Archiver {
  private:
   struct CheckResult {
     ArchiverStep step;
-    size_t verified_archive_count = 0;
+    std::vector<Archive*> verified_archives;
   };
 
   std::optional<SegmentRecord> find_undamaged_record(LogIndex index, SegmentState state) const;

@@ -25,6 +25,7 @@ ArchiveVerifier bind_archive_verifier(const History& history, ArchiveRegistry& r
 HistoryMaintenance::HistoryMaintenance(const History& history, ArchiveRegistry& registry,
                                        uint64_t local_retention_bytes, uint64_t seed)
     : history_(history),
+      registry_(registry),
       reference_tree_(history.get_reference_tree()),
       segment_archiver_(history.get_store(), bind_archive_verifier(history, registry),
                         local_retention_bytes - local_retention_bytes / table_share_divisor, seed),
@@ -40,6 +41,7 @@ ArchiverStep HistoryMaintenance::run_step(bool is_disk_low) {
     total.error = describe_failure([&] { total.has_progressed = reference_tree_.build_next_table(); });
   }
   merge_step([&] { return ArchiverStep{.has_progressed = history_.index_references(!is_disk_low)}; }, total);
+  total.add_step({.error = describe_failure([&] { registry_.record_configured_locations(); })});
   merge_step([&] { return table_archiver_.run_step(is_disk_low); }, total);
   merge_step([&] { return segment_archiver_.run_step(is_disk_low); }, total);
   merge_step([&] { return segment_archiver_.verify_logged_segment(history_.get_log()); }, total);

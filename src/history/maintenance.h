@@ -28,6 +28,7 @@ class HistoryMaintenance {
 
  private:
   const History& history_;
+  ArchiveRegistry& registry_;
   ReferenceTree& reference_tree_;
   Archiver segment_archiver_;
   Archiver table_archiver_;

@@ -3,6 +3,8 @@
 import json
 from datetime import datetime, timezone
 
+import pytest
+
 from lemark import Transfer
 from support.governance import apply_change, generate_party_key, run_transfer
 from support.history import (
@@ -128,6 +130,19 @@ def test_bucket_whose_objects_expire_is_no_copy(s3_mock, start_cluster, monkeypa
     assert get_history_metric(cluster, "r0", "evicted_segments") == 0
     s3_mock.extra_headers.clear()
     wait_until_evicted(cluster)
+
+
+@pytest.mark.parametrize("directory", ["identity", "generations"])
+def test_marker_whose_write_may_have_been_applied_is_not_written_again(
+    s3_mock, start_cluster, monkeypatch, directory
+):
+    """A second write could be overtaken by the first, which would change the recorded Last-Modified."""
+    s3_mock.gateway_timeout_pattern = f"^a/{directory}/"
+    cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
+    submit_history(cluster.connect_client("bank01"), "old")
+    wait_until_evicted(cluster)
+    assert s3_mock.gateway_timeout_pattern is None
+    assert {count for key, count in list(s3_mock.write_counts.items()) if f"/{directory}/" in key} == {1}
 
 
 def test_copy_of_a_bucket_needs_adoption(s3_mock, start_cluster, monkeypatch):

@@ -6,6 +6,7 @@ import itertools
 import re
 import threading
 import urllib.parse
+from collections import Counter
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -46,7 +47,11 @@ class RequestHandler(BaseHTTPRequestHandler):
                 != base64.b64encode(hashlib.md5(body).digest()).decode()
             ):
                 return 400, "InvalidRequest"
+            self.server.write_counts[key] += 1
             objects[key] = body
+            if self.server.gateway_timeout_pattern and re.search(self.server.gateway_timeout_pattern, key):
+                self.server.gateway_timeout_pattern = None
+                return 504, "GatewayTimeout"
             return 200, b""
         if url.query:
             return 200, self.build_listing(dict(urllib.parse.parse_qsl(url.query)))
@@ -90,6 +95,8 @@ def s3_mock():
     with ThreadingHTTPServer(("127.0.0.1", 0), RequestHandler) as server:
         server.objects, server.counters, server.token = {}, {}, "first-token"
         server.read_keys, server.extra_headers, server.has_empty_first_page = [], {}, False
+        # The next PUT whose key matches the pattern is applied, and answered with status 504.
+        server.gateway_timeout_pattern, server.write_counts = None, Counter()
         server.throttling_response = 503, "SlowDown"
         server.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever).start()

@@ -251,6 +251,96 @@ TEST(RefillTest, FillsAReplacedArchiveAcrossARestartAndCountsWhatRemains) {
   replica.expect_complete_history(7);
 }
 
+struct ReadOnlyArchive final : ForwardingArchive {
+  using ForwardingArchive::ForwardingArchive;
+
+  void write_object(const std::string& /*name*/, ByteView /*content*/) override {
+    throw_error(ErrorCode::unavailable, "the volume is read-only");
+  }
+};
+
+class ArchiveChangeTest : public testing::Test {
+ protected:
+  ArchiveChangeTest() { archives_ = replica_.options.archives; }
+
+  void configure_archives(const std::vector<size_t>& indexes) {
+    replica_.options.archives.clear();
+    for (const size_t index : indexes) replica_.options.archives.push_back(archives_.at(index));
+    replica_.restart();
+    replica_.commit_from(1);
+  }
+  // Returns the number of segments that the refill has not reached.
+  uint64_t run_maintenance() {
+    HistoryMaintenance maintenance(*replica_.history, *replica_.registry, 0, 0);
+    for (int step = 0; step < 40; ++step) maintenance.run_step(false);
+    return maintenance.get_refill_count();
+  }
+  void expect_all_segments(const std::string& root) {
+    EXPECT_THAT(replica_.list_files(root, ".frames"), testing::SizeIs(replica_.get_totals().segment_count))
+        << root;
+  }
+
+  SimulatedFileSystem file_system_{1};
+  TestReplica replica_{file_system_, get_chain(), 32, 4};
+  std::vector<std::shared_ptr<Archive>> archives_;
+};
+
+TEST_F(ArchiveChangeTest, RefillWaitsForAThirdArchiveThatIsDown) {
+  configure_archives({0, 1});
+  replica_.seal_segments();
+  run_maintenance();
+  configure_archives({0, 1, 2});
+  replica_.registry->adopt_archive(*archives_[2]);
+  const DirectoryImage image = file_system_.copy_directory("/archive2");
+  file_system_.remove_directory("/archive2");
+  EXPECT_GE(run_maintenance(), replica_.get_totals().segment_count);
+  file_system_.restore_directory("/archive2", image);
+  EXPECT_EQ(run_maintenance(), 0);
+  expect_all_segments("/archive2");
+}
+
+TEST_F(ArchiveChangeTest, ArchiveThatReturnsToTheConfigurationIsFilled) {
+  configure_archives({0, 1});
+  replica_.history->seal_segment();
+  run_maintenance();
+  configure_archives({0, 2});
+  replica_.registry->adopt_archive(*archives_[2]);
+  replica_.seal_segments();
+  run_maintenance();
+  configure_archives({0, 1});
+  EXPECT_EQ(run_maintenance(), 0);
+  expect_all_segments("/archive1");
+}
+
+TEST_F(ArchiveChangeTest, RemovalOfOneOfThreeArchivesFillsTheOthers) {
+  configure_archives({0, 1, 2});
+  replica_.history->seal_segment();
+  run_maintenance();
+  const DirectoryImage image = file_system_.copy_directory("/archive2");
+  file_system_.remove_directory("/archive2");
+  replica_.seal_segments();
+  run_maintenance();
+  file_system_.restore_directory("/archive2", image);
+  configure_archives({1, 2});
+  EXPECT_EQ(run_maintenance(), 0);
+  expect_all_segments("/archive2");
+}
+
+TEST_F(ArchiveChangeTest, ReadOnlyArchivesSupplyTheRefill) {
+  configure_archives({0, 1});
+  replica_.history->seal_segment();
+  run_maintenance();
+  for (const size_t index : {0, 1}) archives_[index] = std::make_shared<ReadOnlyArchive>(archives_[index]);
+  configure_archives({0, 1, 2, 3});
+  for (const size_t index : {2, 3}) replica_.registry->adopt_archive(*archives_[index]);
+  replica_.seal_segments();
+  // After these uploads, the markers of the read-only archives are due for renewal.
+  Archiver archiver(replica_.history->get_store(), replica_.bind_verifier(), 0, 0);
+  while (archiver.run_step(false).has_progressed) continue;
+  EXPECT_EQ(run_maintenance(), 0);
+  for (const char* root : {"/archive2", "/archive3"}) expect_all_segments(root);
+}
+
 // `damage_archive` gets the root of each archive, after the first of two replicas has evicted its segments.
 void expect_repair_before_eviction(const std::function<void(TestReplica&, const char*)>& damage_archive) {
   const TestChain chain(12, 1000);
