@@ -139,9 +139,14 @@ def test_marker_whose_write_may_have_been_applied_is_not_written_again(
     """A second write could be overtaken by the first, which would change the recorded Last-Modified."""
     s3_mock.gateway_timeout_pattern = f"^a/{directory}/"
     cluster = start_s3_cluster(s3_mock, start_cluster, monkeypatch, replicas=1, settings=SMALL_HISTORY)
-    submit_history(cluster.connect_client("bank01"), "old")
+    submit_history(cluster.connect_client("bank01"), "old", batch_count=7)
+    wait_until(lambda: s3_mock.gateway_timeout_pattern is None, "a marker's write has got status 504")
+
+    def list_markers():
+        return [key for key in list(s3_mock.objects) if key.startswith(f"a/{directory}/")]
+
+    wait_until(lambda: len(list_markers()) > 1 or s3_mock.write_counts[list_markers()[0]] > 1, "a next write")
     wait_until_evicted(cluster)
-    assert s3_mock.gateway_timeout_pattern is None
     assert {count for key, count in list(s3_mock.write_counts.items()) if f"/{directory}/" in key} == {1}
 
 

@@ -273,6 +273,7 @@ class ArchiveChangeTest : public testing::Test {
   uint64_t run_maintenance() {
     HistoryMaintenance maintenance(*replica_.history, *replica_.registry, 0, 0);
     for (int step = 0; step < 40; ++step) maintenance.run_step(false);
+    replica_.log->remove_files_below(maintenance.get_first_resident_index());
     return maintenance.get_refill_count();
   }
   void expect_all_segments(const std::string& root) {
