@@ -15,7 +15,7 @@ A database error and an unequal payload both defaulted to paying. The identity h
 1. `OriginalSearch` copies into the database what only the ledger knows: the settled candidates of a flagged resend, and the content of records of the former schema.
 2. `MessageMatcher` matches a whole message in one write transaction: by reference, then by rules from equal content down to equal identifiers. Each rule is one indexed scan per group.
    Where only identifiers match, every transaction of the group is bound, since nothing tells which is the resend.
-3. If the bound reference has no entry, the resend is sent under it, on condition that it is unused, and the ledger decides the race. If it has one, the payloads decide between a replay and AM05.
+3. If the bound reference has no entry, a certain resend is sent under it, on condition that it is unused, and the ledger decides the race. If it has one, the payloads decide between a replay and AM05.
 4. CSV, JSON, the gateway's reads, and `lemark transfer`, `status` and `receipt get` follow the bindings.
 
 A known duplicate goes through `submit_duplicate_async`, so no clock or window decides whether it is sent.
@@ -24,11 +24,26 @@ A record in the ledger fits in as a further source of step 1, and as a write bet
 
 **Rejected or failed.**
 
-- A retryable error for an unequal resend whose original has no entry would block the file for good if the original has expired. Sending it under the original's reference is as safe.
+- A retryable error for an unequal resend whose original has no entry would block the file for good if the original has expired. It gets AM05.
 - Matching in memory takes about 150 bytes per transaction of a message. A temporary table keeps the documented bound.
 - At first, a match by values alone claimed its original, so that a repaired resend with that original's `InstrId` paid. Such a claim does not exclude a match by identifiers.
 - At first, the record of a doubtful resend matched other messages, and a new payment got AM05.
 - Sorting all of a flagged message's candidates, to prefer settled ones, was quadratic: 10,000 equal messages took over 180 s. The sort has a limit.
+
+**Bugs of the first fix.** An independent tester (a model) of the fix found six on real processes. All but the last were regressions.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a killed run, a reordered and repaired resend paid thousands of payments twice | A doubtful match, paired by position, was sent under the unused reference of another payment | `Binding::may_execute`: a doubtful resend is sent only if it is flagged and an identifier names its only possible original. JSON and `lemark transfer` refuse its UETR otherwise |
+| With placeholders for all identifiers, new payments got AM05 or another's receipt | A placeholder `MsgId` counted as an identifier, and no rule compared the creditor | Such a `MsgId` needs a flag or another identifier. Without an identifier, the creditor must be equal |
+| A refused resend had the status `settled` | A certain binding was trusted, although another payment had used its reference | Status queries compare the entry's payload with the keys that the binding stores |
+| After the upgrade, a flagged resend and the retry of its original both paid | A record of the former schema without an entry was ignored for a flagged resend | It is imported as a doubtful candidate, under which nothing else is sent |
+| The rerun of a flagged file paid an original that had settled meanwhile | A recorded reference was never searched again | A reference that only flagged messages have is provisional until it settles. Each run searches, and rebinds it to a settled original |
+| A resend with a changed identifier paid again after the upgrade | Only the former records with the resend's own key were imported | All entries of the `MsgId` are imported |
+
+`tests/integration/test_doubtful_resends.py`, the second test of `test_random_resends.py` and `test_state_directory_of_release.py` show them. The last had asserted that a resend
+settles under a former record without an entry, which nothing shows to be its payment. It asserts AM05 instead, and that the original then settles once.
+The status of a resend's UETR costs one payload read, and each rerun of an unsettled flagged transaction one search. The figures below precede these fixes, which add two columns per payment.
 
 **Cost.** One run of each, on a loaded machine:
 
@@ -43,7 +58,8 @@ rejected payment gets that rejection. The former release does not see the record
 
 **Open.** An unflagged resend from another or a lost state directory: `tests/known_issues/test_resend_from_another_state_directory.py`.
 After a branch is admitted, the rerun of a CSV row with its BIC gets AM05, and that of a file with the BIC of another branch is refused:
-`tests/known_issues/test_rerun_after_branch_admission.py`.
+`tests/known_issues/test_rerun_after_branch_admission.py`. A former record without an entry holds only a hash of the identifiers, so a resend that changes one
+cannot find it: `tests/known_issues/test_resend_of_unsent_record_of_release.py`.
 
 **Tests.** `tests/integration/test_resend_bindings.py`, `test_random_resends.py`, `test_resend_finds_its_original_after_the_creditor_has_become_a_member`,
 `test_used_reference_never_pays_after_the_duplicate_window_is_lengthened` and `Iso20022Settlement.ResendMayUseTheElementsOfAnotherVersion`.

@@ -6,12 +6,15 @@ import re
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, replace
+from datetime import timedelta
 
 import pytest
 
 from support.gateway import Gateway
 from support.messages import DUPLICATE, POSSIBLE_DUPLICATE, MessageSender, format_message, parse_statuses
+from support.payments import get_current_time
 
 ROUND_COUNT = 12
 
@@ -26,6 +29,7 @@ class Payment:
     transaction_id: str
     instruction_id: str
     end_to_end_id: str
+    creditor_member: str = "bank02"
 
 
 @dataclass
@@ -66,6 +70,7 @@ class Workload:
             payment.end_to_end_id,
             payment.amount + self.random.choice(["", ".00"]),
             payment.text,
+            payment.creditor_member,
         )
 
     def generate_transmission(self, message_id, payments, is_resend):
@@ -86,14 +91,19 @@ class Workload:
         return Transmission(payments, format_message(self.generate_uetr()[:18], transactions, header), False)
 
 
-def submit_with_kill(sender, text, kill_delay):
-    """Returns the statuses of the rerun, or None if that is incomplete."""
+def kill_submission(sender, text, kill_delay):
+    """Returns the path of the file."""
     path = sender.write_file(text)
     process = sender.cluster.start_command("submit", path, "--member", "bank01")
     time.sleep(kill_delay)
     process.kill()
     process.communicate()
-    return sender.submit_path(path)[1]
+    return path
+
+
+def submit_with_kill(sender, text, kill_delay):
+    """Returns the statuses of the rerun, or None if that is incomplete."""
+    return sender.submit_path(kill_submission(sender, text, kill_delay))[1]
 
 
 def post_message(gateway, text):
@@ -159,6 +169,58 @@ def test_each_payment_settles_once_and_every_report_names_its_entry(cluster, tmp
             "GET", f"/v1/transactions/{transaction_ids[payment.text]}/payload"
         )[1]
         assert f"<Ustrd>{payment.text}</Ustrd>" in payload
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_reordered_and_repaired_resend_of_an_interrupted_message_pays_nothing_twice(cluster, tmp_path, seed):
+    sender = MessageSender(cluster, tmp_path)
+    workload = Workload(sender, seed)
+    choose, sample = workload.random.choice, workload.random.sample
+    gateway = Gateway(cluster, "bank01", tmp_path / "token")
+    expected_minor = Counter()
+
+    def generate_payment(has_identifiers):
+        payment = replace(workload.generate_payment(), creditor_member=choose(["bank02", "bank03"]))
+        expected_minor[payment.creditor_member] += 100 * int(payment.amount)
+        if has_identifiers:
+            return payment
+        return replace(payment, transaction_id="NONREF", instruction_id="", end_to_end_id="NOTPROVIDED")
+
+    def format_original(message_id, payments, created_at=None):
+        transactions = [workload.format_payment(payment, False) for payment in payments]
+        return format_message(message_id, transactions, created_at=created_at)
+
+    for round_index in range(5):
+        message_id = f"M{round_index}"
+        payments = [generate_payment(choose([True, False, False])) for _ in range(30)]
+        # All transactions are bound, and at most 15 have an entry, wherever the kill interrupts the run.
+        expired_at = get_current_time() - timedelta(days=30)
+        sender.send_text(format_original(message_id, payments, expired_at), gateway)
+        sender.send_text(format_original(message_id, payments[:5]), gateway)
+        kill_submission(sender, format_original(message_id, payments[:15]), workload.random.uniform(0, 0.15))
+        resends = [
+            replace(payment, uetr=workload.generate_uetr(), text=payment.text + choose(["", " repaired"]))
+            for payment in sample(payments, len(payments))
+        ]
+        transactions = [workload.format_payment(payment, False) for payment in resends]
+        text = format_message(message_id, transactions, choose(["", POSSIBLE_DUPLICATE]))
+        resend_statuses = sender.send_text(text, choose([gateway, None]))
+        assert {status.code for status in resend_statuses} <= {"ACSC", "AM05"}
+        statuses = sender.send_text(format_original(message_id, payments), gateway)
+
+        # Without any identifier, equal payments in separate messages are separate payments.
+        unidentified = generate_payment(False)
+        expected_minor[unidentified.creditor_member] += 100 * int(unidentified.amount)
+        for _ in range(2):
+            payments.append(replace(unidentified, uetr=workload.generate_uetr()))
+            statuses += sender.send_text(format_original("NONREF", payments[-1:]), gateway)
+
+        for payment, status in zip(resends + payments, resend_statuses + statuses, strict=True):
+            if status.code == "ACSC":
+                payload = gateway.send_request("GET", f"/v1/transactions/{status.transaction_id}/payload")[1]
+                original_text = payment.text.removesuffix(" repaired")
+                assert re.search(r"<Ustrd>(Payment \d+)", payload)[1] == original_text
+        assert {member: sender.get_paid_minor(member) for member in expected_minor} == expected_minor
 
 
 def list_references(text):

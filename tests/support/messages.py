@@ -67,14 +67,22 @@ class MessageSender:
         self.bics = load_bics(cluster)
 
     def format_transaction(
-        self, uetr, transaction_id="", instruction_id="", end_to_end_id="E2E", amount="1", text="Invoice"
+        self,
+        uetr,
+        transaction_id="",
+        instruction_id="",
+        end_to_end_id="E2E",
+        amount="1",
+        text="Invoice",
+        creditor_member="bank02",
     ):
         names = ("InstrId", "EndToEndId", "TxId", "UETR")
         identifiers = "".join(
             map(format_element, names, (instruction_id, end_to_end_id, transaction_id, uetr))
         )
         debtor, creditor = (
-            f"<FinInstnId><BICFI>{self.bics[member]}</BICFI></FinInstnId>" for member in ("bank01", "bank02")
+            f"<FinInstnId><BICFI>{self.bics[member]}</BICFI></FinInstnId>"
+            for member in ("bank01", creditor_member)
         )
         return (
             f'<CdtTrfTxInf><PmtId>{identifiers}</PmtId><IntrBkSttlmAmt Ccy="EUR">{amount}</IntrBkSttlmAmt>'

@@ -25,8 +25,9 @@ def test_resends_find_the_payments_that_the_release_has_recorded(tmp_path):
             return format_message("PAYROLL", transactions)
 
         def format_payment(message_id, uetr, transaction_id, **options):
+            text = "Unsent" if message_id == "O" else "Invoice"
             return format_message(
-                message_id, [old.format_transaction(uetr, transaction_id, amount="2")], **options
+                message_id, [old.format_transaction(uetr, transaction_id, amount="2", text=text)], **options
             )
 
         path = old.write_file(format_salaries(range(10)))
@@ -41,6 +42,9 @@ def test_resends_find_the_payments_that_the_release_has_recorded(tmp_path):
         expired = format_payment("O", unsent_uetr, "U", created_at=get_current_time() - timedelta(days=30))
         assert list_codes(old.send_text(expired)) == ["DT01"]
 
+        for message_id in ("P", "Q"):
+            assert list_codes(old.send_text(format_payment(message_id, generate_uetr(), ""))) == ["ACSC"]
+
         old_cluster.stop_all()
         new_cluster.start_all()
         added, *resends = new.send_text(format_salaries([10, *range(10)]))
@@ -50,6 +54,12 @@ def test_resends_find_the_payments_that_the_release_has_recorded(tmp_path):
         assert list_codes(new.send_text(format_payment("regrouped", alias, "T"))) == ["ACSC replay"]
         assert list_codes(new.send_text(format_payment("M", generate_uetr(), "T"))) == ["ACSC replay"]
         assert list_codes(new.send_text(doubtful)) == ["AM05"]
-        assert list_codes(new.send_text(format_payment("O", generate_uetr(), "U"))) == ["ACSC"]
-        assert list_codes(new.send_text(format_payment("O", unsent_uetr, "U"))) == ["ACSC replay"]
-        assert new.get_paid_minor() == 1500
+        for header in (POSSIBLE_DUPLICATE, ""):
+            resend = format_payment("O", generate_uetr(), "U", header=header)
+            assert list_codes(new.send_text(resend)) == ["AM05"]
+        assert list_codes(new.send_text(format_payment("O", unsent_uetr, "U"))) == ["ACSC"]
+        assert list_codes(new.send_text(format_payment("O", generate_uetr(), "U"))) == ["ACSC replay"]
+        assert list_codes(new.send_text(format_payment("P", generate_uetr(), "gained"))) == ["ACSC replay"]
+        resend = format_message("Q", [new.format_transaction(generate_uetr(), "", "gained", amount="2")])
+        assert list_codes(new.send_text(resend)) == ["AM05"]
+        assert new.get_paid_minor() == 1900

@@ -95,6 +95,8 @@ void submit_bound_transfer(Client& client, GatewayTransfer input, const Binding&
                               callback = std::move(callback)](const Result<TransferAnswer>& result) mutable {
                                const auto* answer = std::get_if<TransferAnswer>(&result);
                                if (answer == nullptr) return callback(result);
+                               if (!answer->receipt && !binding.may_execute)
+                                 return callback(create_doubtful_resend_error(binding));
                                if (!answer->receipt && !apply_binding(binding, input.transfer))
                                  input.has_created_at = false;
                                submit_transfer(client, std::move(input), std::move(callback));
@@ -396,17 +398,24 @@ void GatewayApi::read_status(StatusQuery query, Callback<TransferAnswer> callbac
       key == nullptr ? std::nullopt : sent_messages_.find_binding(key->reference);
   if (!binding) return client_.get_status_async(std::move(query), std::move(callback));
   const StatusQuery bound_query = create_bound_query(*binding, query);
-  client_.get_status_async(
-      std::move(query), [&client = client_, bound_query, binding = *binding,
-                         callback = std::move(callback)](const Result<TransferAnswer>& result) {
-        const auto* own_answer = std::get_if<TransferAnswer>(&result);
-        if (own_answer == nullptr || own_answer->id) return callback(result);
-        client.get_status_async(
-            bound_query, [binding, callback, result](const Result<TransferAnswer>& bound_result) {
-              const auto* answer = std::get_if<TransferAnswer>(&bound_result);
-              callback(answer == nullptr || is_status_of_resend(binding, *answer) ? bound_result : result);
-            });
-      });
+  client_.get_status_async(std::move(query), [&client = client_, bound_query, binding = *binding,
+                                              callback =
+                                                  std::move(callback)](const Result<TransferAnswer>& result) {
+    const auto* own_answer = std::get_if<TransferAnswer>(&result);
+    if (own_answer == nullptr || own_answer->id) return callback(result);
+    client.get_status_async(bound_query, [&client, binding, callback,
+                                          result](const Result<TransferAnswer>& bound_result) {
+      const auto* answer = std::get_if<TransferAnswer>(&bound_result);
+      if (answer == nullptr || is_status_of_resend(binding, *answer)) return callback(bound_result);
+      if (!answer->receipt) return callback(result);
+      client.get_signed_transfer_async(
+          answer->receipt->get_index(),
+          [binding, callback, result, bound_result](const Result<SignedTransfer>& entry) {
+            if (const auto* error = std::get_if<Error>(&entry)) return callback(*error);
+            callback(is_entry_of_resend(binding, std::get<SignedTransfer>(entry)) ? bound_result : result);
+          });
+    });
+  });
 }
 
 void GatewayApi::answer_status_query(const Call& call, StatusQuery query) const {

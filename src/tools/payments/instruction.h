@@ -43,6 +43,13 @@ struct Binding {
   bool is_shared = false;   // An equal transaction of the same message has ledger_reference.
   // Of a DUPL: the latest created_at with which the payment may have been sent, or 0.
   Timestamp last_created_at = 0;
+  // False if the resend can be that of another payment, so that it must not take an unused ledger_reference.
+  bool may_execute = true;
+  // The resend's keys of PaymentIdentity, for status queries. All are 0 in an alias of schema version 1.
+  int64_t value_key = 0;
+  int64_t date_key = 0;
+  int64_t creditor_key = 0;
+  int64_t instructed_agent_key = 0;
 };
 
 // One transfer of a payment file.

@@ -177,6 +177,11 @@ class InstructionSubmitter::Pipeline : public std::enable_shared_from_this<Pipel
   void handle_unused_reference(const SharedCall& call, LogIndex commit_index) {
     const Binding& binding = call->instruction->binding;
     if (call->instruction->identifiers.resend_flag != ResendFlag::duplicate) {
+      if (!binding.may_execute) {
+        return refuse_call(*call, "AM05",
+                           fmt::format("it may repeat {}, which has no entry; repeat that message unchanged",
+                                       binding.ledger_reference));
+      }
       if (call->instruction->has_early_expiry)
         return refuse_call(
             *call, "DT01",

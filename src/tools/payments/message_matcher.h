@@ -26,17 +26,24 @@ class MessageMatcher {
     int64_t last_index = 0;
     int64_t message_key = 0;
     bool is_flagged = false;
+    bool has_placeholder_id = false;  // Its MsgId is a placeholder.
     int64_t unmatched_count = 0;
   };
   struct Rule;
+  // The recorded payments that a rule searches. `settled` is for transactions with a provisional reference.
+  enum class Scope : uint8_t { same_message, all_messages, settled };
 
   Message read_message(int64_t first_index);
   void bind_message(Message message);
   void match_references(Message& message);
-  void apply_rule(Message& message, const Rule& rule, bool is_same_message);
+  void apply_rule(Message& message, const Rule& rule, Scope scope);
+  // Marks the transactions whose ledger reference is provisional, and sets `unmatched_count` to their number.
+  void mark_provisional_transactions(Message& message);
   // Returns false if an equal transaction of the message has `ledger_reference`. Unless `is_identified`,
   // only its values match, and a transaction with the original's identifiers can still be the resend.
   bool claim_reference(std::string_view ledger_reference, int64_t value_key, bool is_identified = true);
+  void delete_provisional_binding(int64_t index);
+  Timestamp read_last_created_at(std::string_view ledger_reference);
   void store_message(const Message& message);
 
   SentMessages& sent_messages_;

@@ -58,6 +58,11 @@ bool OriginalSearch::is_recorded(std::string_view reference) const {
          sent_messages_.find_binding(connection_, reference);
 }
 
+std::string OriginalSearch::get_ledger_reference(const std::string& reference) const {
+  const std::optional<Binding> binding = sent_messages_.find_binding(connection_, reference);
+  return binding ? binding->ledger_reference : reference;
+}
+
 void OriginalSearch::import_originals(std::span<const PaymentInstruction> instructions) {
   Instructions version_1_resends;
   Instructions flagged_resends;
@@ -71,10 +76,11 @@ void OriginalSearch::import_originals(std::span<const PaymentInstruction> instru
       has_version_1_records =
           connection_.execute_sql("SELECT 1 FROM transactions WHERE message_key = ?", message_key).has_row();
     }
-    const bool is_flagged = instruction.identifiers.resend_flag != ResendFlag::none;
-    if ((!has_version_1_records && !is_flagged) || is_recorded(instruction.transfer.reference)) continue;
-    if (has_version_1_records) version_1_resends.push_back(&instruction);
-    if (is_flagged) flagged_resends.push_back(&instruction);
+    const std::string& reference = instruction.transfer.reference;
+    if (has_version_1_records && !is_recorded(reference)) version_1_resends.push_back(&instruction);
+    if (instruction.identifiers.resend_flag != ResendFlag::none &&
+        sent_messages_.is_provisional(connection_, get_ledger_reference(reference)))
+      flagged_resends.push_back(&instruction);
   }
   import_version_1_records(version_1_resends);
   import_flagged_originals(flagged_resends);
@@ -98,8 +104,8 @@ void OriginalSearch::index_version_1_chunks(int64_t message_key) {
   });
 }
 
-// Version 1 also recorded the flagged transactions that it then refused, so only an unflagged transaction can
-// be sent under a recorded reference that has no entry.
+// Version 1 also recorded the flagged transactions that it then refused, so only an unflagged transaction is
+// taken for the payment of its recorded reference without a search.
 void OriginalSearch::import_version_1_records(const Instructions& instructions) {
   std::map<std::pair<int64_t, int64_t>, const PaymentInstruction*> unknown_transactions;
   for (const PaymentInstruction* instruction : instructions) {
@@ -118,66 +124,57 @@ void OriginalSearch::import_version_1_records(const Instructions& instructions) 
     }
   }
   store_payments();
-  for (auto next = unknown_transactions.begin(); next != unknown_transactions.end();) {
-    std::vector<std::string> references;
-    Instructions resends;
-    for (; next != unknown_transactions.end() && references.size() < max_concurrent_read_count; ++next) {
-      for (SqliteRows rows = connection_.execute_sql(
-               "SELECT reference FROM transactions WHERE message_key = ? AND transaction_key = ?",
-               next->first.first, next->first.second);
-           rows.has_row(); rows.read_next_row()) {
-        const std::optional<Binding> binding = sent_messages_.find_binding(connection_, rows.get_string(0));
-        std::string reference = binding ? binding->ledger_reference : rows.get_string(0);
-        if (connection_
-                .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND message_key = ?",
-                             compute_stable_key(sent_messages_.get_member(), reference), next->first.first)
-                .has_row())
-          continue;
-        references.push_back(std::move(reference));
-        resends.push_back(next->second);
-      }
-    }
-    import_message_originals(references, resends);
-  }
-}
-
-void OriginalSearch::import_message_originals(const std::vector<std::string>& references,
-                                              const Instructions& resends) {
-  const std::vector<std::optional<LogIndex>> indexes = look_up_references(references);
-  std::vector<LogIndex> used_indexes;
-  for (const std::optional<LogIndex>& index : indexes) {
-    if (index) used_indexes.push_back(*index);
-  }
-  const auto originals = read_payments(used_indexes);
-  auto original = originals.begin();
-  for (size_t offset = 0; offset < references.size(); ++offset) {
-    const PaymentInstruction& resend = *resends[offset];
-    if (!indexes[offset] && resend.identifiers.resend_flag != ResendFlag::none) continue;
-    PaymentIdentity identity = compute_payment_identity(resend.transfer);
-    // The record itself says only that the identifiers and the money are equal.
+  for (const auto& [keys, resend] : unknown_transactions) import_message_originals(keys.first);
+  for (const auto& [keys, resend] : unknown_transactions) {
+    PaymentIdentity identity = compute_payment_identity(resend->transfer);
+    // The record itself says only that the identifiers, the creditor and the money are equal.
     identity.value_key = identity.date_key = 0;
-    if (indexes[offset]) {
-      if (std::optional<PaymentIdentity> entry_identity = (original++)->identity) {
-        entry_identity->message_key = identity.message_key;
-        unstored_payments_.push_back({references[offset], *entry_identity});
-      }
-    }
-    unstored_payments_.push_back({references[offset], identity});
+    for (SqliteRows rows = connection_.execute_sql(
+             "SELECT reference FROM transactions WHERE message_key = ? AND transaction_key = ?", keys.first,
+             keys.second);
+         rows.has_row(); rows.read_next_row())
+      unstored_payments_.push_back({get_ledger_reference(rows.get_string(0)), identity});
   }
   store_payments();
+}
+
+void OriginalSearch::import_message_originals(int64_t message_key) {
+  if (!imported_message_keys_.insert(message_key).second) return;
+  std::vector<std::string> references;
+  for (SqliteRows rows =
+           connection_.execute_sql("SELECT reference FROM transactions WHERE message_key = ?", message_key);
+       rows.has_row(); rows.read_next_row()) {
+    std::string reference = get_ledger_reference(rows.get_string(0));
+    if (!connection_
+             .execute_sql(
+                 "SELECT 1 FROM payments WHERE reference_key = ? AND message_key = ? AND value_key != 0",
+                 compute_stable_key(sent_messages_.get_member(), reference), message_key)
+             .has_row())
+      references.push_back(std::move(reference));
+  }
+  std::vector<LogIndex> indexes;
+  for (const std::optional<LogIndex>& index : look_up_references(references)) {
+    if (index) indexes.push_back(*index);
+  }
+  for (Payment& payment : read_payments(indexes)) {
+    if (payment.identity) payment.identity->message_key = message_key;
+    unstored_payments_.push_back(std::move(payment));
+  }
 }
 
 void OriginalSearch::import_flagged_originals(const Instructions& instructions) {
   std::vector<std::string> references;
   for (const PaymentInstruction* instruction : instructions)
-    references.push_back(instruction->transfer.reference);
+    references.push_back(get_ledger_reference(instruction->transfer.reference));
   const std::vector<std::optional<LogIndex>> own_indexes = look_up_references(references);
   references.clear();
   std::vector<LogIndex> candidate_indexes;
   for (size_t offset = 0; offset < instructions.size(); ++offset) {
     const TransferRequest& transfer = instructions[offset]->transfer;
     if (own_indexes[offset]) {
-      unstored_payments_.push_back({transfer.reference, compute_payment_identity(transfer)});
+      if (!is_recorded(transfer.reference))
+        unstored_payments_.push_back({transfer.reference, compute_payment_identity(transfer)});
+      candidate_indexes.push_back(*own_indexes[offset]);
       continue;
     }
     // The original can have had no UETR yet. The feed lacks it if it is rejected, or too old.

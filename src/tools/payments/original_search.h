@@ -37,11 +37,12 @@ class OriginalSearch {
   // The amount, and the creditor's institution, since a branch's BIC can have resolved to its primary office.
   CandidateKey get_candidate_key(uint64_t amount_minor, std::string_view creditor_account) const;
   bool is_recorded(std::string_view reference) const;
+  std::string get_ledger_reference(const std::string& reference) const;
   void index_version_1_chunks(int64_t message_key);
   void import_version_1_records(const Instructions& instructions);
   void import_flagged_originals(const Instructions& instructions);
-  // `references` are those that version 1 has for the transactions `resends`.
-  void import_message_originals(const std::vector<std::string>& references, const Instructions& resends);
+  // Reads the entries of all references that version 1 has for the message.
+  void import_message_originals(int64_t message_key);
   // Returns the index of each reference's entry, if it has one.
   std::vector<std::optional<LogIndex>> look_up_references(const std::vector<std::string>& references);
   Account read_account(const TransferRequest& transfer);
@@ -54,6 +55,7 @@ class OriginalSearch {
   SqliteConnection& connection_;
   const std::shared_ptr<const Configuration> configuration_ = client_.get_context().get_configuration();
   std::map<std::string, Account> accounts_;  // By currency.
+  std::set<int64_t> imported_message_keys_;
   std::vector<Payment> unstored_payments_;
 };
 

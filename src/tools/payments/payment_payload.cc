@@ -103,6 +103,12 @@ Values collect_identifying_values(const PaymentPayload& payload, bool selects_da
   return values;
 }
 
+std::string read_instructed_agent(const PaymentPayload& payload) {
+  const XmlNode* agent = payload.get_transaction().find_element("InstdAgt");
+  if (agent == nullptr) agent = payload.get_message().find_element("GrpHdr/InstdAgt");
+  return agent == nullptr ? "" : normalize_bic(get_agent_identifier(*agent));
+}
+
 // `Fields` is TransferRequest or TransferFields.
 template <typename Fields>
 PaymentIdentity compute_identity(const Fields& fields, std::string_view payload) {
@@ -133,7 +139,9 @@ PaymentIdentity compute_identity(const Fields& fields, std::string_view payload)
           compute_key({{"InstrId", instruction_id}, {"EndToEndId", end_to_end_id}}),
           message_id.empty() ? 0 : compute_stable_key(fields.debtor_account, message_id),
           !instruction_id.empty(),
-          !end_to_end_id.empty()};
+          !end_to_end_id.empty(),
+          compute_stable_key(fields.creditor_account),
+          compute_stable_key(read_instructed_agent(parsed))};
 }
 
 }  // namespace
@@ -170,14 +178,9 @@ bool has_equivalent_payload(const PaymentInstruction& instruction, std::string_v
 }
 
 bool has_same_instructed_agent(std::string_view payload, std::string_view original_payload) {
-  const auto read_agent = [](std::string_view text) {
-    const PaymentPayload parsed(text);
-    const XmlNode* agent = parsed.get_transaction().find_element("InstdAgt");
-    if (agent == nullptr) agent = parsed.get_message().find_element("GrpHdr/InstdAgt");
-    return agent == nullptr ? "" : normalize_bic(get_agent_identifier(*agent));
-  };
   try {
-    return read_agent(payload) == read_agent(original_payload);
+    return read_instructed_agent(PaymentPayload(payload)) ==
+           read_instructed_agent(PaymentPayload(original_payload));
   } catch (const Error&) {
     return false;
   }

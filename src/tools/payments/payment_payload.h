@@ -56,6 +56,8 @@ struct PaymentIdentity {
   int64_t message_key = 0;      // Of the debtor and MsgId. 0 without a MsgId.
   bool has_instruction_id = false;
   bool has_end_to_end_id = false;
+  int64_t creditor_key = 0;  // Of the creditor's account.
+  int64_t instructed_agent_key = 0;
 };
 
 // Throws Error(invalid_argument) unless the payload is that of a PaymentPayload.

@@ -24,7 +24,7 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS messages(message_key INTEGER PRIMARY KEY);
   CREATE TABLE IF NOT EXISTS payments(reference_key INTEGER, reference BLOB, created_at INTEGER,
       value_key INTEGER, transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER,
-      message_key INTEGER, is_settled INTEGER);
+      message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER);
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value
       ON payments(value_key, transaction_id_key, date_key, instruction_key, message_key);
@@ -33,7 +33,8 @@ constexpr const char* schema = R"(
   CREATE INDEX IF NOT EXISTS payments_by_instruction
       ON payments(instruction_key, (transaction_id_key > 0), message_key);
   CREATE TABLE IF NOT EXISTS bindings(account BLOB, reference BLOB, ledger_reference BLOB, is_certain INTEGER,
-      payload_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
+      payload_key INTEGER, may_execute INTEGER, value_key INTEGER, date_key INTEGER, creditor_key INTEGER,
+      instructed_agent_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
   PRAGMA user_version = 2)";
 
 std::string format_file_name(const Configuration& genesis) {
@@ -117,13 +118,19 @@ std::optional<Binding> SentMessages::find_binding(std::string_view reference) {
 std::optional<Binding> SentMessages::find_binding(SqliteConnection& connection,
                                                   std::string_view reference) const {
   const SqliteRows rows = connection.execute_sql(
-      "SELECT ledger_reference, is_certain, payload_key FROM bindings WHERE account = ?1 AND reference = ?2 "
-      "UNION ALL SELECT original_reference, 1, 0 FROM aliases WHERE account = ?1 AND reference = ?2",
+      "SELECT ledger_reference, is_certain, payload_key, may_execute, value_key, date_key, creditor_key, "
+      "instructed_agent_key FROM bindings WHERE account = ?1 AND reference = ?2 UNION ALL "
+      "SELECT original_reference, 1, 0, 1, 0, 0, 0, 0 FROM aliases WHERE account = ?1 AND reference = ?2",
       member_, normalize_reference(reference));
   if (!rows.has_row()) return std::nullopt;
   return Binding{.ledger_reference = rows.get_string(0),
                  .is_certain = rows.get_integer(1) != 0,
-                 .payload_key = rows.get_integer(2)};
+                 .payload_key = rows.get_integer(2),
+                 .may_execute = rows.get_integer(3) != 0,
+                 .value_key = rows.get_integer(4),
+                 .date_key = rows.get_integer(5),
+                 .creditor_key = rows.get_integer(6),
+                 .instructed_agent_key = rows.get_integer(7)};
 }
 
 bool SentMessages::has_payment(SqliteConnection& connection, std::string_view reference) const {
@@ -133,17 +140,24 @@ bool SentMessages::has_payment(SqliteConnection& connection, std::string_view re
       .has_row();
 }
 
+bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view reference) const {
+  return !connection
+              .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND (is_settled OR is_unflagged)",
+                           compute_stable_key(member_, reference))
+              .has_row();
+}
+
 void SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
-                                  const PaymentIdentity& identity, Timestamp created_at,
-                                  bool is_settled) const {
+                                  const PaymentIdentity& identity, Timestamp created_at, bool is_settled,
+                                  bool is_unflagged) const {
   connection.execute_sql(
-      "INSERT INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE "
-      "SET created_at = max(created_at, excluded.created_at), is_settled = max(is_settled, "
-      "excluded.is_settled) "
-      "WHERE created_at < excluded.created_at OR is_settled < excluded.is_settled",
+      "INSERT INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
+      "created_at = max(created_at, excluded.created_at), is_settled = max(is_settled, excluded.is_settled), "
+      "is_unflagged = max(is_unflagged, excluded.is_unflagged) WHERE created_at < excluded.created_at OR "
+      "is_settled < excluded.is_settled OR is_unflagged < excluded.is_unflagged",
       compute_stable_key(member_, reference), reference, static_cast<int64_t>(created_at), identity.value_key,
       identity.transaction_id_key, identity.date_key, identity.instruction_key, identity.message_key,
-      is_settled);
+      is_settled, is_unflagged, identity.creditor_key);
   if (identity.message_key != 0)
     connection.execute_sql("INSERT OR IGNORE INTO messages VALUES(?)", identity.message_key);
 }

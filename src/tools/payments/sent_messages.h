@@ -10,8 +10,8 @@
 namespace lemark {
 
 // The state directory's database of one member's ISO 20022 payments. It holds the ledger reference of each
-// payment with its PaymentIdentity, and the Binding of each reference that a resend has had. Neither changes
-// once it is stored.
+// payment with its PaymentIdentity, and the Binding of each reference that a resend has had. A Binding
+// changes only from a provisional reference to a settled one.
 //
 // Threads and processes can share it. Methods throw as those of SqliteConnection do.
 class SentMessages {
@@ -40,9 +40,14 @@ class SentMessages {
   // True if a payment is recorded under the ledger reference `reference`.
   bool has_payment(SqliteConnection& connection, std::string_view reference) const;
   // Requires write_records. `created_at` is 0 unless the payment is about to be sent.
-  // `is_settled` is set if a search has read that outcome.
+  // `is_settled` is set if a search has read that outcome, and `is_unflagged` if a message without a resend
+  // flag has the payment.
   void insert_payment(SqliteConnection& connection, std::string_view reference,
-                      const PaymentIdentity& identity, Timestamp created_at, bool is_settled = false) const;
+                      const PaymentIdentity& identity, Timestamp created_at, bool is_settled = false,
+                      bool is_unflagged = false) const;
+  // True if only flagged messages have the payment of the ledger reference `reference`, and it is not known
+  // to have settled. Another sender's original can then have settled since the reference was bound.
+  bool is_provisional(SqliteConnection& connection, std::string_view reference) const;
 
  private:
   void create_schema();

@@ -79,7 +79,10 @@ TransferAnswer look_up_transfer(Client& client, const LookupOptions& options, bo
   const auto binding = find_resend_binding(options.connection, client, key->member, key->reference);
   if (!binding) return answer;
   TransferAnswer bound_answer = client.get_status(create_bound_query(*binding, query), options.get_replica());
-  if (!is_status_of_resend(*binding, bound_answer)) return answer;
+  if (!is_status_of_resend(*binding, bound_answer) &&
+      !(bound_answer.receipt &&
+        is_entry_of_resend(*binding, client.get_signed_transfer(bound_answer.receipt->get_index()))))
+    return answer;
   if (!include_receipt) bound_answer.receipt.reset();
   return bound_answer;
 }

@@ -80,9 +80,10 @@ void run_write_command(const WriteOptions& options) {
   if (!options.request.reference.empty()) {
     const auto binding =
         find_resend_binding(options.connection, *client, client->get_name(), request.reference);
-    if (binding && !client->get_status({.key = ReferenceKey{client->get_name(), request.reference}}).id &&
-        !apply_binding(*binding, request))
-      resolves_time = true;
+    if (binding && !client->get_status({.key = ReferenceKey{client->get_name(), request.reference}}).id) {
+      if (!binding->may_execute) throw create_doubtful_resend_error(*binding);
+      if (!apply_binding(*binding, request)) resolves_time = true;
+    }
   }
   const TransferAnswer answer = submit_request(*client, request, resolves_time);
   if (!answer.receipt) {

@@ -1,0 +1,27 @@
+"""The release of format version 2 has recorded only a hash of each transaction's identifiers."""
+
+from contextlib import ExitStack
+from datetime import timedelta
+
+import pytest
+
+from support.cluster import Cluster
+from support.messages import MessageSender, format_message, generate_uetr
+from support.payments import get_current_time
+from support.previous_release import PreviousReleaseCluster, build_previous_release
+from support.programs import reserve_ports
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither record nor ledger has the content")
+def test_original_without_an_entry_and_its_resend_with_a_new_identifier_pay_once(tmp_path):
+    build_previous_release(2)
+    old_cluster, new_cluster = PreviousReleaseCluster(tmp_path / "cluster", 2), Cluster(tmp_path / "cluster")
+    with reserve_ports(11) as ports, ExitStack() as stack:
+        stack.callback(new_cluster.tear_down)
+        old_cluster.start_all("--replicas", 3, "--members", 4, "--base-port", ports[0])
+        old, new = MessageSender(old_cluster, tmp_path), MessageSender(new_cluster, tmp_path)
+        original = old.format_transaction(generate_uetr())
+        old.send_text(format_message("M", [original], created_at=get_current_time() - timedelta(days=30)))
+        for transaction in (new.format_transaction(generate_uetr(), "gained"), original):
+            new.send_text(format_message("M", [transaction]))
+        assert new.get_paid_minor() == 100
