@@ -31,3 +31,9 @@ The file has version 2, which earlier releases ignore.
 An independent tester (a model) of this fix paused a follower across two snapshots. Its `lookup_index` then preceded the variants that the leader still had in memory, the leader found none, and the retry paid
 again. Such an index is stale. The origin refuses the batch at its next resend if the index precedes its own snapshot, since a restarted leader has fewer variants than it has.
 `retry_from_lagging_origin_is_refused_after_variant_left_memory` shows it.
+
+## A replica that does not know the spellings yet
+
+The same tester found two more cases. A wiped leader took writes once it had given up its sources, although its followers knew the spelling, so retries paid again during an outage of the archives. It now redirects while any
+responding voter has the whole history. And a status with `created_at` was `unknown` at a replica that was still scanning; only `committed` is answered then. The cost is that such a replica answers no
+status of an open transfer. `test_wiped_leader_denies_no_original_during_an_archive_outage` shows both.

@@ -176,7 +176,8 @@ struct ReplicaComponents final : LocalConditions {
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,
                 commit_lag, leadership, proposer, group_sender, batch_answers, open_batches};
-  ReferenceChecker reference_checker{runtime, *this, ledger, consensus, history, history_indexer, intake};
+  ReferenceChecker reference_checker{runtime,    *this,   ledger,          consensus,
+                                     leadership, history, history_indexer, intake};
   ForwardingInbox forwarding_inbox{runtime, messenger, intake};
   LedgerTimeMonitor ledger_time_monitor{runtime, ledger, ledger_clock, leader_monitor, frame_log};
 };

@@ -133,12 +133,14 @@ std::optional<SubmitUpdate> ReferenceChecker::check_recent_variants(Submission& 
   return std::nullopt;
 }
 
-// The ledger must take writes without history that no archive and no peer can supply.
+// The ledger must take writes without history that every voter has lost. A new leader has yet to hear from
+// them.
 bool ReferenceChecker::should_redirect(LogIndex known_index) const {
   if (known_index >= ledger_.get_variant_base_index() ||
       conditions_.get_format_version() == initial_format_version)
     return false;
-  return !consensus_.is_leader() || !conditions_.is_backfilling();
+  return !consensus_.is_leader() || consensus_.get_commit_id().term < consensus_.get_term() ||
+         leadership_.has_whole_history();
 }
 
 // A transfer is ahead of ledger time if it has executed before a reset of that time.

@@ -22,12 +22,13 @@ namespace lemark {
 class ReferenceChecker : public Component {
  public:
   ReferenceChecker(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-                   const Consensus& consensus, const History& history, const HistoryIndexer& history_indexer,
-                   Intake& intake)
+                   const Consensus& consensus, const Leadership& leadership, const History& history,
+                   const HistoryIndexer& history_indexer, Intake& intake)
       : Component(runtime),
         conditions_(conditions),
         ledger_(ledger),
         consensus_(consensus),
+        leadership_(leadership),
         history_(history),
         history_indexer_(history_indexer),
         intake_(intake) {}
@@ -60,6 +61,7 @@ class ReferenceChecker : public Component {
   const LocalConditions& conditions_;
   const Ledger& ledger_;
   const Consensus& consensus_;
+  const Leadership& leadership_;
   const History& history_;
   const HistoryIndexer& history_indexer_;
   Intake& intake_;

@@ -58,11 +58,11 @@ void StatusReads::wait_for_spellings(const SharedRead& read) {
       });
 }
 
-// A client pays after `expired`, and in the spelling of a reusable reference's latest use. Lost history must
-// not hide the receipts that remain.
+// A client pays after `expired` and `unknown`, and in the spelling of a reusable reference's latest use. Lost
+// history must not hide the receipts that remain.
 bool StatusReads::can_answer_without_spellings(const Read& read) const {
   const TransferStatus status = read.own_answer.status;
-  if (read.has_time()) return status != TransferStatus::expired;
+  if (read.has_time()) return status == TransferStatus::committed;
   return status == TransferStatus::committed &&
          (is_uuid(read.normalized_reference) || history_indexer_.get_status().lacks_entries());
 }

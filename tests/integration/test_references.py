@@ -269,6 +269,24 @@ def test_uuid_with_a_new_time_pays_once_at_any_age(start_cluster, tmp_path):
     assert count_payments(cluster) == 2
 
 
+def test_uuid_with_other_content_is_rejected_on_every_interface(shared_cluster, tmp_path):
+    client = shared_cluster.connect_client("bank01")
+    reference = str(uuid.uuid4())
+    assert client.submit_transfer(Transfer(reference, "bank01", "bank02", 101, "EUR")).is_settled
+    payment_count = count_payments(shared_cluster)
+    now = datetime.now(timezone.utc)
+    changed = Transfer(reference, "bank01", "bank02", 100, "EUR", now)
+    for answer in (client.submit_transfer(changed), client.submit_transfer_async(changed).result()):
+        assert answer.receipt.transfer.outcome == Outcome.DUPLICATE
+    options = ("--reference", reference, "--created-at", now.isoformat())
+    assert "AM05" in run_transfer(shared_cluster, "bank01", "bank02", *options).stdout
+    body = {"reference": reference, "creditor_account": "bank02", "amount": "1.00", "currency": "EUR"}
+    gateway = GatewayInterface(shared_cluster, tmp_path).gateway
+    answer = gateway.send_request("POST", "/v1/transfers", body | {"created_at": now.isoformat()})[1]
+    assert "AM05" in answer.values()
+    assert count_payments(shared_cluster) == payment_count
+
+
 def test_concurrent_uses_of_a_uuid_with_different_times_pay_once(shared_cluster, tmp_path):
     interfaces = [kind(shared_cluster, tmp_path) for kind in (*INTERFACE_TYPES, AsyncPythonInterface)] * 2
 

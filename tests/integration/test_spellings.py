@@ -8,6 +8,7 @@ from datetime import datetime, timezone
 import pytest
 
 from lemark import Status, Transfer
+from lemark.encoding import to_microseconds
 from lemark.transfer import encode_transfer, sign_batch
 from lemark.v1 import ledger_pb2
 from support.governance import run_transfer
@@ -122,6 +123,30 @@ def test_replica_without_its_spellings_takes_no_retry_for_new(start_cluster, arc
     wait_until(lambda: get_history_metric(cluster, "r2", "unscanned_entries") == 0, "r2 has read all leaves")
     response = submit_at_replica(cluster, "r2", [spellings[-2].strip()], created_at, "SPELLINGS")
     assert [used.spelling for used in response.used_references] == [spellings[-2]]
+
+
+def test_wiped_leader_denies_no_original_during_an_archive_outage(start_cluster, archives):
+    cluster = start_cluster(format_directories_option(archives), settings=SMALL_HISTORY)
+    created_at = store_originals(cluster, ["rent "])
+    submit_history(cluster.connect_client("bank01"), "later")
+    wait_until_evicted(cluster)
+    wait_until(lambda: not [*cluster.directory.glob(f"data/*/log/{1:020}.log")], "the first logs are removed")
+    cluster.stop_replica("r2")
+    shutil.rmtree(cluster.directory / "data/r2")
+    rename_archives(archives, "", ".offline")
+    cluster.start_replica("r2")
+    client = RawClient(cluster, "r2", "bank01")
+    query = {"member": "bank01", "reference": "rent", "created_at": to_microseconds(created_at)}
+
+    # r2 gives up its sources after a few seconds, and only then counts as lacking history for good.
+    for _ in range(10):
+        cluster.run_command("replica", "transfer-leadership", "--to", "r2", check=False)
+        assert not submit_at_replica(cluster, "r2", ["rent"], created_at, "SPELLINGS").receipts
+        call = client.start_call("GetStatus", reference=query, any_spelling=True)
+        assert call.exception() or call.result().status == ledger_pb2.GetStatusResponse.COMMITTED
+        time.sleep(1)
+    rename_archives(archives, ".offline", "")
+    cluster.wait_until_healthy()
 
 
 def test_possible_use_of_the_own_spelling_hides_no_other(start_cluster, archives):
