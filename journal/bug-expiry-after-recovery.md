@@ -8,6 +8,10 @@ resubmitted both transfers, and both settled.
 **Fix.** The resume checkpoint has the time of `prepare`, also if the source is the output of an earlier attempt. Two recoveries from the same entries then have
 different checkpoints with one ID, so the reader tells them apart by root.
 
+**A regression**, found by an independent tester (a model) of the fix. With `prepare` on a host one hour ahead, the recovered ledger elected no leader: no certificate covers the resume frame,
+so the empty replicas held it back as a frame from the future. They accept any time through the resume index, whose root the governors have signed.
+`test_a_recovery_whose_resume_time_is_in_the_future_settles_transfers` shows it.
+
 **Cost.** The host's clock matters: one that is far ahead expires new transfers until governors reset ledger time. Two runs give the same root only with the same `--ledger-time`.
 An expiry that rested on a lost shortening of the duplicate window can still be undone.
 

@@ -154,12 +154,14 @@ FrameReceiver::IncomingFrame* FrameReceiver::find_next_frame() const {
 }
 
 // Ledger time never falls, so a frame from the future would expire references for good. It waits until
-// this replica's clock, or a majority's certificate, supports it.
+// this replica's clock, or a majority's certificate, supports it. Through the resume checkpoint of a
+// disaster recovery, the governors' signatures stand for that certificate.
 bool FrameReceiver::is_time_acceptable(const FrameHeader& header) const {
   const Timestamp max_time = ledger_clock_.get_max_frame_time(runtime_.environment.get_wall_time(),
                                                               runtime_.environment.get_monotonic_time());
   return header.ledger_time <= ledger_.get_time() || header.ledger_time <= max_time ||
-         header.get_last_id() <= log_.get_highest_certified_id();
+         header.get_last_id() <= log_.get_highest_certified_id() ||
+         header.get_last_id().index <= consensus_.get_resume_index();
 }
 
 bool FrameReceiver::has_capacity_for(const Frame& frame) const {

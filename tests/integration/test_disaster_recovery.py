@@ -2,7 +2,7 @@
 
 import re
 import shutil
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 
 import pytest
 
@@ -187,6 +187,16 @@ def test_an_expired_transfer_stays_expired_after_a_recovery_from_an_older_disk(s
     recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
     assert cluster.connect_client("bank01").submit_transfer(transfer).status == Status.EXPIRED
     assert get_balance(cluster) == 100
+
+
+def test_a_recovery_whose_resume_time_is_in_the_future_settles_transfers(cluster, tmp_path):
+    pay_once(cluster, "kept", tmp_path)
+    wait_for_replication(cluster, "r0")
+    cluster.stop_all()
+    resume_time = (datetime.now(timezone.utc) + timedelta(hours=1)).strftime("%Y-%m-%dT%H:%M:%SZ")
+    recover_ledger(cluster, [cluster.directory / "data/r0"], ["r3", "r4", "r5"], "--ledger-time", resume_time)
+    pay_once(cluster, "new", tmp_path)
+    assert get_balance(cluster) == 200
 
 
 def test_a_repeated_recovery_needs_new_keys_and_gets_its_own_checkpoint(cluster, tmp_path):
