@@ -1,5 +1,7 @@
 #include "simulation/recovery/disaster.h"
 
+#include <regex>
+
 #include "client/cursor_codec.h"
 #include "common/codec.h"
 #include "simulation/cluster_operations.h"
@@ -12,6 +14,15 @@
 
 namespace lemark::simulation {
 namespace {
+
+// Whether the replay of the disk has stopped at entries that only absent archives hold. A damaged log record
+// or a short log excuses nothing.
+bool has_missing_segment(const std::string& warnings, ReplicaId id) {
+  const std::string name = format_replica_name(id);
+  const std::regex gap(name + " is usable only through index \\d+: entry \\S+ is followed by a frame");
+  const std::regex damage(name + "/log/\\d+\\.log: bytes \\d+ to \\d+ are damaged");
+  return std::regex_search(warnings, gap) && !std::regex_search(warnings, damage);
+}
 
 using Paths = std::vector<std::filesystem::path>;
 
@@ -121,8 +132,7 @@ bool Disaster::prepare_recovery(ReplicaSet survivors, bool uses_archives, size_t
                                   ledger.get_first_copied_index(), ledger.last_index,
                                   ledger.source.start_id.index, ledger.source.directory.string(), warnings);
   for (const ReplicaId id : list_replica_ids(survivors)) {
-    const bool has_gap = warnings.find(format_replica_name(id) + " is usable only") != std::string::npos;
-    if (!has_gap && !cluster_.get_host(id).is_damaged())
+    if (!has_missing_segment(warnings, id) && !cluster_.get_host(id).is_damaged())
       required_index_ = std::max(required_index_, cluster_.get_checker().get_certified_index(id));
   }
 
