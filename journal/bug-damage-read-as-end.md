@@ -19,7 +19,7 @@ counts as torn. A gap is filled from intact segments, then from other logs and `
 At its end, the reader asks the directory's files how far the ledger goes (`known_entries.cc`). `prepare` stops at a loss and names the entries; with
 `--allow-damage` the proposal file lists them. It also removes an embedded certificate that does not verify.
 
-The reader also skips frames that overlapping log files repeat, as after a restore into a directory that was not empty. No test shows that.
+The reader also skips frames that overlapping log files repeat, as after a restore into a directory that was not empty (`test_recovery_reads_past_overlapping_log_files`).
 
 **An attempt that failed.** The name of the last log file first counted as proof of the entries before it. A name has no term, so a disk on a branch that an
 earlier recovery had discarded stopped the next recovery. It now counts only if that file has no frame.
@@ -27,8 +27,19 @@ earlier recovery had discarded stopped the next recovery. It now counts only if 
 **A regression**, found by an independent tester (a model) of the fix. The audit called an archive `INVALID` while replicas uploaded to it: the reader took the known entries from a new listing,
 and their copies from an older one. It lists the copies again, and reports a loss only if that yields no frame. `GrowingArchiveTest` shows it.
 
+The same kind of tester found two more cases:
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| `prepare` stopped at a damaged last record that two other disks had intact, and `--allow-damage` listed a false loss (a regression) | Damage counted as bypassed only if the same log had a later frame | It also does if the record is a certificate, or once frames of as many bytes from other files have continued the ledger | `test_a_damaged_last_frame_needs_consent_only_without_an_intact_copy` and the next two |
+| `--source PARENT` kept 500 of 3,300 receipted transfers without a message, and the audit ignored a damaged archive (also in 449eaa9) | Once one child had a log, every other child was dropped | `source_directories.cc` finds data directories and archives at any depth, also for `--archive`, and refuses a part of a data directory | `test_a_parent_directory_stands_for_every_source_in_it` and the next |
+
+The simulator's disaster test excuses a surviving disk whose replay ends early. The new reader's messages had widened that to damaged and short logs; it is limited to missing segments.
+
 ## Cost
 
+- Damage at the end of a log that covers certificates as well as frames can still need `--allow-damage` although other disks have every frame: its size does not show that it hid no further one.
+  Leaving that disk out avoids the listed loss.
 - A power loss can leave a hole in unsynced records that intact ones follow. That looks like damage, so it fails the audit and needs `--allow-damage`.
 - A flipped bit in the last record is only a warning if that record ends in a zero byte, or if it enlarges the record's size.
 - An archive whose last segment lacks its frames gets only a warning, since an interrupted upload leaves the same files.

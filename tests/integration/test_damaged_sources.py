@@ -6,18 +6,22 @@ from pathlib import Path
 
 import pytest
 
-from support.audit import flip_byte
+from support.audit import copy_directory, flip_byte
 from support.fixtures import create_cluster_factory
 from support.history import SMALL_HISTORY
 from support.stopped_ledger import RETAINED_HISTORY, StoppedLedger
 from support.stored_frames import (
     CERTIFICATE_RECORD_TYPE,
+    LOG_RECORD_HEADER,
     corrupt_frame,
     list_frames,
     list_log_frames,
     list_log_records,
     overwrite_bytes,
 )
+
+CATALOG_RECORD_SIZE = 114
+CATALOG_STATE_OFFSET = 81
 
 
 def create_ledger(tmp_path_factory, settings, archive_count):
@@ -87,6 +91,52 @@ def test_a_torn_last_write_is_a_warning_but_a_corrupt_last_frame_is_not(single_l
     assert single_log.prepare_recovery(tmp_path, [disk]).resume_index == frame.indexes.start
 
 
+def test_a_damaged_last_frame_needs_consent_only_without_an_intact_copy(single_log, tmp_path):
+    disk = single_log.copy_sources(tmp_path, "r0")[0]
+    other_disk = copy_directory(disk, tmp_path / "other")
+    path, frame = next(entry for entry in reversed(list_log_frames(disk)) if entry[1].content[-1] != 0)
+    for directory in (disk, other_disk):
+        os.truncate(directory / "log" / path.name, frame.end_offset)
+    corrupt_frame(path, frame)
+
+    result = single_log.prepare_recovery(tmp_path, [disk, other_disk])
+    assert result.resume_index == frame.indexes.stop and "LOSS" not in result.stdout, result.stderr
+    assert not single_log.run_audit(disk, other_disk)["valid"]
+    os.truncate(other_disk / "log" / path.name, frame.offset)
+    assert "--allow-damage" in single_log.prepare_recovery(tmp_path, [disk, other_disk]).stderr
+
+
+def test_a_copy_of_one_of_two_damaged_last_frames_is_not_enough(single_log, tmp_path):
+    disk = single_log.copy_sources(tmp_path, "r0")[0]
+    other_disk = copy_directory(disk, tmp_path / "other")
+    frames = [frame for _, frame in list_log_frames(disk)]
+    [path] = disk.glob("log/*.log")
+    os.truncate(other_disk / "log" / path.name, frames[-1].offset)
+    os.truncate(path, frames[-1].end_offset)
+    overwrite_bytes(path, frames[-2].offset, b"\xff" * (frames[-1].end_offset - frames[-2].offset))
+    assert "--allow-damage" in single_log.prepare_recovery(tmp_path, [disk, other_disk]).stderr
+
+
+@pytest.mark.parametrize("byte_offset", [0, 8, -2], ids=["checksum", "type", "signature"])
+def test_a_damaged_last_certificate_costs_no_entry(single_log, tmp_path, byte_offset):
+    [disk] = single_log.copy_sources(tmp_path, "r0")
+    [path] = disk.glob("log/*.log")
+    content = path.read_bytes()
+    offset, end_offset = max(
+        (offset, offset + LOG_RECORD_HEADER.size + size)
+        for record_type, offset, size in list_log_records(content)
+        if record_type == CERTIFICATE_RECORD_TYPE and content[offset + LOG_RECORD_HEADER.size + size - 1] != 0
+    )
+    os.truncate(path, end_offset)
+    end_index = get_end_index(disk)
+    damaged_offset = range(offset, end_offset)[byte_offset]
+    overwrite_bytes(path, damaged_offset, bytes([content[damaged_offset] ^ 1]))
+
+    result = single_log.prepare_recovery(tmp_path, [disk])
+    assert result.resume_index == end_index and "LOSS" not in result.stdout, result.stderr
+    assert not single_log.run_audit(disk)["valid"]
+
+
 def test_recovery_merges_disks_that_are_damaged_at_different_offsets(single_log, tmp_path):
     disks = single_log.copy_sources(tmp_path, "r0", "r1")
     end_index = max(map(get_end_index, disks))
@@ -111,6 +161,16 @@ def test_recovery_reads_the_records_that_a_start_has_set_aside(single_log, tmp_p
     result = single_log.prepare_recovery(tmp_path, [disk])
     assert result.returncode != 0 and f"loses entries {frame.indexes.start} to" in result.stderr
     assert not single_log.run_audit(disk)["valid"]
+
+
+def test_recovery_reads_past_overlapping_log_files(retained, tmp_path):
+    """A restore into a directory that was not empty mixes the files of two replicas."""
+    disk, other_disk = retained.copy_sources(tmp_path, "r0", "r1")
+    end_index = get_end_index(disk)
+    for path in sorted(other_disk.glob("log/*.log"))[1:-2]:
+        if not (disk / "log" / path.name).exists():
+            path.rename(disk / "log" / path.name)
+    assert retained.prepare_recovery(tmp_path, [disk], "--from-genesis").resume_index == end_index
 
 
 @pytest.mark.parametrize("damage", ["remove", "empty", "cut_at_frame"])
@@ -148,6 +208,80 @@ def test_an_interrupted_upload_is_a_warning(retained, tmp_path):
     assert report["valid"] and path.name in list_messages(report["warnings"])
     result = retained.prepare_recovery(tmp_path, [archive])
     assert result.returncode == 0 and "has only their manifest" in result.stdout
+
+
+def mark_segments_unarchived(disk):
+    """The catalog only grows, so without its later records it has the state from before the uploads."""
+    path = disk / "history/catalog"
+    content = path.read_bytes()
+    offsets = range(0, len(content), CATALOG_RECORD_SIZE)
+    records = (content[offset : offset + CATALOG_RECORD_SIZE] for offset in offsets)
+    path.write_bytes(b"".join(record for record in records if record[CATALOG_STATE_OFFSET] == 0))
+
+
+@pytest.mark.parametrize("suffixes", [["frames"], ["frames", "index"]], ids="+".join)
+def test_an_interrupted_upload_of_a_backlog_is_a_warning(retained, tmp_path, suffixes):
+    disk, archive = retained.copy_sources(tmp_path, "r0", "a0")
+    for path in [path for suffix in suffixes for path in list_segment_objects(archive, 2, suffix)]:
+        path.unlink()
+    assert not retained.run_audit(disk, "--archive", archive)["valid"]
+    mark_segments_unarchived(disk)
+    report = retained.run_audit(disk, "--archive", archive)
+    assert report["valid"] and f".{suffixes[-1]} is missing" in list_messages(report["warnings"]), report
+
+
+@pytest.mark.parametrize("suffix, kept_count", [("frames", 0), ("frames", 2), ("index", 0), ("manifest", 0)])
+def test_an_archive_whose_last_segments_all_lack_an_object_is_invalid(retained, tmp_path, suffix, kept_count):
+    disk, archive = retained.copy_sources(tmp_path, "r0", "a0")
+    for path in sorted(archive.glob(f"0000000000000/*.{suffix}"))[kept_count:]:
+        path.unlink()
+    assert not retained.run_audit(archive)["valid"]
+    report = retained.run_audit(disk, "--archive", archive)
+    assert {problem["directory"] for problem in report["problems"]} == {str(archive)}
+
+
+def test_an_archive_without_segments_is_a_warning(single_log, tmp_path):
+    report = single_log.run_audit(single_log.paths["r0"], "--archive", tmp_path)
+    assert report["valid"] and "holds no segment" in list_messages(report["warnings"])
+
+
+@pytest.mark.parametrize("kept_count", [0, 1])
+def test_an_archive_does_not_hide_missing_log_files(retained, tmp_path, kept_count):
+    disk, archive = retained.copy_sources(tmp_path, "r0", "a0")
+    shutil.rmtree(disk / "snapshots")
+    for path in sorted(disk.glob("log/*.log"))[kept_count:]:
+        path.unlink()
+    report = retained.run_audit(disk, "--archive", archive)
+    assert "its log lacks entries through" in list_messages(report["problems"])
+    result = retained.prepare_recovery(tmp_path, [disk, archive, retained.paths["r1"]])
+    assert result.returncode == 0 and "LOSS" not in result.stdout, result.stderr
+
+
+@pytest.mark.parametrize("archive_name", ["archive", "site/archive", "."])
+def test_a_parent_directory_stands_for_every_source_in_it(retained, tmp_path, archive_name):
+    parent = tmp_path / "survivors"
+    archive = shutil.copytree(retained.paths["a0"], parent / archive_name)
+    end_index = retained.prepare_recovery(tmp_path, [archive]).resume_index
+    [disk] = retained.copy_sources(parent, "r0")
+    for name in ("history", "snapshots"):
+        shutil.rmtree(disk / name)
+    for path in sorted(disk.glob("log/*.log"))[1:]:
+        path.unlink()
+    (parent / "cycle").symlink_to(parent)
+    assert get_end_index(disk) < end_index
+
+    assert retained.prepare_recovery(tmp_path, [parent]).resume_index == end_index
+    [path] = list_segment_objects(archive, -1, "frames")
+    flip_byte(path)
+    assert path.name in list_messages(retained.run_audit(parent)["problems"])
+
+
+def test_a_data_directory_without_its_log_is_not_skipped(retained, tmp_path):
+    (tmp_path / "survivors").mkdir()
+    disks = retained.copy_sources(tmp_path / "survivors", "r0", "r1")
+    shutil.rmtree(disks[1] / "log")
+    result = retained.prepare_recovery(tmp_path, [tmp_path / "survivors"])
+    assert result.returncode != 0 and f"{disks[1]} is neither" in result.stderr
 
 
 def test_recovery_takes_each_segment_from_the_archive_that_has_it_intact(retained, tmp_path):

@@ -5,7 +5,7 @@
 #include "tools/audit/discarded_entries.h"
 #include "tools/audit/lost_transfers.h"
 #include "tools/audit/record_source.h"
-#include "tools/audit/segment_files.h"
+#include "tools/audit/source_directories.h"
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/progress_line.h"
@@ -41,13 +41,12 @@ void check_continuation(AuditedLedger& ledger) {
                              ledger.start_index + 1});
 }
 
-// The archives that are not among `directories`, and hold a segment.
+// The archives that are not among `directories`.
 Paths list_further_archives(const Paths& archives, Paths directories) {
   const auto directory_count = std::ssize(directories);
   for (const std::filesystem::path& archive : archives) {
     const auto is_same = [&](const std::filesystem::path& other) { return equivalent(archive, other); };
-    if (std::ranges::none_of(directories, is_same) && !SegmentFiles(archive, ObjectKind::frames).is_empty())
-      directories.push_back(archive);
+    if (std::ranges::none_of(directories, is_same)) directories.push_back(archive);
   }
   return {directories.begin() + directory_count, directories.end()};
 }
@@ -56,18 +55,27 @@ struct AuditedSources {
   std::vector<AuditedLedger> directories;
   // Those of --archive. They may start later or end earlier than the directories.
   std::vector<AuditedLedger> archives;
+  Paths supplying_directories;  // Every directory that --archive stands for.
+  Paths empty_archives;
 };
 
 AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, const LedgerRanges& ranges,
                              const ConfigurationHistory& history) {
   const Paths directories = expand_directories(options.directories);
-  const Paths archives = list_further_archives(options.archives, directories);
+  AuditedSources sources;
+  Paths& suppliers = sources.supplying_directories;
+  for (const std::filesystem::path& argument : options.archives) {
+    const Paths found = find_source_directories(argument);
+    suppliers.insert(suppliers.end(), found.begin(), found.end());
+    if (found.empty()) sources.empty_archives.push_back(argument);
+  }
+  const Paths archives = list_further_archives(suppliers, directories);
   const size_t task_count = (std::thread::hardware_concurrency() + 3) / 4;
   // In the queue of `pool`, these long tasks would stall the replay.
   WorkerPool derived_file_pool(task_count);
   WorkerPool range_pool(std::max(directories.size() + archives.size(), task_count));
   std::atomic<uint64_t> audited_bytes = 0;
-  const AuditContext directory_context{history.get_genesis(), options.archives, pool, audited_bytes,
+  const AuditContext directory_context{history.get_genesis(), suppliers, pool, audited_bytes,
                                        list_recoveries(history)};
   // A lagging replica can upload a segment before its predecessor, which only the disks then have.
   AuditContext archive_context = directory_context;
@@ -75,9 +83,9 @@ AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, cons
   uint64_t total_bytes = 1;
   std::vector<std::future<AuditedLedger>> audits;
   const auto start_audit = [&](const std::filesystem::path& directory, bool is_further_archive) {
-    total_bytes += estimate_frame_bytes(
-        {directory, options.archives, {}, ranges.start ? ranges.start->id.last_id : EntryId{}},
-        ranges.get_indexes().last_index);
+    total_bytes +=
+        estimate_frame_bytes({directory, suppliers, {}, ranges.start ? ranges.start->id.last_id : EntryId{}},
+                             ranges.get_indexes().last_index);
     audits.push_back(std::async(std::launch::async, [&, directory, is_further_archive] {
       const AuditContext& context = exists(directory / "log") ? directory_context : archive_context;
       DerivedFileAudit derived_files(derived_file_pool, task_count, directory, ranges.get_indexes());
@@ -91,7 +99,6 @@ AuditedSources audit_sources(WorkerPool& pool, const AuditOptions& options, cons
   for (const std::filesystem::path& directory : directories) start_audit(directory, false);
   for (const std::filesystem::path& archive : archives) start_audit(archive, true);
   ProgressLine progress;
-  AuditedSources sources;
   for (auto& audit : audits) {
     while (audit.wait_for(std::chrono::milliseconds(100)) != std::future_status::ready) {
       progress.update_text(format_progress(audited_bytes, total_bytes));
@@ -143,6 +150,8 @@ Json build_report(const AuditScope& scope, const AuditedSources& sources, const 
     add_findings(archive.problems, archive.directory, problems);
     add_findings(archive.warnings, archive.directory, warnings);
   }
+  for (const std::filesystem::path& archive : sources.empty_archives)
+    add_findings({{"it holds no segment"}}, archive, warnings);
   add_findings(comparison.problems, "", problems);
   add_findings(comparison.warnings, "", warnings);
   ReplicaSet culprits = 0;
@@ -216,8 +225,8 @@ void run_audit_command(const AuditOptions& options) {
   for (const AuditedLedger& archive : sources.archives) {
     for (const AuditedLedger& ledger : ledgers) compare_pair(ledger, archive, comparison);
   }
-  Json lost_transfers =
-      list_lost_transfers(select_current_configurations(history, ledgers), ledgers, options.archives);
+  Json lost_transfers = list_lost_transfers(select_current_configurations(history, ledgers), ledgers,
+                                            sources.supplying_directories);
   const Json report =
       build_report(scope, sources, comparison, std::move(lost_transfers),
                    std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count());

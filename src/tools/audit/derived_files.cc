@@ -208,7 +208,7 @@ void DerivedFileAudit::finish_audit(const AuditContext& context, AuditedLedger& 
         add_segment_certificate(ledger, manifest, {directory_, context.archives, context.known_recoveries});
     });
   });
-  check_segment_coverage(directory_, range_, ledger);
+  check_segment_coverage(directory_, range_, context.archives, ledger);
 }
 
 void DerivedFileAudit::audit_snapshot(const Configuration& genesis, AuditedLedger& ledger) {

@@ -2,10 +2,41 @@
 
 #include <charconv>
 
+#include "common/codec.h"
 #include "common/error.h"
 #include "storage/log_file.h"
 
 namespace lemark {
+namespace {
+
+// docs/storage.md defines the record header, which starts with the checksum.
+constexpr size_t record_header_bytes = 25;
+constexpr size_t record_checksum_bytes = 8;
+
+// Returns the size of the damaged record at `offset` if it is a certificate, and otherwise 0. It is one if
+// its payload decodes as one, and either the checksum or the other header fields agree.
+uint64_t measure_damaged_certificate(const StoredLogFile& file, uint64_t offset) {
+  constexpr uint64_t max_record_bytes = 8192;
+  Bytes stored(max_record_bytes);
+  Bytes expected;
+  const std::string error = describe_failure([&] {
+    get_posix_file_system()
+        .open_file(file.path, OpenMode::read_only)
+        ->read_at(offset - file.base_offset, stored);
+    ByteReader reader(ByteView(stored).subspan(record_header_bytes));
+    encode_log_record(reader.read_value<CommitCertificate>(), file.first_index, offset, expected);
+  });
+  const auto has_equal_bytes = [&](ptrdiff_t begin, ptrdiff_t end) {
+    return std::equal(expected.begin() + begin, expected.begin() + end, stored.begin() + begin);
+  };
+  const bool is_certificate = error.empty() && (has_equal_bytes(0, record_checksum_bytes) ||
+                                                has_equal_bytes(record_checksum_bytes, record_header_bytes));
+  return is_certificate ? expected.size() : 0;
+}
+
+}  // namespace
+
+uint64_t get_log_record_size(const Frame& frame) { return record_header_bytes + frame.encoded.size(); }
 
 std::vector<StoredLogFile> list_stored_log_files(const std::filesystem::path& directory) {
   std::vector<StoredLogFile> files;
@@ -32,8 +63,10 @@ std::vector<StoredLogFile> list_quarantined_log_files(const std::filesystem::pat
 
 bool scan_stored_log_file(const StoredLogFile& file, const RecordVisitor& visit_record,
                           const DamageVisitor& visit_damage) {
-  const auto report_damage = [&](const std::string& text, bool is_torn) {
-    if (visit_damage) visit_damage(fmt::format("{}: {}", file.path.string(), text), is_torn);
+  const auto report_damage = [&](const std::string& text, bool is_torn,
+                                 std::optional<uint64_t> max_frame_bytes) {
+    if (visit_damage)
+      visit_damage({fmt::format("{}: {}", file.path.string(), text), is_torn, max_frame_bytes});
   };
   std::optional<LogFileReader> reader;
   const auto read_intact_record = [&]() -> std::optional<LogRecord> {
@@ -45,16 +78,17 @@ bool scan_stored_log_file(const StoredLogFile& file, const RecordVisitor& visit_
       if (auto record = reader->read_record()) return record;
       const std::optional<DamagedRange> range = reader->skip_damage();
       if (!range) return std::nullopt;
+      const uint64_t size = range->end_offset - range->offset;
       report_damage(fmt::format("bytes {} to {} are {}", range->offset, range->end_offset,
                                 range->is_torn ? "torn or damaged" : "damaged"),
-                    range->is_torn);
+                    range->is_torn, size - std::min(size, measure_damaged_certificate(file, range->offset)));
     }
   };
   while (true) {
     const auto result = capture_error(read_intact_record);
     if (const auto* error = std::get_if<Error>(&result)) {
       if (error->get_code() != ErrorCode::io_failure) throw *error;
-      report_damage(error->what(), false);
+      report_damage(error->what(), false, std::nullopt);
       return true;
     }
     const std::optional<LogRecord>& record = std::get<0>(result);

@@ -8,8 +8,16 @@ namespace lemark {
 
 // Returns false to stop the reading.
 using RecordVisitor = std::function<bool(const LogRecord&)>;
-// `is_torn` is set if an interrupted last write explains the damage.
-using DamageVisitor = std::function<void(const std::string& description, bool is_torn)>;
+
+struct LogDamage {
+  std::string description;
+  bool is_torn = false;  // An interrupted last write explains it.
+  // The size of the damaged records that may be frames. Unknown after a failed read.
+  std::optional<uint64_t> max_frame_bytes;
+};
+using DamageVisitor = std::function<void(const LogDamage&)>;
+
+uint64_t get_log_record_size(const Frame& frame);
 
 struct StoredLogFile {
   std::filesystem::path path;

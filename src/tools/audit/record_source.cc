@@ -6,7 +6,7 @@
 #include "tools/audit/frame_copies.h"
 #include "tools/audit/known_entries.h"
 #include "tools/audit/segment_objects.h"
-#include "tools/common/foreign_entries.h"
+#include "tools/audit/source_directories.h"
 
 namespace lemark {
 namespace {
@@ -58,6 +58,7 @@ class RecordMerger {
 
   void visit_log() {
     const std::vector<StoredLogFile> files = list_required_log_files(source_);
+    if (is_data_directory(source_.directory)) tail_index_ = files.empty() ? 1 : files.back().first_index;
     for (const StoredLogFile& file : files) {
       std::optional<LogIndex> next_index = file.first_index;  // Unknown after damage.
       const auto visit_record = [&](const LogRecord& record) {
@@ -74,13 +75,16 @@ class RecordMerger {
         }
         return true;
       };
-      scan_stored_log_file(file, visit_record, [&](const std::string& description, bool is_torn) {
+      scan_stored_log_file(file, visit_record, [&](const LogDamage& damage) {
         next_index.reset();
+        if (pending_damage_.empty()) damaged_file_index_ = file.first_index;
         // A file is synced before its successor is created.
-        add_log_damage(description, is_torn && &file == &files.back() ? Kind::benign : Kind::unrecovered);
+        add_log_damage(damage.description,
+                       damage.is_torn && &file == &files.back() ? Kind::benign : Kind::unrecovered,
+                       damage.max_frame_bytes);
       });
     }
-    std::ranges::move(pending_damage_, std::back_inserter(report_.damage));
+    replace_damaged_tail();
   }
 
   // Segments may belong to another branch than the log's uncommitted tail. Where no segment continues with a
@@ -103,7 +107,17 @@ class RecordMerger {
         UINT64_MAX;  // Only a gap with an end is filled from other directories or damaged objects.
     bool has_branches = false;
     std::optional<Term> max_term;
+    uint64_t end_byte_count = UINT64_MAX;  // The gap also ends when copied_byte_count_ reaches this.
   };
+
+  struct PendingDamage {
+    SourceDamage damage;
+    std::optional<uint64_t> max_frame_bytes;
+  };
+
+  bool is_filled(const Gap& gap) const {
+    return last_id_.index + 1 >= gap.end_index || copied_byte_count_ >= gap.end_byte_count;
+  }
 
   // Returns false if an entry that the directory's files show has no copy. An archive grows while it is read,
   // so that takes a listing of the copies which is later than that of the known entries, and yields no frame.
@@ -113,7 +127,15 @@ class RecordMerger {
       const LogIndex known_index = find_known_entries(source_, last_id_).last_index;
       if (known_index <= last_id_.index) return true;
       copies_ = FrameCopies(source_);
+      last_foreign_index_ = 0;
       fill_gap({known_index + 1, has_branches});
+      if (last_foreign_index_ >= tail_index_) {
+        report_.damage.push_back(
+            {Kind::bypassed,
+             fmt::format("{}: its log lacks entries through {}, which its other files show",
+                         source_.directory.string(), known_index),
+             initial_id.index + 1});
+      }
       if (last_id_.index >= known_index) {
         fill_gap({.has_branches = has_branches});
         return true;
@@ -129,8 +151,34 @@ class RecordMerger {
     if (!visit_record_(record)) throw ReadingStop();
   }
 
-  void add_log_damage(std::string description, Kind kind = Kind::unrecovered) {
-    pending_damage_.push_back({kind, std::move(description), last_id_.index + 1});
+  bool is_own_file(const std::filesystem::path& path) const {
+    return std::ranges::mismatch(source_.directory, path).in1 == source_.directory.end();
+  }
+
+  void add_log_damage(std::string description, Kind kind = Kind::unrecovered,
+                      std::optional<uint64_t> max_frame_bytes = std::nullopt) {
+    pending_damage_.push_back({{kind, std::move(description), last_id_.index + 1}, max_frame_bytes});
+  }
+
+  // No later frame shows which entries these records held. Their size does: they are replaced once frames of
+  // as many bytes have continued the ledger.
+  void replace_damaged_tail() {
+    uint64_t damaged_byte_count = 0;
+    bool is_bounded = true;
+    for (const auto& [damage, max_frame_bytes] : pending_damage_) {
+      if (damage.kind != Kind::unrecovered) continue;
+      is_bounded &= max_frame_bytes.has_value();
+      damaged_byte_count += max_frame_bytes.value_or(0);
+    }
+    const size_t first_position = report_.damage.size();
+    for (PendingDamage& pending : pending_damage_) report_.damage.push_back(std::move(pending.damage));
+    if (!is_bounded) return;
+    if (damaged_byte_count > 0) fill_gap({damaged_file_index_, !recoveries_.empty()});
+    const uint64_t end_byte_count = copied_byte_count_ + damaged_byte_count;
+    fill_gap({.end_index = UINT64_MAX - 1, .has_branches = true, .end_byte_count = end_byte_count});
+    if (copied_byte_count_ < end_byte_count) return;
+    for (SourceDamage& damage : std::span(report_.damage).subspan(first_position, pending_damage_.size()))
+      damage.kind = std::min(damage.kind, Kind::bypassed);
   }
 
   void add_object_damage(Kind kind, const std::string& description) {
@@ -156,7 +204,7 @@ class RecordMerger {
       select_branch(*frame);
       is_repaired = fill_gap({header.first_index, !recoveries_.empty(), header.previous_term});
     }
-    for (SourceDamage& damage : std::exchange(pending_damage_, {})) {
+    for (auto& [damage, max_frame_bytes] : std::exchange(pending_damage_, {})) {
       damage.kind = is_repaired ? Kind::benign : Kind::bypassed;
       report_.damage.push_back(std::move(damage));
     }
@@ -191,9 +239,10 @@ class RecordMerger {
   bool fill_gap(const Gap& gap) {
     const LogIndex first_index = last_id_.index + 1;
     bool is_local = true;
-    while (last_id_.index + 1 < gap.end_index) {
+    while (!is_filled(gap)) {
       const std::filesystem::path path = visit_next_copy(gap);
       if (path.empty()) break;
+      if (!is_own_file(path)) last_foreign_index_ = last_id_.index;
       is_local &= path.parent_path() == source_.directory / "history";
     }
     // Only the entries before the log are evicted.
@@ -228,11 +277,12 @@ class RecordMerger {
   bool visit_frame_copy(const SharedFrame& frame, const Gap& gap, bool must_continue) {
     const FrameHeader& header = frame->header;
     if (header.get_last_id().index <= last_id_.index) return true;
-    if (last_id_.index + 1 >= gap.end_index || header.term > gap.max_term.value_or(header.term) ||
+    if (is_filled(gap) || header.term > gap.max_term.value_or(header.term) ||
         ((must_continue || gap.has_branches) && !is_on_branch(*frame)))
       return false;
     pass_record(frame);
     last_id_ = header.get_last_id();
+    copied_byte_count_ += get_log_record_size(*frame);
     return true;
   }
 
@@ -249,8 +299,7 @@ class RecordMerger {
     const FramesObject object = read_frames_object(file);
     if (object.error.empty()) return visit_frame_copies(object.frames, gap, false);
     // The damage of another directory is reported when that one is read.
-    if (std::ranges::mismatch(source_.directory, file.path).in1 == source_.directory.end())
-      add_object_damage(Kind::bypassed, object.error);
+    if (is_own_file(file.path)) add_object_damage(Kind::bypassed, object.error);
     return false;
   }
 
@@ -281,7 +330,11 @@ class RecordMerger {
   LogIndex log_index_ = 0;  // The highest entry that the log has shown, also before source_.start_id.
   bool has_passed_log_frame_ = false;
   bool is_in_overlap_ = false;
-  std::vector<SourceDamage> pending_damage_;  // Since the log's last frame.
+  std::vector<PendingDamage> pending_damage_;  // Since the log's last frame.
+  LogIndex damaged_file_index_ = 0;            // The first index of the file in which pending_damage_ starts.
+  uint64_t copied_byte_count_ = 0;             // Of the frames that have filled gaps, as log records.
+  LogIndex tail_index_ = UINT64_MAX;           // A data directory has evicted no entry from this one on.
+  LogIndex last_foreign_index_ = 0;            // The last entry that another directory has supplied.
 };
 
 }  // namespace
@@ -297,28 +350,6 @@ uint64_t estimate_frame_bytes(const LedgerSource& source, LogIndex last_index) {
                      [&](const SegmentFile& file) { byte_count += file_size(file.path); });
   }
   return byte_count;
-}
-
-std::vector<std::filesystem::path> expand_directories(const std::vector<std::filesystem::path>& arguments) {
-  std::vector<std::filesystem::path> directories;
-  for (const std::filesystem::path& argument : arguments) {
-    const std::filesystem::path directory = (argument / "").lexically_normal().parent_path();
-    std::vector<std::filesystem::path> children;
-    for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-      if (!is_foreign_entry(entry) && is_directory(entry.path() / "log")) children.push_back(entry.path());
-    }
-    std::sort(children.begin(), children.end());
-    if (children.empty()) {
-      if (!std::filesystem::is_directory(directory / "log") &&
-          SegmentFiles(directory, ObjectKind::frames).is_empty()) {
-        throw_error(ErrorCode::invalid_argument, "{} is neither a replica's data directory nor an archive",
-                    directory.string());
-      }
-      children = {directory};
-    }
-    directories.insert(directories.end(), children.begin(), children.end());
-  }
-  return directories;
 }
 
 void read_ledger_records(const LedgerSource& source, const RecordVisitor& visit_record, ReadReport& report) {

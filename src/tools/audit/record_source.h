@@ -6,10 +6,6 @@
 
 namespace lemark {
 
-// A directory of data directories, such as D/data, stands for its children. Throws unless each of the
-// results is a data directory or an archive.
-std::vector<std::filesystem::path> expand_directories(const std::vector<std::filesystem::path>& arguments);
-
 struct LedgerSource {
   std::filesystem::path directory;
   // Archives and data directories that supply what `directory` lacks.

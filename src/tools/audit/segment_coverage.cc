@@ -1,6 +1,8 @@
 #include "tools/audit/segment_coverage.h"
 
 #include "common/error.h"
+#include "history/catalog_entry.h"
+#include "tools/audit/log_scan.h"
 #include "tools/audit/segment_files.h"
 
 namespace lemark {
@@ -9,7 +11,35 @@ namespace {
 struct IncompleteSegment {
   IndexRange range;
   std::string description;
+  bool has_frames = false;  // They are uploaded last, so no interrupted upload has left this segment.
 };
+
+// What the audited data directories show about the uploads of segments.
+struct UploadProgress {
+  LogIndex last_logged_index = 0;
+  std::vector<IndexRange> uploaded_ranges;
+};
+
+// Only the replica can check the MAC of a catalog entry. An entry never excuses frames that were not
+// verified.
+UploadProgress read_upload_progress(const std::vector<std::filesystem::path>& directories) {
+  constexpr size_t stored_entry_bytes = catalog_entry_bytes + sizeof(Digest);
+  UploadProgress progress;
+  for (const std::filesystem::path& directory : directories) {
+    progress.last_logged_index =
+        std::max(progress.last_logged_index, read_last_frame_id(list_stored_log_files(directory)).index);
+    if (!exists(directory / "history/catalog")) continue;
+    const Bytes catalog = read_file(get_posix_file_system(), directory / "history/catalog");
+    for (size_t offset = 0; offset + stored_entry_bytes <= catalog.size(); offset += stored_entry_bytes) {
+      const auto result = capture_error(
+          [&] { return decode_catalog_entry(ByteView(catalog).subspan(offset, catalog_entry_bytes)); });
+      const auto* entry = std::get_if<CatalogEntry>(&result);
+      if (entry != nullptr && entry->record.state != SegmentState::local)
+        progress.uploaded_ranges.push_back(entry->record.range);
+    }
+  }
+  return progress;
+}
 
 // Requires `range` to start at or after every range of `ranges`, which stay disjoint and not adjacent.
 void merge_range(IndexRange range, std::vector<IndexRange>& ranges) {
@@ -28,7 +58,14 @@ std::filesystem::path find_missing_object(const SegmentFile& file, const Segment
 
 }  // namespace
 
-void check_segment_coverage(const std::filesystem::path& directory, IndexRange range, AuditedLedger& ledger) {
+void check_segment_coverage(const std::filesystem::path& directory, IndexRange range,
+                            const std::vector<std::filesystem::path>& other_directories,
+                            AuditedLedger& ledger) {
+  // A manifest is uploaded before its frames, so in a growing archive it must be listed after them.
+  std::vector<SegmentFile> frames_objects;
+  SegmentFiles(directory, ObjectKind::frames).visit_files(range, [&](const SegmentFile& file) {
+    if (is_archived_object(file.path)) frames_objects.push_back(file);
+  });
   std::vector<IndexRange> complete_ranges;
   std::vector<IncompleteSegment> incomplete_segments;
   SegmentFiles(directory, ObjectKind::manifest).visit_files(range, [&](const SegmentFile& file) {
@@ -36,12 +73,13 @@ void check_segment_coverage(const std::filesystem::path& directory, IndexRange r
     const auto* manifest = std::get_if<SegmentManifest>(&result);
     if (manifest == nullptr) return;
     const bool is_archived_segment = is_archived_object(file.path) && !manifest->chunks.empty();
+    const bool has_frames = exists(get_object_path(file.path, *manifest, ObjectKind::frames));
     const std::filesystem::path missing_path = find_missing_object(file, *manifest);
     const std::string description = missing_path.string() + " is missing";
     if (missing_path.empty()) {
       if (is_archived_segment) merge_range(file.range, complete_ranges);
     } else if (is_archived_segment) {
-      incomplete_segments.push_back({file.range, description});
+      incomplete_segments.push_back({file.range, description, has_frames});
     } else {
       ledger.warnings.push_back({description});
     }
@@ -51,20 +89,33 @@ void check_segment_coverage(const std::filesystem::path& directory, IndexRange r
       return intersect_ranges(complete, segment_range) == segment_range;
     });
   };
-  SegmentFiles(directory, ObjectKind::frames).visit_files(range, [&](const SegmentFile& file) {
-    if (is_archived_object(file.path) && !is_covered(file.range) &&
+  for (const SegmentFile& file : frames_objects) {
+    if (!is_covered(file.range) &&
         std::ranges::count(incomplete_segments, file.range, &IncompleteSegment::range) == 0)
-      incomplete_segments.push_back({file.range, file.path.string() + " has no manifest"});
-  });
+      incomplete_segments.push_back({file.range, file.path.string() + " has no manifest", true});
+  }
   SegmentFiles(directory, ObjectKind::index).visit_files(range, [&](SegmentFile file) {
     if (!is_archived_object(file.path) &&
         !exists(file.path.replace_extension(get_object_extension(ObjectKind::manifest))))
       ledger.warnings.push_back({file.path.string() + " is missing"});
   });
 
-  for (const auto& [segment_range, description] : incomplete_segments) {
-    const bool is_lost = !complete_ranges.empty() && !is_covered(intersect_ranges(segment_range, range)) &&
-                         segment_range.last_index < complete_ranges.back().last_index;
+  LogIndex last_index = complete_ranges.empty() ? 0 : complete_ranges.back().last_index;
+  for (const IncompleteSegment& segment : incomplete_segments)
+    last_index = std::max(last_index, segment.range.first_index);
+  std::optional<UploadProgress> progress;
+  const auto is_awaiting_upload = [&](IndexRange segment_range) {
+    if (!progress) progress = read_upload_progress(other_directories);
+    return segment_range.last_index <= progress->last_logged_index &&
+           std::ranges::all_of(progress->uploaded_ranges, [&](IndexRange uploaded) {
+             const IndexRange overlap = intersect_ranges(uploaded, segment_range);
+             return overlap.first_index > overlap.last_index || is_covered(overlap);
+           });
+  };
+  for (const auto& [segment_range, description, has_frames] : incomplete_segments) {
+    const IndexRange audited_range = intersect_ranges(segment_range, range);
+    const bool is_lost = !is_covered(audited_range) && segment_range.last_index < last_index &&
+                         (has_frames || !is_awaiting_upload(audited_range));
     append_new_findings({{description}}, is_lost ? ledger.problems : ledger.warnings);
   }
   LogIndex next_index = range.first_index;

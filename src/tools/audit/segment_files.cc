@@ -17,13 +17,13 @@ LogIndex parse_index(const std::filesystem::path& path, size_t offset) {
                        digits.erase(0, std::min(digits.find_first_not_of('0'), digits.size() - 1)));
 }
 
+}  // namespace
+
 bool is_archive_subdirectory(const std::filesystem::path& path) {
   const std::string name = path.filename();
   return name.size() == format_archive_directory(0).size() &&
          name.find_first_not_of("0123456789") == std::string::npos;
 }
-
-}  // namespace
 
 bool is_archived_object(const std::filesystem::path& path) {
   return path.stem().string().find('-') == index_digit_count;

@@ -44,6 +44,8 @@ class SegmentFiles {
   uint64_t max_entry_count_ = 0;           // Of cached_files_.
 };
 
+bool is_archive_subdirectory(const std::filesystem::path& path);
+
 // Whether the name is that of an object in an archive, and not of a local file.
 bool is_archived_object(const std::filesystem::path& path);
 

@@ -3,7 +3,7 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/text.h"
-#include "tools/audit/record_source.h"
+#include "tools/audit/source_directories.h"
 #include "tools/common/formats.h"
 #include "tools/common/offline_options.h"
 #include "tools/common/output_option.h"

@@ -1,0 +1,89 @@
+#include "tools/audit/source_directories.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/error.h"
+#include "tools/audit/log_scan.h"
+#include "tools/audit/segment_files.h"
+#include "tools/common/foreign_entries.h"
+
+namespace lemark {
+namespace {
+
+using Paths = std::vector<std::filesystem::path>;
+
+bool is_replica_subdirectory(const std::filesystem::path& path) {
+  return path.filename() == "log" || path.filename() == "history" || path.filename() == "snapshots";
+}
+
+// Symbolic links can form a cycle, so `visited_paths` has the canonical path of each searched directory.
+void add_source_directories(const std::filesystem::path& directory,
+                            std::set<std::filesystem::path>& visited_paths, Paths& sources) {
+  if (!visited_paths.insert(canonical(directory)).second) return;
+  const bool has_replica_files = is_data_directory(directory);
+  bool has_objects = false;
+  Paths children;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (is_foreign_entry(entry) || (has_replica_files && is_replica_subdirectory(entry))) continue;
+    if (is_archive_subdirectory(entry) ||
+        entry.path().extension() == get_object_extension(ObjectKind::frames)) {
+      has_objects = true;
+    } else if (entry.is_directory()) {
+      children.push_back(entry);
+    }
+  }
+  std::ranges::sort(children);
+  Paths nested_sources;
+  for (const std::filesystem::path& child : children)
+    add_source_directories(child, visited_paths, nested_sources);
+
+  // The parent of data directories may have an unrelated `log` directory.
+  const bool has_log = is_directory(directory / "log") &&
+                       (nested_sources.empty() || !list_stored_log_files(directory).empty());
+  const bool has_local_frames = is_directory(directory / "history") &&
+                                !SegmentFiles(directory / "history", ObjectKind::frames).is_empty();
+  if (has_log || has_objects || has_local_frames) {
+    sources.push_back(directory);
+  } else if (exists(directory / "history/catalog") || exists(directory / "snapshots/certified") ||
+             exists(directory / "certified")) {
+    throw_error(
+        ErrorCode::invalid_argument,
+        "{} is neither a replica's data directory nor an archive: it has a snapshot or a catalog, but "
+        "no log. Name the other directories one by one; `recovery prepare` takes a snapshot as "
+        "--snapshot",
+        directory.string());
+  }
+  std::ranges::move(nested_sources, std::back_inserter(sources));
+}
+
+}  // namespace
+
+bool is_data_directory(const std::filesystem::path& directory) {
+  return is_directory(directory / "log") || exists(directory / "history/catalog") ||
+         exists(directory / "snapshots/certified");
+}
+
+Paths find_source_directories(const std::filesystem::path& directory) {
+  std::set<std::filesystem::path> visited_paths;
+  Paths sources;
+  // Without a trailing separator, except that "." has no such form.
+  const std::filesystem::path normal_path = (directory / "").lexically_normal().parent_path();
+  add_source_directories(normal_path.empty() ? directory : normal_path, visited_paths, sources);
+  return sources;
+}
+
+Paths expand_directories(const Paths& arguments) {
+  Paths directories;
+  for (const std::filesystem::path& argument : arguments) {
+    const Paths sources = find_source_directories(argument);
+    if (sources.empty()) {
+      throw_error(ErrorCode::invalid_argument, "{} is neither a replica's data directory nor an archive",
+                  argument.string());
+    }
+    directories.insert(directories.end(), sources.begin(), sources.end());
+  }
+  return directories;
+}
+
+}  // namespace lemark
