@@ -17,3 +17,4 @@ Comparing each frame with a majority of peers would, but would stop a backfill w
 **Tests.** `test_edited_frame_does_not_spread_to_a_backfilling_replica`. `tests/known_issues/test_altered_skipped_result.py` shows what remains.
 Their shared setup first waited for the rebuild of entry 1, and timed out in about 1 of 80 runs: the wiped replica had received its first segments by replication, and backfilled the rest.
 It waits for health instead, audits after every wipe, and wipes again until the first segment was requested from the edited replica.
+In 1 of 32 runs the expected failure then passed, since the audit reads a frame from the log if that has it. So a second audit runs without the log's first files.

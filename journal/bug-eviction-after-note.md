@@ -10,4 +10,4 @@
 
 **Cost.** With seven replicas, seven times the reads: an estimated 126 MB/s instead of 18 MB/s per archive at 25,000 transfers/s.
 
-**Test.** `SharedArchiveTest.LastReplicaRepairsBothArchivesBeforeItEvicts`. With `LastReplicaRepairsMissingIndexesAndTruncatedFramesBeforeItEvicts`, it replaces the two `SharedCheckTest` cases, of which one required the reduced reads.
+**Test.** `SharedArchiveTest.LastReplicaRepairsBothArchivesBeforeItEvicts`. With `LastReplicaRepairsMissingIndexesAndTruncatedFramesBeforeItEvicts`, it replaces the two `SharedCheckTest` cases, of which one required the reduced reads. `ArchiverTest.ReadsEachObjectOnceAfterItsUploadAndOnceBeforeItsEviction` bounds the reads.

@@ -13,7 +13,7 @@ from support.history import SMALL_HISTORY, submit_history
 from support.programs import run_program, wait_until
 from support.raw_client import RawClient
 
-BACKFILL_PATTERN = re.compile(r"rebuilt entries 1 to \d+ of history from r0|cannot rebuild history from r0")
+MAX_EDITED_FILE_INDEX = 100
 MAX_WIPE_COUNT = 10
 
 
@@ -37,7 +37,9 @@ def audit_backfill_after_edit(start_cluster, attack):
     wait_until((data_directory / "snapshots/certified").exists, "r0 has a snapshot")
     cluster.stop_replica("r0")
     # A start replays the frames after the snapshot, so the edit must precede it.
-    later_paths = [path for path in data_directory.glob("log/*.log") if int(path.stem) > 100]
+    later_paths = [
+        path for path in data_directory.glob("log/*.log") if int(path.stem) > MAX_EDITED_FILE_INDEX
+    ]
     for path in later_paths:
         path.rename(cluster.directory / path.name)
     options = ("--directory", cluster.directory, "--replica", "r0", "--attack", attack)
@@ -67,6 +69,13 @@ def audit_backfill_from_r0(cluster):
         cluster.wait_until_healthy("r1")
         cluster.stop_replica("r1")
         problems += run_audit(cluster, data_directory)["problems"]
-        if BACKFILL_PATTERN.search(cluster.read_log("r1"), log_offset):
+        log = cluster.read_log("r1")[log_offset:]
+        if re.search(r"rebuilt entries 1 to \d+ of history from r0", log):
+            # The audit would read a replicated copy of the edited frame instead of the backfilled one.
+            for path in list(data_directory.glob("log/*.log")):
+                if int(path.stem) <= MAX_EDITED_FILE_INDEX:
+                    path.unlink()
+            return problems + run_audit(cluster, data_directory)["problems"]
+        if "cannot rebuild history from r0" in log:
             return problems
     pytest.fail(f"r1 did not backfill the first segment from r0 after any of {MAX_WIPE_COUNT} wipes")

@@ -159,6 +159,38 @@ TEST_F(ArchiverTest, ScrubUploadsNoSegmentAheadOfAnOlderOne) {
   EXPECT_THAT(replica_.list_files("/archive0", ".frames"), testing::SizeIs(1));
 }
 
+TEST_F(ArchiverTest, ReadsEachObjectOnceAfterItsUploadAndOnceBeforeItsEviction) {
+  struct MeasuringArchive final : ForwardingArchive {
+    using ForwardingArchive::ForwardingArchive;
+
+    Bytes read_range(const std::string& name, uint64_t offset, size_t max_bytes) override {
+      return record_read(name, ForwardingArchive::read_range(name, offset, max_bytes));
+    }
+    Bytes read_back_object(const std::string& name, size_t max_bytes) override {
+      return record_read(name, ForwardingArchive::read_back_object(name, max_bytes));
+    }
+    Bytes record_read(const std::string& name, Bytes content) {
+      read_bytes["/archive1/" + name] += content.size();
+      return content;
+    }
+
+    std::map<std::string, size_t> read_bytes;  // By path.
+  };
+  const auto archive = std::make_shared<MeasuringArchive>(replica_.options.archives[1]);
+  replica_.options.archives[1] = archive;
+  restart_replica();
+  size_t expected_read_count = 0;
+  for (const uint64_t local_retention_bytes : {UINT64_MAX, uint64_t{0}}) {
+    EXPECT_EQ(replica_.archive_segments(local_retention_bytes), "");
+    ++expected_read_count;
+    const auto paths = replica_.list_files("/archive1", "");
+    ASSERT_EQ(paths.size(), 3 * replica_.get_totals().segment_count);
+    for (const auto& path : paths)
+      EXPECT_EQ(archive->read_bytes[path], expected_read_count * read_file(file_system_, path).size())
+          << path;
+  }
+}
+
 TEST_F(ArchiverTest, SegmentThatAnArchiveRefusesBlocksNoOtherEviction) {
   struct RefusingArchive final : ForwardingArchive {
     using ForwardingArchive::ForwardingArchive;
