@@ -12,3 +12,6 @@ in it overtakes its funding. A transfer that becomes valid within the timeout ke
 **Cost.** One reading of the clock per call.
 
 **Test.** `test_postdated_transfer_delays_no_other` in `tests/integration/test_python_client_progress.py`.
+
+**A regression of this fix**, found by an independent tester (a model) of the change. `Client(timeout=math.inf)` raised `OverflowError`, since the timeout became a `timedelta`.
+With 1e12, each submission raised it. The interval is capped at 1e9 s. Test: `test_client_with_an_unlimited_timeout_pays`.

@@ -1,5 +1,6 @@
 """The Python client pays over a far or slow link, and no misuse makes it hang or raise a foreign error."""
 
+import math
 import os
 import subprocess
 import sys
@@ -71,6 +72,14 @@ def test_postdated_transfer_delays_no_other(shared_cluster, reference):
     assert present.result(TIMEOUT_SECONDS / 4).is_settled and not postdated.done()
     client.close()
     assert isinstance(postdated.exception(TIMEOUT_SECONDS), UnavailableError)
+
+
+@pytest.mark.parametrize("timeout", [math.inf, 1e15, 1e12])
+def test_client_with_an_unlimited_timeout_pays(shared_cluster, timeout):
+    client = shared_cluster.connect_client("bank01", timeout=timeout)
+    assert client.submit_transfer(Transfer(f"timeout {timeout}", "bank01", "bank02", 1, "EUR")).is_settled
+    answers = client.submit_transfers(create_transfers(f"list {timeout}-", 2))
+    assert [answer.is_settled for answer in answers] == [True, True]
 
 
 def test_submission_after_fork_raises(shared_cluster):

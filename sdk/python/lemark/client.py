@@ -37,6 +37,8 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 _WATCH_WAIT_MS = 1000
 # The ledger refuses a batch, retryably, while a created_at in it is further ahead than this.
 _MAX_CLOCK_SKEW_SECONDS = 5.0
+# Keeps the sum of the current time and any `timeout`, such as math.inf, within the range of datetime.
+_MAX_POSTDATED_SECONDS = 1e9
 
 
 class Client:
@@ -62,7 +64,9 @@ class Client:
         self._submitter = self._create_submitter()
         self._postdated_submitter: Submitter | None = None
         self._postdated_lock = threading.Lock()
-        self._postdated_interval = timedelta(seconds=timeout + _MAX_CLOCK_SKEW_SECONDS)
+        self._postdated_interval = timedelta(
+            seconds=min(_MAX_POSTDATED_SECONDS, timeout + _MAX_CLOCK_SKEW_SECONDS)
+        )
         self._lookup_queue = LookupQueue(partial(self._send_async_calls, is_first_attempt=True))
         self._deliver_first_result = self._finish_first_attempt  # Binding a method allocates.
         # These lookups can wait for an archive, so no new transfer waits for them.
