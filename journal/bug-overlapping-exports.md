@@ -12,3 +12,7 @@ lock first, so a refused command records no balance and renames no report.
 **Cost.** The second command fails instead of running.
 
 **Test.** `test_overlapping_export_is_refused_without_effect` in `tests/integration/test_statement_periods.py`.
+
+**A regression of this fix**, found by an independent tester (a model) of the change. The locks were taken outside the step that renames stale reports, so a command that could
+not create a `.partial` file, as on a disk without free inodes, left the previous period's camt.053 at its path. The files are opened inside that step, and only
+`OutputLockedError` leaves the reports alone. Test: `test_failure_to_create_a_file_leaves_no_stale_report`.

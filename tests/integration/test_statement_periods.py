@@ -122,3 +122,39 @@ def test_overlapping_export_is_refused_without_effect(shared_cluster, tmp_path, 
     assert first_export.wait(TIMEOUT_SECONDS) == 0
     assert count_camt_entries(camt_path) == 3
     assert {path.name for path in tmp_path.iterdir()} == {"previous", "fifo", "camt.xml", "statement"}
+
+
+@pytest.mark.parametrize(
+    ("command", "blocked_name"), [("export", "statement"), ("export", "camt.xml"), ("verify", "camt.xml")]
+)
+def test_failure_to_create_a_file_leaves_no_stale_report(shared_cluster, tmp_path, command, blocked_name):
+    path, camt_path = tmp_path / "statement", tmp_path / "camt.xml"
+    arguments = list_export_arguments(path, "--camt053", camt_path)
+    shared_cluster.run_command(*arguments)
+    earlier_report = camt_path.read_text()
+    (tmp_path / f"{blocked_name}.partial").mkdir()
+    if command == "verify":
+        options = ("--genesis", shared_cluster.genesis_path, "--camt053", camt_path)
+        result = run_lemark("statement", "verify", path, *options, check=False)
+    else:
+        result = shared_cluster.run_command(*arguments, check=False)
+    assert "cannot open" in result.stderr
+    assert not camt_path.exists()
+    assert (tmp_path / "camt.xml.previous").read_text() == earlier_report
+
+
+def test_export_to_a_closed_pipe_keeps_its_period(cluster, tmp_path):
+    path, camt_path = tmp_path / "statement", tmp_path / "camt.xml"
+    cluster.run_command(*list_export_arguments(path))
+    cluster.connect_client("bank01").submit_transfers(create_transfers("paid", 5))
+
+    def attach_closed_pipe():
+        reader, writer = os.pipe()
+        os.close(reader)
+        os.dup2(writer, 1)
+
+    arguments = list_export_arguments(path, "--previous", path, "--camt053", camt_path)
+    assert cluster.run_command(*arguments, preexec_fn=attach_closed_pipe, check=False).returncode != 0
+    assert not camt_path.exists()
+    cluster.run_command(*arguments)
+    assert count_camt_entries(camt_path) == 5

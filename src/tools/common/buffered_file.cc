@@ -89,9 +89,7 @@ void BufferedFile::check_result(bool is_successful, std::string_view operation) 
 AtomicOutputFile::AtomicOutputFile(std::filesystem::path path)
     : path_(require_replaceable_path(std::move(path))), file_(get_temporary_path(), "ae") {
   // The previous holder of the lock may have published the file since it was opened here.
-  if (!file_.try_lock() || !file_.is_at_path()) {
-    throw_error(ErrorCode::invalid_argument, "another process is writing {}", path_.string());
-  }
+  if (!file_.try_lock() || !file_.is_at_path()) throw OutputLockedError(path_);
   file_.truncate_at(0);
 }
 

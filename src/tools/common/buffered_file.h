@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/bytes.h"
+#include "common/error.h"
 
 namespace lemark {
 
@@ -40,10 +41,17 @@ class BufferedFile {
   std::unique_ptr<FILE, decltype(&fclose)> file_;
 };
 
+// Another process holds the lock of an output file.
+class OutputLockedError : public Error {
+ public:
+  explicit OutputLockedError(const std::filesystem::path& path)
+      : Error(ErrorCode::invalid_argument, "another process is writing " + path.string()) {}
+};
+
 // Streams into a temporary file beside `path`, which replaces `path` only at publish_file.
 class AtomicOutputFile {
  public:
-  // Throws Error(invalid_argument) while another process writes `path`.
+  // Throws OutputLockedError while another process writes `path`.
   explicit AtomicOutputFile(std::filesystem::path path);
   AtomicOutputFile(const AtomicOutputFile&) = delete;
   AtomicOutputFile& operator=(const AtomicOutputFile&) = delete;

@@ -1,6 +1,8 @@
 #include "tools/statement/commands.h"
 
 #include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdio>
 #include <set>
 
 #include "common/file.h"
@@ -142,35 +144,42 @@ void check_distinct_paths(const std::filesystem::path& statement_path, const Sta
 void run_export(const StatementOptions& options) {
   const StatementRequest& request = options.request;
   check_distinct_paths(request.output_path, options);
-  // An export that finds a file locked has no effect on the ledger or on the other export's reports.
-  AtomicOutputFile output(request.output_path);
-  ReportFiles report_files(options.camt_path, options.csv_path);
-  Json report;
+  // A closed standard output must raise an error, so that run_without_stale_reports renames the reports.
+  std::signal(SIGPIPE, SIG_IGN);
+  // These hold their locks until the reports of a failed run are renamed.
+  std::optional<ReportFiles> report_files;
+  std::optional<AtomicOutputFile> output;
   run_without_stale_reports({options.camt_path, options.csv_path}, [&] {
+    // An export that finds a file locked has no effect on the ledger or on the other export's reports.
+    report_files.emplace(options.camt_path, options.csv_path);
+    output.emplace(request.output_path);
     if (request.end_time && request.start_time > request.end_time)
       throw_error(ErrorCode::invalid_argument, "--from must precede --to");
     const auto client = connect_client(options.connection, get_account_owner(request.account));
     fetch_minor_digits(*client, request.currency);
-    export_statement(*client, request, output);
-    report = verify_statement_file(*client->get_context().get_configurations(), output.get_temporary_path(),
-                                   options, report_files, client.get());
+    export_statement(*client, request, *output);
+    const Json report =
+        verify_statement_file(*client->get_context().get_configurations(), output->get_temporary_path(),
+                              options, *report_files, client.get());
+    print_statement_report(report, options);
+    if (std::fflush(stdout) != 0) throw_error(ErrorCode::io_failure, "cannot write to standard output");
     // The output may replace --previous, so it is last: after any failure, a rerun covers the period again.
-    output.publish_file();
+    output->publish_file();
   });
-  print_statement_report(report, options);
 }
 
 void run_verify(const StatementOptions& options) {
   check_distinct_paths(options.input_paths.front(), options);
-  ReportFiles report_files(options.camt_path, options.csv_path);
+  std::optional<ReportFiles> report_files;
   run_without_stale_reports({options.camt_path, options.csv_path}, [&] {
-    if (options.input_paths.size() > 1 && (report_files.camt || report_files.csv)) {
+    report_files.emplace(options.camt_path, options.csv_path);
+    if (options.input_paths.size() > 1 && (report_files->camt || report_files->csv)) {
       throw_error(ErrorCode::invalid_argument, "--camt053 and --csv require a single statement");
     }
     verify_files(
         options.offline, options.input_paths, options.use_json,
         [&](const auto& history, const auto& path) {
-          return verify_statement_file(history, path, options, report_files);
+          return verify_statement_file(history, path, options, *report_files);
         },
         [&](const Json& report) { print_statement_report(report, options); });
   });
