@@ -6,7 +6,7 @@
 |---|---|---|
 | After a backward step, ledger time ran at half speed. One old transfer left it behind for good | The elapsed time was rebased on each frame's time, which the elapsed time and the transfers had capped | It is rebased only upward, from committed time, except at a reset |
 | After a pause, current transfers were in the future | The elapsed time omitted pauses, and no clock report was fresh | It counts gaps of up to a minute that the wall clock shows too |
-| One stepped member moved ledger time by 10 days | Only a leader recorded members' times, the median of two was the upper one, and followers deposed the leader that ignored the member | Followers record them too, the median is the lower one, and idle members count while some voter's clock lags. [bug-stream-order](bug-stream-order.md) has the complaints |
+| One stepped member moved ledger time by 10 days | Only a leader recorded members' times, the median of two was the upper one, and followers deposed the leader that ignored the member | Followers record them too, the median is the lower one, and idle members count while the leader's clock or two voters' lag. [bug-stream-order](bug-stream-order.md) has the complaints |
 | A step of 55 s and one crash stopped payments | A step of up to a minute was followed unconfirmed, and too few replicas accepted the frame | Only 5 s are followed unconfirmed, which every replica accepts |
 
 ## Options that lost
@@ -16,6 +16,8 @@
 - **Give that limit the allowance of 5 s too.** A bad leader could then gain 5 s with every commit.
 - **Stop the members' activity timeout during a step.** An independent tester (a model) of that fix broke it both ways. After a pause of over a minute, one idle member with an old transfer
   blocked all others for good. And a follower with a right clock saw no step, so as the next leader it followed one member. A voter's clock that has not stepped tells the two apart.
+- **Take any one slow voter as proof of a step.** The next tester returned one voter from a month's outage with its old clock, and an idle member then blocked all others. It takes two voters or the leader,
+  and followers replace a leader whose clock alone is slow. A leader sees the same clocks in both cases, so `new_leader_does_not_follow_one_member_during_clock_step`, which idles for 15 s, leaves two voters unstepped instead of one.
 - **Let followers compare a frame with their wall clock only.** After a backward step, they then kept a restarted leader that lagged by the idle time before its start.
 - **Lower the elapsed time when a member agrees with a stepped clock.** A retry that is as old as the step looks the same.
 - **Cap a frame by the leader's own unstepped clock, as before.** A leader that has started during a backward step has none.
@@ -27,12 +29,12 @@ A follower lists the members of each frame. After a real pause of over a minute,
 
 ## What remains
 
-If every voter has stepped, or the leader has started during the step, one stepped member that is the only active one is indistinguishable from the end of an outage.
+If at most one voter has not stepped, or the leader has started during the step, one stepped member that is the only active one is indistinguishable from the end of an outage.
 
 A member confirms a forward step, and a stepped replica fails before that frame commits: the others hold the frame back, and no leader can drop it. Ending that needs a change
 of the election or of the rule for followers. tests/known_issues/test_confirmed_clock_steps.py shows it.
 
 ## Tests
 
-Eight scenarios in tests/scenario/scripts/clock_scenarios.cc, from `backward_clock_step_under_load_keeps_ledger_time_current` on. The attack `freeze_ledger_time` resets the bad
+Nine scenarios in tests/scenario/scripts/clock_scenarios.cc, from `backward_clock_step_under_load_keeps_ledger_time_current` on. The attack `freeze_ledger_time` resets the bad
 leader's clock at every message instead of every heartbeat reply, since the own clock of 1 µs that it set caps nothing any more.

@@ -65,13 +65,14 @@ std::pair<Timestamp, Timestamp> Leadership::get_supported_times() const {
   std::ranges::sort(clocks, std::greater());
   ReplicaSet supporters = 0;
   Timestamp majority_time = 0;
-  Timestamp earliest_time = 0;
+  Timestamp earliest_time = max_wall_time;
+  Timestamp second_earliest_time = max_wall_time;
   for (const auto& [time, replica] : clocks) {
     supporters |= to_replica_set(replica);
     if (majority_time == 0 && consensus_.has_quorum(supporters)) majority_time = time;
-    if (consensus_.is_voter(replica)) earliest_time = time;
+    if (consensus_.is_voter(replica)) second_earliest_time = std::exchange(earliest_time, time);
   }
-  return {majority_time, earliest_time};
+  return {majority_time, std::min(second_earliest_time, runtime_.environment.get_wall_time())};
 }
 
 void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message) {

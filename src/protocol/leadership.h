@@ -81,7 +81,8 @@ class Leadership : public Component {
   // Of those among them whose logs have reached this term.
   FollowerLags measure_lags(Duration max_silence) const;
   // The latest time that the clocks of a majority have reached, or 0 if too few are known.
-  // The second time is the earliest of the voters' clocks.
+  // The second time is the earliest of its own clock and the voters', without one peer's, which may just be
+  // wrong.
   std::pair<Timestamp, Timestamp> get_supported_times() const;
   ReplicaId select_successor() const;
   void send_heartbeats();

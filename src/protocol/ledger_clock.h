@@ -30,7 +30,7 @@ class LedgerClock {
   // The latest time that a follower accepts in an uncertified frame.
   Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;
   // Returns the time for a frame with `member_times`. A majority's clocks have reached `majority_time`, and
-  // `earliest_time` is that of the slowest voter.
+  // `earliest_time` is that of the slowest trusted clock.
   Timestamp select_frame_time(Timestamp majority_time, Timestamp earliest_time,
                               std::span<const MemberTime> member_times, uint64_t duplicate_window_seconds,
                               Duration now);

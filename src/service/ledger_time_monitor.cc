@@ -46,9 +46,8 @@ void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedB
     return period_.reset();
   if (!period_ || period_->leader != leader) period_ = {leader};
   const Duration now = runtime_.get_time();
-  // A follower does not know the other clocks, so it assumes a slow one, which makes the time earliest.
   const Timestamp own_frame_time =
-      ledger_clock_.select_frame_time(wall_time, /*earliest_time=*/0, member_times,
+      ledger_clock_.select_frame_time(wall_time, /*earliest_time=*/wall_time, member_times,
                                       ledger_.get_configuration()->duplicate_window_seconds, monotonic_time);
   if (!refuses_transfer_through(frame, batches, own_frame_time)) return;
   if (!period_->first_refusal_time) period_->first_refusal_time = now;

@@ -136,9 +136,9 @@ LEMARK_SCENARIO(old_transfer_during_backward_clock_step_stops_no_later_one, 2) {
 
 // The first batch that the new leader gets is that of the one member whose clock has stepped too.
 LEMARK_SCENARIO(new_leader_does_not_follow_one_member_during_clock_step, 3) {
-  script.start_cluster(5);
+  script.start_cluster(7);
   require_settlement_at(script, {});
-  set_clock_offsets(script, make_set({0, 1, 2, 3}), month);
+  set_clock_offsets(script, make_set({0, 1, 2, 3, 4}), month);
   for (int round = 0; round < 30; ++round) {
     require_settlement_at(script, {});
     script.submit_batch(1, make_member_batch(script, "bank03", month), /*may_forward=*/true);
@@ -189,6 +189,27 @@ LEMARK_SCENARIO(idle_member_does_not_block_time_after_long_pause, 2) {
   const auto record = script.submit_batch(1, make_member_batch(script, "bank01", {}), /*may_forward=*/true);
   script.wait_until([&] { return record->final_update.has_value(); });
   LEMARK_REQUIRE(record->has_receipts());
+}
+
+// One voter returns with the clock that it had at the shutdown. With seed 2, it is elected.
+LEMARK_SCENARIO(one_slow_voter_does_not_block_time_after_outage, 2) {
+  script.start_replicas(3);
+  script.crash_replicas(all_replicas);
+  set_clock_offsets(script, all_replicas, -month);
+  script.start_processes(all_replicas);
+  require_settlement_at(script, -month);
+  script.crash_replicas(all_replicas);
+  set_clock_offsets(script, make_set({0, 1}), {});
+  script.start_processes(all_replicas);
+  script.elect_leader(script.get_options().seed == 2 ? 2 : 0);
+  script.commit_batch(make_member_batch(script, "bank02", -month));
+  std::shared_ptr<const SubmitRecord> record;
+  for (int round = 0; round < 40; ++round) {
+    record = script.submit_batch(1, make_member_batch(script, "bank01", {}), /*may_forward=*/true);
+    script.run_for(1s);
+  }
+  LEMARK_REQUIRE(record->has_receipts());
+  set_clock_offsets(script, all_replicas, {});
 }
 
 // r1 does not know for how long the ledger was idle before its start.
