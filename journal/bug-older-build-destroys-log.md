@@ -34,3 +34,6 @@ Log files that hold only frames of version 2 still look torn to the tools of 1.0
 
 **Tests.** `tests/upgrade/test_rollback_to_release.py`, `test_later_formats_are_refused_unchanged` and `DirectoryIdentityTest`.
 The tester's script waits for `format_version` 2, which an upgrade skips since version 3; the upgrade test checks its promise directly.
+
+A second independent tester (a model) found that a signer directory whose `identity` is that link passed as another replica's data directory. The link now identifies its kind.
+`test_guarded_signer_directory_is_no_data_directory` shows it.

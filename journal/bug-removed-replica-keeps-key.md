@@ -17,3 +17,6 @@ if they returned. Such a start is refused and keeps the key. `test_abandoned_rec
 **Remains.** A replica that can reach none of the replicas it knows learns of its removal only from a history file, at its next start.
 
 **Test.** `test_replica_that_missed_its_removal_erases_its_key` in `tests/integration/test_replica_replacement.py`.
+
+The notice made `test_removed_replica_key_is_erased_and_refused` time out once: the removed replica can learn of its removal, and exit, before r1 has logged its refusal (inferred from the code). That test now starts it on
+another port, which the notice does not reach, and keeps its assertions.

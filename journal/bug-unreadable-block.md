@@ -26,3 +26,6 @@ and the log continues in a copy of its readable records. A reader passes a bad b
 **Remains.** An unreadable block in the history's catalog or in the trace still stops a start. A file that becomes readable after the timeout returns only by hand, or through a recovery.
 
 **Tests.** `tests/integration/test_disk_faults.py`, and the scenario `abandoned_pieces_do_not_block_the_next_download`.
+
+A second independent tester (a model) found that a read error on a run that the replay needs still deleted the intact piece. It is renamed too, and each start takes back a renamed piece that matches its digest.
+`test_run_that_was_unreadable_at_a_start_is_used_again` shows it.

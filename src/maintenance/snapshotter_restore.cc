@@ -76,6 +76,7 @@ void Snapshotter::replace_builds(const SharedSnapshot& snapshot, LoadedSnapshot 
 void Snapshotter::restore_snapshot(const ConfigurationHistory& known) {
   std::optional<CertifiedSnapshot> certified;
   std::optional<LoadedSnapshot> loaded;
+  store_.get_pieces().restore_unreadable_pieces();
   try {
     certified = store_.read_certified(known);
     if (!certified) {

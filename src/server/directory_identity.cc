@@ -154,6 +154,8 @@ std::optional<DirectoryIdentity> verify_directory(std::string_view config_key,
   std::string_view actual_key = config_key;
   if (identity) {
     actual_key = identity->get_config_key();
+  } else if (std::filesystem::is_symlink(directory / identity_file_name)) {
+    actual_key = "signer_directory";  // FormatGuard has replaced its identity.
   } else if (config_key == "data_directory" && find_trace_header(directory)) {
     actual_key = "trace_directory";
   } else if (config_key == "trace_directory" &&

@@ -30,6 +30,23 @@ struct PieceStore::State {
   std::set<std::string> temporary_names;  // Of the writes in progress.
 };
 
+namespace {
+
+constexpr const char* unreadable_suffix = ".unreadable";
+
+Digest compute_file_digest(const File& file) {
+  constexpr uint64_t chunk_bytes = 256 * piece_block_bytes;
+  const uint64_t size = file.get_size();
+  std::vector<Digest> digests;
+  for (uint64_t offset = 0; offset < size; offset += chunk_bytes) {
+    const Bytes chunk = read_file_range(file, offset, std::min(chunk_bytes, size - offset));
+    std::ranges::copy(hash_piece_blocks(chunk), std::back_inserter(digests));
+  }
+  return combine_block_digests(digests, size).digest;
+}
+
+}  // namespace
+
 bool is_piece_name(std::string_view name) {
   return name.size() == 2 * sizeof(Digest) &&
          name.find_first_not_of("0123456789abcdef") == std::string_view::npos;
@@ -122,7 +139,7 @@ Bytes PieceStore::read_piece(const PieceId& id) const {
   if (file->get_size() == id.size) {
     Bytes content(id.size);
     if (read_around_damage(*file, 0, content) > 0) {
-      const std::string target = get_path(id).string() + ".unreadable";
+      const std::string target = get_path(id).string() + unreadable_suffix;
       publish_file(state_->file_system, get_path(id), target);
       throw_error(ErrorCode::corrupt_data, "a snapshot piece is unreadable, and was moved to {}", target);
     }
@@ -163,9 +180,26 @@ void PieceStore::retain_damage_marks(const std::set<PieceId>& required_pieces) c
 
 void PieceStore::remove_damaged_pieces() const {
   for (const PieceId& id : get_damaged_pieces()) {
-    if (state_->file_system.has_path(get_path(id))) state_->file_system.remove_file(get_path(id));
+    if (state_->file_system.has_path(get_path(id)))
+      state_->file_system.rename_file(get_path(id), get_path(id).string() + unreadable_suffix);
   }
   sync_names();
+}
+
+void PieceStore::restore_unreadable_pieces() const {
+  FileSystem& file_system = state_->file_system;
+  for (const std::filesystem::path name : file_system.list_directory(state_->directory)) {
+    if (name.extension() != unreadable_suffix || !is_piece_name(name.stem().string())) continue;
+    const std::filesystem::path path = state_->directory / name;
+    const Result<Digest> digest =
+        capture_error([&] { return compute_file_digest(*file_system.open_file(path, OpenMode::read_only)); });
+    if (std::holds_alternative<Error>(digest)) continue;
+    if (to_hex(std::get<Digest>(digest)) == name.stem().string()) {
+      publish_file(file_system, path, state_->directory / name.stem());
+    } else {
+      file_system.remove_file(path);
+    }
+  }
 }
 
 }  // namespace lemark

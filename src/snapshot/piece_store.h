@@ -43,7 +43,10 @@ class PieceStore {
   std::set<PieceId> get_damaged_pieces() const;
   // Clears the mark of every piece that is not in `required_pieces`.
   void retain_damage_marks(const std::set<PieceId>& required_pieces) const;
+  // It only renames them, since a read error also marks a piece.
   void remove_damaged_pieces() const;
+  // Takes back each renamed piece that is readable and intact, and deletes each that is readable and is not.
+  void restore_unreadable_pieces() const;
 
  private:
   struct State;

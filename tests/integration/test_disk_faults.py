@@ -1,12 +1,13 @@
 """A replica repairs unreadable or damaged blocks, ignores stray files, and explains a failed write."""
 
+import dataclasses
 import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.audit import flip_byte
-from support.history import SMALL_HISTORY, check_receipts, submit_history
+from support.history import SMALL_HISTORY, check_receipts, format_directories_option, submit_history
 from support.programs import BIN_DIRECTORY, wait_until
 
 
@@ -51,6 +52,28 @@ def test_unreadable_block_is_repaired(start_cluster, tmp_path, pattern):
         # The block may become readable again, so its file must remain.
         kept_pattern = "data/r2/snapshots/pieces/*.unreadable" if has_snapshots else "data/r2/log/damaged/*"
         assert any(path.samefile(tmp_path / "link") for path in cluster.directory.glob(kept_pattern))
+
+
+def test_run_that_was_unreadable_at_a_start_is_used_again(start_cluster, archives, tmp_path):
+    """The replay of a retry needs the run, the log is trimmed, and there is no peer."""
+    settings = SMALL_HISTORY | {"snapshot_interval_entry_count": 2000}
+    cluster = start_cluster(format_directories_option(archives), replicas=1, settings=settings)
+    client = cluster.connect_client("bank01")
+    history = submit_history(client, "old", batch_count=55)
+    data_directory = cluster.directory / "data/r0"
+    wait_until((data_directory / "snapshots/certified").exists, "r0 has saved its snapshot")
+    wait_until(lambda: not (data_directory / f"log/{1:020}.log").exists(), "the first log file is removed")
+    transfers = [transfer for transfer, _ in history[:500]]
+    client.submit_transfers([dataclasses.replace(transfers[0], reference="with retries"), *transfers])
+    cluster.kill_replicas("r0")
+    run_path = max(data_directory.glob("snapshots/pieces/*"), key=lambda path: path.stat().st_size)
+    environment = make_block_unreadable(tmp_path, run_path, 0)
+    cluster.run_command("cluster", "start", "--replica", "r0", "--timeout", 60, env=environment)
+    wait_until(lambda: "reloading from the disk" in cluster.read_log("r0"), "r0 gives up the run")
+    cluster.stop_replica("r0")
+    cluster.start_replica("r0")
+    cluster.wait_until_healthy()
+    assert client.get_balance("bank01", "EUR").balance_minor == -len(history) - 1
 
 
 def test_transient_read_error_does_not_cost_the_log(start_cluster, tmp_path):

@@ -17,7 +17,7 @@ from support.governance import (
     start_without_history,
     verify_receipt_file,
 )
-from support.programs import TIMEOUT_SECONDS, run_program, wait_until
+from support.programs import TIMEOUT_SECONDS, find_free_ports, run_program, wait_until
 from support.recovery import finish_recovery, prepare_recovery
 
 
@@ -97,9 +97,10 @@ def test_removed_replica_key_is_erased_and_refused(cluster, tmp_path):
         "removed it" in run_program("lemarkd", "--config", cluster.get_config_path("r0"), check=False).stderr
     )
 
-    # With a copy of its key and no history, r0 starts, but its former peers refuse it.
+    # With a copy of its key and no history, r0 starts, but its former peers refuse it. On another port it
+    # gets no notice of its removal, which could end it before it has tried r1.
     shutil.copy(key_copy, cluster.directory / "signers/r0")
-    start_without_history(cluster, "r0")
+    start_without_history(cluster, "r0", {"peer_listen_address": f"127.0.0.1:{find_free_ports(1)[0]}"})
     wait_until(lambda: "is not the key of r0" in cluster.read_log("r1"), "r1 refuses r0")
     cluster.kill_replicas("r1")
     run_transfer(cluster, "bank01", "bank02", check=True)

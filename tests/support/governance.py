@@ -52,11 +52,11 @@ def verify_receipt_file(cluster, receipt_path, history_path=None):
     )
 
 
-def start_without_history(cluster, name):
+def start_without_history(cluster, name, settings=None):
     history_path = cluster.directory / "history.txt"
     history_text = history_path.read_text()
     history_path.unlink()
-    cluster.start_replica(name)
+    cluster.start_replica(name, settings)
     history_path.write_text(history_text)
 
 

@@ -43,9 +43,7 @@ def test_releases_refuse_the_directories_only_after_the_activation(tmp_path, for
 
         restart_processes(cluster, "r0", "r2")
         wait_until(
-            lambda: all(
-                cluster.get_metric(name, "lemark_format_version") > format_version for name in REPLICA_NAMES
-            ),
+            lambda: all(cluster.get_metric(name, "lemark_format_version") > 2 for name in REPLICA_NAMES),
             "the upgrade is complete",
         )
         assert pay_through_all(cluster, "upgraded") == 120
@@ -75,3 +73,15 @@ def test_first_release_refuses_a_ledger_of_version_2_that_can_still_be_rolled_ba
             if program:
                 assert not any(path.is_symlink() for path in (cluster.directory / "signers/r0").iterdir())
         assert pay_through_all(cluster, "new") == 80
+
+
+def test_guarded_signer_directory_is_no_data_directory(tmp_path):
+    with start_release_cluster(tmp_path / "cluster", 2) as cluster:
+        pay_through_all(cluster, "old")
+        restart_processes(cluster, "r1")
+        for name in ("r0", "r1"):
+            cluster.stop_replica(name)
+        config_path = cluster.get_config_path("r0").with_name("mistaken.toml")
+        config_path.write_text(cluster.get_config_path("r0").read_text().replace("data/r0", "signers/r1"))
+        result = run_program("lemarkd", "--config", config_path, check=False, timeout=30)
+        assert "is a signer_directory" in result.stderr
