@@ -45,6 +45,21 @@ A record in the ledger fits in as a further source of step 1, and as a write bet
 settles under a former record without an entry, which nothing shows to be its payment. It asserts AM05 instead, and that the original then settles once.
 The status of a resend's UETR costs one payload read, and each rerun of an unsettled flagged transaction one search. The figures below precede these fixes, which add two columns per payment.
 
+**Bugs of the second fix.** Another independent tester (a model) found five on real processes. All but the last were regressions.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a killed unflagged run, a flagged resend paid a payment that another host had settled | An unflagged record counted as final before it was sent | Every unsettled reference is provisional. An unflagged one yields only to a later record: an imported one of its `MsgId`, or an equal payment with its `TxId` or from another host |
+| A flagged rerun paid an original that this host had replayed | `created_at` stood for "bound by this sender", but a replay also sets it. Other bindings kept a replaced reference | The column `is_imported`. All bindings of a replaced reference move to the settled one |
+| A flagged rerun got AM05 for an unrelated payment, and its paused first run then settled | The repeated search compared no creditor | A match by `InstrId` alone needs the same creditor or `MsgId` there. With the same creditor it stays open |
+| The flagged resend of an unsent record of the former schema got another payment's receipt | A close match in other messages preceded the record, which has no values | Such a record precedes all other messages |
+| A repaired resend that had executed paid again with a new `InstrId`, and its replay had no status | Its record had no values | It keeps them if it can execute, and they differ from the original's |
+
+Keeping the values of every resend that may execute failed: a resend with another date then passed for the original. So the replay of a repair that changed only a date
+or an identifier should still have the status `unknown` (from the code, not run). `test_doubtful_resends.py` shows the five, except the fourth: the second fix had given the unsent message of
+`test_state_directory_of_release.py` another text, which hid it. That test has its former text again, and a message of its own for the unflagged resend.
+The fixes cost one column, one index of bindings, and one search for the first flagged resend of an unflagged payment. They were not timed.
+
 **Cost.** One run of each, on a loaded machine:
 
 | | Before | After |
@@ -59,7 +74,8 @@ rejected payment gets that rejection. The former release does not see the record
 **Open.** An unflagged resend from another or a lost state directory: `tests/known_issues/test_resend_from_another_state_directory.py`.
 After a branch is admitted, the rerun of a CSV row with its BIC gets AM05, and that of a file with the BIC of another branch is refused:
 `tests/known_issues/test_rerun_after_branch_admission.py`. A former record without an entry holds only a hash of the identifiers, so a resend that changes one
-cannot find it: `tests/known_issues/test_resend_of_unsent_record_of_release.py`.
+cannot find it: `tests/known_issues/test_resend_of_unsent_record_of_release.py`. A flagged rerun gets AM05 for a doubtful original that has settled since, although a paused
+first run can still send it: `tests/known_issues/test_refusal_of_flagged_rerun.py`. Paying would pay in doubt, and a final answer must wait until the first run's transfer has expired.
 
 **Tests.** `tests/integration/test_resend_bindings.py`, `test_random_resends.py`, `test_resend_finds_its_original_after_the_creditor_has_become_a_member`,
 `test_used_reference_never_pays_after_the_duplicate_window_is_lengthened` and `Iso20022Settlement.ResendMayUseTheElementsOfAnotherVersion`.

@@ -26,6 +26,21 @@ def record_unsent_message(sender, message_id, transactions, header=""):
     assert set(list_codes(sender.send_text(text))) == {"DT01"}
 
 
+def send_from_other_host(sender, message_id, transaction):
+    """Settles `transaction` from an empty state directory, and returns its status."""
+    state_directory = sender.cluster.directory / "client-state"
+    saved_directory = state_directory.rename(state_directory.with_name("saved-state"))
+    (status,) = sender.send_text(format_message(message_id, [transaction]))
+    assert list_codes([status]) == ["ACSC"]
+    state_directory.rename(state_directory.with_name("other-state"))
+    saved_directory.rename(state_directory)
+    return status
+
+
+def send_for_codes(sender, message_id, transaction, header=""):
+    return list_codes(sender.send_text(format_message(message_id, [transaction], header)))
+
+
 def format_unidentified(sender, text, uetr=None, **options):
     uetr = uetr or generate_uetr()
     return sender.format_transaction(uetr, end_to_end_id="NOTPROVIDED", text=text, **options)
@@ -92,16 +107,71 @@ def test_refused_resend_has_no_status_if_another_payment_has_its_reference(sende
 
 
 @pytest.mark.parametrize("keeps_uetr", [True, False])
-def test_rerun_of_a_flagged_message_finds_an_original_that_has_settled_since(sender, cluster, keeps_uetr):
+def test_rerun_of_a_flagged_message_finds_an_original_that_has_settled_since(sender, keeps_uetr):
     uetr = generate_uetr()
     record_unsent_message(sender, "N", [sender.format_transaction(uetr, "T")], POSSIBLE_DUPLICATE)
-    state_directory = cluster.directory / "client-state"
-    saved_directory = state_directory.rename(state_directory.with_name("saved-state"))
-    (original,) = sender.send_text(format_message("M", [sender.format_transaction(generate_uetr(), "T")]))
-    state_directory.rename(state_directory.with_name("other-state"))
-    saved_directory.rename(state_directory)
+    original = send_from_other_host(sender, "M", sender.format_transaction(generate_uetr(), "T"))
     uetr = uetr if keeps_uetr else generate_uetr()
     for uetr, header in ((uetr, POSSIBLE_DUPLICATE), (uetr, ""), (generate_uetr(), "")):
         statuses = sender.send_text(format_message("N", [sender.format_transaction(uetr, "T")], header))
         assert statuses == [original._replace(is_replay=True)]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("message_id", ["M", "N"])
+@pytest.mark.parametrize("keeps_uetr", [True, False])
+def test_flagged_resend_finds_a_settled_original_after_an_unflagged_attempt(sender, keeps_uetr, message_id):
+    attempt, copy = (sender.format_transaction(generate_uetr(), "T") for _ in range(2))
+    for transaction in (attempt, copy):
+        record_unsent_message(sender, "M", [transaction])
+    original = send_from_other_host(sender, message_id, sender.format_transaction(generate_uetr(), "T"))
+    resend = attempt if keeps_uetr else sender.format_transaction(generate_uetr(), "T")
+    for transaction, header in ((resend, POSSIBLE_DUPLICATE), (copy, ""), (attempt, "")):
+        statuses = sender.send_text(format_message("M", [transaction], header))
+        assert statuses == [original._replace(is_replay=True)]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("header", ["", POSSIBLE_DUPLICATE], ids=["replayed_original", "second_flagged_copy"])
+def test_flagged_rerun_finds_an_original_that_this_host_has_replayed(sender, header):
+    first_copy, second_copy, original = (sender.format_transaction(generate_uetr(), "T") for _ in range(3))
+    for transaction in (first_copy, second_copy):
+        record_unsent_message(sender, "M", [transaction], POSSIBLE_DUPLICATE)
+    send_from_other_host(sender, "M", original)
+    assert send_for_codes(sender, "M", first_copy if header else original, header) == ["ACSC replay"]
+    assert send_for_codes(sender, "M", second_copy, POSSIBLE_DUPLICATE) == ["ACSC replay"]
+    assert sender.get_paid_minor() == 100
+
+
+@pytest.mark.parametrize("message_id", ["M", "N"])
+def test_flagged_resend_does_not_get_the_status_of_an_equal_payment_of_this_host(sender, message_id):
+    settled, unsent = (sender.format_transaction(generate_uetr()) for _ in range(2))
+    record_unsent_message(sender, "M", [unsent, settled] if message_id == "M" else [unsent])
+    assert send_for_codes(sender, message_id, settled) == ["ACSC"]
+    assert send_for_codes(sender, "M", unsent, POSSIBLE_DUPLICATE) == ["ACSC"]
+    assert sender.get_paid_minor() == 200
+
+
+def test_flagged_rerun_is_not_refused_for_a_later_payment_to_another_creditor(sender):
+    """The first run can still send the transaction under its own UETR, so AM05 would not be final."""
+    payment = sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", text="Rent")
+    record_unsent_message(sender, "M", [payment], POSSIBLE_DUPLICATE)
+    unrelated = sender.format_transaction(generate_uetr(), "", "1", "NOTPROVIDED", creditor_member="bank03")
+    assert send_for_codes(sender, "N", unrelated) == ["ACSC"]
+    assert send_for_codes(sender, "M", payment, POSSIBLE_DUPLICATE) == ["ACSC"]
+
+
+def test_resends_of_an_executed_repair_are_identified(sender, cluster):
+    def send_repair(uetr, instruction_id, header=""):
+        transaction = sender.format_transaction(uetr, "", instruction_id, text="Invoice 1")
+        return send_for_codes(sender, "M", transaction, header)
+
+    original, replay_uetr = sender.format_transaction(generate_uetr(), "", "I-1"), generate_uetr()
+    record_unsent_message(sender, "M", [original])
+    assert send_repair(generate_uetr(), "I-1", POSSIBLE_DUPLICATE) == ["ACSC"]
+    assert send_repair(replay_uetr, "I-1") == ["ACSC replay"]
+    result = cluster.run_json("status", "--member", "bank01", "--reference", replay_uetr)
+    assert result["status"] == "committed"
+    assert send_repair(generate_uetr(), "I-2") == ["AM05"]
+    assert send_for_codes(sender, "M", original) == ["AM05"]
     assert sender.get_paid_minor() == 100

@@ -25,10 +25,8 @@ def test_resends_find_the_payments_that_the_release_has_recorded(tmp_path):
             return format_message("PAYROLL", transactions)
 
         def format_payment(message_id, uetr, transaction_id, **options):
-            text = "Unsent" if message_id == "O" else "Invoice"
-            return format_message(
-                message_id, [old.format_transaction(uetr, transaction_id, amount="2", text=text)], **options
-            )
+            transaction = old.format_transaction(uetr, transaction_id, amount="2")
+            return format_message(message_id, [transaction], **options)
 
         path = old.write_file(format_salaries(range(10)))
         originals = old.submit_path(path)[1]
@@ -39,8 +37,10 @@ def test_resends_find_the_payments_that_the_release_has_recorded(tmp_path):
             "<EndToEndId>", "<InstrId>I</InstrId><EndToEndId>"
         )
         assert list_codes(old.send_text(doubtful)) == ["AM05"]
-        expired = format_payment("O", unsent_uetr, "U", created_at=get_current_time() - timedelta(days=30))
-        assert list_codes(old.send_text(expired)) == ["DT01"]
+        created_at = get_current_time() - timedelta(days=30)
+        for message_id, uetr, transaction_id in (("O", unsent_uetr, "U"), ("R", generate_uetr(), "V")):
+            expired = format_payment(message_id, uetr, transaction_id, created_at=created_at)
+            assert list_codes(old.send_text(expired)) == ["DT01"]
 
         for message_id in ("P", "Q"):
             assert list_codes(old.send_text(format_payment(message_id, generate_uetr(), ""))) == ["ACSC"]
@@ -54,8 +54,9 @@ def test_resends_find_the_payments_that_the_release_has_recorded(tmp_path):
         assert list_codes(new.send_text(format_payment("regrouped", alias, "T"))) == ["ACSC replay"]
         assert list_codes(new.send_text(format_payment("M", generate_uetr(), "T"))) == ["ACSC replay"]
         assert list_codes(new.send_text(doubtful)) == ["AM05"]
-        for header in (POSSIBLE_DUPLICATE, ""):
-            resend = format_payment("O", generate_uetr(), "U", header=header)
+        # P and Q equal O except for the TxId, and their receipts must not answer the resend of O.
+        for message_id, transaction_id, header in (("O", "U", POSSIBLE_DUPLICATE), ("R", "V", "")):
+            resend = format_payment(message_id, generate_uetr(), transaction_id, header=header)
             assert list_codes(new.send_text(resend)) == ["AM05"]
         assert list_codes(new.send_text(format_payment("O", unsent_uetr, "U"))) == ["ACSC"]
         assert list_codes(new.send_text(format_payment("O", generate_uetr(), "U"))) == ["ACSC replay"]

@@ -16,9 +16,17 @@ constexpr const char* temporary_schema = R"(
       has_instruction_id INTEGER, has_end_to_end_id INTEGER, creditor_key INTEGER,
       instructed_agent_key INTEGER, has_placeholder_id INTEGER,
       ledger_reference BLOB, is_certain INTEGER DEFAULT 0, is_shared INTEGER DEFAULT 0,
-      may_execute INTEGER DEFAULT 1, is_provisional INTEGER DEFAULT 0);
+      may_execute INTEGER DEFAULT 1, is_provisional INTEGER DEFAULT 0, is_unflagged INTEGER DEFAULT 0,
+      first_record_id INTEGER DEFAULT 0);
   CREATE TEMP TABLE IF NOT EXISTS claims(reference BLOB, value_key INTEGER, is_identified INTEGER,
       PRIMARY KEY(reference, value_key)) WITHOUT ROWID)";
+
+// True for a row of `staged` whose MsgId and identifiers have a record of schema version 1.
+constexpr std::string_view has_version_1_record =
+    "EXISTS(SELECT 1 FROM payments INDEXED BY payments_by_value WHERE value_key = 0 AND date_key = 0 AND "
+    "is_imported AND "
+    "transaction_id_key = staged.transaction_id_key AND instruction_key = staged.instruction_key AND "
+    "message_key = staged.message_key)";
 
 // Reads the columns from value_key to creditor_key.
 PaymentIdentity read_identity(const SqliteRows& rows, int first_column) {
@@ -53,6 +61,8 @@ struct MessageMatcher::Rule {
   std::string_view condition;
   // Without it, nothing tells which transaction of a group is the resend, so none of them is a new payment.
   bool has_equal_values = true;
+  // In Scope::settled_after_unflagged, the condition for a payment with another MsgId.
+  std::string_view other_message_condition = "0";
 };
 
 MessageMatcher::MessageMatcher(SentMessages& sent_messages, SqliteConnection& connection)
@@ -66,7 +76,7 @@ void MessageMatcher::stage_transaction(const PaymentInstruction& instruction, co
   const TransferRequest& transfer = instruction.transfer;
   const ResendFlag flag = instruction.identifiers.resend_flag;
   connection_.execute_sql(
-      "INSERT INTO staged VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, 0, 0, 1, 0)",
+      "INSERT INTO staged VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, NULL, 0, 0, 1, 0, 0, 0)",
       staged_count_++, static_cast<int64_t>(instruction.message_index), transfer.reference,
       flag == ResendFlag::duplicate ? 0 : static_cast<int64_t>(transfer.created_at),
       compute_payload_key(compute_sha256({to_byte_view(transfer.payload)})), flag != ResendFlag::none,
@@ -110,13 +120,14 @@ void MessageMatcher::bind_message(Message message) {
   static constexpr Rule rules[] = {
       {"1", "(transaction_id_key > 0 OR has_instruction_id OR has_end_to_end_id)",
        "value_key, transaction_id_key, date_key, instruction_key",
-       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND instruction_key = ?4"},
+       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3 AND instruction_key = ?4", true,
+       "(is_imported OR transaction_id_key > 0)"},
       {"transaction_id_key > 0", has_instruction_key, "value_key, date_key, instruction_key",
        "value_key = ?1 AND transaction_id_key = 0 AND date_key = ?3 AND instruction_key = ?4"},
       {"transaction_id_key = 0", has_instruction_key, "value_key, date_key, instruction_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
       {"1", "transaction_id_key > 0", "value_key, transaction_id_key, date_key",
-       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3"},
+       "value_key = ?1 AND transaction_id_key = ?2 AND date_key = ?3", true, "transaction_id_key > 0"},
       {"transaction_id_key > 0 AND (has_instruction_id OR (is_flagged AND ?3))", "0",
        "value_key, date_key, instruction_key",
        "instruction_key = ?4 AND (transaction_id_key > 0) = 1 AND +value_key = ?1 AND date_key = ?3"},
@@ -140,14 +151,27 @@ void MessageMatcher::bind_message(Message message) {
   match_references(message);
   const bool is_known =
       connection_.execute_sql("SELECT 1 FROM messages WHERE message_key = ?", message.message_key).has_row();
+  const bool has_imported_record =
+      is_known && message.is_flagged &&
+      connection_
+          .execute_sql(fmt::format("SELECT 1 FROM staged WHERE file_index BETWEEN ? AND ? AND {}",
+                                   has_version_1_record),
+                       message.first_index, message.last_index)
+          .has_row();
   for (const Rule& rule : rules) {
     if (is_known && message.unmatched_count > 0) apply_rule(message, rule, Scope::same_message);
-    if (message.is_flagged && message.unmatched_count > 0) apply_rule(message, rule, Scope::all_messages);
+    // A record of version 1 has no values, so only the last rules find it. It precedes other messages.
+    if (message.is_flagged && message.unmatched_count > 0)
+      apply_rule(message, rule, has_imported_record ? Scope::other_than_version_1 : Scope::all_messages);
   }
   if (message.is_flagged) {
+    for (const Rule& rule : rules) {
+      if (has_imported_record && message.unmatched_count > 0) apply_rule(message, rule, Scope::all_messages);
+    }
     mark_provisional_transactions(message);
     for (const Rule& rule : rules) {
       if (message.unmatched_count > 0) apply_rule(message, rule, Scope::settled);
+      if (message.unmatched_count > 0) apply_rule(message, rule, Scope::settled_after_unflagged);
     }
   }
   store_message(message);
@@ -155,25 +179,31 @@ void MessageMatcher::bind_message(Message message) {
 
 void MessageMatcher::mark_provisional_transactions(Message& message) {
   message.unmatched_count = 0;
-  for (SqliteRows rows = connection_.execute_sql(
-           "SELECT file_index, ledger_reference, may_be_new FROM staged WHERE file_index BETWEEN ? AND ? AND "
-           "ledger_reference IS NOT NULL",
-           message.first_index, message.last_index);
+  for (SqliteRows rows =
+           connection_.execute_sql(fmt::format("SELECT file_index, ledger_reference, may_be_new FROM staged "
+                                               "WHERE file_index BETWEEN ? AND ? AND "
+                                               "ledger_reference IS NOT NULL AND (may_execute OR NOT {})",
+                                               has_version_1_record),
+                                   message.first_index, message.last_index);
        rows.has_row(); rows.read_next_row()) {
     const std::string reference = rows.get_string(1);
     if (!sent_messages_.is_provisional(connection_, reference)) continue;
     ++message.unmatched_count;
     // Version 1 also recorded the flagged transactions that it refused after an incomplete search.
     const bool is_unbound = rows.get_integer(2) == 0 && read_last_created_at(reference) == 0;
+    const SqliteRows records = connection_.execute_sql(
+        "SELECT max(is_unflagged), min(iif(is_imported, NULL, rowid)) FROM payments WHERE reference_key = ?",
+        compute_stable_key(sent_messages_.get_member(), reference));
     connection_.execute_sql(
-        "UPDATE staged SET is_provisional = 1, "
+        "UPDATE staged SET is_provisional = 1, is_unflagged = ?, first_record_id = ?, "
         "ledger_reference = iif(? AND ledger_reference = reference, NULL, ledger_reference) WHERE file_index "
         "= ?",
-        is_unbound, rows.get_integer(0));
+        records.get_integer(0), records.get_integer(1), is_unbound, rows.get_integer(0));
   }
 }
 
-void MessageMatcher::delete_provisional_binding(int64_t index) {
+void MessageMatcher::replace_provisional_reference(int64_t index, std::string_view settled_reference,
+                                                   bool is_certain) {
   const SqliteRows rows = connection_.execute_sql(
       "SELECT reference, ledger_reference, is_certain FROM staged WHERE file_index = ?", index);
   connection_.execute_sql("DELETE FROM bindings WHERE account = ? AND reference = ?",
@@ -181,6 +211,12 @@ void MessageMatcher::delete_provisional_binding(int64_t index) {
   // A later resend must not be sent under the unused reference. After a doubtful match, that can be
   // another's.
   if (rows.get_integer(2) == 0) return;
+  connection_.execute_sql("DELETE FROM bindings WHERE account = ? AND reference = ?",
+                          sent_messages_.get_member(), normalize_reference(settled_reference));
+  connection_.execute_sql(
+      "UPDATE bindings INDEXED BY bindings_by_ledger_reference SET ledger_reference = ?, is_certain = "
+      "is_certain AND ? WHERE account = ? AND ledger_reference = ?",
+      settled_reference, is_certain, sent_messages_.get_member(), rows.get_string(1));
   connection_.execute_sql("DELETE FROM payments WHERE reference_key = ?",
                           compute_stable_key(sent_messages_.get_member(), rows.get_string(1)));
 }
@@ -231,9 +267,25 @@ void MessageMatcher::match_references(Message& message) {
 void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope) {
   const bool is_same_message = scope == Scope::same_message;
   // The record of a doubtful resend has no date_key, and counts only for its own MsgId.
-  std::string_view scope_condition = is_same_message ? "message_key = ?5" : "date_key != 0";
-  // The payments that this sender has sent with the same MsgId were compared at the first binding.
-  if (scope == Scope::settled) scope_condition = "is_settled AND (created_at = 0 OR message_key != ?5)";
+  std::string scope_condition = is_same_message ? "message_key = ?5" : "date_key != 0";
+  std::string transaction_filter = "ledger_reference IS NULL";
+  std::string group_columns(rule.group_columns);
+  if (scope == Scope::other_than_version_1)
+    transaction_filter += fmt::format(" AND NOT {}", has_version_1_record);
+  const bool is_settled_scope = scope == Scope::settled || scope == Scope::settled_after_unflagged;
+  if (is_settled_scope) {
+    // A payment that was recorded before the provisional reference (?9), or that this sender bound with the
+    // same MsgId, is already known to be another payment.
+    scope_condition = fmt::format("is_settled AND +rowid > ?9 AND iif(message_key = ?5, is_imported, {})",
+                                  scope == Scope::settled ? "1" : rule.other_message_condition);
+    transaction_filter = fmt::format("is_provisional AND is_unflagged = {:d}", scope != Scope::settled);
+    // An InstrId alone does not refuse a transaction that an earlier run can still send.
+    if (!rule.has_equal_values) {
+      scope_condition +=
+          " AND (creditor_key = ?7 OR message_key = ?5 OR (?2 > 0 AND transaction_id_key = ?2))";
+      group_columns += ", creditor_key";
+    }
+  }
   std::string candidate_sql = fmt::format(
       "SELECT reference, value_key, transaction_id_key, date_key, instruction_key, message_key, 0, 0, "
       "creditor_key, is_settled, rowid AS record_id FROM payments WHERE {} AND {}",
@@ -254,17 +306,18 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
            fmt::format(
                "SELECT file_index, row_number() OVER (PARTITION BY {0} ORDER BY file_index), value_key, "
                "transaction_id_key, date_key, instruction_key, message_key, has_instruction_id, "
-               "has_end_to_end_id, creditor_key, count(*) OVER (PARTITION BY {0}) FROM staged "
+               "has_end_to_end_id, creditor_key, count(*) OVER (PARTITION BY {0}), "
+               "min(first_record_id) OVER (PARTITION BY {0}) FROM staged "
                "WHERE file_index BETWEEN ?1 AND ?2 AND {1} AND {2} AND {3} ORDER BY {0}, file_index",
-               rule.group_columns, scope == Scope::settled ? "is_provisional" : "ledger_reference IS NULL",
-               rule.filter, message.has_placeholder_id && !message.is_flagged ? rule.identifier_filter : "1"),
+               group_columns, transaction_filter, rule.filter,
+               message.has_placeholder_id && !message.is_flagged ? rule.identifier_filter : "1"),
            message.first_index, message.last_index, is_same_message);
        rows.has_row(); rows.read_next_row()) {
     const PaymentIdentity identity = read_identity(rows, 2);
     const auto select_candidates = [&](const std::string& sql) {
       return connection_.execute_sql(sql, identity.value_key, identity.transaction_id_key, identity.date_key,
                                      identity.instruction_key, identity.message_key, max_sorted_count,
-                                     identity.creditor_key, last_match);
+                                     identity.creditor_key, last_match, rows.get_integer(11));
     };
     if (rows.get_integer(1) == 1) {
       candidates.reset();
@@ -287,7 +340,7 @@ void MessageMatcher::apply_rule(Message& message, const Rule& rule, Scope scope)
     const bool is_certain = is_same_payment(identity, original);
     const bool is_shared = !claim_reference(
         last_match, identity.value_key, !rule.has_equal_values || has_same_identifiers(identity, original));
-    if (scope == Scope::settled) delete_provisional_binding(rows.get_integer(0));
+    if (is_settled_scope) replace_provisional_reference(rows.get_integer(0), last_match, is_certain);
     // A doubtful pairing is arbitrary unless it is the only possible one. The resend of a settled payment
     // would then pay again under the unused reference of another.
     const bool may_execute = is_certain || (message.is_flagged && rows.get_integer(10) == 1 &&
@@ -324,8 +377,17 @@ void MessageMatcher::store_message(const Message& message) {
                               is_certain, rows.get_integer(3), may_execute, identity.value_key,
                               identity.date_key, identity.creditor_key, rows.get_integer(13));
     }
-    // The values of a doubtful resend must not pass for those of its original.
-    if (!is_certain) identity.value_key = identity.date_key = 0;
+    // The values of a doubtful resend must not pass for those of its original. They are kept only if the
+    // resend can still execute, and the comparison of payloads can tell it from the original.
+    const bool keeps_values =
+        is_certain ||
+        (may_execute &&
+         !connection_
+              .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND (is_settled OR value_key = ?)",
+                           compute_stable_key(sent_messages_.get_member(), ledger_reference),
+                           identity.value_key)
+              .has_row());
+    if (!keeps_values) identity.value_key = identity.date_key = 0;
     sent_messages_.insert_payment(connection_, ledger_reference, identity,
                                   may_execute ? rows.get_integer(4) : 0, false,
                                   is_certain && !message.is_flagged);

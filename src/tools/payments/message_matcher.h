@@ -30,8 +30,16 @@ class MessageMatcher {
     int64_t unmatched_count = 0;
   };
   struct Rule;
-  // The recorded payments that a rule searches. `settled` is for transactions with a provisional reference.
-  enum class Scope : uint8_t { same_message, all_messages, settled };
+  // The recorded payments that a rule searches. `other_than_version_1` is `all_messages` for the
+  // transactions without a record of schema version 1. `settled` is for transactions with a provisional
+  // reference, and `settled_after_unflagged` replaces it if an unflagged message has that reference.
+  enum class Scope : uint8_t {
+    same_message,
+    other_than_version_1,
+    all_messages,
+    settled,
+    settled_after_unflagged
+  };
 
   Message read_message(int64_t first_index);
   void bind_message(Message message);
@@ -42,7 +50,7 @@ class MessageMatcher {
   // Returns false if an equal transaction of the message has `ledger_reference`. Unless `is_identified`,
   // only its values match, and a transaction with the original's identifiers can still be the resend.
   bool claim_reference(std::string_view ledger_reference, int64_t value_key, bool is_identified = true);
-  void delete_provisional_binding(int64_t index);
+  void replace_provisional_reference(int64_t index, std::string_view settled_reference, bool is_certain);
   Timestamp read_last_created_at(std::string_view ledger_reference);
   void store_message(const Message& message);
 

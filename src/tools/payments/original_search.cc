@@ -264,7 +264,8 @@ void OriginalSearch::store_payments() {
   if (unstored_payments_.empty()) return;
   sent_messages_.write_records(connection_, [this] {
     for (const auto& [reference, identity, is_settled] : std::exchange(unstored_payments_, {})) {
-      if (identity) sent_messages_.insert_payment(connection_, reference, *identity, 0, is_settled);
+      if (identity)
+        sent_messages_.insert_payment(connection_, reference, *identity, 0, is_settled, false, true);
     }
   });
 }

@@ -24,7 +24,8 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS messages(message_key INTEGER PRIMARY KEY);
   CREATE TABLE IF NOT EXISTS payments(reference_key INTEGER, reference BLOB, created_at INTEGER,
       value_key INTEGER, transaction_id_key INTEGER, date_key INTEGER, instruction_key INTEGER,
-      message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER);
+      message_key INTEGER, is_settled INTEGER, is_unflagged INTEGER, creditor_key INTEGER,
+      is_imported INTEGER);
   CREATE UNIQUE INDEX IF NOT EXISTS payments_by_reference ON payments(reference_key, message_key, value_key);
   CREATE INDEX IF NOT EXISTS payments_by_value
       ON payments(value_key, transaction_id_key, date_key, instruction_key, message_key);
@@ -35,6 +36,7 @@ constexpr const char* schema = R"(
   CREATE TABLE IF NOT EXISTS bindings(account BLOB, reference BLOB, ledger_reference BLOB, is_certain INTEGER,
       payload_key INTEGER, may_execute INTEGER, value_key INTEGER, date_key INTEGER, creditor_key INTEGER,
       instructed_agent_key INTEGER, PRIMARY KEY(account, reference)) WITHOUT ROWID;
+  CREATE INDEX IF NOT EXISTS bindings_by_ledger_reference ON bindings(account, ledger_reference);
   PRAGMA user_version = 2)";
 
 std::string format_file_name(const Configuration& genesis) {
@@ -142,22 +144,22 @@ bool SentMessages::has_payment(SqliteConnection& connection, std::string_view re
 
 bool SentMessages::is_provisional(SqliteConnection& connection, std::string_view reference) const {
   return !connection
-              .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND (is_settled OR is_unflagged)",
+              .execute_sql("SELECT 1 FROM payments WHERE reference_key = ? AND is_settled",
                            compute_stable_key(member_, reference))
               .has_row();
 }
 
 void SentMessages::insert_payment(SqliteConnection& connection, std::string_view reference,
                                   const PaymentIdentity& identity, Timestamp created_at, bool is_settled,
-                                  bool is_unflagged) const {
+                                  bool is_unflagged, bool is_imported) const {
   connection.execute_sql(
-      "INSERT INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
+      "INSERT INTO payments VALUES(?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET "
       "created_at = max(created_at, excluded.created_at), is_settled = max(is_settled, excluded.is_settled), "
       "is_unflagged = max(is_unflagged, excluded.is_unflagged) WHERE created_at < excluded.created_at OR "
       "is_settled < excluded.is_settled OR is_unflagged < excluded.is_unflagged",
       compute_stable_key(member_, reference), reference, static_cast<int64_t>(created_at), identity.value_key,
       identity.transaction_id_key, identity.date_key, identity.instruction_key, identity.message_key,
-      is_settled, is_unflagged, identity.creditor_key);
+      is_settled, is_unflagged, identity.creditor_key, is_imported);
   if (identity.message_key != 0)
     connection.execute_sql("INSERT OR IGNORE INTO messages VALUES(?)", identity.message_key);
 }

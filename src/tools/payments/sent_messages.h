@@ -41,12 +41,12 @@ class SentMessages {
   bool has_payment(SqliteConnection& connection, std::string_view reference) const;
   // Requires write_records. `created_at` is 0 unless the payment is about to be sent.
   // `is_settled` is set if a search has read that outcome, and `is_unflagged` if a message without a resend
-  // flag has the payment.
+  // flag has the payment. `is_imported` is set by OriginalSearch, and a record keeps its first value.
   void insert_payment(SqliteConnection& connection, std::string_view reference,
                       const PaymentIdentity& identity, Timestamp created_at, bool is_settled = false,
-                      bool is_unflagged = false) const;
-  // True if only flagged messages have the payment of the ledger reference `reference`, and it is not known
-  // to have settled. Another sender's original can then have settled since the reference was bound.
+                      bool is_unflagged = false, bool is_imported = false) const;
+  // True unless the payment of the ledger reference `reference` is known to have settled.
+  // Another sender's original can then have settled since the reference was bound.
   bool is_provisional(SqliteConnection& connection, std::string_view reference) const;
 
  private:
