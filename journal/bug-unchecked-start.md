@@ -27,3 +27,5 @@ A restore over a directory that was not emptied can leave overlapping log files.
 **Tests.** `test_start_syncs_the_files_that_it_finds`, `test_replica_is_healthy_only_with_all_its_frames` and
 `test_check_stop_does_not_count_replicas_that_lack_frames` in `tests/integration/test_damaged_starts.py`, and the scenario
 `learner_is_not_promoted_while_voters_can_fill_their_gaps`.
+
+`test_replica_is_healthy_only_with_all_its_frames` first flipped the middle byte of a log file. In 2 of 40 runs that was in a certificate record, which needs no repair, so it now corrupts a frame.

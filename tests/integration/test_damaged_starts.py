@@ -10,6 +10,7 @@ from support.audit import flip_byte, run_audit
 from support.history import SMALL_HISTORY, format_directories_option, submit_history, wait_until_evicted
 from support.programs import BIN_DIRECTORY, run_program, wait_until
 from support.rollback import list_replica_files
+from support.stored_frames import corrupt_frame, list_frames
 
 UNSCRUBBED_HISTORY = SMALL_HISTORY | {"history.scrub_interval_ms": 3_600_000}
 
@@ -65,7 +66,12 @@ def test_replica_is_healthy_only_with_all_its_frames(start_cluster, fault):
     cluster.stop_replica("r2")
     data_directory = cluster.directory / "data/r2"
     path = sorted(data_directory.glob("log/*.log"))[1]
-    {"remove": os.unlink, "truncate": lambda path: os.truncate(path, 40), "flip": flip_byte}[fault](path)
+    if fault == "flip":
+        corrupt_frame(path, list_frames(path)[-1])
+    elif fault == "truncate":
+        os.truncate(path, 40)
+    else:
+        path.unlink()
     cluster.start_replica("r2")
     cluster.wait_until_healthy("r2")
     assert get_event_count(cluster, "r2", "segment_repaired") > 0

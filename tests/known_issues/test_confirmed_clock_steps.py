@@ -61,3 +61,15 @@ def test_payments_continue_after_a_confirmed_clock_step_and_a_failure(start_clus
     cluster.kill_replicas("r1")
     next(send_future_transfer(cluster, timedelta(hours=1)))
     assert run_transfer(cluster, "bank01", "bank02", "--timeout", 10).returncode == 0
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a stepped leader follows the only member")
+def test_one_stepped_member_of_an_idle_ledger_expires_no_other_transfer(cluster):
+    """r2 keeps the right time, which alone does not tell the step from an outage."""
+    clock = restart_with_fake_clock(cluster, ["r0", "r1"])
+    cluster.run_command("replica", "transfer-leadership", "--to", "r0")
+    run_transfer(cluster, "bank01", "bank02", check=True)
+    clock.set_offset("+10d")
+    time.sleep(11)
+    list(send_future_transfer(cluster, timedelta(days=10)))
+    assert run_transfer(cluster, "bank01", "bank02", "--timeout", 10).returncode == 0

@@ -161,7 +161,7 @@ class RecordMerger {
   }
 
   // No later frame shows which entries these records held. Their size does: they are replaced once frames of
-  // as many bytes have continued the ledger.
+  // exactly as many bytes have continued the ledger. Longer ones may be a deposed leader's tail.
   void replace_damaged_tail() {
     uint64_t damaged_byte_count = 0;
     bool is_bounded = true;
@@ -176,7 +176,7 @@ class RecordMerger {
     if (damaged_byte_count > 0) fill_gap({damaged_file_index_, !recoveries_.empty()});
     const uint64_t end_byte_count = copied_byte_count_ + damaged_byte_count;
     fill_gap({.end_index = UINT64_MAX - 1, .has_branches = true, .end_byte_count = end_byte_count});
-    if (copied_byte_count_ < end_byte_count) return;
+    if (copied_byte_count_ != end_byte_count) return;
     for (SourceDamage& damage : std::span(report_.damage).subspan(first_position, pending_damage_.size()))
       damage.kind = std::min(damage.kind, Kind::bypassed);
   }
