@@ -80,3 +80,10 @@ first run can still send it: `tests/known_issues/test_refusal_of_flagged_rerun.p
 **Tests.** `tests/integration/test_resend_bindings.py`, `test_random_resends.py`, `test_resend_finds_its_original_after_the_creditor_has_become_a_member`,
 `test_used_reference_never_pays_after_the_duplicate_window_is_lengthened` and `Iso20022Settlement.ResendMayUseTheElementsOfAnotherVersion`.
 `tests/upgrade/test_state_directory_of_release.py` covers the former schema.
+
+## Open regressions
+
+A third independent tester (a model) found five cases that 449eaa9 handles, in which a flagged resend meets the record of a rejected or unexecuted attempt. Four pay twice, and one changes a committed status.
+tests/known_issues/test_flagged_resend_after_other_attempt.py shows each, with its cause. No fix was tried yet. The bindings stay, because the bugs that they end need no such attempt, and paid whole files twice.
+
+Each of three rounds of changes to the rules in message_matcher.cc fixed the reported cases and broke others. The next change needs a seeded test first, which mixes flags, `MsgId`s, rejected and unexecuted attempts and two state directories.

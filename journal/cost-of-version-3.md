@@ -13,4 +13,6 @@ Release 1.1.0 (449eaa9) and b9e96d1 ran alternately, three times each, on one ot
 So the replicas use 2% more processor time, and latency is unchanged within the noise. The fixes were timed only together. Those on the path are a `lookup_index` on every batch of the libraries, the volatile record of each
 signer save, the members' times on followers, the ages of open batches, and the second check of a read's caller.
 
-Not timed this way: archives, the gateway and the Python client. [bug-resend-identity](bug-resend-identity.md) has single runs of ISO 20022 files.
+Not timed this way: the gateway and the Python client. [bug-resend-identity](bug-resend-identity.md) has single runs of ISO 20022 files.
+
+With two directory archives, e626b04 used 571 (574) CPU seconds against 551 (554), which is 4% more, and missed no transfer. Other tenants delayed that host, mostly in the runs of 1.1.0, so its latencies compare nothing.
