@@ -1,9 +1,34 @@
-# Transaction IDs across a disaster recovery (open)
+# Transaction IDs across a disaster recovery
 
-**Found by** independent testers (models) of the known bugs and of the operator's tools. `tests/known_issues/test_ids_across_recovery.py` shows all three.
+**Found by** independent testers (models) of the known bugs and of the operator's tools.
 
-| Case | Why it is open |
-|---|---|
-| An ID that was answered `invalid` commits, if the best source is a deposed leader's disk | That disk is the same whether the lost replicas receipted its tail or replaced it, so every rule loses a receipt or revives an ID in one of the two runs. Receipts win. The proposal names the range, and a snapshot or source of the later term prevents it |
-| Replicas answer `committed` for the ID of the first discarded entry | The resume checkpoint has that ID, and the specification requires this answer. Changing the answer after its traced step would make the trace false; the specification and its proof must change. Not attempted. The client libraries answer `invalid`, and no money moves |
-| After a second recovery discards the first, the term can fall, and discarded IDs are `unknown` | The first term derives from the configuration's digest. A floor needs a new field in the signed proposal, and so in every verifier. Not attempted. No money moves |
+## Replicas answered `committed` for the first discarded ID
+
+**Cause.** The resume checkpoint has the next index in the old term, and so the ID of the first discarded transfer. Only the client libraries knew that.
+
+**Fix.** A replica answers `invalid` for the ID of every resume checkpoint in its history, also of a recovery by an earlier release. `answer_status` gains that one case. A replica's
+state in the specification names only the latest recovery, so the rule permits `INVALID` for any checkpoint through it; no transfer's ID is among those. It still permits `COMMITTED` there,
+or a replica of an earlier release would be charged during an upgrade. The assertion P4 is unchanged, and its proof needed `invariant_resume_index`.
+
+**Options that lost.** A resume checkpoint in a fresh term would revive the receipts of later terms at lower indexes, which `is_discarded` revokes by their term.
+
+**Cost.** A validator of an earlier release charges a replica for this answer, so upgrade the validator first.
+
+## After a second recovery discarded the first, the term could fall
+
+IDs of the first were then `unknown`. **Cause.** The first term derives from the new configuration's digest alone.
+
+**Fix.** `prepare` knows the discarded recovery from `--history`. If the new term would not be 65,536 above that one's, it tries 4,096 orders of the new configuration's replicas and members, which differ only in their digest, and takes
+the lowest term that is. No format changes. About one discarded recovery in 1,000 begins too near the end of the range; `prepare` then warns, since a status must not block a recovery.
+
+**An attempt that failed.** A file with a minimum term in the salvaged directory. Only its holder skipped, and a replica accepts at most 1,024 terms from a peer at a time, so the holder never joined the others.
+
+**Options that lost.** A field in the signed proposal would make every verifier of the earlier releases refuse the history. A term from the time of the resume checkpoint would make the IDs of every recovered ledger 8 digits longer.
+
+**Tests** of both: tests/integration/test_discarded_ids.py.
+
+## Open: an ID that was answered `invalid` commits
+
+That happens if the best source is a deposed leader's disk, and no fix is possible. Take two runs in which the leader is cut off just after it has sent a frame. In one, the frame arrives, and a majority
+receipts it. In the other it does not, and the next term replaces it. The leader's disk is the same in both, and if it is the only source, every rule loses a receipt in the first run or revives an ID in the second. Receipts win.
+The proposal names the range, and a snapshot or source of the later term prevents it. tests/known_issues/test_ids_across_recovery.py shows it.

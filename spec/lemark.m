@@ -1626,14 +1626,18 @@ ruleset self: Replica; term: Term; first_index: Index; last_index: Index; matche
   end;
 end;
 
--- The replica reports the status of a transaction ID. Only a final status needs no barrier.
+-- The replica reports the status of a transaction ID. Only a final status needs no barrier. A transfer that a
+-- disaster recovery discarded can have had the ID of the resume checkpoint, so that ID is INVALID. The replica's
+-- state names only the latest recovery, so an earlier one's is any checkpoint before it.
 ruleset self: Replica; term: Term; index: Index; status: Status do
   rule "answer_status"
     is_explored_feature(ENABLE_READS)
     & !is_recovering(self)
     & (index < replicas[self].base_index
        ? (status = COMMITTED | status = INVALID)
-       : status = get_entry_status(self, term, index))
+       : (status = get_entry_status(self, term, index)
+          | (status = INVALID & index > 0 & index <= replicas[self].resume_index
+             & holds_checkpoint(self, term, index))))
     & (status = COMMITTED | status = INVALID | replicas[self].barrier_phase = FINISHED)
     & was_status_in_snapshot(self, term, index, status)
   ==> begin

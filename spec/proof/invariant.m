@@ -225,6 +225,11 @@ begin
     & is_same_quorum(replicas[self].quorum, replicas[self].checkpoints[replicas[self].checkpoint_index].quorum);
 end;
 
+function invariant_resume_index(self: Replica): boolean;
+begin
+  return replicas[self].resume_index = 0 | replicas[self].resume_index = history.resume_index;
+end;
+
 function invariant_held_quorum(self: Replica; index: Index): boolean;
 begin
   return (replicas[self].checkpoints[index].term > 0 & index >= history.resume_index)

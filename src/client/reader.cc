@@ -69,7 +69,8 @@ TransferAnswer verify_status_answer(ClientContext& context, const StatusQuery& q
   if (answer.status == (is_by_reference ? TransferStatus::invalid : TransferStatus::expired)) {
     throw_error(ErrorCode::invalid_argument, "the status does not apply to the key of the query");
   }
-  // A resume checkpoint can have the ID of the first entry that its recovery discarded.
+  // A resume checkpoint can have the ID of the first entry that its recovery discarded. Replicas of release
+  // 1.1.0 and earlier answer `committed` for it.
   if (const auto* id = std::get_if<EntryId>(&query.key);
       id != nullptr &&
       std::ranges::count(list_recoveries(*context.get_configurations()), *id, &Recovery::resume_id) > 0) {

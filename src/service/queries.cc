@@ -1,5 +1,6 @@
 #include "service/queries.h"
 
+#include "receipt/recovery.h"
 #include "service/expiry.h"
 
 namespace lemark {
@@ -302,10 +303,17 @@ void Queries::search_history(const SharedRead& read, std::function<void()> handl
   }
 }
 
+bool Queries::is_resume_id(EntryId id) const {
+  if (id.index > consensus_.get_resume_index()) return false;
+  const ConfigurationHistory& history = ledger_.get_committed_configuration_state()->history;
+  return std::ranges::count(list_recoveries(history), id, &Recovery::resume_id) > 0;
+}
+
 void Queries::answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
                                   const Callback<StatusAnswer>& callback) {
   StatusAnswer answer{
       .status = to_transfer_status(consensus_.get_entry_status(id)), .id = id, .commit_index = commit_index};
+  if (is_resume_id(id)) answer.status = TransferStatus::invalid;
   if (answer.status != TransferStatus::committed || !include_receipt) return callback(std::move(answer));
   receipt_lookup_.read_receipts(id.index, 1, [answer, callback](Result<ReceiptRange> receipt) mutable {
     if (const auto* error = std::get_if<Error>(&receipt)) return callback(*error);

@@ -62,6 +62,8 @@ class Queries {
                             std::function<void()> handle_absence);
   void search_history(const SharedRead& read, std::function<void()> handle_absence);
 
+  // True for the ID of a resume checkpoint, which the first entry that its recovery discarded may have had.
+  bool is_resume_id(EntryId id) const;
   void answer_entry_status(EntryId id, LogIndex commit_index, bool include_receipt,
                            const Callback<StatusAnswer>& callback);
 

@@ -9,6 +9,7 @@
 #include "tools/common/output_option.h"
 #include "tools/governance/configuration_editor.h"
 #include "tools/governance/proposal_file.h"
+#include "tools/recovery/first_term.h"
 #include "tools/recovery/salvage.h"
 
 namespace lemark {
@@ -82,6 +83,7 @@ void run_prepare_command(const RecoveryOptions& options) {
   if (!options.allow_site_majority) reject_site_majority(proposal.configuration);
 
   copy_ledger(ledger, options.data_directory, resume_time, proposal);
+  raise_first_term(known_configurations, ledger.history, proposal, options.salvage.report_warning);
   ProposalFile file = make_proposal_file(ledger.history, {proposal});
   file.losses = ledger.losses;
   create_new_file(options.output_path, format_proposal_file(file), public_file_mode);
