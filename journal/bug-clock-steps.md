@@ -31,8 +31,11 @@ A follower lists the members of each frame. After a real pause of over a minute,
 
 If at most one voter has not stepped, or the leader has started during the step, one stepped member that is the only active one is indistinguishable from the end of an outage.
 
-A member confirms a forward step, and a stepped replica fails before that frame commits: the others hold the frame back, and no leader can drop it. Ending that needs a change
-of the election or of the rule for followers. tests/known_issues/test_confirmed_clock_steps.py shows it.
+tests/known_issues/test_confirmed_clock_steps.py shows it.
+
+If ledger time follows a step, and the stepped replicas lose their majority before that frame commits, the others hold the frame back, and no leader can drop it. Letting them accept it would let one bad leader and one
+bad member move ledger time. So the leader avoids the frame instead: while the next clock after a majority's agrees with the elapsed time, it follows no time after the median member's. With seven replicas, one stepped
+member and one crash then stop nothing (`test_payments_continue_after_a_confirmed_clock_step_and_a_failure`). Two crashes, or most members stepped, still do. The cost: after a correction of exactly a majority's slow clocks, ledger time waits for the median member or one more replica.
 
 ## Tests
 

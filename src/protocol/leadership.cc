@@ -42,15 +42,15 @@ void Leadership::observe_clock(ReplicaId peer, Timestamp wall_time) {
 Timestamp Leadership::select_frame_time(std::span<const MemberTime> member_times) {
   const Duration now = runtime_.environment.get_monotonic_time();
   ledger_clock_.observe_times(ledger_.get_committed_time(), runtime_.environment.get_wall_time(), now);
-  const auto [majority_time, earliest_time] = get_supported_times();
+  const VoterTimes voters = get_supported_times();
   const Timestamp time = ledger_clock_.select_frame_time(
-      majority_time, earliest_time, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
-  if (time + max_clock_skew.count() < majority_time)
+      voters, member_times, ledger_.get_configuration()->duplicate_window_seconds, now);
+  if (time + max_clock_skew.count() < voters.majority_time)
     runtime_.environment.increment_counter("clock_step_ignored");
   return time;
 }
 
-std::pair<Timestamp, Timestamp> Leadership::get_supported_times() const {
+VoterTimes Leadership::get_supported_times() const {
   std::vector<std::pair<Timestamp, ReplicaId>> clocks = {
       {runtime_.environment.get_wall_time(), runtime_.get_self()}};
   const Duration now = runtime_.environment.get_monotonic_time();
@@ -65,14 +65,16 @@ std::pair<Timestamp, Timestamp> Leadership::get_supported_times() const {
   std::ranges::sort(clocks, std::greater());
   ReplicaSet supporters = 0;
   Timestamp majority_time = 0;
+  Timestamp spare_time = 0;
   Timestamp earliest_time = max_wall_time;
   Timestamp second_earliest_time = max_wall_time;
   for (const auto& [time, replica] : clocks) {
     supporters |= to_replica_set(replica);
+    if (majority_time != 0 && spare_time == 0 && consensus_.is_voter(replica)) spare_time = time;
     if (majority_time == 0 && consensus_.has_quorum(supporters)) majority_time = time;
     if (consensus_.is_voter(replica)) second_earliest_time = std::exchange(earliest_time, time);
   }
-  return {majority_time, std::min(second_earliest_time, runtime_.environment.get_wall_time())};
+  return {majority_time, spare_time, std::min(second_earliest_time, runtime_.environment.get_wall_time())};
 }
 
 void Leadership::record_reply(const Cause& cause, const HeartbeatReply& message) {

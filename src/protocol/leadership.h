@@ -80,10 +80,9 @@ class Leadership : public Component {
   ReplicaSet get_responsive_followers(Duration max_silence) const;
   // Of those among them whose logs have reached this term.
   FollowerLags measure_lags(Duration max_silence) const;
-  // The latest time that the clocks of a majority have reached, or 0 if too few are known.
-  // The second time is the earliest of its own clock and the voters', without one peer's, which may just be
+  // earliest_time is the earliest of its own clock and the voters', without one peer's, which may just be
   // wrong.
-  std::pair<Timestamp, Timestamp> get_supported_times() const;
+  VoterTimes get_supported_times() const;
   ReplicaId select_successor() const;
   void send_heartbeats();
   void check_health();

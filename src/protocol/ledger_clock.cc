@@ -41,6 +41,13 @@ void LedgerClock::observe_times(Timestamp committed_time, Timestamp wall_time, D
   const bool is_pause = gap <= max_counted_pause && std::chrono::abs(wall_gap - gap) <= max_regular_gap;
   elapsed_time_ = is_pause ? elapsed_time_ + gap : get_elapsed_time(now);
   last_observation_time_ = now;
+  // Committed time raises it, or a start with a slow clock would hold it back for good.
+  const Timestamp unstepped_time = unstepped_clock_.extrapolate_to(now);
+  if (committed_time_ == 0 || committed_time < committed_time_) {
+    unstepped_clock_ = {wall_time, now};
+  } else if (wall_time <= unstepped_time + max_clock_skew.count()) {
+    unstepped_clock_ = {std::max({unstepped_time, wall_time, committed_time}), now};
+  }
   if (committed_time < committed_time_) {
     // Governors have reset ledger time, to a time that the corrected clocks have yet to reach.
     ledger_ = {std::min(committed_time, wall_time), elapsed_time_};
@@ -72,7 +79,7 @@ Timestamp LedgerClock::get_expected_time(uint64_t window_microseconds, Duration 
 }
 
 // Half of the members, whose clocks have made the same step, must not expire the others' transfers.
-Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds, Timestamp expected_time,
+Timestamp LedgerClock::get_confirmed_time(Timestamp max_lead, Timestamp expected_time,
                                           bool includes_inactive) const {
   const auto is_active = [this](const Observation& member) {
     return elapsed_time_ - member.elapsed_time <= member_activity_timeout;
@@ -83,7 +90,7 @@ Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds, Timestam
   }
   if (times.empty()) return 0;
   std::ranges::sort(times);
-  const Timestamp max_time = std::max(expected_time, times[(times.size() - 1) / 2]) + window_microseconds / 2;
+  const Timestamp max_time = std::max(expected_time, times[(times.size() - 1) / 2]) + max_lead;
   Timestamp confirmed_time = 0;
   for (const auto& [name, member] : members_) {
     if (is_active(member) && member.time <= max_time) confirmed_time = std::max(confirmed_time, member.time);
@@ -91,9 +98,9 @@ Timestamp LedgerClock::get_confirmed_time(uint64_t window_microseconds, Timestam
   return confirmed_time;
 }
 
-Timestamp LedgerClock::select_frame_time(Timestamp majority_time, Timestamp earliest_time,
-                                         std::span<const MemberTime> member_times,
+Timestamp LedgerClock::select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
                                          uint64_t duplicate_window_seconds, Duration now) {
+  const auto [majority_time, spare_time, earliest_time] = voters;
   record_member_times(member_times);
   if (committed_time_ == 0) return majority_time;
   const uint64_t window =
@@ -103,8 +110,11 @@ Timestamp LedgerClock::select_frame_time(Timestamp majority_time, Timestamp earl
   if (majority_time > expected_time + max_clock_skew.count()) {
     // An outage advances every clock, so one that lags shows a step, however long the other members are idle.
     const bool is_step = earliest_time <= expected_time + window / 2;
-    return std::min(majority_time,
-                    std::max(expected_time, get_confirmed_time(window, expected_time, is_step)));
+    // If a bare majority has stepped, one failure would leave a frame with its time uncommitted for good.
+    const bool is_bare_majority = std::chrono::abs(Duration(spare_time - expected_time)) <= max_clock_skew;
+    const Timestamp confirmed_time =
+        get_confirmed_time(is_bare_majority ? 0 : window / 2, expected_time, is_step);
+    return std::min(majority_time, std::max(expected_time, confirmed_time));
   }
 
   Timestamp latest_created_at = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <unordered_map>
 
@@ -13,6 +14,13 @@ struct MemberTime {
 };
 std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 
+// What the voters' clocks show. Each time is 0 if too few clocks are known.
+struct VoterTimes {
+  Timestamp majority_time = 0;  // The latest that a majority has reached.
+  Timestamp spare_time = 0;     // The latest that one more voter has reached too.
+  Timestamp earliest_time = 0;  // That of the slowest trusted clock.
+};
+
 // Keeps ledger time right when a majority's clocks step. Following a forward step would make every later
 // transfer expire, since ledger time never falls, and after a backward step they would all be in the future.
 // So where the clocks disagree with the time that has elapsed on this replica, the members' signed times
@@ -22,18 +30,23 @@ std::vector<MemberTime> list_member_times(std::span<const SharedBatch> batches);
 class LedgerClock {
  public:
   LedgerClock(Timestamp wall_time, Duration now)
-      : last_observation_time_(now), last_wall_time_(wall_time), own_clock_{wall_time} {}
+      : last_observation_time_(now),
+        last_wall_time_(wall_time),
+        own_clock_{wall_time},
+        unstepped_clock_{wall_time, now} {}
 
   // Call these in every role: the first regularly, and the second for each new frame.
   void observe_times(Timestamp committed_time, Timestamp wall_time, Duration now);
   void record_member_times(std::span<const MemberTime> member_times);
   // The latest time that a follower accepts in an uncertified frame.
   Timestamp get_max_frame_time(Timestamp wall_time, Duration now) const;
-  // Returns the time for a frame with `member_times`. A majority's clocks have reached `majority_time`, and
-  // `earliest_time` is that of the slowest trusted clock.
-  Timestamp select_frame_time(Timestamp majority_time, Timestamp earliest_time,
-                              std::span<const MemberTime> member_times, uint64_t duplicate_window_seconds,
-                              Duration now);
+  // Returns the time for a frame with `member_times`.
+  Timestamp select_frame_time(const VoterTimes& voters, std::span<const MemberTime> member_times,
+                              uint64_t duplicate_window_seconds, Duration now);
+  // `wall_time` without the forward steps since the start, even those that ledger time has followed.
+  Timestamp get_unstepped_time(Timestamp wall_time, Duration now) const {
+    return std::min(wall_time, unstepped_clock_.extrapolate_to(now));
+  }
 
  private:
   struct Observation {
@@ -48,17 +61,17 @@ class LedgerClock {
   // The time of this replica's clock, without the steps that no committed frame has followed.
   Timestamp get_own_time(Duration now) const { return own_clock_.extrapolate_to(get_elapsed_time(now)); }
   Timestamp get_expected_time(uint64_t window_microseconds, Duration now) const;
-  // The latest time of a recently active member that is at most half the window after `expected_time` or the
+  // The latest time of a recently active member that is at most `max_lead` after `expected_time` or the
   // members' median, or 0. Unless `includes_inactive`, the median is of the active ones too.
-  Timestamp get_confirmed_time(uint64_t window_microseconds, Timestamp expected_time,
-                               bool includes_inactive) const;
+  Timestamp get_confirmed_time(Timestamp max_lead, Timestamp expected_time, bool includes_inactive) const;
 
   Duration last_observation_time_;
   Timestamp last_wall_time_;
   Duration elapsed_time_{};  // At last_observation_time_.
   Timestamp committed_time_ = 0;
   Observation own_clock_;
-  Observation ledger_;  // The committed time that extrapolates to the latest time.
+  Observation unstepped_clock_;  // Its elapsed_time is of the monotonic clock, with every pause.
+  Observation ledger_;           // The committed time that extrapolates to the latest time.
   std::unordered_map<std::string, Observation> members_;  // The last MemberTime of each.
 };
 

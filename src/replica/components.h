@@ -167,11 +167,11 @@ struct ReplicaComponents final : LocalConditions {
   AnswerGate answer_gate{runtime, ledger, consensus, configurations, answer_steps, log, frame_log};
   ReceiptLookup receipt_lookup{runtime, ledger,       consensus, answer_steps,
                                log,     read_barrier, frame_log, history_queries};
-  Queries queries{runtime,      *this,     ledger,          consensus,
+  Queries queries{runtime,      *this,     ledger,          ledger_clock,  consensus,
                   read_barrier, frame_log, history_queries, receipt_lookup};
   StatusReads status_reads{ledger, history, history_indexer, history_queries, queries, answer_gate};
   MemberReads member_reads{runtime, consensus, configurations, read_barrier, history_queries};
-  BatchAnswers batch_answers{runtime, ledger, consensus, answer_gate, receipt_lookup};
+  BatchAnswers batch_answers{runtime, ledger, ledger_clock, consensus, answer_gate, receipt_lookup};
   ProposalIntake proposal_intake{runtime, *this, ledger, consensus, governance, history_queries};
   OpenBatches open_batches{runtime, consensus, frame_log, batch_answers};
   Intake intake{runtime,    *this,      ledger,   consensus,    messenger,     leader_monitor, log,

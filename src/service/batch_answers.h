@@ -2,6 +2,7 @@
 
 #include "consensus/consensus.h"
 #include "ledger/ledger.h"
+#include "protocol/ledger_clock.h"
 #include "service/answer_gate.h"
 #include "service/receipt_lookup.h"
 #include "service/submission.h"
@@ -18,10 +19,11 @@ struct BatchExecution {
 // Turns the execution of a batch into its client's answers.
 class BatchAnswers {
  public:
-  BatchAnswers(Runtime& runtime, const Ledger& ledger, const Consensus& consensus, AnswerGate& answer_gate,
-               ReceiptLookup& receipt_lookup)
+  BatchAnswers(Runtime& runtime, const Ledger& ledger, const LedgerClock& ledger_clock,
+               const Consensus& consensus, AnswerGate& answer_gate, ReceiptLookup& receipt_lookup)
       : runtime_(runtime),
         ledger_(ledger),
+        ledger_clock_(ledger_clock),
         consensus_(consensus),
         answer_gate_(answer_gate),
         receipt_lookup_(receipt_lookup) {}
@@ -59,6 +61,7 @@ class BatchAnswers {
 
   Runtime& runtime_;
   const Ledger& ledger_;
+  const LedgerClock& ledger_clock_;
   const Consensus& consensus_;
   AnswerGate& answer_gate_;
   ReceiptLookup& receipt_lookup_;

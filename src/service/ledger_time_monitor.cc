@@ -47,7 +47,7 @@ void LedgerTimeMonitor::handle_frame(const Frame& frame, std::span<const SharedB
   if (!period_ || period_->leader != leader) period_ = {leader};
   const Duration now = runtime_.get_time();
   const Timestamp own_frame_time =
-      ledger_clock_.select_frame_time(wall_time, /*earliest_time=*/wall_time, member_times,
+      ledger_clock_.select_frame_time({wall_time, wall_time, wall_time}, member_times,
                                       ledger_.get_configuration()->duplicate_window_seconds, monotonic_time);
   if (!refuses_transfer_through(frame, batches, own_frame_time)) return;
   if (!period_->first_refusal_time) period_->first_refusal_time = now;

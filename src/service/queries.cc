@@ -206,7 +206,8 @@ void Queries::resolve_current_reference(const SharedRead& read) {
     find_committed_match(read, id, [this, read, answer, conflicting_use] {
       if (conflicting_use) return read->answer_with_receipt(*conflicting_use);
       if (answer.status == TransferStatus::expired) {
-        if (auto error = find_early_expiry_error(read->get_key().created_at.value(), runtime_.environment))
+        if (auto error = find_early_expiry_error(read->get_key().created_at.value(), ledger_clock_,
+                                                 runtime_.environment))
           return read->callback(std::move(*error));
       }
       read->callback(answer);

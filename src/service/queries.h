@@ -5,6 +5,7 @@
 #include "ledger/ledger.h"
 #include "maintenance/history_queries.h"
 #include "pipeline/frame_log.h"
+#include "protocol/ledger_clock.h"
 #include "protocol/local_conditions.h"
 #include "protocol/read_barrier.h"
 #include "runtime/runtime.h"
@@ -18,11 +19,12 @@ namespace lemark {
 class Queries {
  public:
   Queries(Runtime& runtime, const LocalConditions& conditions, const Ledger& ledger,
-          const Consensus& consensus, ReadBarrier& read_barrier, FrameLog& frame_log,
-          HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
+          const LedgerClock& ledger_clock, const Consensus& consensus, ReadBarrier& read_barrier,
+          FrameLog& frame_log, HistoryQueries& history_queries, ReceiptLookup& receipt_lookup)
       : runtime_(runtime),
         conditions_(conditions),
         ledger_(ledger),
+        ledger_clock_(ledger_clock),
         consensus_(consensus),
         read_barrier_(read_barrier),
         frame_log_(frame_log),
@@ -70,6 +72,7 @@ class Queries {
   Runtime& runtime_;
   const LocalConditions& conditions_;
   const Ledger& ledger_;
+  const LedgerClock& ledger_clock_;
   const Consensus& consensus_;
   ReadBarrier& read_barrier_;
   FrameLog& frame_log_;

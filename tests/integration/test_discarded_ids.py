@@ -28,7 +28,7 @@ def test_replicas_answer_invalid_for_the_first_discarded_id(cluster, tmp_path):
 
 
 def prepare_until(cluster, backup, names, is_last_offset):
-    """Repeats a recovery with new keys until `is_last_offset` accepts the offset of its term, and starts it."""
+    """Repeats a recovery with new keys until `is_last_offset` accepts its term's offset, and starts it."""
     history_path = cluster.directory / "history.txt"
     (cluster.directory / "traces").rename(cluster.directory / f"traces-before-{names[0]}")
     (cluster.directory / "traces").mkdir()
@@ -63,5 +63,6 @@ def test_ids_of_a_discarded_recovery_are_invalid(cluster, tmp_path):
     cluster.stop_all()
     # Any of 12 draws that gives a lower term is the one that starts.
     draw_numbers = itertools.count(1)
-    prepare_until(cluster, backup, ["r6", "r7", "r8"], lambda offset: offset < 0.5 or next(draw_numbers) == 12)
+    names = ["r6", "r7", "r8"]
+    prepare_until(cluster, backup, names, lambda offset: offset < 0.5 or next(draw_numbers) == 12)
     assert cluster.connect_client("bank01").get_transaction_status(lost_id).status == Status.INVALID

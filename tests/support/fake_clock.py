@@ -8,9 +8,9 @@ from support.programs import TIMEOUT_SECONDS
 
 
 class FakeClock:
-    def __init__(self, offset_path):
+    def __init__(self, offset_path, offset="+0"):
         self._offset_path = offset_path
-        offset_path.write_text("+0")
+        offset_path.write_text(offset)
         self._library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
         self.environment = os.environ | {
             # libfaketime deadlocks in the initialization of jemalloc, so the default allocator is used.

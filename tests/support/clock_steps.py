@@ -1,0 +1,48 @@
+"""Steps the clocks of replicas together with that of a member."""
+
+from datetime import datetime, timedelta, timezone
+
+import grpc
+
+from lemark import Transfer
+from lemark.transfer import encode_transfer, sign_batch
+from lemark.v1 import ledger_pb2
+from support.fake_clock import FakeClock
+from support.governance import apply_change
+from support.raw_client import RawClient
+
+
+def restart_with_fake_clock(cluster, names, offset="+0"):
+    clock = FakeClock(cluster.directory / "clock_offset", offset)
+    for name in names:
+        cluster.stop_replica(name)
+        clock.start_replica(cluster, name)
+    cluster.wait_until_healthy()
+    return clock
+
+
+def send_future_transfer(cluster, offset):
+    """Returns the responses of r0. The client libraries would refuse the date."""
+    client = RawClient(cluster, "r0", "bank03")
+    transfer = Transfer("future", "bank03", "bank04", 1, "EUR")
+    encoded = encode_transfer("bank03", transfer, datetime.now(timezone.utc) + offset)
+    return client.open_stream([sign_batch(client.configuration.origin, "bank03", client.key, [encoded], 1)])
+
+
+def get_statuses_around_reset(cluster, clock):
+    """Returns a transfer's statuses while r0's `clock` is 10 days ahead, and after a reset to its date."""
+    cluster.connect_client("bank01").get_balance("bank01", "EUR")  # Waits for a leader.
+    assert not list(send_future_transfer(cluster, timedelta(days=10)))[-1].HasField("error")
+    created_at = datetime.now(timezone.utc).replace(microsecond=0) + timedelta(hours=1)
+    key = {"member": "bank01", "reference": "invoice", "created_at": int(created_at.timestamp()) * 10**6}
+
+    def get_status():
+        call = RawClient(cluster, "r0", "bank01").start_call("GetStatus", reference=key)
+        if call.code() != grpc.StatusCode.OK:
+            return call.code().name
+        return ledger_pb2.GetStatusResponse.Status.Name(call.result().status)
+
+    first_status = get_status()
+    clock.set_offset("+0")
+    apply_change(cluster, "--reset-ledger-time", created_at.isoformat())
+    return first_status, get_status()
