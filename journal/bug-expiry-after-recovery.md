@@ -16,3 +16,9 @@ so the empty replicas held it back as a frame from the future. They accept any t
 An expiry that rested on a lost shortening of the duplicate window can still be undone.
 
 **Test.** `test_an_expired_transfer_stays_expired_after_a_recovery_from_an_older_disk`.
+
+## A lost change of the window
+
+An independent tester (a model) of the core shortened the window from five days to one, got `expired` for a transfer of two days before, and recovered from a disk without that change. The transfer then settled.
+The resume checkpoint restores ledger time, but the horizon came from the salvaged window. `prepare` proposes the shortest window of the configurations that `--history` has and the sources lack.
+A change that no history file shows either cannot be known. `test_transfer_expired_under_a_lost_window_stays_expired` shows the fix.

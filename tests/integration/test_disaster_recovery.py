@@ -189,6 +189,20 @@ def test_an_expired_transfer_stays_expired_after_a_recovery_from_an_older_disk(s
     assert get_balance(cluster) == 100
 
 
+def test_transfer_expired_under_a_lost_window_stays_expired(cluster, tmp_path):
+    client = cluster.connect_client("bank01")
+    pay_once(cluster, "kept", tmp_path)
+    backup = back_up_replica(cluster, "r0", tmp_path / "backup", client.get_status("kept").receipt.index)
+    apply_change(cluster, "--duplicate-window", 86400)
+    created_at = datetime.now(timezone.utc) - timedelta(days=2)
+    transfer = Transfer("late", "bank01", "bank02", 100, "EUR", created_at)
+    assert client.submit_transfer(transfer).status == Status.EXPIRED
+    cluster.stop_all()
+    recover_ledger(cluster, [backup], ["r3", "r4", "r5"])
+    assert cluster.connect_client("bank01").submit_transfer(transfer).status == Status.EXPIRED
+    assert get_balance(cluster) == 100
+
+
 def test_a_recovery_whose_resume_time_is_in_the_future_settles_transfers(cluster, tmp_path):
     pay_once(cluster, "kept", tmp_path)
     wait_for_replication(cluster, "r0")

@@ -31,7 +31,7 @@ def send_future_transfer(cluster, offset):
 
 def get_statuses_around_reset(cluster, clock):
     """Returns a transfer's statuses while r0's `clock` is 10 days ahead, and after a reset to its date."""
-    cluster.connect_client("bank01").get_balance("bank01", "EUR")  # Waits for a leader.
+    cluster.wait_for_leader()
     assert not list(send_future_transfer(cluster, timedelta(days=10)))[-1].HasField("error")
     created_at = datetime.now(timezone.utc).replace(microsecond=0) + timedelta(hours=1)
     key = {"member": "bank01", "reference": "invoice", "created_at": int(created_at.timestamp()) * 10**6}

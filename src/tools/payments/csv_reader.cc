@@ -147,10 +147,12 @@ CsvHeader read_header(std::string_view text, InstructionChecker& checker) {
   return header;
 }
 
-// An unquoted comma in an amount moves part of it into the next field. That always fails a check if
-// the next column is required or unnamed. Otherwise only the field count reveals it.
+// An unquoted comma in an amount moves part of it into the next field, and every later value too. That always
+// fails a check if the next column is unnamed, or required and not `reference`, which accepts any text. It
+// also does if the reference then moves into such a column. Otherwise only the field count reveals it.
 bool requires_exact_field_count(const CsvHeader& header) {
-  const size_t next_index = *header.field_indexes[amount] + 1;
+  size_t next_index = *header.field_indexes[amount] + 1;
+  if (next_index == header.field_indexes[reference]) ++next_index;
   const auto required_indexes = std::span(header.field_indexes).first(required_column_count);
   return header.delimiter == ',' && next_index < header.names.size() && !header.names[next_index].empty() &&
          std::ranges::find(required_indexes, next_index) == required_indexes.end();

@@ -62,6 +62,18 @@ void reject_discarded_keys(const ConfigurationHistory& known_configurations,
   }
 }
 
+// A longer window than that of a lost configuration would revive the transfers that had expired under it.
+uint64_t select_duplicate_window(const ConfigurationHistory& known_configurations,
+                                 const ConfigurationHistory& salvaged) {
+  uint64_t window_seconds = salvaged.get_latest().duplicate_window_seconds;
+  for (const Configuration* known : known_configurations.list_configurations()) {
+    const Configuration* kept = salvaged.find_configuration(known->number);
+    if (kept == nullptr || *kept != *known)
+      window_seconds = std::min(window_seconds, known->duplicate_window_seconds);
+  }
+  return window_seconds;
+}
+
 void run_prepare_command(const RecoveryOptions& options) {
   for (const std::filesystem::path& path : {options.data_directory, options.output_path}) {
     if (std::filesystem::exists(path))
@@ -77,6 +89,8 @@ void run_prepare_command(const RecoveryOptions& options) {
   // The new replicas are checked before the copy, which can be long.
   Proposal proposal = start_proposal(ledger.history.get_latest());
   proposal.configuration.replicas = replicas;
+  proposal.configuration.duplicate_window_seconds =
+      select_duplicate_window(known_configurations, ledger.history);
   proposal.recovery = Checkpoint{.configuration_number = ledger.history.get_latest().number};
   ledger.history.validate_proposal(proposal);
   reject_discarded_keys(known_configurations, replicas);

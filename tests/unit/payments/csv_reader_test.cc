@@ -79,6 +79,15 @@ TEST_F(CsvReader, RefusesAnUnquotedDecimalCommaThatSpillsIntoAnOptionalColumn) {
   EXPECT_ERROR(read_instructions(names + ",note" + row + ","), invalid_argument, "line 2: the row's");
 }
 
+TEST_F(CsvReader, RefusesAnUnquotedCommaThatSpillsIntoTheReference) {
+  const std::string names = "created_at,debtor_account,creditor_account,currency,amount,reference";
+  const std::string row = "\n2027-01-05,bank01,bank02,EUR,";
+  EXPECT_ERROR(read_instructions(names + ",payload" + row + "1,250.00,a,"), invalid_argument,
+               "line 2: the row's");
+  EXPECT_ERROR(read_instructions(names + row + "12,50,a"), invalid_argument, "line 2: the row's");
+  EXPECT_EQ(read_instructions(names + row + "12,a,").size(), 1U);
+}
+
 TEST_F(CsvReader, ReportsSeveralErrorsAndStopsAtTheLimit) {
   std::string text = header;
   for (int index = 0; index < 100; ++index) text += "a,never,bank01,bank02,1,EUR\n";
